@@ -66,8 +66,9 @@ ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
 }  // namespace
 
 Verdict check_history(const Scenario& scenario, const Network& network, const World& world,
-                      const RunHistory& history, Threading threading, BoundsMode bounds_mode) {
-  const checker::RunContext context(scenario, network, world, history);
+                      const RunHistory& history, Threading threading, BoundsMode bounds_mode,
+                      int deadline_percent) {
+  const checker::RunContext context(scenario, network, world, history, deadline_percent);
   const checker::Findings findings = analyze_run(context, threading, bounds_mode);
   const checker::Report report = make_report(context, findings);
   return make_verdict(findings, report, checker::make_digest(report));

@@ -28,9 +28,10 @@ enum class Threading { single_thread, all_cores };
 enum class BoundsMode { omitted, computed };
 
 /// Checks a history, which can be in memory, without printing or writing anything. The result does
-/// not depend on `threading`. Throws InputError if a required file is missing or damaged.
+/// not depend on `threading`. Throws InputError if a required file is missing or damaged. A
+/// `deadline_percent` below 100 shortens the 2 s and 5 s deadlines, to find near misses.
 Verdict check_history(const Scenario& scenario, const Network& network, const World& world,
                       const RunHistory& history, Threading threading,
-                      BoundsMode bounds_mode = BoundsMode::omitted);
+                      BoundsMode bounds_mode = BoundsMode::omitted, int deadline_percent = 100);
 
 }  // namespace skylease

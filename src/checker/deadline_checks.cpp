@@ -9,15 +9,15 @@ namespace {
 
 /// Calls `visit` for each span of `times` that is longer than the answer timeout.
 template <typename Visitor>
-void visit_overdue_spans(const TimeSet& times, Visitor&& visit) {
+void visit_overdue_spans(const RunContext& context, const TimeSet& times, Visitor&& visit) {
   for (const TimeSpan span : times) {
-    if (span.get_length() > answer_timeout) visit(span);
+    if (span.get_length() > context.scale_deadline(answer_timeout)) visit(span);
   }
 }
 
 void check_answers(const UserTimeline& user, const TimeSet& enforced_times, ViolationLog& log) {
   for (const Exchange& exchange : user.admission.exchanges) {
-    visit_overdue_spans(enforced_times & exchange.pending, [&](TimeSpan pending) {
+    visit_overdue_spans(user.context, enforced_times & exchange.pending, [&](TimeSpan pending) {
       log.add_violation(
           ViolationKind::unanswered_request,
           {pending.start, user.id, std::nullopt,
@@ -50,7 +50,7 @@ void check_admission_kept(const UserTimeline& user, const TimeSet& enforced_time
   for (const LinkRecord& link : user.records.links) {
     forgotten = forgotten - TimeSpan{link.start, link.end};
   }
-  visit_overdue_spans(forgotten, [&](TimeSpan span) {
+  visit_overdue_spans(user.context, forgotten, [&](TimeSpan span) {
     log.add_violation(ViolationKind::lost_admission,
                       {span.start, user.id, std::nullopt,
                        fmt::format("forgotten: admitted, but without any link or notice for {:.3f} "
@@ -109,9 +109,10 @@ bool has_restorable_link(const UserTimeline& user, EpochSpan clock, AccessNodeId
 }
 
 void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog& log) {
-  const std::optional<Time> clock_start = user.quorum_times.find_run(drop.time, restore_timeout);
+  const Duration timeout = user.context.scale_deadline(restore_timeout);
+  const std::optional<Time> clock_start = user.quorum_times.find_run(drop.time, timeout);
   if (!clock_start) return;
-  const Epoch end_epoch = get_epoch(*clock_start + restore_timeout) + 1;
+  const Epoch end_epoch = get_epoch(*clock_start + timeout) + 1;
   const EpochSpan window = {get_epoch(drop.time), end_epoch};
   const EpochSpan clock = {round_up_to_epoch(*clock_start), end_epoch};
   if (user.working.overlaps_span(window) || !user.admitted.contains_span(clock) ||

@@ -14,9 +14,13 @@
 namespace skylease::checker {
 namespace {
 
-constexpr Epoch overdue_epochs = restore_timeout_epochs + 1;
 /// Withdrawn units can be granted again within this many epochs: the longest renewal, and one.
 constexpr Epoch reuse_epochs = 6;
+
+/// Returns the length of the shortest shortfall that misses the deadline.
+Epoch get_overdue_epochs(const RunContext& context) {
+  return context.scale_deadline(restore_timeout) / epoch_duration + 1;
+}
 
 std::vector<NeededUnits> find_needed_units(const UserTimeline& user) {
   std::vector<NeededUnits> needed;
@@ -139,7 +143,7 @@ ShortfallVerdict evaluate_shortfall(const RunContext& context, const SpareCapaci
     ++epoch;
   }
   ShortfallVerdict verdict{.unserved_at_end = servable.contains_span(context.final_epochs)};
-  if (const auto start = servable.find_run(shortfall.epochs.start, overdue_epochs)) {
+  if (const auto start = servable.find_run(shortfall.epochs.start, get_overdue_epochs(context))) {
     const Offer& offer = best_offers[*start - shortfall.epochs.start].front();
     verdict.violation = {
         get_epoch_start(*start), shortfall.user, offer.beam.node,
@@ -192,7 +196,7 @@ void check_minimum(const UserTimeline& user, MinimumEvidence& evidence, Violatio
     const Outage outage = find_outage_at(user, lost.start);
     if (outage.epochs.start == lost.start) collect_withdrawn_units(user, outage, needed, evidence);
     const EpochSet without_notice = EpochSet(lost) - user.suspended;
-    if (const auto start = without_notice.find_run(lost.start, overdue_epochs)) {
+    if (const auto start = without_notice.find_run(lost.start, get_overdue_epochs(user.context))) {
       const Epoch length = without_notice.find_next_span(*start)->get_length();
       log.add_violation(
           ViolationKind::unserved_minimum,

@@ -8,11 +8,12 @@
 namespace skylease::checker {
 
 RunContext::RunContext(const Scenario& scenario, const Network& network, const World& world,
-                       const RunHistory& history)
+                       const RunHistory& history, int deadline_percent)
     : scenario(scenario),
       network(network),
       world(world),
       history(history),
+      deadline_percent(deadline_percent),
       epochs{round_up_to_epoch(history.summary.start),
              get_epoch(std::clamp(history.summary.end, Time(0), scenario.run.duration))},
       measured_epochs{std::clamp(round_up_to_epoch(scenario.run.warmup), epochs.start, epochs.end),

@@ -21,7 +21,10 @@ inline constexpr Epoch epochs_per_second = 1s / epoch_duration;
 struct RunContext {
   /// The arguments must outlive this object. Throws InputError if they do not belong together.
   RunContext(const Scenario& scenario, const Network& network, const World& world,
-             const RunHistory& history);
+             const RunHistory& history, int deadline_percent = 100);
+
+  /// Returns `deadline_percent` of the deadline `promised`.
+  Duration scale_deadline(Duration promised) const { return promised * deadline_percent / 100; }
 
   /// Returns a name such as "satellite:main.3.7 (access node 97)".
   std::string describe_access_node(AccessNodeId node) const;
@@ -30,6 +33,7 @@ struct RunContext {
   const Network& network;
   const World& world;
   const RunHistory& history;
+  int deadline_percent;
   EpochSpan epochs;           ///< All whole epochs of the run.
   EpochSpan measured_epochs;  ///< Those after the warm-up.
   EpochSpan final_epochs;     ///< Those of the last second.

@@ -31,6 +31,7 @@ struct SearchOptions {
   std::size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   int max_fault_count = std::numeric_limits<int>::max();
   std::uint64_t max_report_count = 5;
+  int limit_percent = 100;
   std::string scenario_path;
   std::string replay_path;
   std::string output_directory;
@@ -47,12 +48,12 @@ bool report_result(const CheckResult& result) {
 }
 
 bool check_seed(std::uint64_t seed, const std::string& toml, const SearchOptions& options) {
-  const CheckResult result = check_scenario(toml);
+  const CheckResult result = check_scenario(toml, options.limit_percent);
   if (report_result(result)) return true;
   if (!options.output_directory.empty()) {
     const std::string& name = result.failure_classes.front();
     fmt::output_file(fmt::format("{}/{}-{}.toml", options.output_directory, name, seed))
-        .print("{}", minimize_scenario(toml, name));
+        .print("{}", minimize_scenario(toml, name, options.limit_percent));
   }
   return false;
 }
@@ -144,6 +145,9 @@ ExitStatus run_search(int argument_count, char** arguments) {
   app.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
   app.add_option("--max-faults", options.max_fault_count, "Keep only each seed's first faults")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--limit-percent", options.limit_percent,
+                 "Shorten the 2 s and 5 s limits to this percentage, to find near misses")
+      ->check(CLI::Range(10, 100));
   app.add_option("--max-reports", options.max_report_count, "Failing seeds to print in full");
   app.add_option("--write-scenario", options.scenario_path,
                  "Write the first seed's scenario to this file instead of searching");
@@ -166,7 +170,8 @@ ExitStatus run_search(int argument_count, char** arguments) {
   spdlog::set_level(spdlog::level::off);
   const bool passed = options.replay_path.empty()
                           ? Search(options).check_seeds()
-                          : report_result(check_scenario(history::read_file(options.replay_path)));
+                          : report_result(check_scenario(history::read_file(options.replay_path),
+                                                         options.limit_percent));
   return passed ? ExitStatus::promises_kept : ExitStatus::promise_broken;
 }
 

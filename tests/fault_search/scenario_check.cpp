@@ -16,9 +16,10 @@ SimulationOptions parse_options(const std::string& toml) {
   return {.policy = toml.substr(start, toml.find('\n', start) - start)};
 }
 
-bool has_failure(const std::string& toml, const std::string& failure_class) {
+bool has_failure(const std::string& toml, const std::string& failure_class, int limit_percent) {
   try {
-    return std::ranges::count(check_scenario(toml).failure_classes, failure_class) > 0;
+    return std::ranges::count(check_scenario(toml, limit_percent).failure_classes, failure_class) >
+           0;
   } catch (const InputError&) {
     return false;  // A `fault:NAME` selector names a removed fault.
   }
@@ -26,15 +27,16 @@ bool has_failure(const std::string& toml, const std::string& failure_class) {
 
 }  // namespace
 
-CheckResult check_scenario(const std::string& toml) {
+CheckResult check_scenario(const std::string& toml, int limit_percent) {
   const Deployment deployment(parse_scenario(toml));
   const SimulationResult simulation = simulate_deployment(deployment, parse_options(toml));
   if (!simulation.node_failures.empty()) {
     return {{"node_exception"}, simulation.node_failures.front()};
   }
   // A drawn fault can miss its target, for example when all replicas are dead. That is no failure.
-  const Verdict verdict = check_history(deployment.scenario, deployment.network, deployment.world,
-                                        simulation.history, Threading::single_thread);
+  const Verdict verdict =
+      check_history(deployment.scenario, deployment.network, deployment.world, simulation.history,
+                    Threading::single_thread, BoundsMode::omitted, limit_percent);
   CheckResult result{.verdict = verdict.text};
   const nlohmann::json report = nlohmann::json::parse(verdict.report_json);
   for (const auto& [name, count] : report.at("violations").items()) {
@@ -46,13 +48,14 @@ CheckResult check_scenario(const std::string& toml) {
   return result;
 }
 
-std::string minimize_scenario(std::string toml, const std::string& failure_class) {
+std::string minimize_scenario(std::string toml, const std::string& failure_class,
+                              int limit_percent) {
   for (const std::string_view header : {"\n[[faults]]", "\n[[relay]]", "\n[[fades]]"}) {
     for (std::size_t start = toml.find(header); start != std::string::npos;
          start = toml.find(header, start)) {
       std::string reduced = toml;
       reduced.erase(start, toml.find("\n[", start + 1) - start);
-      if (has_failure(reduced, failure_class)) {
+      if (has_failure(reduced, failure_class, limit_percent)) {
         toml = std::move(reduced);
       } else {
         ++start;

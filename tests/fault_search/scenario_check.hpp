@@ -15,10 +15,12 @@ struct CheckResult {
   std::string verdict;
 };
 
-/// Simulates the scenario `toml` and checks its history.
-CheckResult check_scenario(const std::string& toml);
+/// Simulates the scenario `toml` and checks its history against `limit_percent` of the
+/// promised time limits.
+CheckResult check_scenario(const std::string& toml, int limit_percent);
 
 /// Removes the faults, relay entries and fades without which `toml` still has `failure_class`.
-std::string minimize_scenario(std::string toml, const std::string& failure_class);
+std::string minimize_scenario(std::string toml, const std::string& failure_class,
+                              int limit_percent);
 
 }  // namespace skylease::fault_search
