@@ -53,7 +53,11 @@ bool RestoreSender::needs_restore(const Terminal& terminal, const Assessment& as
     return false;
   }
   if (terminal.restore) return !is_replaced_grant_usable(terminal);
-  // New demand, a suspension and waiting for a turn are for the leader to resolve.
+  // New demand, a suspension and waiting for a turn are for the leader to resolve, if it answers.
+  if (terminal.report.timeout_count > 0 && assessment.working_rate_bps == 0 &&
+      !terminal.admission.suspended && !state_.is_congested()) {
+    return true;
+  }
   const bool may_anticipate = terminal.admission.terms.min_rate_bps > 0 || !state_.is_congested();
   return (assessment.has_failing_planned_units && may_anticipate) || terminal.recovery_epoch;
 }

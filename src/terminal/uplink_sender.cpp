@@ -232,7 +232,10 @@ void UplinkSender::repeat_report(Terminal& terminal) {
   if (report.timeout_count == max_immediate_repeat_count) {
     report.backoff_end = state_.now + repeat_backoff;
   } else {
-    ++report.timeout_count;
+    // The first timeout can start a restore.
+    if (++report.timeout_count == 1 && terminal.demand_bps > 0 && !state_.is_congested()) {
+      state_.request_review(terminal.user, Priority::routine);
+    }
     if (terminal.recovery_epoch) priority = Priority::urgent;
   }
   // The retransmission of a request carries the report, so a flood is not sent twice.
