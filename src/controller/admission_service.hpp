@@ -20,7 +20,6 @@ class AdmissionService {
   /// Adds loaded users to the forecast, and then decides the queued newcomers, until `deadline`.
   /// Neither happens in a message handler, where a burst would delay Raft's acknowledgements.
   void process_queues(Time deadline);
-  std::size_t get_newcomer_count() const { return waiting_newcomers_.size(); }
   bool has_queued_users() const {
     return !unregistered_users_.empty() || !waiting_newcomers_.empty();
   }

@@ -29,7 +29,8 @@ struct UserEvent {
 struct PassResult {
   PassNumber pass = 0;
   std::uint32_t planned_count = 0;
-  /// The priority of the first user that the deadline left unplanned.
+  std::uint32_t review_count = 0;  ///< Of those, the users with `Priority::review`.
+  /// The priority of the first user that the deadline or the review limit left unplanned.
   Priority interrupted_priority = Priority::none;
   std::vector<UserEvent> events;
 };
@@ -83,7 +84,8 @@ class Planner {
   /// Plans queued users in order of priority until `is_past_deadline` returns true. The leases are
   /// feasible wherever it stops, and the remaining users stay queued.
   PassResult run_pass(const std::function<bool()>& is_past_deadline,
-                      Priority lowest_priority = Priority::review);
+                      Priority lowest_priority = Priority::review,
+                      std::size_t max_review_count = std::numeric_limits<std::size_t>::max());
   /// True if a queued user has lost a link or its minimum.
   bool has_urgent_users() const { return get_urgent_user_count() > 0; }
   std::size_t get_urgent_user_count() const;

@@ -38,7 +38,7 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
 }  // namespace
 
 PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
-                             Priority lowest_priority) {
+                             Priority lowest_priority, std::size_t max_review_count) {
   result_ = {.pass = result_.pass + 1};
   queue_users_of_changed_nodes();
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
@@ -49,7 +49,10 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
       if (to_index(users_[index].queued_priority) != priority) continue;
       users_[index].queued_priority = Priority::none;
       schedule_review(index, plan_user(index));
-      if (++result_.planned_count % users_per_deadline_check == 0 && is_past_deadline()) {
+      const bool is_last_review =
+          priority == to_index(Priority::review) && ++result_.review_count >= max_review_count;
+      if ((++result_.planned_count % users_per_deadline_check == 0 && is_past_deadline()) ||
+          is_last_review) {
         result_.interrupted_priority = to_id<Priority>(priority);
         return result_;
       }

@@ -182,13 +182,17 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
 void TerminalGroup::observe_term(RegionId region, Term term) {
   Term& highest_term = terms_[to_index(region)];
   if (term <= highest_term) return;
-  // Before the first term there were no receipts, so no report needs to be repeated.
-  if (std::exchange(highest_term, term) == 0) return;
+  const bool is_first_term = std::exchange(highest_term, term) == 0;
   uplink_.reset_window(region);
   for (Terminal& terminal : state_.terminals) {
     if (terminal.admission.phase == Phase::inactive || terminal.admission.region != region)
       continue;
     handle_leader_change(terminal);
+    // Before the first term there were no receipts, so only requests need to be repeated.
+    if (is_first_term) {
+      state_.schedule_review(terminal.user, terminal.admission.next_transmission);
+      continue;
+    }
     terminal.report.term_changed = true;
     state_.request_review(terminal.user, Priority::urgent);
   }

@@ -1,0 +1,116 @@
+#include "controller/session_table.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "topology/relay_paths.hpp"
+
+namespace skylease::controller {
+namespace {
+
+/// After a failover, planning waits for the leases of all access nodes, so that it does not move
+/// every user to the first that replied. Round trips differ by at most 120 ms.
+constexpr Duration settling_timeout = 160ms;
+constexpr Epoch idle_session_epochs = 50;
+constexpr std::size_t congested_session_count = 12;
+constexpr std::size_t large_session_count = 100;
+constexpr Duration min_large_tenure = 10s;
+constexpr Duration min_isolated_tenure = 3s;
+constexpr Duration recent_reply_age = 700ms;
+
+}  // namespace
+
+SessionTable::SessionTable(Environment& environment, scheduler::Planner& planner)
+    : environment_(environment),
+      planner_(planner),
+      start_time_(environment.get_time()),
+      reachability_(start_time_, get_backoff_factor(environment.network)) {}
+
+NodeSession& SessionTable::open_session(AccessNodeId node) {
+  auto found = sessions_.find(node);
+  if (found == sessions_.end()) {
+    found = sessions_.emplace(node, Entry{{environment_, planner_, node, session_counter_, epoch_}})
+                .first;
+  }
+  found->second.needed_epoch = epoch_;
+  return found->second.session;
+}
+
+NodeSession* SessionTable::find_session(AccessNodeId node) {
+  const auto found = sessions_.find(node);
+  return found == sessions_.end() ? nullptr : &found->second.session;
+}
+
+void SessionTable::begin_epoch(Epoch epoch) {
+  epoch_ = epoch;
+  for (std::uint32_t index = 0; index < environment_.network.get_access_node_count(); ++index) {
+    const auto node = to_id<AccessNodeId>(index);
+    if (planner_.needs_node(node) || planner_.get_node(node).get_lease_count() > 0)
+      open_session(node);
+  }
+  std::erase_if(sessions_, [&](const auto& entry) {
+    const bool idle = entry.second.needed_epoch + idle_session_epochs < epoch;
+    if (idle) planner_.disconnect_node(entry.first);
+    return idle;
+  });
+}
+
+void SessionTable::update_sessions(Time connect_deadline) {
+  const std::size_t previous_count = std::exchange(responsive_count_, 0);
+  const Time started = environment_.get_time();
+  bool has_unread_leases = false;
+  for (auto& [node, entry] : sessions_) {
+    entry.session.handle_timer(started);
+    if (entry.session.can_connect() && environment_.get_time() < connect_deadline)
+      entry.session.connect_node();
+    has_unread_leases |= entry.session.can_connect();
+    responsive_count_ += planner_.get_node(node).status == scheduler::NodeStatus::responsive;
+  }
+  const Time now = environment_.get_time();
+  if (previous_count == 0) settling_since_ = now;
+  if (settling_since_ && !has_unread_leases &&
+      (responsive_count_ == sessions_.size() || now - *settling_since_ >= settling_timeout)) {
+    settling_since_.reset();
+  }
+}
+
+void SessionTable::enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch) {
+  for (auto& [node, entry] : sessions_) entry.session.enqueue_changes(pass, plan_epoch);
+}
+
+void SessionTable::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic) {
+  for (auto& [node, entry] : sessions_) entry.session.send_plans(pass, plan_epoch, periodic);
+}
+
+/// A handover reads all leases back. Under congestion that makes other leaders lose access nodes,
+/// so a leader stays if it gets late replies, or has just taken over a large region.
+bool SessionTable::is_handover_harmful(Time now) const {
+  std::size_t late_count = 0;
+  bool has_recent_reply = false;
+  for (const auto& [node, entry] : sessions_) {
+    late_count += entry.session.has_late_replies(now);
+    has_recent_reply |= entry.session.get_last_reply_time() > now - recent_reply_age;
+  }
+  const Duration min_tenure = has_recent_reply ? min_large_tenure : min_isolated_tenure;
+  return (has_recent_reply && late_count >= congested_session_count) ||
+         (sessions_.size() >= large_session_count && now < start_time_ + min_tenure);
+}
+
+void SessionTable::handle_unserved_node(AccessNodeId node, std::size_t follower_index) {
+  const Time now = environment_.get_time();
+  if (is_handover_harmful(now)) return;
+  // A new leader reaches access nodes before it has loaded its users and can plan on them.
+  const std::size_t reached_count = std::ranges::count_if(sessions_, [&](const auto& entry) {
+    return entry.second.session.is_responsive(now) || entry.second.session.can_connect();
+  });
+  const bool has_late_replies = std::ranges::any_of(
+      sessions_, [&](const auto& entry) { return entry.second.session.has_late_replies(now); });
+  if (reachability_.add_unserved_node(node, open_session(node).get_last_reply_time(), reached_count,
+                                      has_late_replies, now) &&
+      environment_.replica.can_propose()) {
+    spdlog::info("cannot reach access node {}; handing leadership to replica {}",
+                 environment_.network.get_access_node_name(node), follower_index);
+    environment_.replica.transfer_leadership(follower_index, now);
+  }
+}
+
+}  // namespace skylease::controller

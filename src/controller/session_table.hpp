@@ -1,0 +1,55 @@
+// A leader's sessions with the access nodes that its region needs.
+#pragma once
+
+#include <map>
+
+#include "controller/node_session.hpp"
+#include "controller/reachability_monitor.hpp"
+
+namespace skylease::controller {
+
+class SessionTable {
+ public:
+  SessionTable(Environment& environment, scheduler::Planner& planner);
+
+  /// Returns the session with `node`, which is opened if there is none, and keeps it from idling.
+  NodeSession& open_session(AccessNodeId node);
+  NodeSession* find_session(AccessNodeId node);
+
+  /// Opens the sessions that the planner needs, and closes idle ones.
+  void begin_epoch(Epoch epoch);
+  /// Applies timeouts. Until `connect_deadline`, it also gives read-back leases to the planner.
+  void update_sessions(Time connect_deadline);
+  void enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch);
+  void send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic);
+
+  /// A follower has heard that `node` lacks a leader. Hands over to it if that would help.
+  void handle_unserved_node(AccessNodeId node, std::size_t follower_index);
+  /// A leader that was stalled cannot tell an unreachable access node from its own silence.
+  void handle_stall() { reachability_.forget_observations(); }
+
+  /// True while no access node is responsive, or the leases of more are expected.
+  bool is_settling() const { return settling_since_.has_value(); }
+  bool has_responsive_node() const { return responsive_count_ > 0; }
+
+ private:
+  struct Entry {
+    NodeSession session;
+    Epoch needed_epoch = 0;
+  };
+
+  bool is_handover_harmful(Time now) const;
+
+  Environment& environment_;
+  scheduler::Planner& planner_;
+  Time start_time_;
+  Epoch epoch_ = 0;
+  ReachabilityMonitor reachability_;
+  std::map<AccessNodeId, Entry> sessions_;
+  std::uint64_t session_counter_ = 0;
+  std::size_t responsive_count_ = 0;
+  /// When the first access node became responsive.
+  std::optional<Time> settling_since_;
+};
+
+}  // namespace skylease::controller
