@@ -1,6 +1,8 @@
 #include "topology/partition.hpp"
 
 #include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <set>
 
 namespace skylease::topology {
 namespace {
@@ -47,10 +49,63 @@ void flood_tiles(std::vector<TileId>& queue, Claim try_claim) {
   }
 }
 
+/// Returns an upper bound on the number of connected components of `regions`. A tile group within
+/// one region is a single vertex, whose first and last tiles touch the groups on its four sides.
+std::size_t bound_component_count(std::span<const RegionId> regions) {
+  std::vector<std::uint32_t> first_vertexes = {0};
+  for (std::uint32_t first = 0; first < tile_count; first += tiles_per_group) {
+    const bool is_uniform = std::ranges::count(regions.subspan(first, tiles_per_group),
+                                               regions[first]) == tiles_per_group;
+    first_vertexes.push_back(first_vertexes.back() + (is_uniform ? 1 : tiles_per_group));
+  }
+  const auto get_vertex = [&](std::uint32_t tile) {
+    const std::uint32_t group = tile / tiles_per_group;
+    return std::min(first_vertexes[group] + tile % tiles_per_group, first_vertexes[group + 1] - 1);
+  };
+  std::size_t component_count = first_vertexes.back();
+  boost::disjoint_sets_with_storage<> components(component_count);
+  for (std::uint32_t group = 0; group + 1 < first_vertexes.size(); ++group) {
+    const bool is_uniform = first_vertexes[group + 1] == first_vertexes[group] + 1;
+    for (std::uint32_t tile = group * tiles_per_group; tile < (group + 1) * tiles_per_group;
+         tile += is_uniform ? tiles_per_group - 1 : 1) {
+      for (const TileId neighbour : get_tile_neighbours(to_id<TileId>(tile))) {
+        const std::uint32_t root = components.find_set(get_vertex(tile));
+        const std::uint32_t other_root = components.find_set(get_vertex(to_index(neighbour)));
+        if (root == other_root || regions[tile] != regions[to_index(neighbour)]) continue;
+        components.link(root, other_root);
+        --component_count;
+      }
+    }
+  }
+  return component_count;
+}
+
+/// Returns the part of each tile's centre.
+std::vector<RegionId> assign_tiles(const BisectionTree& tree) {
+  std::vector<RegionId> regions;
+  regions.reserve(tile_count);
+  for (std::uint32_t first = 0; first < tile_count; first += tiles_per_group) {
+    const Vec3 centre = get_tile_group_centre(first / tiles_per_group);
+    if (const std::optional<int> part =
+            tree.find_enclosing_part(centre, max_tile_group_radius_km)) {
+      regions.resize(first + tiles_per_group, to_id<RegionId>(*part));
+    }
+    for (std::size_t tile = regions.size(); tile < first + tiles_per_group; ++tile) {
+      regions.push_back(to_id<RegionId>(tree.find_part(get_tile_centre(to_id<TileId>(tile)))));
+    }
+  }
+  return regions;
+}
+
 /// Plane cuts of a sphere can leave a part in several components. Keeps the component of each
 /// region that has the most subscribers, and gives the others to the adjacent regions.
 void merge_exclaves(std::vector<RegionId>& regions, std::span<const TileSubscribers> subscribers,
                     int region_count) {
+  std::set<RegionId> populated_regions;
+  for (const TileSubscribers& entry : subscribers)
+    populated_regions.insert(regions[to_index(entry.tile)]);
+  if (bound_component_count(regions) == populated_regions.size()) return;
+
   struct Component {
     std::vector<TileId> tiles;
     std::uint64_t subscriber_count = 0;
@@ -133,12 +188,15 @@ void BisectionTree::add_cuts(std::span<WeightedPoint> points, int part_count) {
   add_cuts(points.subspan(split), part_count - lower_part_count);
 }
 
-int BisectionTree::find_part(const Vec3& position) const {
+std::optional<int> BisectionTree::find_enclosing_part(const Vec3& position,
+                                                      double radius_km) const {
   int first_part = 0;
   int part_count = static_cast<int>(cuts_.size()) + 1;
   for (int index = 0; part_count > 1;) {
     const Cut& cut = cuts_[index];
-    if (dot(position, cut.axis) < cut.offset) {
+    const double projection = dot(position, cut.axis);
+    if (std::abs(projection - cut.offset) < radius_km) return std::nullopt;
+    if (projection < cut.offset) {
       part_count = cut.lower_part_count;
       ++index;
     } else {
@@ -160,10 +218,7 @@ std::vector<RegionRun> partition_tiles(std::span<const TileSubscribers> subscrib
     points.push_back({get_tile_centre(tile), static_cast<double>(subscriber_count)});
   }
   const BisectionTree tree(std::move(points), region_count);
-  std::vector<RegionId> regions(tile_count);
-  for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
-    regions[tile] = to_id<RegionId>(tree.find_part(get_tile_centre(to_id<TileId>(tile))));
-  }
+  std::vector<RegionId> regions = assign_tiles(tree);
   merge_exclaves(regions, subscribers, region_count);
 
   std::vector<RegionRun> runs;

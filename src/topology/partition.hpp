@@ -1,6 +1,7 @@
 // Divides the sphere into compact parts of about equal weight.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,7 +20,9 @@ class BisectionTree {
   /// `part_count` is from 1 to the number of points. Weights are positive.
   BisectionTree(std::vector<WeightedPoint> points, int part_count);
 
-  int find_part(const Vec3& position) const;
+  int find_part(const Vec3& position) const { return find_enclosing_part(position, 0).value(); }
+  /// Returns the part of `position`, or nothing if one of its cuts is nearer than `radius_km`.
+  std::optional<int> find_enclosing_part(const Vec3& position, double radius_km) const;
 
  private:
   struct Cut {

@@ -1,5 +1,6 @@
 #include "fault_search/process_pool.hpp"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -9,6 +10,9 @@
 
 namespace skylease::fault_search {
 namespace {
+
+/// A job is short, so memory that it returns to the kernel only costs it further page faults.
+constexpr int max_retained_heap_bytes = 32 << 20;
 
 template <typename Result>
 Result check_system_call(Result result, const char* name) {
@@ -27,6 +31,8 @@ Result check_system_call(Result result, const char* name) {
     check_system_call(setrlimit(RLIMIT_CPU, &cpu_limit), "setrlimit");
     const rlimit core_limit{0, 0};
     check_system_call(setrlimit(RLIMIT_CORE, &core_limit), "setrlimit");
+    mallopt(M_TRIM_THRESHOLD, max_retained_heap_bytes);
+    mallopt(M_MMAP_THRESHOLD, max_retained_heap_bytes);
     succeeded = job();
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s\n", error.what());

@@ -4,6 +4,7 @@
 
 #include "core/errors.hpp"
 #include "support/test_network.hpp"
+#include "topology/partition.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease {
@@ -86,6 +87,23 @@ TEST(NetworkBuilder, MakesContiguousBalancedRegions) {
     }
     EXPECT_EQ(network.zones.size(), 10U);
     EXPECT_EQ(network.get_terminal_host_count(), 40U);
+  }
+}
+
+TEST(Partition, AssignsEachTileByItsOwnCentre) {
+  std::vector<TileSubscribers> subscribers;
+  std::vector<topology::WeightedPoint> points;
+  for (const int tile : {1000, 70'000, 150'000}) {
+    subscribers.push_back({to_id<TileId>(tile), 1});
+    points.push_back({get_tile_centre(to_id<TileId>(tile))});
+  }
+  const topology::BisectionTree tree(points, 3);
+  Network network;
+  network.region_runs = topology::partition_tiles(subscribers, 3);
+  for (std::uint32_t index = 0; index < tile_count; ++index) {
+    const auto tile = to_id<TileId>(index);
+    ASSERT_EQ(network.get_tile_region(tile),
+              to_id<RegionId>(tree.find_part(get_tile_centre(tile))));
   }
 }
 
