@@ -12,4 +12,4 @@ file(GLOB scheduler_sources CONFIGURE_DEPENDS scheduler/*.cpp)
 add_executable(scheduler_benchmark ${scheduler_sources})
 target_include_directories(scheduler_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(scheduler_benchmark PRIVATE
-  CLI11::CLI11 skylease_bounds skylease_scenario skylease_scheduler)
+  CLI11::CLI11 skylease_bounds skylease_protocol skylease_scenario skylease_scheduler)

@@ -5,10 +5,12 @@
 #include <CLI/CLI.hpp>
 #include <boost/lexical_cast.hpp>
 #include <ctime>
+#include <random>
 
 #include "core/errors.hpp"
 #include "percentile.hpp"
 #include "plan_quality.hpp"
+#include "protocol/rows.hpp"
 #include "scenario/scenario.hpp"
 #include "support/planner_driver.hpp"
 #include "workload.hpp"
@@ -31,6 +33,7 @@ struct Options {
   double changed_percent = 5;
   std::size_t storm_user_count = 40'000;
   bool skips_bounds = false;
+  bool skips_failover = false;
 };
 
 template <typename Function>
@@ -57,7 +60,6 @@ struct PassStatistics {
 
   void print_times(std::string_view name) const {
     const std::size_t count = total_ms.size();
-    if (count == 0) return;
     fmt::print(
         "{:<20} p50 {:.1f}, p99 {:.1f} ms (n = {}); mean: inputs {:.1f}, begin_epoch {:.1f}, "
         "run_pass {:.1f} ms, {} users planned, {} lease changes\n",
@@ -74,7 +76,9 @@ class Benchmark {
         network_(make_network(scenario, world_)),
         epoch_(get_epoch(scenario.run.warmup)),
         workload_(world_, network_, epoch_),
-        planner_(network_, scenario.tunables, get_policy(options.policy), RegionId{}, epoch_) {}
+        tunables_(scenario.tunables) {
+    start_planner();
+  }
 
   void measure_cold_start() {
     std::vector<ServiceTerms> terms;
@@ -83,23 +87,25 @@ class Benchmark {
     }
     const double input_ms = measure_cpu_ms([&] {
       for (const TerminalReport& report : workload_.get_reports()) {
-        planner_.add_user(report, version_, {}, terms[to_index(report.user)], UserPhase::admitted);
+        planner_->add_user(report, version_, {}, terms[to_index(report.user)], UserPhase::admitted);
       }
     });
     PassStatistics statistics;
     run_pass(input_ms, Priority::review, statistics);
-    statistics.print_times("cold start");
+    finish_phase("cold start", statistics);
   }
 
   /// Runs the scenario's own demand in real time, and judges the last plan.
   void measure_steady_state() {
     PassStatistics statistics;
     for (int second = 0; second < options_.steady_duration_s; ++second) run_second(statistics);
-    statistics.print_times("scenario's demand");
+    finish_phase("scenario's demand", statistics);
     fmt::print(
         "link changes         {:.3f} links added per user-minute\n",
         statistics.added_link_count * 60.0 / options_.steady_duration_s / world_.get_user_count());
-    if (!options_.skips_bounds) print_plan_quality(sample_plan(planner_, world_, network_, epoch_));
+    if (!options_.skips_bounds)
+      print_plan_quality(
+          sample_plan(*planner_, world_, network_, epoch_, tunables_.fade_margin_db));
   }
 
   void measure_churn() {
@@ -110,7 +116,7 @@ class Benchmark {
       run_epoch(workload_.force_demand_changes(changed_count), count % epochs_per_second == 0,
                 statistics);
     }
-    statistics.print_times(fmt::format("{}% changed", options_.changed_percent));
+    finish_phase(fmt::format("{}% changed", options_.changed_percent), statistics);
   }
 
   void measure_storms() {
@@ -121,18 +127,58 @@ class Benchmark {
       run_second(recovery);
       run_pass(apply_reports(make_storm_reports()), Priority::lost_link, statistics);
     }
-    statistics.print_times("storm");
+    finish_phase("storm", statistics);
+  }
+
+  /// A new leader loads the users from its ledger, adopts their leases and plans each user once.
+  /// Neither the ledger nor an access node has the users in order.
+  void measure_failover() {
+    std::vector<std::pair<TerminalReport, ServiceTerms>> ledger;
+    for (const TerminalReport& report : workload_.get_reports()) {
+      ledger.emplace_back(report, planner_->find_user(report.user)->terms);
+    }
+    std::ranges::shuffle(ledger, std::mt19937_64(version_));
+    std::vector<std::vector<UserLease>> leases(network_.get_access_node_count());
+    for (const TerminalReport& report : workload_.get_reports()) {
+      for (const PlannedLink& link : planner_->find_user(report.user)->links) {
+        leases[to_index(link.node)].push_back({report.user, link.lease});
+      }
+    }
+    planner_.reset();
+    const double input_ms = measure_cpu_ms([&] {
+      start_planner();
+      for (const auto& [report, terms] : ledger) {
+        planner_->add_user(report, 0, {}, terms, UserPhase::admitted);
+      }
+      for (std::uint32_t index = 0; index < leases.size(); ++index) {
+        planner_->connect_node(to_id<AccessNodeId>(index), leases[index]);
+      }
+    });
+    PassStatistics statistics;
+    run_pass(input_ms, Priority::review, statistics);
+    finish_phase("failover", statistics);
   }
 
  private:
+  void start_planner() {
+    planner_ = std::make_unique<Planner>(network_, tunables_, get_policy(options_.policy),
+                                         RegionId{}, epoch_);
+  }
+
+  void finish_phase(std::string_view name, const PassStatistics& statistics) const {
+    if (statistics.total_ms.empty()) return;
+    statistics.print_times(name);
+    check_plan(*planner_, world_, network_, epoch_, lease_digest_);
+  }
+
   double apply_reports(const std::vector<TerminalReport>& reports) {
     ++version_;
     return measure_cpu_ms([&] {
       constexpr std::size_t reports_per_datagram = 48;
       for (std::span remaining(reports); !remaining.empty();) {
         const auto batch = remaining.first(std::min(reports_per_datagram, remaining.size()));
-        planner_.prefetch_users(batch);
-        for (const TerminalReport& report : batch) planner_.apply_report(report, version_, {});
+        planner_->prefetch_users(batch);
+        for (const TerminalReport& report : batch) planner_->apply_report(report, version_, {});
         remaining = remaining.subspan(batch.size());
       }
     });
@@ -156,15 +202,18 @@ class Benchmark {
   void run_pass(double input_ms, Priority lowest_priority, PassStatistics& statistics) {
     const double begin_ms = measure_cpu_ms([&] {
       if (lowest_priority != Priority::review) return;
-      planner_.begin_epoch(epoch_);
-      connect_needed_nodes(planner_, network_, [](AccessNodeId) { return std::span<UserLease>(); });
+      planner_->begin_epoch(epoch_);
+      connect_needed_nodes(*planner_, network_,
+                           [](AccessNodeId) { return std::span<UserLease>(); });
     });
     PassResult result;
     const double plan_ms =
-        measure_cpu_ms([&] { result = planner_.run_pass([] { return false; }, lowest_priority); });
-    deliver_changes(planner_, network_, result.pass, [&](AccessNodeId, const LeaseChange& change) {
+        measure_cpu_ms([&] { result = planner_->run_pass([] { return false; }, lowest_priority); });
+    deliver_changes(*planner_, network_, result.pass, [&](AccessNodeId, const LeaseChange& change) {
       ++statistics.lease_change_count;
       statistics.added_link_count += change.before ? 0 : 1;
+      if (change.before) lease_digest_ -= hash_lease({change.user, *change.before});
+      if (change.after) lease_digest_ += hash_lease({change.user, *change.after});
     });
     statistics.total_ms.push_back(input_ms + begin_ms + plan_ms);
     statistics.input_ms += input_ms;
@@ -177,7 +226,7 @@ class Benchmark {
   std::vector<TerminalReport> make_storm_reports() {
     std::vector<std::pair<std::size_t, std::uint32_t>> nodes_by_load;
     for (std::uint32_t index = 0; index < network_.get_access_node_count(); ++index) {
-      nodes_by_load.emplace_back(planner_.get_node(to_id<AccessNodeId>(index)).get_lease_count(),
+      nodes_by_load.emplace_back(planner_->get_node(to_id<AccessNodeId>(index)).get_lease_count(),
                                  index);
     }
     std::ranges::sort(nodes_by_load, std::greater());
@@ -188,7 +237,7 @@ class Benchmark {
       for (const TerminalReport& report : workload_.get_reports()) {
         if (lease_count == 0 || reports.size() == options_.storm_user_count) return reports;
         if (has_reported[to_index(report.user)] ||
-            !find_link(planner_.find_user(report.user)->links, node)) {
+            !find_link(planner_->find_user(report.user)->links, node)) {
           continue;
         }
         has_reported[to_index(report.user)] = true;
@@ -203,7 +252,10 @@ class Benchmark {
   Network network_;
   Epoch epoch_;
   Workload workload_;
-  Planner planner_;
+  const Tunables& tunables_;
+  std::unique_ptr<Planner> planner_;
+  /// The sum of the hashes of the leases that the access nodes have.
+  std::uint64_t lease_digest_ = 0;
   std::uint64_t version_ = 1;
 };
 
@@ -241,6 +293,7 @@ void run_benchmark(const Options& options) {
   benchmark.measure_steady_state();
   benchmark.measure_storms();
   benchmark.measure_churn();
+  if (!options.skips_failover) benchmark.measure_failover();
 }
 
 int run_command_line(int argument_count, char** arguments) {
@@ -263,6 +316,7 @@ int run_command_line(int argument_count, char** arguments) {
       ->check(CLI::Range(0.0, 100.0));
   app.add_option("--storm-users", options.storm_user_count, "Users that lose a link at once");
   app.add_flag("--no-bounds", options.skips_bounds, "Measure speed only");
+  app.add_flag("--no-failover", options.skips_failover, "Skip the last phase");
   CLI11_PARSE(app, argument_count, arguments);
   run_benchmark(options);
   return 0;

@@ -13,11 +13,18 @@ struct PlanSample {
   bounds::AllocationProblem true_problem;
   /// With the modulations that hold throughout the planner's view, at the reported losses.
   bounds::AllocationProblem safe_problem;
+  /// The same with `fade_margin_db` on every user that has a minimum.
+  bounds::AllocationProblem margin_problem;
 };
 
 /// Water-fills the leases planned in `epoch`, on the true channel of the epoch that they are for.
 PlanSample sample_plan(const scheduler::Planner& planner, const World& world,
-                       const Network& network, Epoch epoch);
+                       const Network& network, Epoch epoch, double fade_margin_db);
+
+/// Prints how many users the plan fails on the true channel. Throws `std::logic_error` if floors
+/// exceed a beam, or if the hashes of the planned leases do not sum to `lease_digest`.
+void check_plan(const scheduler::Planner& planner, const World& world, const Network& network,
+                Epoch epoch, std::uint64_t lease_digest);
 
 /// Computes the bounds and prints them beside what the plan achieves.
 void print_plan_quality(const PlanSample& sample);
