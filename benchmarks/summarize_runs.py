@@ -1,4 +1,8 @@
-"""Prints one line per run: the headline figures and their guards."""
+"""Prints one line per run: the headline figures and their guards.
+
+A cause's restore times are those of minimums, then of best effort. `storm_late` counts the late
+users of the largest storms by a failure and by a setting. Older reports have neither.
+"""
 
 import argparse
 import json
@@ -20,12 +24,24 @@ def summarize_run(directory: Path) -> str:
         for traffic_class in ("min_rate", "best_effort")
         for cause in ("unplanned", "unplanned_with_controller_fault")
     )
+    causes = " ".join(
+        f"{cause}=" + ",".join(
+            format_tail(times[cause]) for times in report["unplanned_restore_ms"].values()
+        )
+        for cause in report.get("unplanned_restore_ms", {}).get("min_rate", ())
+    )
+    late_users = "/".join(
+        str(storm.get("late_users", "-")) for storm in report["largest_storms"].values()
+    )
     cores = report["cpu_cores"]
     return (
         f"{report['scenario']} seed={report['seed']} valid={report['valid']}"
         f" violations={sum(report['violations'].values())}"
         f" availability={report['min_rate_availability']:.5%}"
         f" admitted={report['admissions']['admitted']} restore={restores}"
+        f" {causes} storm_late={late_users}"
+        f" gapless={report['min_rate_handovers']['gapless_share']:.4%}"
+        f" wait_p99={report['best_effort_wait_ms']['p99']:.0f}"
         f" failover={format_tail(report['failover_ms'])}"
         f" planning_p99={report['epoch_compute_ms']['p99']:.1f} missed={report['missed_epochs']}"
         f" gbps={report['traffic']['delivered_gbps']:.0f}"

@@ -33,10 +33,10 @@ Report make_distribution(std::vector<Duration> samples) {
           {"max", get_percentile_ms(1000)}};
 }
 
-std::vector<Duration> get_restore_times(const ServiceMeasures& service,
-                                        ServiceMeasures::RestoreKey key) {
-  const auto entry = service.restore_times.find(key);
-  return entry == service.restore_times.end() ? std::vector<Duration>() : entry->second;
+template <typename SampleMap>
+std::vector<Duration> get_samples(const SampleMap& samples, typename SampleMap::key_type key) {
+  const auto entry = samples.find(key);
+  return entry == samples.end() ? std::vector<Duration>() : entry->second;
 }
 
 /// Samples of `infinite_time` are counted apart, as `never`.
@@ -49,12 +49,22 @@ Report make_recovery_distribution(std::vector<Duration> times) {
 
 Report make_restore_times(const ServiceMeasures& service, TrafficClass traffic_class) {
   const auto make_entry = [&](DropKind kind) {
-    return make_recovery_distribution(get_restore_times(service, {traffic_class, kind}));
+    return make_recovery_distribution(get_samples(service.restore_times, {traffic_class, kind}));
   };
   return {
       {"planned", make_entry(DropKind::planned)},
       {"unplanned", make_entry(DropKind::unplanned)},
       {"unplanned_with_controller_fault", make_entry(DropKind::unplanned_with_controller_fault)}};
+}
+
+Report make_unplanned_restore_times(const ServiceMeasures& service, TrafficClass traffic_class) {
+  const auto make_entry = [&](DropCause cause) {
+    return make_recovery_distribution(
+        get_samples(service.unplanned_restore_times, {traffic_class, cause}));
+  };
+  return {{"kill_or_pause", make_entry(DropCause::kill_or_pause)},
+          {"cut", make_entry(DropCause::cut)},
+          {"signal", make_entry(DropCause::signal)}};
 }
 
 void add_run(const RunContext& context, const Findings& findings, Report& report) {
@@ -176,7 +186,11 @@ void add_availability(const ServiceMeasures& service, Report& report) {
 void add_restores(const ServiceMeasures& service, Report& report) {
   report["restore_ms"] = {{"min_rate", make_restore_times(service, TrafficClass::min_rate)},
                           {"best_effort", make_restore_times(service, TrafficClass::best_effort)}};
-  const auto handovers = get_restore_times(service, {TrafficClass::min_rate, DropKind::planned});
+  report["unplanned_restore_ms"] = {
+      {"min_rate", make_unplanned_restore_times(service, TrafficClass::min_rate)},
+      {"best_effort", make_unplanned_restore_times(service, TrafficClass::best_effort)}};
+  const auto handovers =
+      get_samples(service.restore_times, {TrafficClass::min_rate, DropKind::planned});
   const std::size_t gap_count = handovers.size() - std::ranges::count(handovers, Duration(0));
   report["min_rate_handovers"] = {
       {"count", handovers.size()},
@@ -186,24 +200,25 @@ void add_restores(const ServiceMeasures& service, Report& report) {
   report["best_effort_wait_ms"] = make_distribution(service.best_effort_waits);
 }
 
-Report make_storm(const RunContext& context, const ServiceMeasures& service, const Storm& storm) {
-  Report entry = {{"users", service.storm_sizes.at(storm)},
+Report make_storm(const RunContext& context, const Storm& storm, const StormMeasures& measures) {
+  Report entry = {{"users", measures.user_count},
+                  {"late_users", measures.late_user_count},
                   {"satellite", context.network.get_access_node_name(storm.satellite)},
                   {"time_ms", to_milliseconds(storm.time)}};
   if (!storm.by_setting) {
-    entry["recovery_ms"] = make_recovery_distribution(service.storm_recovery_times.at(storm));
+    entry["recovery_ms"] = make_recovery_distribution(measures.recovery_times);
   }
   return entry;
 }
 
 Report make_largest_storm(const RunContext& context, const ServiceMeasures& service,
                           bool by_setting) {
-  Report largest = {{"users", 0}};
+  Report largest = {{"users", 0}, {"late_users", 0}};
   std::uint64_t largest_size = 0;
-  for (const auto& [storm, size] : service.storm_sizes) {
-    if (storm.by_setting != by_setting || size <= largest_size) continue;
-    largest_size = size;
-    largest = make_storm(context, service, storm);
+  for (const auto& [storm, measures] : service.storms) {
+    if (storm.by_setting != by_setting || measures.user_count <= largest_size) continue;
+    largest_size = measures.user_count;
+    largest = make_storm(context, storm, measures);
   }
   return largest;
 }
@@ -215,9 +230,13 @@ void add_storms(const RunContext& context, const ServiceMeasures& service, Repor
       std::max(failure["users"].get<std::uint64_t>(), setting["users"].get<std::uint64_t>());
   report["largest_storms"] = {{"failure", failure}, {"setting", setting}};
   report["failure_storms"] = Report::array();
-  for (const auto& [storm, times] : service.storm_recovery_times) {
-    report["failure_storms"].push_back(make_storm(context, service, storm));
+  std::uint64_t late_failure_count = 0;
+  std::uint64_t late_setting_count = 0;
+  for (const auto& [storm, measures] : service.storms) {
+    (storm.by_setting ? late_setting_count : late_failure_count) += measures.late_user_count;
+    if (!storm.by_setting) report["failure_storms"].push_back(make_storm(context, storm, measures));
   }
+  report["late_storm_users"] = {{"failure", late_failure_count}, {"setting", late_setting_count}};
 }
 
 void add_control_plane(const RunContext& context, const ControlPlaneMeasures& measures,

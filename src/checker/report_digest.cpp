@@ -77,9 +77,6 @@ std::string format_link_changes(const Report& report) {
 Figures list_service_figures(const Report& report) {
   const Report& admissions = report["admissions"];
   const Report& handovers = report["min_rate_handovers"];
-  const Report& min_rate = report["restore_ms"]["min_rate"];
-  const Report& best_effort = report["restore_ms"]["best_effort"];
-  const Report& failure_storm = report["largest_storms"]["failure"];
   return {
       {"Minimum-rate availability", fmt::format("{:.5f}% ({} minimums, mean {:.0f} kbit/s)",
                                                 100 * get_number(report["min_rate_availability"]),
@@ -94,21 +91,46 @@ Figures list_service_figures(const Report& report) {
       {"Answer time, repeated requests", format_distribution(admissions["repeat_answer_ms"])},
       {"Handovers of minimums", fmt::format("{}, {} with a gap", get_count(handovers["count"]),
                                             get_count(handovers["with_gap"]))},
-      {"Minimum restore, planned", format_distribution(min_rate["planned"])},
-      {"Minimum restore, unplanned", format_distribution(min_rate["unplanned"])},
-      {"Minimum restore, controller fault",
-       format_distribution(min_rate["unplanned_with_controller_fault"])},
-      {"Best-effort restore, planned", format_distribution(best_effort["planned"])},
-      {"Best-effort restore, unplanned", format_distribution(best_effort["unplanned"])},
-      {"Best-effort restore, controller fault",
-       format_distribution(best_effort["unplanned_with_controller_fault"])},
-      {"Best-effort wait", format_distribution(report["best_effort_wait_ms"])},
+  };
+}
+
+Figures list_restore_figures(const Report& report, const std::string& traffic_class,
+                             const std::string& label) {
+  const Report& kinds = report["restore_ms"][traffic_class];
+  const Report& causes = report["unplanned_restore_ms"][traffic_class];
+  return {
+      {label + ", planned", format_distribution(kinds["planned"])},
+      {label + ", unplanned", format_distribution(kinds["unplanned"])},
+      {label + ", controller fault", format_distribution(kinds["unplanned_with_controller_fault"])},
+      {label + ", kills and pauses", format_distribution(causes["kill_or_pause"])},
+      {label + ", cuts", format_distribution(causes["cut"])},
+      {label + ", signal loss", format_distribution(causes["signal"])},
+  };
+}
+
+std::string format_late_users(const Report& storm, std::string_view condition) {
+  if (get_count(storm["users"]) == 0) return "";
+  const std::uint64_t late_count = get_count(storm["late_users"]);
+  return late_count == 0 ? fmt::format("all {}", condition)
+                         : fmt::format("{} not {}", late_count, condition);
+}
+
+Figures list_storm_figures(const Report& report) {
+  const Report& failure = report["largest_storms"]["failure"];
+  const Report& setting = report["largest_storms"]["setting"];
+  return {
       {"Largest storm", fmt::format("{} users by a failure, {} by a setting",
-                                    get_count(report["largest_storms"]["failure"]["users"]),
-                                    get_count(report["largest_storms"]["setting"]["users"]))},
-      {"Recovery from that failure", failure_storm.contains("recovery_ms")
-                                         ? format_distribution(failure_storm["recovery_ms"])
-                                         : ""},
+                                    get_count(failure["users"]), get_count(setting["users"]))},
+      {"Recovery from that failure",
+       failure.contains("recovery_ms") ? format_distribution(failure["recovery_ms"]) : ""},
+      {"Users of that failure", format_late_users(failure, "served again within 2 epochs")},
+      {"Users of that setting", format_late_users(setting, "moved before it")},
+  };
+}
+
+Figures list_traffic_figures(const Report& report) {
+  return {
+      {"Best-effort wait", format_distribution(report["best_effort_wait_ms"])},
       {"Traffic", fmt::format("{:.3f} of {:.3f} Gbit/s delivered, {:.0f} blocks leased per epoch",
                               get_number(report["traffic"]["delivered_gbps"]),
                               get_number(report["traffic"]["offered_gbps"]),
@@ -186,9 +208,13 @@ ReportDigest make_digest(const Report& report) {
       std::max(get_number(report["start_s"]), get_number(report["warmup_s"])));
   digest.invalid_reasons = report["invalid_reasons"].get<std::vector<std::string>>();
   digest.promises = evaluate_promises(report);
-  digest.figures = list_service_figures(report);
-  std::ranges::move(list_control_figures(report), std::back_inserter(digest.figures));
-  std::ranges::move(list_cost_figures(report), std::back_inserter(digest.figures));
+  for (const Figures& figures :
+       {list_service_figures(report), list_restore_figures(report, "min_rate", "Minimum restore"),
+        list_restore_figures(report, "best_effort", "Best-effort restore"),
+        list_storm_figures(report), list_traffic_figures(report), list_control_figures(report),
+        list_cost_figures(report)}) {
+    std::ranges::copy(figures, std::back_inserter(digest.figures));
+  }
   std::erase_if(digest.figures, [](const auto& figure) { return figure.second.empty(); });
 
   if (const auto broken_count = std::ranges::count(digest.promises, false, &PromiseVerdict::kept)) {

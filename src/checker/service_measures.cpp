@@ -9,6 +9,8 @@ namespace {
 
 /// A minimum is restored from the first of this many served epochs in a row.
 constexpr Epoch stable_epochs = 5;
+/// A user of a storm is late if it loses more epochs than this, that of the failure included.
+constexpr Epoch max_storm_lost_epochs = 2;
 constexpr Epoch max_demand_sample_count = 6;
 
 template <typename Key>
@@ -105,27 +107,39 @@ DropKind classify_drop(const UserTimeline& user, const LinkDrop& drop) {
              : DropKind::unplanned;
 }
 
+DropCause find_drop_cause(const RunContext& context, const LinkDrop& drop) {
+  if (context.operating_times[to_index(drop.access_node)].contains(drop.time)) {
+    return DropCause::signal;
+  }
+  return context.connectivity.get_running_times(to_address(drop.access_node)).contains(drop.time)
+             ? DropCause::cut
+             : DropCause::kill_or_pause;
+}
+
 void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                       ServiceMeasures& measures) {
   const TrafficClass traffic_class =
       user.has_minimum() ? TrafficClass::min_rate : TrafficClass::best_effort;
   const auto add_restore = [&](Time start, DropKind kind, const EpochSet& entitled) {
     const Epoch end_epoch = entitled.find_next_span(get_epoch(start))->end;
-    if (const auto time =
-            find_time_to_service(user, start, user.has_minimum() ? stable_epochs : 1, end_epoch)) {
-      measures.restore_times[{traffic_class, kind}].push_back(*time);
-    }
+    const std::optional<Duration> time =
+        find_time_to_service(user, start, user.has_minimum() ? stable_epochs : 1, end_epoch);
+    if (time) measures.restore_times[{traffic_class, kind}].push_back(*time);
+    return time;
   };
   for (const LinkDrop& drop : drops) {
     const Epoch epoch = get_epoch(drop.time);
     if (!drop.carried_units || !is_measured(user, drop.time) || !user.admitted.contains(epoch)) {
       continue;
     }
-    if (user.usable.contains(epoch)) {
-      add_restore(drop.time, classify_drop(user, drop), user.admitted);
-    } else {
+    if (!user.usable.contains(epoch)) {
       ++measures.drops_without_alternative;
+      continue;
     }
+    const auto time = add_restore(drop.time, classify_drop(user, drop), user.admitted);
+    if (!time || drop.planned) continue;
+    const DropCause cause = find_drop_cause(user.context, drop);
+    measures.unplanned_restore_times[{traffic_class, cause}].push_back(*time);
   }
   for (const Epoch epoch : find_handovers(user, drops)) {
     if (user.context.measured_epochs.contains(epoch) && user.usable.contains(epoch)) {
@@ -159,26 +173,36 @@ std::optional<Duration> find_recovery_time(const UserTimeline& user, Time start)
   return end_epoch == user.context.epochs.end ? infinite_time : get_epoch_start(end_epoch) - start;
 }
 
-void measure_links(const UserTimeline& user, const std::vector<LinkDrop>& drops,
-                   ServiceMeasures& measures) {
+void measure_links(const UserTimeline& user, ServiceMeasures& measures) {
   measures.admitted_epochs += (user.admitted & user.context.measured_epochs).get_length();
   for (const LinkRecord& link : user.records.links) {
     measures.added_links += is_measured(user, link.start);
     if (is_measured(user, link.end)) ++measures.ended_links[link.end_reason];
   }
+}
+
+void measure_storms(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                    ServiceMeasures& measures) {
   for (const LinkDrop& drop : drops) {
     if (user.context.network.is_satellite(drop.access_node) && is_measured(user, drop.time) &&
         !user.context.operating_times[to_index(drop.access_node)].contains(drop.time)) {
-      const Storm storm{false, drop.access_node, drop.time};
-      ++measures.storm_sizes[storm];
-      std::vector<Duration>& times = measures.storm_recovery_times[storm];
-      if (const auto time = find_recovery_time(user, drop.time)) times.push_back(*time);
+      StormMeasures& storm = measures.storms[{false, drop.access_node, drop.time}];
+      ++storm.user_count;
+      if (const auto time = find_recovery_time(user, drop.time)) {
+        storm.recovery_times.push_back(*time);
+        const Time deadline = get_epoch_start(get_epoch(drop.time) + max_storm_lost_epochs);
+        storm.late_user_count += *time > deadline - drop.time;
+      }
     }
   }
-  for (const auto [satellite, epoch] : find_settings(user)) {
-    if (user.context.measured_epochs.contains(epoch)) {
-      ++measures.storm_sizes[{true, satellite, get_epoch_start(epoch)}];
-    }
+  for (const Setting& setting : find_settings(user)) {
+    if (!user.context.measured_epochs.contains(setting.epoch)) continue;
+    const Time time = get_epoch_start(setting.epoch);
+    StormMeasures& storm = measures.storms[{true, setting.satellite, time}];
+    ++storm.user_count;
+    storm.late_user_count += std::ranges::any_of(drops, [&](const LinkDrop& drop) {
+      return drop.access_node == setting.satellite && drop.time == time;
+    });
   }
 }
 
@@ -298,7 +322,8 @@ void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkD
     measure_waits(user, *this);
   }
   measure_restores(user, drops, *this);
-  measure_links(user, drops, *this);
+  measure_links(user, *this);
+  measure_storms(user, drops, *this);
   measure_traffic(user, *this);
   unserved_users_at_end += is_unserved_at_end(user);
 }
@@ -314,8 +339,11 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   for (std::size_t index = 0; index < demand_samples.size(); ++index) {
     merge_samples(other.demand_samples[index].rates_bps, demand_samples[index].rates_bps);
   }
-  for (const auto& [storm, times] : other.storm_recovery_times) {
-    merge_samples(times, storm_recovery_times[storm]);
+  for (const auto& [storm, part] : other.storms) {
+    StormMeasures& total = storms[storm];
+    total.user_count += part.user_count;
+    total.late_user_count += part.late_user_count;
+    merge_samples(part.recovery_times, total.recovery_times);
   }
   merge_samples(other.user_rates_bps, user_rates_bps);
   merge_samples(other.answer_times, answer_times);
@@ -323,9 +351,11 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   max_requests_per_answer = std::max(max_requests_per_answer, other.max_requests_per_answer);
   merge_counts(other.lost_epochs_by_cause, lost_epochs_by_cause);
   for (const auto& [key, times] : other.restore_times) merge_samples(times, restore_times[key]);
+  for (const auto& [key, times] : other.unplanned_restore_times) {
+    merge_samples(times, unplanned_restore_times[key]);
+  }
   drops_without_alternative += other.drops_without_alternative;
   merge_samples(other.best_effort_waits, best_effort_waits);
-  merge_counts(other.storm_sizes, storm_sizes);
   unserved_users_at_end += other.unserved_users_at_end;
   admitted_epochs += other.admitted_epochs;
   added_links += other.added_links;

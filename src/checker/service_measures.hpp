@@ -45,6 +45,8 @@ struct PopulationMeasures {
 
 enum class TrafficClass : std::uint8_t { min_rate, best_effort };
 enum class DropKind : std::uint8_t { planned, unplanned, unplanned_with_controller_fault };
+/// What made the access node of an unplanned drop unusable.
+enum class DropCause : std::uint8_t { kill_or_pause, cut, signal };
 
 struct Storm {
   bool by_setting = false;  ///< Otherwise by a failure.
@@ -52,6 +54,14 @@ struct Storm {
   Time time{};
 
   auto operator<=>(const Storm&) const = default;
+};
+
+struct StormMeasures {
+  std::uint64_t user_count = 0;
+  /// Users who lost more than two epochs to a failure, or still held the link at a setting.
+  std::uint64_t late_user_count = 0;
+  /// For a failure. `infinite_time` stands for a user who never recovered.
+  std::vector<Duration> recovery_times;
 };
 
 struct RegionMeasures {
@@ -66,8 +76,6 @@ struct DemandSample {
 };
 
 struct ServiceMeasures {
-  using RestoreKey = std::pair<TrafficClass, DropKind>;
-
   explicit ServiceMeasures(const RunContext& context);
 
   void add_user(const UserTimeline& user, const std::vector<LinkDrop>& drops);
@@ -82,12 +90,11 @@ struct ServiceMeasures {
 
   std::map<OutageCause, std::uint64_t> lost_epochs_by_cause;
   /// `infinite_time` stands for a user who never recovered.
-  std::map<RestoreKey, std::vector<Duration>> restore_times;
+  std::map<std::pair<TrafficClass, DropKind>, std::vector<Duration>> restore_times;
+  std::map<std::pair<TrafficClass, DropCause>, std::vector<Duration>> unplanned_restore_times;
   std::uint64_t drops_without_alternative = 0;
   std::vector<Duration> best_effort_waits;
-  std::map<Storm, std::uint64_t> storm_sizes;
-  /// For storms by a failure, as in `restore_times`.
-  std::map<Storm, std::vector<Duration>> storm_recovery_times;
+  std::map<Storm, StormMeasures> storms;
   /// Excludes suspended minimums, which `check_spare_capacity` evaluates.
   std::uint64_t unserved_users_at_end = 0;
 

@@ -62,6 +62,19 @@ TEST_F(MeasuresTest, UserWhoNeverRecoversFromADropWithAControllerFaultIsCounted)
   EXPECT_EQ(restores["unplanned"]["never"], 0);
 }
 
+TEST_F(MeasuresTest, UnplannedRestoreTimesAreSplitByCause) {
+  plant_cell_kill(min_rate_bps, 102);
+  grants.back().end_epoch = 204;
+  add_fault("kill", Role::controller, 0, 10'050ms);
+  add_link(0, cell_b, 9s);
+  add_fault("cut", Role::access_node, cell_b, 20'050ms);
+  add_grant(0, cell_c, {204, end_epoch});
+  const nlohmann::json restores = get_report()["unplanned_restore_ms"]["min_rate"];
+  EXPECT_EQ(restores["kill_or_pause"]["max"], 150);
+  EXPECT_EQ(restores["cut"]["p50"], 350);
+  EXPECT_EQ(restores["signal"]["count"], 0);
+}
+
 TEST_F(MeasuresTest, GapOfAHandoverIsAPlannedRestoreTime) {
   admit_user(0, min_rate_bps);
   add_grant(0, cell_a, {10, 100});

@@ -51,6 +51,7 @@ TEST_F(SatelliteTest, SettingOfAHeldLinkIsAPlannedDrop) {
   EXPECT_EQ(report["restore_ms"]["min_rate"]["planned"]["count"], 1);
   EXPECT_EQ(report["restore_ms"]["min_rate"]["planned"]["max"], 300);
   EXPECT_EQ(report["largest_storms"]["setting"]["users"], 2);
+  EXPECT_EQ(report["largest_storms"]["setting"]["late_users"], 1);
   EXPECT_EQ(report["largest_storms"]["failure"]["users"], 0);
 }
 
@@ -68,6 +69,14 @@ TEST_F(SatelliteTest, StormEndsWhenTheLastUserWithDemandHasAWorkingGrant) {
   add_grant(1, first_cell, {54, end_epoch}, min_rate_units);
   EXPECT_EQ(get_report()["failure_storms"][0]["recovery_ms"],
             R"({"count": 2, "p50": 0, "p99": 350, "p999": 350, "max": 350, "never": 1})"_json);
+}
+
+TEST_F(SatelliteTest, UserOfAFailureIsLateIfItLosesMoreThanTwoEpochs) {
+  for (const int user : {0, 1}) admit_user(user, min_rate_bps, 1s, satellite);
+  add_fault("kill", Role::access_node, satellite, 5050ms);
+  add_grant(0, first_cell, {52, end_epoch});
+  add_grant(1, first_cell, {53, end_epoch}, min_rate_units);
+  EXPECT_EQ(get_report()["late_storm_users"], R"({"failure": 1, "setting": 0})"_json);
 }
 
 TEST_F(SatelliteTest, GrantWorksOnlyAtAModulationThatTheTrueChannelSupports) {
