@@ -1,16 +1,21 @@
 #include "access_node/announcer.hpp"
 
 #include <algorithm>
+#include <iterator>
+#include <utility>
 
 namespace skylease::access_node {
 namespace {
 
+/// A session without links is discarded after this many epochs without a reply.
 constexpr int reply_timeout_epochs = 24;
+/// A host acknowledges every 5 maps, and at once after the retransmission timeout of 950 ms.
+constexpr std::size_t max_unacknowledged_maps = 15;
+constexpr Epoch probe_interval_epochs = 2;
 /// A younger segment can have crossed the host's `map_overdue` in flight.
 constexpr Duration min_repeat_age = 15ms;
 /// Maps continue after the last removal, so that the host learns of a cut that preceded it.
 constexpr int linger_epochs = 3;
-constexpr std::size_t max_backlog_segments = 8192;
 /// The tags and the length of one element of `GrantMap.terms`, beyond its own size.
 constexpr std::size_t term_overhead_bytes = 2;
 
@@ -26,27 +31,38 @@ void Announcer::HostSession::close() {
   stream = ReliableStream(radio_stream_timeouts);
   mode = Mode::silent;
   epochs_since_reply = 0;
+  map_end_sequences.clear();
+  withheld_changes.clear();
+}
+
+std::size_t Announcer::HostSession::count_unacknowledged_maps() {
+  if (map_end_sequences.empty()) return 0;
+  const std::uint64_t acknowledged = map_end_sequences.back() - stream.get_backlog();
+  std::erase_if(map_end_sequences,
+                [&](std::uint64_t sequence) { return sequence <= acknowledged; });
+  return map_end_sequences.size();
 }
 
 void Announcer::announce_epoch(Epoch epoch, Mode mode, std::span<const GrantChange> changes) {
   count_links(changes);
   std::vector<GrantChange> all_links;
   for (auto& [host, session] : hosts_) {
-    if (++session.epochs_since_reply > reply_timeout_epochs ||
-        session.stream.get_backlog() > max_backlog_segments || mode == Mode::silent) {
+    const bool has_links = !session.link_counts.empty();
+    if ((++session.epochs_since_reply > reply_timeout_epochs && !has_links) ||
+        mode == Mode::silent) {
       session.close();
     }
-    const bool has_links = !session.link_counts.empty();
     if (session.mode != Mode::silent) {
       session.mode = mode;
-      enqueue_map(session, epoch, select_changes(changes, host));
+      continue_session(session, epoch, select_changes(changes, host));
     } else if (has_links && mode != Mode::silent) {
       session.open(epoch, mode);
       ++session_count_;
       if (all_links.empty()) all_links = placement_.list_links();
       enqueue_map(session, epoch, select_changes(all_links, host));
     }
-    session.epochs_without_links = has_links ? 0 : session.epochs_without_links + 1;
+    const bool host_has_links = has_links || !session.withheld_changes.empty();
+    session.epochs_without_links = host_has_links ? 0 : session.epochs_without_links + 1;
     const bool is_conclusive = mode == Mode::serving || mode == Mode::no_gateway;
     if (session.epochs_without_links > linger_epochs && is_conclusive) session.mode = Mode::silent;
     send_segments(host, session);
@@ -75,6 +91,23 @@ std::span<const GrantChange> Announcer::select_changes(std::span<const GrantChan
           std::ranges::upper_bound(changes, host, {}, get_host)};
 }
 
+void Announcer::continue_session(HostSession& session, Epoch epoch,
+                                 std::span<const GrantChange> changes) {
+  std::vector<GrantChange> merged;
+  if (!session.withheld_changes.empty()) {
+    // Of two changes of one user, `set_union` keeps the one in its first range.
+    std::ranges::set_union(changes, std::exchange(session.withheld_changes, {}),
+                           std::back_inserter(merged), {}, &GrantChange::user, &GrantChange::user);
+    changes = merged;
+  }
+  if (session.count_unacknowledged_maps() < max_unacknowledged_maps) {
+    return enqueue_map(session, epoch, changes);
+  }
+  session.withheld_changes.assign(changes.begin(), changes.end());
+  ++withheld_map_count_;
+  if (epoch % probe_interval_epochs == 0) session.stream.repeat_last_segment();
+}
+
 void Announcer::enqueue_map(HostSession& session, Epoch epoch,
                             std::span<const GrantChange> changes) {
   const bool no_gateway = session.mode == Mode::no_gateway;
@@ -86,9 +119,10 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
     part.set_no_gateway(no_gateway);
     part.set_probe_missed(session.mode == Mode::probe_missed);
     part.set_gateway_overdue(session.mode == Mode::gateway_overdue);
-    session.stream.enqueue_payload(part.SerializeAsString());
+    const std::uint64_t sequence = session.stream.enqueue_payload(part.SerializeAsString());
     part.Clear();
     byte_count = 0;
+    return sequence;
   };
   const auto add_term = [&](RegionId region) {
     if (std::ranges::count(part.terms(), to_index(region), &wire::RegionTerm::region) > 0) return;
@@ -117,7 +151,7 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
   }
   part.set_complete(true);
   part.set_shortage(shortage_);
-  enqueue_part();
+  session.map_end_sequences.push_back(enqueue_part());
 }
 
 void Announcer::send_segments(TerminalHostId host, HostSession& session) {
@@ -154,6 +188,7 @@ void Announcer::add_metrics(Metrics& metrics) const {
   metrics["announced_grants_total"] = grant_count_;
   metrics["announced_ranges_total"] = range_count_;
   metrics["map_sessions_total"] = session_count_;
+  metrics["withheld_maps_total"] = withheld_map_count_;
   metrics["no_gateway_maps_total"] = no_gateway_map_count_;
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <span>
+#include <vector>
 
 #include "access_node/identity.hpp"
 #include "access_node/placement.hpp"
@@ -11,7 +12,9 @@
 
 namespace skylease::access_node {
 
-/// Sends each terminal host its stream of grant maps.
+/// Sends each terminal host its stream of grant maps. A host that is far behind gets no further
+/// maps until it acknowledges, and then one map with the current state of each link that has
+/// changed.
 class Announcer {
  public:
   using TermGetter = std::function<Term(RegionId)>;
@@ -35,6 +38,8 @@ class Announcer {
   struct HostSession {
     void open(Epoch first_epoch, Mode first_mode);
     void close();
+    /// Returns the number of maps that the host has not acknowledged in full.
+    std::size_t count_unacknowledged_maps();
 
     ReliableStream stream{radio_stream_timeouts};
     Epoch session = 0;
@@ -43,11 +48,14 @@ class Announcer {
     int epochs_since_reply = 0;
     int epochs_without_links = 0;
     boost::container::flat_map<RegionId, int> link_counts;
+    std::vector<std::uint64_t> map_end_sequences;  ///< Of recent maps, ascending.
+    std::vector<GrantChange> withheld_changes;     ///< In ascending order of users.
   };
 
   void count_links(std::span<const GrantChange> changes);
   std::span<const GrantChange> select_changes(std::span<const GrantChange> changes,
                                               TerminalHostId host) const;
+  void continue_session(HostSession& session, Epoch epoch, std::span<const GrantChange> changes);
   void enqueue_map(HostSession& session, Epoch epoch, std::span<const GrantChange> changes);
   void send_segments(TerminalHostId host, HostSession& session);
 
@@ -59,6 +67,7 @@ class Announcer {
   std::uint64_t grant_count_ = 0;
   std::uint64_t range_count_ = 0;
   std::uint64_t session_count_ = 0;
+  std::uint64_t withheld_map_count_ = 0;
   std::uint64_t no_gateway_map_count_ = 0;
 };
 

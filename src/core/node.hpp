@@ -50,6 +50,9 @@ class NodeContext {
   virtual Time get_time() = 0;
   /// Reads true time. Only for timestamps that end in the history, never for a decision.
   virtual Time get_record_time() = 0;
+  /// Returns how long the oldest datagram that is not handled yet has waited, including the one in
+  /// `handle_message`. A reply that seems missing can have arrived within this time.
+  virtual Duration get_input_delay() { return Duration::zero(); }
   /// Sends one datagram of at most `max_payload_bytes`. It can be lost, delayed or reordered.
   virtual void send_message(const Envelope& envelope, std::string_view payload) = 0;
   /// Writes complete in order of submission, each once it is synced. After a failed append the

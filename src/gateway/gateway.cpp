@@ -16,6 +16,8 @@ constexpr Duration unsynchronized_request_interval = 20ms;
 constexpr Duration startup_time = 1s;
 constexpr Duration node_request_interval = 2ms;
 constexpr std::size_t min_gateway_peer_count = 5;
+/// The sender of an older message has timed out, so forwarding it would only delay newer ones.
+constexpr Duration max_input_delay = 400ms;
 
 /// Returns the other gateways and, where those are too few to outvote a wrong one, the controllers.
 /// They are shuffled, because neighbours in a network's lists share a zone and its faults.
@@ -46,6 +48,10 @@ class Gateway final : public Node {
         next_request_time_(time_peers_.empty() ? infinite_time : start_time_) {}
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
+    if (context_.get_input_delay() > max_input_delay) {
+      ++expired_count_;
+      return;
+    }
     if (is_relayed(envelope)) {
       context_.send_message(envelope, payload);
       ++forwarded_count_;
@@ -79,6 +85,7 @@ class Gateway final : public Node {
     Metrics metrics = clock_.get_metrics();
     metrics.insert({{"forwarded_messages_total", forwarded_count_},
                     {"forwarded_bytes_total", forwarded_byte_count_},
+                    {"expired_messages_total", expired_count_},
                     {"malformed_messages_total", malformed_count_}});
     return metrics;
   }
@@ -111,6 +118,7 @@ class Gateway final : public Node {
   std::uint64_t request_count_ = 0;
   std::uint64_t forwarded_count_ = 0;
   std::uint64_t forwarded_byte_count_ = 0;
+  std::uint64_t expired_count_ = 0;
   std::uint64_t malformed_count_ = 0;
 };
 

@@ -30,6 +30,10 @@ inline constexpr StreamTimeouts radio_stream_timeouts{2ms, 950ms};
 /// One end of a reliable, ordered, two-way stream of payloads over datagrams. Plans and grant maps
 /// are deltas, so a receiver must not apply one, or its renewal, before all earlier ones. The owner
 /// resynchronises by replacing both ends and sending its full state.
+///
+/// A silent peer is more often overloaded than cut off. A timeout therefore repeats only a few
+/// segments, whose acknowledgement shows what else is missing, and it grows with the measured
+/// delay.
 class ReliableStream {
  public:
   /// The most segments that are in flight, and so the most that a receiver buffers.
@@ -50,6 +54,9 @@ class ReliableStream {
   /// unless they have been repeated several times already.
   void expire_segments(Time time);
 
+  /// Makes the last sent segment due for retransmission.
+  void repeat_last_segment();
+
   /// Returns a segment without a payload.
   wire::StreamSegment make_acknowledgement();
 
@@ -69,12 +76,16 @@ class ReliableStream {
  private:
   struct OutgoingSegment {
     std::string payload;
+    Time first_sent{};
     Time sent{};
     std::uint8_t transmission_count = 0;
     bool received = false;
+    bool repeat_requested = false;
   };
 
   void apply_acknowledgement(const wire::StreamSegment& segment);
+  void mark_received(OutgoingSegment& outgoing);
+  void measure_delay(Time now);
   bool is_retransmission_due(std::size_t index, Time now) const;
 
   StreamTimeouts timeouts_;
@@ -85,6 +96,10 @@ class ReliableStream {
   std::uint64_t highest_received_sequence_ = 0;  ///< By the peer.
   std::size_t sent_count_ = 0;
   std::size_t poll_index_ = 0;
+  /// The first transmission of the newest segment that was acknowledged since the last poll.
+  std::optional<Time> sample_start_;
+  Duration previous_sample_{};
+  Duration timeout_extension_{};
 
   std::map<std::uint64_t, std::string> out_of_order_;
   std::uint64_t delivered_sequence_ = 0;

@@ -85,6 +85,7 @@ void NodeLoop::run_node(Node& node, TerminalStore* store) {
 
     const Time drain_time = get_record_time();
     const bool is_socket_empty = !ready.socket || transport.drain_socket(drain_time);
+    if (is_socket_empty) socket_empty_time_ = drain_time;
     deliver_messages(node, get_record_time());
 
     const Time now = get_record_time();
@@ -141,9 +142,17 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
           .launcher = descriptors[3].revents != 0};
 }
 
+// An arrival time is from the sender's clock, so it must not move `input_time_` back.
+void NodeLoop::advance_input_time() {
+  input_time_ =
+      std::clamp(resources_.transport.get_next_arrival(), input_time_, socket_empty_time_);
+}
+
 void NodeLoop::deliver_messages(Node& node, Time now) {
+  advance_input_time();
   while (const std::optional<ReceivedMessage> message = resources_.transport.take_message(now)) {
     node.handle_message(message->envelope, message->payload);
+    advance_input_time();
     if (get_record_time() - now >= delivery_slice) return;
   }
 }

@@ -37,6 +37,7 @@ class NodeLoop final : public NodeContext {
 
   Time get_time() override { return get_record_time() + clock_offset_; }
   Time get_record_time() override { return resources_.clock.get_time(); }
+  Duration get_input_delay() override { return get_record_time() - input_time_; }
   void send_message(const Envelope& envelope, std::string_view payload) override;
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
@@ -51,6 +52,7 @@ class NodeLoop final : public NodeContext {
   };
 
   Readiness wait_for_events(const Node& node);
+  void advance_input_time();
   void deliver_messages(Node& node, Time now);
   void trim_heap_if_due(const Node& node, Time now);
   void flush_output();
@@ -67,6 +69,8 @@ class NodeLoop final : public NodeContext {
   Random random_;
   Time next_trim_time_ =
       from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
+  Time socket_empty_time_ = get_record_time();
+  Time input_time_ = socket_empty_time_;  ///< All datagrams that arrived earlier are handled.
   bool is_stopping_ = false;
   bool is_draining_ = false;
   bool is_receiving_burst_ = false;

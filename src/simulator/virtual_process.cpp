@@ -69,7 +69,8 @@ Time VirtualProcess::get_next_event_time() const {
 void VirtualProcess::run_until(Time end) {
   for (Time time = get_next_event_time(); time < end; time = get_next_event_time()) {
     now_ = std::max(now_, time);  // Events are overdue after a pause.
-    if (time == get_next_arrival()) {
+    oldest_arrival_ = get_next_arrival();
+    if (time == oldest_arrival_) {
       receive_datagram();
     } else if (time == disk_.get_next_completion()) {
       const auto result = disk_.complete_write(impairments_.get_conditions().disk_full());
@@ -80,6 +81,7 @@ void VirtualProcess::run_until(Time end) {
       fire_timer();
     }
   }
+  oldest_arrival_ = infinite_time;
 }
 
 void VirtualProcess::enqueue_datagram(Datagram datagram) {

@@ -77,6 +77,7 @@ class VirtualProcess final : private NodeContext {
 
   Time get_time() override { return now_ + clock_offset_; }
   Time get_record_time() override { return now_; }
+  Duration get_input_delay() override { return now_ - std::min(now_, oldest_arrival_); }
   void send_message(const Envelope& envelope, std::string_view payload) override;
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
@@ -104,6 +105,7 @@ class VirtualProcess final : private NodeContext {
   bool paused_ = false;
   bool first_start_ = true;
   Time now_;
+  Time oldest_arrival_ = infinite_time;  ///< In the inbox, when the current event began.
   Duration clock_offset_{};
   Time timer_;  ///< The true time of the node's timer, or of its start.
   int immediate_timer_count_ = 0;

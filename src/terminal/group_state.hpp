@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,12 @@ inline constexpr Time initial_time = get_epoch_start(initial_epoch);
 inline constexpr Duration congestion_duration = 1s;
 /// Every access node sends a map within this time.
 inline constexpr Duration lateness_duration = 150ms;
+/// The maps of one epoch arrive together, so they can wait this long on a host that keeps up.
+inline constexpr Duration max_normal_input_delay = 20ms;
+/// A slice of reviews or of uplink rows ends after this time, so that maps do not wait for it.
+inline constexpr Duration max_slice_duration = 2ms;
+/// Reviews and uplinks cause more input, so they get a small share of a host that is behind.
+inline constexpr Duration backlog_slice_pause = 10 * max_slice_duration;
 
 /// A link that an access node offers, with its latest version.
 struct Link {
@@ -142,6 +149,7 @@ struct NodeState {
   /// When maps last stopped, or an uplink through the node last had no receipt.
   Time failure_time = initial_time;
   bool probe_missed = false;
+  Time alert_time = initial_time;  ///< Since when `map_overdue` or `probe_missed` holds.
   bool shortage = false;
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   boost::unordered_flat_set<UserId> users;
@@ -184,6 +192,22 @@ struct GroupState {
   Duration stall_duration{};  ///< The total time for which the host has been behind its timer.
   Time congestion_end = initial_time;
   Time lateness_end = initial_time;
+  Duration input_delay{};
+  /// The users whose recovery has not begun, oldest first, and a flag for each terminal.
+  std::deque<UserId> deferred_recoveries;
+  std::vector<bool> is_recovery_deferred = std::vector<bool>(terminals.size());
+
+  /// All datagrams that arrived before this time have been handled.
+  Time get_input_time() const { return now - input_delay; }
+  bool has_input_backlog() const { return input_delay > max_normal_input_delay; }
+  /// Returns when the next slice of work may start, which is normally after `pause`.
+  Time get_next_slice(Duration pause) const {
+    return context.get_time() + (has_input_backlog() ? backlog_slice_pause : pause);
+  }
+  void defer_recovery(UserId user) {
+    if (!is_recovery_deferred[get_index(user)]) deferred_recoveries.push_back(user);
+    is_recovery_deferred[get_index(user)] = true;
+  }
 
   /// The host was far behind, or many access nodes were silent together. The cause is probably a
   /// shared lack of CPU time, which a reaction of every terminal would prolong.

@@ -63,14 +63,24 @@ void close_grant(GroupState& state, Link& link, Epoch limit_epoch) {
   }
 }
 
-void register_loss(GroupState& state, Terminal& terminal, AccessNodeId node) {
+void add_lost_node(GroupState& state, Terminal& terminal, AccessNodeId node) {
   auto& lost_nodes = terminal.lost_nodes;
   const auto previous = std::ranges::find(lost_nodes, node, &LostNode::node);
   if (previous != lost_nodes.end()) lost_nodes.erase(previous);
   if (lost_nodes.size() == lost_nodes.capacity()) lost_nodes.erase(lost_nodes.begin());
   lost_nodes.push_back({node, state.now});
-  start_recovery(state, terminal);
-  terminal.mark_changed(Priority::urgent);
+}
+
+/// Returns false if the recovery is deferred. Only an idle user's is, and only behind a congestion.
+bool request_recovery(GroupState& state, Terminal& terminal) {
+  const bool is_deferred = terminal.get_required_rate_bps() == 0 &&
+                           (state.is_congested() || !state.deferred_recoveries.empty());
+  if (is_deferred) {
+    state.defer_recovery(terminal.user);
+  } else {
+    start_recovery(state, terminal);
+  }
+  return !is_deferred;
 }
 
 /// Ends a held link, whose units are usable until `end_epoch`.
@@ -91,7 +101,8 @@ void end_link(GroupState& state, Terminal& terminal, Link& link, LinkEndReason r
   const bool is_lost = reason == LinkEndReason::no_signal || reason == LinkEndReason::map_timeout ||
                        reason == LinkEndReason::no_gateway;
   if (!is_lost) return;
-  register_loss(state, terminal, link.node);
+  add_lost_node(state, terminal, link.node);
+  if (request_recovery(state, terminal)) terminal.mark_changed(Priority::urgent);
   ++state.counters.lost_link_count;
 }
 
@@ -267,7 +278,7 @@ bool has_only_silent_links(GroupState& state, const Terminal& terminal) {
 
 void report_links_as_lost(GroupState& state, Terminal& terminal) {
   for (const Link& link : terminal.links) {
-    if (link.held) register_loss(state, terminal, link.node);
+    if (link.held) add_lost_node(state, terminal, link.node);
   }
   terminal.reports_recovery = true;
 }
@@ -276,7 +287,7 @@ void recover_interrupted_links(GroupState& state, Terminal& terminal) {
   const Time previous_review = std::exchange(terminal.last_review, state.now);
   for (const Link& link : terminal.links) {
     if (link.held && state.get_node(link.node).interruption_time > previous_review) {
-      start_recovery(state, terminal);
+      request_recovery(state, terminal);
     }
   }
 }
@@ -284,7 +295,7 @@ void recover_interrupted_links(GroupState& state, Terminal& terminal) {
 void recover_removed_links(GroupState& state, NodeState& node) {
   expire_removals(node, state.now);
   for (const auto& [time, user] : std::exchange(node.removals, {})) {
-    start_recovery(state, state.get_terminal(user));
+    request_recovery(state, state.get_terminal(user));
     state.request_review(user, Priority::routine);
   }
 }

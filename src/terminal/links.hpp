@@ -33,7 +33,7 @@ void drop_unusable_links(GroupState& state, Terminal& terminal);
 void start_recovery(GroupState& state, Terminal& terminal);
 /// True if no held link's node sends maps.
 bool has_only_silent_links(GroupState& state, const Terminal& terminal);
-/// Asks the leader for other links, but keeps the held ones.
+/// Makes the next report ask the leader for other links, but keeps the held ones.
 void report_links_as_lost(GroupState& state, Terminal& terminal);
 /// Starts a recovery if a held link's node stopped serving and returned since the last call.
 void recover_interrupted_links(GroupState& state, Terminal& terminal);

@@ -29,7 +29,7 @@ constexpr int widespread_node_count = 4;
 constexpr Duration congested_map_timeout = 1200ms;
 /// While a map is missing, the host asks for its retransmission this often.
 constexpr Duration repeat_interval = 50ms;
-/// An access node replaces a session after 24 epochs without a reply.
+/// The links of a node that is silent for this long are forgotten.
 constexpr Epoch session_timeout_epochs = 30;
 /// After an interruption, the reviews of the node's terminals are paced.
 constexpr Duration recovery_interval = 10us;
@@ -78,15 +78,13 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
     request_new_session(node, segment);
     return true;
   }
-  if (!session.stream.owes_acknowledgement()) session.first_unacknowledged = state_.now;
+  const bool is_duplicate = segment.segment().sequence() <= session.stream.get_delivered_sequence();
   session.received_epoch = std::max(session.received_epoch, part->map.epoch());
   for (const std::string& payload : session.stream.receive_segment(segment.segment())) {
     if (!part) part = parse_part(payload);  // Only the first payload is that of `segment`.
     apply_part(session, *std::exchange(part, std::nullopt));
   }
-  if (session.stream.owes_urgent_acknowledgement()) {
-    send_acknowledgement(session, false);
-  }
+  schedule_acknowledgement(session, is_duplicate || session.stream.owes_urgent_acknowledgement());
   update_next_deadline(session);
   return true;
 }
@@ -113,22 +111,24 @@ bool MapReceiver::select_session(Session& session, const wire::MapSegment& segme
   return true;
 }
 
+/// A map that waited in this host's queue still shows that its node served.
 bool MapReceiver::is_expired(Epoch epoch) const {
-  return epoch < state_.get_current_epoch() - max_lag_epochs;
+  return epoch < get_epoch(state_.get_input_time()) - max_lag_epochs;
 }
 
-bool MapReceiver::has_widespread_silence() const {
-  int silent_node_count = 0;
-  std::size_t silent_link_count = 0;
+template <typename Predicate>
+bool MapReceiver::is_widespread(Predicate is_affected) const {
+  int affected_node_count = 0;
+  std::size_t affected_link_count = 0;
   std::size_t link_count = 0;
   for (const auto& [node_id, session] : sessions_) {
     const NodeState& node = state_.get_node(node_id);
     link_count += node.users.size();
-    if (!node.is_serving() || !node.map_overdue) continue;
-    ++silent_node_count;
-    silent_link_count += node.users.size();
+    if (node.users.empty() || !is_affected(node)) continue;
+    ++affected_node_count;
+    affected_link_count += node.users.size();
   }
-  return silent_node_count >= widespread_node_count && 4 * silent_link_count >= link_count;
+  return affected_node_count >= widespread_node_count && 4 * affected_link_count >= link_count;
 }
 
 void MapReceiver::handle_timeout(Session& session) {
@@ -146,7 +146,8 @@ void MapReceiver::handle_timeout(Session& session) {
 /// Interrupts the node's service, unless the host is congested. Then the links survive.
 void MapReceiver::handle_silence(NodeState& node, LinkEndReason reason) {
   if (!state_.is_congested()) return interrupt_service(node, reason);
-  if (node.is_serving()) deferred_recoveries_.add_users(node);
+  if (!node.is_serving()) return;
+  for (const UserId user : node.users) state_.defer_recovery(user);
 }
 
 void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
@@ -214,8 +215,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   } else if (map.complete() && !is_expired(map.epoch())) {
     renew_links(session, header);
     resume_service(session, header);
-    set_map_overdue(node, map.gateway_overdue());
-    set_probe_missed(node, map.probe_missed() && !state_.is_congested());
+    set_alerts(session.node, map.gateway_overdue(), map.probe_missed() && !state_.is_congested());
     handle_shortage_flag(state_, session.node, map.shortage());
     if (map.gateway_overdue()) start_recoveries(node);
   }
@@ -254,22 +254,60 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   session.last_map_time = state_.get_running_time();
 }
 
-void MapReceiver::set_map_overdue(NodeState& node, bool overdue) {
-  if (std::exchange(node.map_overdue, overdue) == overdue) return;
-  if (overdue && has_widespread_silence()) state_.note_congestion();
-  review_grants(node);
+void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_missed) {
+  NodeState& node = state_.get_node(node_id);
+  if (node.map_overdue == map_overdue && node.probe_missed == probe_missed) return;
+  if (!node.map_overdue && !node.probe_missed) node.alert_time = state_.now;
+  node.map_overdue = map_overdue;
+  node.probe_missed = probe_missed;
+  alerted_nodes_.push_back(node_id);
 }
 
-void MapReceiver::set_probe_missed(NodeState& node, bool missed) {
-  if (std::exchange(node.probe_missed, missed) != missed) review_grants(node);
+/// A congested host reviews only minimums, and the terminals that have reacted to the alert.
+void MapReceiver::review_alerted_nodes() {
+  const auto is_overdue = [](const NodeState& node) {
+    return node.is_serving() && node.map_overdue;
+  };
+  const auto get_node = std::bind_front(&GroupState::get_node, &state_);
+  if (std::ranges::any_of(alerted_nodes_, is_overdue, get_node) && is_widespread(is_overdue)) {
+    state_.note_congestion();
+  }
+  for (const AccessNodeId node_id : std::exchange(alerted_nodes_, {})) {
+    if (!state_.tunables.restore_leases) return;
+    const NodeState& node = get_node(node_id);
+    for (const UserId user : node.users_with_units) {
+      const Terminal& terminal = state_.get_terminal(user);
+      if (!state_.is_congested() || terminal.admission.terms.min_rate_bps > 0 ||
+          terminal.last_review >= node.alert_time) {
+        state_.request_review(user, Priority::urgent);
+      }
+    }
+  }
 }
 
-void MapReceiver::review_grants(const NodeState& node) {
-  if (!state_.tunables.restore_leases) return;
-  for (const UserId user : node.users_with_units) state_.request_review(user, Priority::urgent);
+/// Behind a backlog even an urgent acknowledgement waits, because later segments can be queued.
+void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
+  if (is_urgent && !state_.has_input_backlog()) return send_acknowledgement(session, false);
+  const Duration offset = acknowledgement_offset + to_index(session.node) * epoch_duration;
+  const Time time = is_urgent
+                        ? state_.now
+                        : get_next_multiple(state_.now - offset, acknowledgement_interval) + offset;
+  session.acknowledgement_time = std::min(session.acknowledgement_time, time);
+  next_acknowledgement_ = std::min(next_acknowledgement_, time);
+}
+
+void MapReceiver::send_due_acknowledgements() {
+  next_acknowledgement_ = infinite_time;
+  for (auto& [node_id, session] : sessions_) {
+    if (!state_.get_node(node_id).has_session) continue;
+    if (session.acknowledgement_time <= state_.get_input_time())
+      send_acknowledgement(session, false);
+    next_acknowledgement_ = std::min(next_acknowledgement_, session.acknowledgement_time);
+  }
 }
 
 void MapReceiver::send_acknowledgement(Session& session, bool map_overdue) {
+  session.acknowledgement_time = infinite_time;
   wire::Message message = make_reply(session.incarnation, session.first_epoch);
   *message.mutable_map_segment()->mutable_segment() = session.stream.make_acknowledgement();
   message.mutable_map_segment()->set_map_overdue(map_overdue);
@@ -280,13 +318,6 @@ void MapReceiver::request_new_session(AccessNodeId node, const wire::MapSegment&
   wire::Message message = make_reply(segment.incarnation(), segment.session());
   message.mutable_map_segment()->set_restart_session(true);
   state_.send_message(node, message);
-}
-
-Time MapReceiver::get_acknowledgement_deadline(const Session& session) const {
-  if (!session.stream.owes_acknowledgement()) return infinite_time;
-  const Duration offset = acknowledgement_offset + to_index(session.node) * epoch_duration;
-  return get_next_multiple(session.first_unacknowledged - offset, acknowledgement_interval) +
-         offset;
 }
 
 Time MapReceiver::get_expected_epoch_start(const Session& session) const {
@@ -324,34 +355,40 @@ Time MapReceiver::get_timeout_deadline(const Session& session) const {
 }
 
 void MapReceiver::update_next_deadline(const Session& session) {
-  next_deadline_ = std::min({next_deadline_, get_acknowledgement_deadline(session),
-                             get_overdue_deadline(session), get_repeat_deadline(session),
-                             get_timeout_deadline(session)});
+  next_deadline_ = std::min({next_deadline_, get_overdue_deadline(session),
+                             get_repeat_deadline(session), get_timeout_deadline(session)});
 }
 
 void MapReceiver::check_deadlines(Session& session) {
   NodeState& node = state_.get_node(session.node);
   if (get_timeout_deadline(session) <= state_.now) handle_timeout(session);
   if (!node.has_session) return;
-  if (get_overdue_deadline(session) <= state_.now) set_map_overdue(node, true);
+  if (get_overdue_deadline(session) <= state_.now)
+    set_alerts(session.node, true, node.probe_missed);
   if (get_repeat_deadline(session) <= state_.now) {
     session.last_repeat_request = state_.now;
     if (repeat_requests_.take_tokens(state_.now, 1)) send_acknowledgement(session, true);
   }
-  if (get_acknowledgement_deadline(session) <= state_.now) send_acknowledgement(session, false);
   update_next_deadline(session);
 }
 
+Time MapReceiver::get_next_timer() const {
+  if (!alerted_nodes_.empty()) return state_.now;
+  return std::min(next_acknowledgement_, std::max(next_deadline_, detection_start_));
+}
+
 void MapReceiver::handle_timer() {
-  if (state_.now >= get_next_timer()) {
+  if (state_.now >= std::max(next_deadline_, detection_start_)) {
     next_deadline_ = infinite_time;
     for (auto& [node_id, session] : sessions_) {
       if (state_.get_node(node_id).has_session) check_deadlines(session);
     }
   }
-  if (deferred_recoveries_.is_empty()) return;
-  if (has_widespread_silence()) state_.note_lateness();
-  deferred_recoveries_.start_recoveries();
+  if (state_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
+  review_alerted_nodes();
+  if (state_.deferred_recoveries.empty()) return;
+  if (is_widespread(std::not_fn(&NodeState::is_announcing))) state_.note_lateness();
+  recovery_queue_.start_recoveries();
 }
 
 }  // namespace skylease::terminal

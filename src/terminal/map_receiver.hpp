@@ -26,7 +26,7 @@ class MapReceiver {
   /// Returns false if the segment is malformed or too far in the future.
   bool handle_segment(AccessNodeId node, const wire::MapSegment& segment);
   void handle_timer();
-  Time get_next_timer() const { return std::max(next_deadline_, detection_start_); }
+  Time get_next_timer() const;
   /// Treats no map as missing before `time`.
   void postpone_detection(Time time) { detection_start_ = std::max(detection_start_, time); }
 
@@ -43,7 +43,7 @@ class MapReceiver {
     Time last_map_time{};               ///< In running time.
     bool timeout_extended = false;
     Time last_repeat_request = initial_time;
-    Time first_unacknowledged = initial_time;
+    Time acknowledgement_time = infinite_time;  ///< In input time.
     /// The moving average of a complete map's arrival time minus the start of its epoch.
     std::optional<Duration> arrival_offset;
   };
@@ -56,7 +56,8 @@ class MapReceiver {
   std::optional<MapPart> parse_part(const std::string& payload) const;
   bool select_session(Session& session, const wire::MapSegment& segment);
   bool is_expired(Epoch epoch) const;
-  bool has_widespread_silence() const;
+  template <typename Predicate>
+  bool is_widespread(Predicate is_affected) const;
   void start_recoveries(NodeState& node);
   void handle_silence(NodeState& node, LinkEndReason reason);
   void handle_timeout(Session& session);
@@ -65,14 +66,14 @@ class MapReceiver {
   void apply_part(Session& session, MapPart part);
   void renew_links(Session& session, const MapHeader& header);
   void resume_service(Session& session, const MapHeader& header);
-  void set_probe_missed(NodeState& node, bool missed);
-  void review_grants(const NodeState& node);
-  void set_map_overdue(NodeState& node, bool overdue);
+  void set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_missed);
+  void review_alerted_nodes();
+  void schedule_acknowledgement(Session& session, bool is_urgent);
+  void send_due_acknowledgements();
   void send_acknowledgement(Session& session, bool map_overdue);
   void request_new_session(AccessNodeId node, const wire::MapSegment& segment);
   void check_deadlines(Session& session);
 
-  Time get_acknowledgement_deadline(const Session& session) const;
   Time get_expected_epoch_start(const Session& session) const;
   Time get_overdue_deadline(const Session& session) const;
   Time get_repeat_deadline(const Session& session) const;
@@ -82,9 +83,11 @@ class MapReceiver {
   GroupState& state_;
   TermCallback observe_term_;
   std::map<AccessNodeId, Session> sessions_;
-  Time next_deadline_ = infinite_time;  ///< A lower bound of all deadlines.
+  Time next_deadline_ = infinite_time;  ///< A lower bound of all deadlines for maps.
+  Time next_acknowledgement_ = infinite_time;
+  std::vector<AccessNodeId> alerted_nodes_;  ///< Their alerts changed since the last timer call.
   Time next_recovery_ = initial_time;
-  RecoveryQueue deferred_recoveries_{state_};
+  RecoveryQueue recovery_queue_{state_};
   /// More missing maps than this are late, not lost, and repeating them would delay them further.
   TokenBucket repeat_requests_{100, 5ms};
   Time detection_start_ = initial_time;

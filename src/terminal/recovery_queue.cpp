@@ -1,43 +1,55 @@
 #include "terminal/recovery_queue.hpp"
 
+#include <algorithm>
+
 #include "terminal/links.hpp"
 
 namespace skylease::terminal {
 namespace {
 
-/// A later recovery has missed its deadline, so it does not justify the risk of late maps.
-constexpr Duration fast_recovery_duration = 1700ms;
-/// A longer queue means that most of the network was silent. The fast rate on all hosts then makes
-/// maps late and interrupts minimums; see journal/lateness.md.
-constexpr std::size_t max_fast_queue_length = 10'000;
+/// The 50,000 users of a host then take 11 epochs.
+constexpr std::size_t window_size = 4800;
+/// A user that no access node can serve must not keep its slot.
+constexpr Duration slot_timeout = 2s;
+/// By this time into an epoch its grants have been reviewed, and a restore precedes the next maps.
+constexpr Duration release_offset = 20ms;
 
 }  // namespace
 
-void RecoveryQueue::add_users(const NodeState& node) {
-  fast_recovery_end_ = state_.now + fast_recovery_duration;
-  for (const UserId user : node.users) {
-    if (is_queued_[state_.get_index(user)]) continue;
-    is_queued_[state_.get_index(user)] = true;
-    users_.push_back(user);
-  }
+void RecoveryQueue::release_slots() {
+  next_release_ = get_next_multiple(state_.now - release_offset, epoch_duration) + release_offset;
+  if (!state_.has_recent_lateness()) slots_.clear();
+  std::erase_if(slots_, [&](const Slot& slot) {
+    const Terminal& terminal = state_.get_terminal(slot.user);
+    return !terminal.recovery_epoch || terminal.had_recovery_grant || state_.now >= slot.expiry;
+  });
 }
 
-bool RecoveryQueue::take_token() {
-  if (slow_recoveries_.take_tokens(state_.now, 1)) return true;
-  return users_.size() <= max_fast_queue_length && state_.now < fast_recovery_end_ &&
-         !state_.has_recent_lateness() && fast_recoveries_.take_tokens(state_.now, 1);
+void RecoveryQueue::recover_terminal(Terminal& terminal) {
+  start_recovery(state_, terminal);
+  if (has_only_silent_links(state_, terminal) && loss_reports_.take_tokens(state_.now, 1)) {
+    report_links_as_lost(state_, terminal);
+  }
+  // The leader need not learn of a link that returned while the recovery waited.
+  const auto is_still_lost = [&](const LostNode& lost) {
+    return !state_.get_node(lost.node).is_announcing() ||
+           !state_.has_signal(terminal.user, lost.node);
+  };
+  if (std::ranges::any_of(terminal.lost_nodes, is_still_lost)) {
+    terminal.mark_changed(Priority::urgent);
+  }
+  state_.request_review(terminal.user, Priority::urgent);
 }
 
 void RecoveryQueue::start_recoveries() {
-  for (; !users_.empty() && take_token(); users_.pop_front()) {
-    Terminal& terminal = state_.get_terminal(users_.front());
-    is_queued_[state_.get_index(terminal.user)] = false;
+  if (state_.now >= next_release_) release_slots();
+  auto& users = state_.deferred_recoveries;
+  for (; !users.empty() && slots_.size() < window_size; users.pop_front()) {
+    Terminal& terminal = state_.get_terminal(users.front());
+    state_.is_recovery_deferred[state_.get_index(terminal.user)] = false;
     if (!terminal.is_active()) continue;
-    start_recovery(state_, terminal);
-    if (has_only_silent_links(state_, terminal) && loss_reports_.take_tokens(state_.now, 1)) {
-      report_links_as_lost(state_, terminal);
-    }
-    state_.request_review(terminal.user, Priority::urgent);
+    recover_terminal(terminal);
+    slots_.push_back({terminal.user, state_.now + slot_timeout});
   }
 }
 

@@ -1,7 +1,6 @@
-// Defers the recoveries of a congested host, so that they cannot prolong the congestion.
+// Starts the deferred recoveries of a congested host, so that they cannot prolong the congestion.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "terminal/group_state.hpp"
@@ -9,25 +8,26 @@
 
 namespace skylease::terminal {
 
-/// Starts recoveries slowly while anything is late, and quickly otherwise.
+/// Starts one window of recoveries per epoch. While anything is late, a recovery keeps its slot
+/// until it has had a grant, so the rate is the one that the network achieves.
 class RecoveryQueue {
  public:
-  explicit RecoveryQueue(GroupState& state) : state_(state), is_queued_(state.terminals.size()) {}
+  explicit RecoveryQueue(GroupState& state) : state_(state) {}
 
-  /// Queues each user of `node`, unless it is queued already.
-  void add_users(const NodeState& node);
-  bool is_empty() const { return users_.empty(); }
   void start_recoveries();
 
  private:
-  bool take_token();
+  struct Slot {
+    UserId user{};
+    Time expiry{};
+  };
+
+  void release_slots();
+  void recover_terminal(Terminal& terminal);
 
   GroupState& state_;
-  std::deque<UserId> users_;
-  std::vector<bool> is_queued_;
-  Time fast_recovery_end_ = initial_time;
-  TokenBucket slow_recoveries_{4000, 1ms};
-  TokenBucket fast_recoveries_{600, 20us};
+  std::vector<Slot> slots_;
+  Time next_release_ = initial_time;
   /// Each report moves a user, needlessly if its access nodes were only late.
   TokenBucket loss_reports_{512, 2ms};
 };

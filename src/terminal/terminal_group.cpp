@@ -83,7 +83,9 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
 
 void TerminalGroup::read_clock() {
   const Time previous_time = std::exchange(state_.now, state_.context.get_time());
-  const Duration lateness = state_.now - next_tick_;
+  state_.input_delay = state_.context.get_input_delay();
+  const Duration lateness =
+      std::max(state_.now - next_tick_, state_.input_delay - max_normal_input_delay);
   if (lateness > stall_threshold) {
     state_.stall_duration += std::min(lateness - stall_threshold, state_.now - previous_time);
     maps_.postpone_detection(state_.now + std::min(lateness, max_stall_recovery));
@@ -225,6 +227,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
 }
 
 void TerminalGroup::review_terminals() {
+  const Time slice_end = state_.context.get_time() + max_slice_duration;
   for (int review_count = 0; review_count < reviews_per_slice;
        review_count += reviews_per_prefetch) {
     boost::container::static_vector<UserId, reviews_per_prefetch> users;
@@ -237,11 +240,10 @@ void TerminalGroup::review_terminals() {
     prefetch_terminals(state_, users);
     for (const UserId user : users) review_terminal(state_.get_terminal(user));
     state_.counters.review_count += users.size();
+    if (state_.context.get_time() >= slice_end) break;
   }
   restores_.flush_requests();
-  if (state_.review_timers.has_backlog()) {
-    next_review_slice_ = state_.context.get_time() + slice_pause;
-  }
+  if (state_.review_timers.has_backlog()) next_review_slice_ = state_.get_next_slice(slice_pause);
 }
 
 void TerminalGroup::handle_timer() {

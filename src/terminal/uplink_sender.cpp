@@ -19,7 +19,11 @@ constexpr Duration recovery_flush_delay = 10ms;
 /// 50,000 requests take 90 ms, at 14 datagrams per millisecond.
 constexpr Duration slice_interval = 1ms;
 constexpr int rows_per_slice = 560;
-constexpr Duration receipt_timeout = 300ms;
+constexpr int rows_per_clock_reading = 16;
+constexpr Duration min_receipt_timeout = 300ms;
+constexpr Duration max_receipt_timeout = 1500ms;
+constexpr Duration max_timeout_per_row = 4ms;
+constexpr int delay_smoothing_divisor = 8;
 constexpr Duration signal_search_interval = 200ms;
 /// This many timeouts outlast an election. After them the region is probably without a quorum.
 constexpr int max_immediate_repeat_count = 6;
@@ -100,12 +104,14 @@ bool UplinkSender::flush_queues(RowClass row_class) {
 }
 
 void UplinkSender::send_slice() {
-  next_slice_ = state_.now + slice_interval;
+  next_slice_ = state_.get_next_slice(slice_interval);
+  const Time slice_end = state_.context.get_time() + max_slice_duration;
   int row_count = 0;
+  bool is_slice_full = false;
   for (const RowClass row_class : {minimum_report, admission_request, active_report, idle_report}) {
     for (auto& [id, region] : regions_) {
       RowQueue& queue = region.queues[row_class];
-      for (; row_count < rows_per_slice && region.can_send(row_class); ++row_count) {
+      while (!is_slice_full && region.can_send(row_class)) {
         Terminal& terminal = state_.get_terminal(queue.users.front());
         queue.users.pop_front();
         --queue.due_count;
@@ -113,10 +119,12 @@ void UplinkSender::send_slice() {
         if (std::exchange(terminal.report.queued, Priority::none) != Priority::none) {
           append_terminal(terminal);
         }
+        is_slice_full = ++row_count == rows_per_slice || (row_count % rows_per_clock_reading == 0 &&
+                                                          state_.context.get_time() >= slice_end);
       }
     }
   }
-  may_have_due_rows_ = row_count == rows_per_slice;
+  may_have_due_rows_ = is_slice_full;
   for (const Destination& probe : router_.take_probes()) open_batches_.try_emplace(probe);
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
   open_batches_.clear();
@@ -179,17 +187,20 @@ void UplinkSender::send_batch(Destination destination, Batch& batch) {
 
   for (const UserId user : batch.users) state_.get_terminal(user).report.batch_id = last_batch_id_;
   regions_[region].sent_rows += batch.users.size();
-  sent_batches_.emplace(last_batch_id_, SentBatch{destination, state_.now,
-                                                  state_.get_running_time() + receipt_timeout,
-                                                  std::move(batch.users)});
+  sent_batches_.emplace(
+      last_batch_id_,
+      SentBatch{destination, state_.now, state_.get_running_time(), std::move(batch.users)});
 }
 
 void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
-  const auto entry = sent_batches_.extract(batch_id);
+  const bool is_late = !sent_batches_.contains(batch_id);
+  const auto entry = (is_late ? expired_batches_ : sent_batches_).extract(batch_id);
   if (!entry) return;
   router_.handle_receipt(entry.mapped().destination);
+  const Duration delay = state_.get_running_time() - entry.mapped().running_time;
+  mean_receipt_delay_ += (delay - mean_receipt_delay_) / delay_smoothing_divisor;
   RegionQueues& region = regions_[entry.mapped().destination.second];
-  const std::size_t row_count = entry.mapped().users.size();
+  const std::size_t row_count = is_late ? 0 : entry.mapped().users.size();
   may_have_due_rows_ |= region.sent_rows >= region.window_rows;
   region.sent_rows -= row_count;
   region.window_rows = std::min(region.window_rows + row_count, max_window_rows);
@@ -199,16 +210,28 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
     if (state_.has_signal(user, node)) {
       handle_report_receipt(state_, terminal);
       handle_request_receipt(terminal, entry.mapped().sent);
-    } else if (terminal.report.batch_id == batch_id) {
+    } else if (terminal.report.batch_id == batch_id && !is_late) {
       repeat_report(terminal);
     }
   }
 }
 
+// Repeating a few rows cannot overload anything, so they keep the fast detection of a failed path.
+Duration UplinkSender::get_receipt_timeout(RegionId region) {
+  const auto row_count = static_cast<std::int64_t>(regions_[region].sent_rows);
+  return std::clamp(std::min(mean_receipt_delay_ * 3 / 2, row_count * max_timeout_per_row),
+                    min_receipt_timeout, max_receipt_timeout);
+}
+
 void UplinkSender::expire_batches() {
+  const Time now = state_.get_running_time();
+  while (!expired_batches_.empty() &&
+         now - expired_batches_.begin()->second.running_time > max_receipt_timeout) {
+    expired_batches_.erase(expired_batches_.begin());
+  }
   while (!sent_batches_.empty()) {
     const auto& [batch_id, batch] = *sent_batches_.begin();
-    if (state_.get_running_time() < batch.deadline) return;
+    if (now < batch.running_time + get_receipt_timeout(batch.destination.second)) return;
     ++state_.counters.receipt_timeout_count;
     router_.handle_timeout(batch.destination);
     RegionQueues& region = regions_[batch.destination.second];
@@ -221,7 +244,7 @@ void UplinkSender::expire_batches() {
       Terminal& terminal = state_.get_terminal(user);
       if (terminal.report.batch_id == batch_id) repeat_report(terminal);
     }
-    sent_batches_.erase(sent_batches_.begin());
+    expired_batches_.insert(sent_batches_.extract(sent_batches_.begin()));
   }
 }
 

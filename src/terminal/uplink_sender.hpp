@@ -15,7 +15,7 @@ namespace skylease::terminal {
 /// when it is sent, so a terminal is queued once however often its state changes.
 ///
 /// Best-effort reports to a region share a congestion window of rows without a receipt. It halves
-/// on a timeout, and grows by the rows of each receipt.
+/// on a timeout, and grows by the rows of each receipt. The timeout follows the measured delay.
 class UplinkSender {
  public:
   explicit UplinkSender(GroupState& state) : state_(state), router_(state) {}
@@ -27,6 +27,7 @@ class UplinkSender {
   void reset_window(RegionId region) {
     regions_[region].window_rows = max_window_rows;
     next_flush_ = state_.now;
+    mean_receipt_delay_ = {};
   }
   /// Call it at least once per tick, and at `get_next_timer()`.
   void handle_timer();
@@ -73,7 +74,7 @@ class UplinkSender {
   struct SentBatch {
     Destination destination;
     Time sent{};
-    Time deadline{};  ///< In running time.
+    Time running_time{};  ///< When it was sent.
     std::vector<UserId> users;
   };
 
@@ -83,6 +84,7 @@ class UplinkSender {
   void append_terminal(Terminal& terminal);
   void schedule_early_repeat(Terminal& terminal);
   void send_batch(Destination destination, Batch& batch);
+  Duration get_receipt_timeout(RegionId region);
   void expire_batches();
   void repeat_report(Terminal& terminal);
 
@@ -95,6 +97,8 @@ class UplinkSender {
   Time next_slice_ = initial_time;
   std::map<Destination, Batch> open_batches_;  ///< Empty between slices.
   std::map<std::uint64_t, SentBatch> sent_batches_;
+  std::map<std::uint64_t, SentBatch> expired_batches_;  ///< A late receipt still counts.
+  Duration mean_receipt_delay_{};
   /// No host sends a batch per microsecond, so this exceeds the ids of earlier incarnations.
   std::uint64_t last_batch_id_ = std::max(state_.now, Time::zero()).count();
 };
