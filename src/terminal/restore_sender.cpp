@@ -15,7 +15,6 @@ constexpr int max_fast_attempt_count = 6;
 constexpr int attempts_per_link = 2;
 /// Idle terminals leave this many tokens to those with demand.
 constexpr int active_token_count = 10'000;
-constexpr int congested_request_tokens = 20;
 /// An access node ends a restore 30 s after the last request.
 constexpr Duration refresh_interval = 10s;
 /// A beam and modulation that work for this long are preferred.
@@ -142,9 +141,8 @@ void RestoreSender::repeat_undo(Terminal& terminal) {
 }
 
 bool RestoreSender::take_request_token(const Terminal& terminal) {
-  const bool is_throttled = state_.is_congested() && state_.has_recent_lateness();
   return terminal.admission.terms.min_rate_bps > 0 ||
-         best_effort_requests_.take_tokens(state_.now, is_throttled ? congested_request_tokens : 1,
+         best_effort_requests_.take_tokens(state_.now, 1,
                                            terminal.demand_bps > 0 ? 0 : active_token_count);
 }
 
