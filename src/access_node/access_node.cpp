@@ -196,6 +196,11 @@ class AccessNode final : public Node, public BeamInspector {
       get_session(message.fence().region()).handle_fence(envelope, message.fence());
       return true;
     }
+    if (message.has_successor_offer() && envelope.gateway) {
+      const auto replica = to_id<ControllerId>(envelope.source.index);
+      get_session(to_index(self_.network.get_controller(replica).region)).handle_offer(replica);
+      return true;
+    }
     const wire::Downlink& downlink = message.downlink();
     if (!message.has_downlink() || !is_authorized(downlink) ||
         downlink.terminal_host() >= self_.network.get_terminal_host_count()) {

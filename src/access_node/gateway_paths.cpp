@@ -16,6 +16,12 @@ constexpr std::size_t preferred_gateway_count = 3;
 constexpr Epoch backup_probe_epochs = 1;
 constexpr Epoch failover_epochs = 2;
 constexpr Epoch min_disconnect_epochs = 3;
+/// A cut has occurred if this many epochs of probes in a row got no reply.
+constexpr std::size_t cut_round_count = 3;
+constexpr std::size_t max_tracked_round_count = 16;
+/// The interval between searches grows by one epoch after each silence of this length.
+constexpr Epoch search_backoff_epochs = 20;
+constexpr Epoch max_search_interval_epochs = 3;
 
 /// The first search probes all gateways only if there are at most this many.
 constexpr std::size_t first_search_probe_count = 48;
@@ -34,6 +40,10 @@ void GatewayPaths::send_probes(bool samples_clock) {
   probing_ = true;
   active_silence_.count_epoch();
   total_silence_.count_epoch();
+  announces_past_cut_ = std::exchange(has_unannounced_cut_, false);
+  if (unanswered_rounds_.size() < max_tracked_round_count)
+    unanswered_rounds_.push_back(self_.context.get_time());
+  if (is_reply_overdue()) unanswered_rounds_.clear();
   fail_over_if_due();
   const bool reviews = self_.context.get_time() >= next_review_time_ && clock_.is_synchronized();
   if (reviews) {
@@ -57,9 +67,12 @@ void GatewayPaths::send_probes(bool samples_clock) {
       gateways.insert(ranking_[search_rank_++ % ranking_.size()]);
     }
   }
-  // In a large network, a node that stays disconnected asks its other gateways only in some epochs.
+  // A node that stays disconnected asks its other gateways only in some epochs.
+  const Epoch search_interval_epochs = std::max<Epoch>(
+      get_backoff_factor(self_.network),
+      std::min(1 + total_silence_.get_count() / search_backoff_epochs, max_search_interval_epochs));
   if (total_silence_.get_count() > get_disconnect_epochs() &&
-      total_silence_.get_count() % get_backoff_factor(self_.network) != 0) {
+      total_silence_.get_count() % search_interval_epochs != 0) {
     gateways = {active_};
   }
   for (const GatewayId gateway : gateways) clock_.request_time(to_address(gateway));
@@ -80,7 +93,20 @@ void GatewayPaths::update_ranking() {
   });
 }
 
+// Delayed replies that arrive during a cut shorten the silence, and a high mean round trip extends
+// the timeout. Either can hide a cut until the first reply after it.
+void GatewayPaths::detect_past_cut(Duration round_trip) {
+  const Time now = self_.context.get_time();
+  const std::size_t round_count =
+      std::erase_if(unanswered_rounds_, [&](Time sent) { return sent <= now - round_trip; });
+  const bool was_silent = total_silence_.get_count() >= failover_epochs &&
+                          now - last_reply_time_ > min_disconnect_epochs * epoch_duration;
+  has_unannounced_cut_ |= (round_count > cut_round_count || was_silent) && !is_reply_overdue();
+  last_reply_time_ = now;
+}
+
 void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip) {
+  detect_past_cut(round_trip);
   // The replies of a gateway that was paused must not delay the detection of the next cut.
   const Duration mean = mean_round_trip_.value_or(std::min<Duration>(round_trip, epoch_duration));
   mean_round_trip_ = (7 * mean + std::min(round_trip, 2 * mean)) / 8;
@@ -96,6 +122,8 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip) {
 void GatewayPaths::suspend_probing() {
   probing_ = false;
   active_confirmed_ = false;
+  has_unannounced_cut_ = announces_past_cut_ = false;
+  unanswered_rounds_.clear();
   active_silence_.reset();
   total_silence_.reset();
   candidate_.reset();

@@ -24,9 +24,10 @@ class GatewayPaths {
   void suspend_probing();
 
   bool is_connected() const { return total_silence_.get_count() < get_disconnect_epochs(); }
-  /// True from the last epoch before the node is disconnected.
+  /// True from the last epoch before the node is disconnected, and for one epoch after a cut that
+  /// ended unnoticed.
   bool is_reply_overdue() const {
-    return total_silence_.get_count() + 1 >= get_disconnect_epochs();
+    return announces_past_cut_ || total_silence_.get_count() + 1 >= get_disconnect_epochs();
   }
   /// True after one silent epoch, unless round trips are so long that jitter explains it.
   bool has_missed_probe() const;
@@ -50,6 +51,7 @@ class GatewayPaths {
   };
 
   Epoch get_disconnect_epochs() const;
+  void detect_past_cut(Duration round_trip);
   void update_ranking();
   std::size_t get_rank(GatewayId gateway) const;
   GatewayId find_backup_gateway() const;
@@ -67,6 +69,11 @@ class GatewayPaths {
   bool active_confirmed_ = false;
   SilenceCounter active_silence_;
   SilenceCounter total_silence_;
+  /// The times of the calls of `send_probes` after the newest one that got a reply.
+  std::vector<Time> unanswered_rounds_;
+  Time last_reply_time_{};
+  bool has_unannounced_cut_ = false;
+  bool announces_past_cut_ = false;
   std::optional<Duration> mean_round_trip_;
   Time next_review_time_;
   std::size_t search_rank_ = 0;

@@ -8,7 +8,15 @@ namespace skylease::access_node {
 namespace {
 
 constexpr Duration leader_timeout = 450ms;
+/// A receipt takes one round trip, which is at most 170 ms.
+constexpr Duration receipt_timeout = 250ms;
 constexpr Duration hello_interval = 200ms;
+/// Bounds the traffic that a late leader causes on second paths.
+constexpr Duration copy_interval = 45ms;
+/// After this many Hellos no election is in progress, so the interval doubles unless a follower
+/// answers.
+constexpr std::size_t election_hello_count = 10;
+constexpr Duration offer_lifetime = 600ms;
 constexpr std::size_t prompt_hello_count = 2;
 constexpr Duration detour_lifetime = 30s;
 /// A detour is not probed, so only the leader's messages show that its gateway is alive.
@@ -16,6 +24,8 @@ constexpr Duration detour_timeout = 300ms;
 /// A host has repeated an older uplink through another access node.
 constexpr Duration uplink_lifetime = 1s;
 constexpr std::size_t max_queued_uplinks = 64;
+/// The newest uplinks without a receipt are sent again to a new leader.
+constexpr std::size_t max_retained_uplinks = 8;
 
 }  // namespace
 
@@ -23,6 +33,7 @@ void LeaderRoute::set_leader(const Envelope& envelope) {
   if (leader_ != envelope.source) {
     // An election explains the silence. Only the paths of the fence show which gateways work.
     hello_count_ = 0;
+    awaiting_receipt_since_.reset();
     detour_expiry_ = leader_ ? self_.context.get_time() + detour_lifetime : Time::min();
     note_first_fence(envelope);
   }
@@ -41,7 +52,7 @@ void LeaderRoute::note_first_fence(const Envelope& envelope) {
 void LeaderRoute::note_gateway(GatewayId gateway) {
   last_heard_time_ = self_.context.get_time();
   last_heard_gateway_ = gateway;
-  if (hello_count_ > 1 && last_heard_gateway_ != paths_.get_active_gateway()) {
+  if (is_path_in_doubt() && last_heard_gateway_ != paths_.get_active_gateway()) {
     detour_expiry_ = last_heard_time_ + detour_lifetime;
   }
 }
@@ -56,8 +67,24 @@ void LeaderRoute::note_message(const Envelope& envelope) {
 
 void LeaderRoute::note_overdue_reply(const Envelope& envelope) {
   if (envelope.source != leader_) return;
-  note_gateway(*envelope.gateway);
   reply_overdue_ = true;
+  note_gateway(*envelope.gateway);
+}
+
+void LeaderRoute::note_downlink() {
+  awaiting_receipt_since_.reset();
+  if (leader_) queued_uplinks_.clear();
+}
+
+void LeaderRoute::note_offer(ControllerId replica) {
+  offer_expiries_[replica] =
+      self_.context.get_time() + offer_lifetime * get_backoff_factor(self_.network);
+}
+
+bool LeaderRoute::is_path_in_doubt() const {
+  return reply_overdue_ || hello_count_ > 0 ||
+         (awaiting_receipt_since_ &&
+          self_.context.get_time() - *awaiting_receipt_since_ >= receipt_timeout);
 }
 
 GatewayId LeaderRoute::select_gateway() const {
@@ -67,13 +94,23 @@ GatewayId LeaderRoute::select_gateway() const {
                                                                   : paths_.get_active_gateway();
 }
 
-void LeaderRoute::send_message(const std::string& payload) const {
+void LeaderRoute::send_message(const std::string& payload) {
+  const Time now = self_.context.get_time();
   const GatewayId gateway = select_gateway();
   self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
   // An idle session is quiet for longer than `detour_timeout`.
-  if (self_.context.get_time() < detour_expiry_ && gateway != last_heard_gateway_) {
+  if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);
+  } else if (is_path_in_doubt() && now >= next_copy_time_) {
+    next_copy_time_ = now + copy_interval * get_backoff_factor(self_.network);
+    send_copy(payload, gateway);
   }
+}
+
+void LeaderRoute::send_copy(const std::string& payload, GatewayId used_gateway) {
+  GatewayId gateway = paths_.get_gateway_for_attempt(++copy_count_);
+  if (gateway == used_gateway) gateway = paths_.get_gateway_for_attempt(++copy_count_);
+  self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
 }
 
 bool LeaderRoute::forward_uplink(std::string payload) {
@@ -81,10 +118,13 @@ bool LeaderRoute::forward_uplink(std::string payload) {
   last_uplink_time_ = now;
   if (!unanswered_since_) unanswered_since_ = now;
   if (leader_) {
+    if (!awaiting_receipt_since_) awaiting_receipt_since_ = now;
     send_message(payload);
-    return true;
+    if (queued_uplinks_.size() == max_retained_uplinks)
+      queued_uplinks_.erase(queued_uplinks_.begin());
+  } else if (queued_uplinks_.size() == max_queued_uplinks) {
+    return false;
   }
-  if (queued_uplinks_.size() == max_queued_uplinks) return false;
   queued_uplinks_.push_back({now + uplink_lifetime, std::move(payload)});
   return true;
 }
@@ -94,6 +134,7 @@ void LeaderRoute::expire_uplinks() {
   std::erase_if(queued_uplinks_, [&](const QueuedUplink& uplink) { return uplink.expiry <= now; });
   if (last_uplink_time_ && now - *last_uplink_time_ >= uplink_lifetime) {
     last_uplink_time_.reset();
+    awaiting_receipt_since_.reset();
     unanswered_since_.reset();
   }
 }
@@ -102,8 +143,10 @@ Time LeaderRoute::get_hello_time(bool has_leases) const {
   // No leader could answer a node that hears no gateway, so its Hello would only cause handovers.
   if ((!has_leases && !unanswered_since_) || !paths_.is_connected()) return infinite_time;
   if (reply_overdue_) return std::max(last_heard_time_, next_hello_time_);
-  const Time expected_since = has_leases ? last_heard_time_ : *unanswered_since_;
-  return std::max(expected_since + (leader_ ? leader_timeout : 0us), next_hello_time_);
+  const Time receipt_deadline =
+      unanswered_since_ ? *unanswered_since_ + (leader_ ? receipt_timeout : 0us) : infinite_time;
+  const Time plan_deadline = has_leases ? last_heard_time_ + leader_timeout : infinite_time;
+  return std::max(std::min(receipt_deadline, plan_deadline), next_hello_time_);
 }
 
 void LeaderRoute::send_hello(Term term, std::uint64_t session) {
@@ -113,13 +156,18 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session) {
   hello.set_incarnation(self_.incarnation);
   hello.set_term(term);
   hello.set_session(session);
-  const std::string payload = message.SerializeAsString();
+  const Time now = self_.context.get_time();
+  std::erase_if(offer_expiries_, [&](const auto& entry) { return entry.second <= now; });
   const GatewayId gateway = paths_.get_gateway_for_attempt(hello_count_++);
   for (const ControllerId replica : self_.network.get_region(region_).replicas) {
+    hello.set_awaits_offer(!offer_expiries_.contains(replica));
+    const std::string payload = message.SerializeAsString();
     self_.context.send_message({to_address(self_.id), to_address(replica), gateway}, payload);
+    if (hello_count_ == 1 && to_address(replica) == leader_) send_copy(payload, gateway);
   }
-  const int factor = hello_count_ < prompt_hello_count ? 1 : get_backoff_factor(self_.network);
-  next_hello_time_ = self_.context.get_time() + factor * hello_interval;
+  int factor = hello_count_ < prompt_hello_count ? 1 : get_backoff_factor(self_.network);
+  if (hello_count_ >= election_hello_count && offer_expiries_.empty()) factor *= 2;
+  next_hello_time_ = now + factor * hello_interval;
 }
 
 }  // namespace skylease::access_node

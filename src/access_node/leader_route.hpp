@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,8 +25,11 @@ class LeaderRoute {
   /// Notes a message which shows that the leader does not hear this node. A Hello is due at once.
   void note_overdue_reply(const Envelope& envelope);
 
-  /// Requires a leader.
-  void send_message(const std::string& payload) const;
+  void note_downlink();
+  void note_offer(ControllerId replica);
+
+  /// Requires a leader. While the path is in doubt, some messages also take a second one.
+  void send_message(const std::string& payload);
   /// Returns false if no leader is known and the queue is full.
   bool forward_uplink(std::string payload);
   void expire_uplinks();
@@ -42,7 +46,10 @@ class LeaderRoute {
   };
 
   void note_gateway(GatewayId gateway);
+  bool is_path_in_doubt() const;
   GatewayId select_gateway() const;
+  /// Sends to the leader through the gateways other than `used_gateway`, each in turn.
+  void send_copy(const std::string& payload, GatewayId used_gateway);
 
   Identity self_;
   RegionId region_;
@@ -54,13 +61,20 @@ class LeaderRoute {
   /// Until then the active gateway is presumed to be cut from the leader.
   Time detour_expiry_ = Time::min();
 
+  std::size_t copy_count_ = 0;
+  Time next_copy_time_ = Time::min();
+
+  /// The uplinks for the sender of the next fence.
   std::vector<QueuedUplink> queued_uplinks_;
+  /// The time of the first uplink since the last downlink.
+  std::optional<Time> awaiting_receipt_since_;
   std::optional<Time> last_uplink_time_;
   /// The time of the first uplink since the leader was last heard.
   std::optional<Time> unanswered_since_;
   std::size_t hello_count_ = 0;  ///< Since the leader was last heard.
   bool reply_overdue_ = false;
   Time next_hello_time_ = Time::min();
+  std::map<ControllerId, Time> offer_expiries_;
 };
 
 }  // namespace skylease::access_node

@@ -1,5 +1,6 @@
 #include "access_node/region_session.hpp"
 
+#include <tuple>
 #include <utility>
 
 #include "topology/relay_paths.hpp"
@@ -45,27 +46,36 @@ PlanResult RegionSession::check_fence(const wire::Fence& fence) const {
   if (term_ == 0 && fence.confirmed_incarnation() != self_.incarnation) {
     return PlanResult::wrong_incarnation;
   }
-  const bool is_current = fence.term() > term_ || fence.session() > session_ ||
-                          (fence.session() == session_ && stream_);
-  return is_current ? PlanResult::accepted : PlanResult::stale_session;
+  const SessionId id(fence.term(), fence.session());
+  const bool is_newer =
+      fence.provisional() ? fence.term() > term_ && id > open_id_ : id > SessionId(term_, session_);
+  return is_newer || is_open(fence.term(), fence.session()) ? PlanResult::accepted
+                                                            : PlanResult::stale_session;
 }
 
 PlanResult RegionSession::check_segment(const wire::SessionSegment& segment) const {
   if (segment.term() < term_) return PlanResult::stale_term;
   if (segment.incarnation() != self_.incarnation) return PlanResult::wrong_incarnation;
-  const bool is_open = stream_ && segment.term() == term_ && segment.session() == session_;
-  return is_open ? PlanResult::accepted : PlanResult::stale_session;
+  return is_open(segment.term(), segment.session()) ? PlanResult::accepted
+                                                    : PlanResult::stale_session;
+}
+
+void RegionSession::accept_term() {
+  std::tie(term_, session_) = open_id_;
+  record_result(term_, 0, PlanResult::accepted);
 }
 
 void RegionSession::handle_fence(const Envelope& envelope, const wire::Fence& fence) {
   expire_leases();
   const PlanResult result = check_fence(fence);
-  record_result(fence.term(), 0, result);
   if (result != PlanResult::accepted) {
+    record_result(fence.term(), 0, result);
     send_rejection(envelope, fence.term(), fence.session(), result);
     return;
   }
-  if (fence.term() != term_ || fence.session() != session_) {
+  // The fence of a candidate that has just won is no sign of a lost reply.
+  if (!fence.provisional() && is_provisional()) fence_repeat_count_ = -1;
+  if (!is_open(fence.term(), fence.session())) {
     route_.set_leader(envelope);
     open_session(fence);
   } else if (fence_reply_ && shared_.serving) {
@@ -75,13 +85,13 @@ void RegionSession::handle_fence(const Envelope& envelope, const wire::Fence& fe
   } else {
     route_.note_message(envelope);
   }
+  if (!fence.provisional()) accept_term();
   if (fence_reply_ && shared_.about_to_serve) send_segment(*fence_reply_);
   flush_stream(false);
 }
 
 void RegionSession::open_session(const wire::Fence& fence) {
-  term_ = fence.term();
-  session_ = fence.session();
+  open_id_ = {fence.term(), fence.session()};
   stream_.emplace(relay_stream_timeouts).set_max_backoff_factor(get_backoff_factor(self_.network));
   fence_repeat_count_ = 0;
   if (!has_leases_) lease_expiry_ = self_.context.get_time() + shared_.lease_duration;
@@ -109,6 +119,7 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
     send_rejection(envelope, segment.term(), segment.session(), result);
     return;
   }
+  if (is_provisional()) accept_term();
   if (segment.reply_overdue() && shared_.serving) {
     route_.note_overdue_reply(envelope);
   } else {
@@ -160,6 +171,7 @@ bool RegionSession::accept_downlink(const Envelope& envelope, const wire::Downli
     send_rejection(envelope, downlink.term(), 0, PlanResult::stale_term);
     return false;
   }
+  route_.note_downlink();
   // Leases need a session, so a downlink must not postpone the Hello that asks for one.
   if (!has_leases_ || (stream_ && downlink.term() == term_)) route_.note_message(envelope);
   return true;
@@ -237,8 +249,8 @@ void RegionSession::send_segment(wire::StreamSegment segment) {
   wire::Message message;
   wire::SessionSegment& body = *message.mutable_session_segment();
   body.set_region(to_index(region_));
-  body.set_term(term_);
-  body.set_session(session_);
+  body.set_term(open_id_.first);
+  body.set_session(open_id_.second);
   body.set_incarnation(self_.incarnation);
   body.set_draining(shared_.draining);
   body.set_shortage(std::ranges::any_of(shared_.shortage_expiries, [&](const auto& entry) {

@@ -50,6 +50,7 @@ class RegionSession {
   void handle_segment(const Envelope& envelope, const wire::SessionSegment& segment);
   /// Returns false, and answers the sender, if the term of `downlink` is stale.
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
+  void handle_offer(ControllerId replica) { route_.note_offer(replica); }
   void forward_uplink(std::string payload);
   void send_heartbeat();
 
@@ -67,6 +68,14 @@ class RegionSession {
   bool is_idle() const;
 
  private:
+  using SessionId = std::pair<Term, std::uint64_t>;
+
+  bool is_open(Term term, std::uint64_t session) const {
+    return stream_ && open_id_ == SessionId(term, session);
+  }
+  /// True if the last session was opened by a candidate that has not shown that it won.
+  bool is_provisional() const { return open_id_.first != term_; }
+  void accept_term();
   PlanResult check_fence(const wire::Fence& fence) const;
   PlanResult check_segment(const wire::SessionSegment& segment) const;
   void open_session(const wire::Fence& fence);
@@ -86,6 +95,7 @@ class RegionSession {
   /// The highest (term, session) that this incarnation accepted.
   Term term_ = 0;
   std::uint64_t session_ = 0;
+  SessionId open_id_;                     ///< Of the session that was opened last.
   std::optional<ReliableStream> stream_;  ///< Set while that session is open.
   /// The first segment of the session, until the leader acknowledges it.
   std::optional<wire::StreamSegment> fence_reply_;

@@ -4,6 +4,7 @@
 
 #include "controller/gateway_monitor.hpp"
 #include "controller/leadership.hpp"
+#include "controller/succession.hpp"
 
 namespace skylease {
 namespace controller {
@@ -11,8 +12,6 @@ namespace {
 
 constexpr Duration clock_sample_interval = 1s;
 constexpr Duration urgent_clock_sample_interval = 50ms;
-/// Ranks a replica without gateway contact after all others.
-constexpr Duration isolated_candidacy_delay = 400ms;
 constexpr Duration status_log_interval = 5s;
 
 class Controller final : public Node, private raft::Host {
@@ -31,6 +30,7 @@ class Controller final : public Node, private raft::Host {
                  std::exchange(options_.disk, {}), *this, context.get_time()),
         environment_{network, options_, context, region_, replica_, ledger_},
         gateways_(environment_),
+        succession_(environment_, gateways_),
         next_clock_sample_time_(context.get_time()),
         next_status_log_time_(context.get_time() + status_log_interval) {}
 
@@ -45,8 +45,11 @@ class Controller final : public Node, private raft::Host {
 
   void handle_timer() override {
     const Time now = environment_.get_time();
-    if (now >= gateways_.get_next_probe_time()) check_gateway_contact();
-    if (is_draining_ && replica_.is_ready()) replica_.resign_leadership(now);
+    if (now >= gateways_.get_next_probe_time()) {
+      gateways_.send_probes();
+      succession_.check_gateway_contact();
+    }
+    if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
     update_leadership();
     if (leadership_ && now >= leadership_->get_next_timer()) leadership_->handle_timer();
@@ -69,7 +72,7 @@ class Controller final : public Node, private raft::Host {
     update_leadership();
   }
 
-  void set_draining(bool is_draining) override { is_draining_ = is_draining; }
+  void set_draining(bool is_draining) override { succession_.set_draining(is_draining); }
 
   std::string describe_status() const { return replica_.describe_status(); }
 
@@ -144,12 +147,7 @@ class Controller final : public Node, private raft::Host {
     if (envelope.source.role != Role::access_node || !envelope.gateway) return false;
     const auto node = to_id<AccessNodeId>(envelope.source.index);
     if (leadership_) return leadership_->handle_node_message(node, *envelope.gateway, message);
-    if (message.has_hello() && replica_.get_leader() && !replica_.is_leader() &&
-        gateways_.has_contact()) {
-      wire::Message notice;
-      notice.mutable_unserved_node()->set_access_node(to_index(node));
-      environment_.send_to_controller(members_[*replica_.get_leader()], notice);
-    }
+    if (message.has_hello()) succession_.handle_hello(node, *envelope.gateway, message.hello());
     return true;
   }
 
@@ -166,6 +164,7 @@ class Controller final : public Node, private raft::Host {
     if (leadership_ && clock_.is_calibrating() &&
         std::chrono::abs(clock_.get_time() - before) > epoch_duration) {
       replica_.step_down();
+      leadership_.reset();
     }
     return true;
   }
@@ -175,13 +174,12 @@ class Controller final : public Node, private raft::Host {
       if (message.has_raft()) {
         return replica_.handle_message(*member_index, message.raft(), environment_.get_time());
       }
-      if (handle_succession_message(*member_index, message)) return true;
+      if (succession_.handle_message(*member_index, message)) return true;
       const std::uint32_t node_index = message.unserved_node().access_node();
       if (!message.has_unserved_node() ||
           node_index >= environment_.network.get_access_node_count())
         return false;
-      if (leadership_)
-        leadership_->handle_unserved_node(to_id<AccessNodeId>(node_index), *member_index);
+      if (leadership_) leadership_->handle_unserved_node(message.unserved_node(), *member_index);
       return true;
     }
     if (message.has_border_loads()) return handle_border_loads(message.border_loads());
@@ -189,31 +187,6 @@ class Controller final : public Node, private raft::Host {
     const RegionId region =
         environment_.network.get_controller(to_id<ControllerId>(source.index)).region;
     return !leadership_ || leadership_->handle_region_message(region, message);
-  }
-
-  void check_gateway_contact() {
-    gateways_.send_probes();
-    replica_.set_candidacy_delay(gateways_.has_contact() ? 0ms : isolated_candidacy_delay);
-    if (!replica_.is_leader() || !gateways_.is_reply_overdue()) return;
-    wire::Message query;
-    query.mutable_successor_query();
-    for (const ControllerId member : members_) {
-      if (to_address(member) != options_.address) environment_.send_to_controller(member, query);
-    }
-  }
-
-  /// Returns false unless `message` is a SuccessorQuery or a SuccessorOffer.
-  bool handle_succession_message(std::size_t member_index, const wire::Message& message) {
-    if (message.has_successor_query() && gateways_.has_stable_contact() && !is_draining_) {
-      wire::Message offer;
-      offer.mutable_successor_offer();
-      environment_.send_to_controller(members_[member_index], offer);
-    }
-    if (message.has_successor_offer() && !gateways_.has_contact() && replica_.can_propose()) {
-      spdlog::info("cannot reach a gateway; handing leadership to replica {}", member_index);
-      replica_.transfer_leadership(member_index, environment_.get_time());
-    }
-    return message.has_successor_query() || message.has_successor_offer();
   }
 
   bool handle_border_loads(const wire::BorderLoads& message) {
@@ -226,16 +199,19 @@ class Controller final : public Node, private raft::Host {
   }
 
   bool is_leadership_current() const {
-    return leadership_ && replica_.is_leader() && leadership_->get_term() == replica_.get_term();
+    return leadership_ && needs_leadership() && leadership_->get_term() == replica_.get_term();
   }
 
+  /// A candidate loads its users and reads the leases back during the vote.
+  bool needs_leadership() const { return replica_.is_leader() || replica_.is_candidate(); }
+
   void update_leadership() {
+    if (replica_.is_leader() && clock_settled_) last_leader_term_ = replica_.get_term();
     if (is_leadership_current()) return;
     leadership_.reset();
     // Coverage depends on the time, which can still step until the clock is first synchronized.
     clock_settled_ = clock_settled_ || clock_.is_synchronized();
-    if (!replica_.is_leader() || !clock_settled_) return;
-    last_leader_term_ = replica_.get_term();
+    if (!needs_leadership() || !clock_settled_) return;
     leadership_ = std::make_unique<Leadership>(environment_, clock_);
     leadership_->set_foreign_loads(foreign_loads_.get_loads());
   }
@@ -259,11 +235,11 @@ class Controller final : public Node, private raft::Host {
   raft::Replica replica_;
   Environment environment_;
   GatewayMonitor gateways_;
+  Succession succession_;
   ForeignTileLoads foreign_loads_;
   std::unique_ptr<Leadership> leadership_;
   Term last_leader_term_ = 0;
   bool clock_settled_ = false;
-  bool is_draining_ = false;
   std::uint64_t clock_sample_count_ = 0;
   Time next_clock_sample_time_;
   Time next_status_log_time_;

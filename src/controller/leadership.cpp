@@ -89,7 +89,7 @@ void Leadership::handle_commit(const LedgerEntry& entry) {
   transfers_.handle_commit(entry);
 }
 
-// Loading overlaps the first commit and the fences, and yields so that heartbeats go on.
+// Loading overlaps the vote and the fences, and yields so that heartbeats go on.
 void Leadership::load_users(Time deadline) {
   const auto& entries = environment_.ledger.get_entries();
   while (loaded_entry_count_ < entries.size()) {
@@ -98,7 +98,7 @@ void Leadership::load_users(Time deadline) {
         environment_.get_time() >= deadline)
       return;
   }
-  users_loaded_ = environment_.replica.is_ready();
+  users_loaded_ = environment_.replica.has_applied_earlier_terms();
   if (users_loaded_)
     spdlog::info("leading term {} with {} users", term_, planner_.get_user_count());
 }

@@ -1,4 +1,5 @@
 // Everything that a replica does while it leads one term. None of it outlives the term.
+// It starts with the vote, but only loads users and reads leases until the replica has won.
 #pragma once
 
 #include "controller/admission_service.hpp"
@@ -18,8 +19,8 @@ class Leadership {
   /// These two return false if `message` is malformed, or of a kind that the sender cannot send.
   bool handle_node_message(AccessNodeId node, GatewayId gateway, const wire::Message& message);
   bool handle_region_message(RegionId source, const wire::Message& message);
-  void handle_unserved_node(AccessNodeId node, std::size_t follower_index) {
-    sessions_.handle_unserved_node(node, follower_index);
+  void handle_unserved_node(const wire::UnservedNode& notice, std::size_t follower_index) {
+    sessions_.handle_unserved_node(notice, follower_index);
   }
   void handle_commit(const LedgerEntry& entry);
   void set_foreign_loads(std::span<const TileLoad> loads);

@@ -14,7 +14,6 @@ constexpr Duration session_timeout = 2500ms;
 /// Slightly less than 2 epochs and 1 s, so that timer jitter never skips a renewal.
 constexpr Duration renewal_interval = 150ms;
 constexpr Duration min_idle_renewal_interval = 950ms;
-constexpr Duration late_reply_lifetime = 5s;
 constexpr int prompt_fence_count = 4;
 
 }  // namespace
@@ -38,7 +37,18 @@ void NodeSession::restart_session() {
 void NodeSession::confirm_incarnation(std::uint64_t incarnation) {
   if (incarnation == seen_incarnation_) return;
   seen_incarnation_ = incarnation;
-  confirmation_round_ = environment_.replica.request_confirmation(environment_.get_time());
+  confirmation_round_.reset();
+  update_confirmation();
+}
+
+void NodeSession::update_confirmation() {
+  raft::Replica& replica = environment_.replica;
+  if (confirmed_incarnation_ == seen_incarnation_ || !replica.is_leader()) return;
+  if (!confirmation_round_)
+    confirmation_round_ = replica.request_confirmation(environment_.get_time());
+  if (replica.get_confirmed_round() < *confirmation_round_) return;
+  confirmed_incarnation_ = seen_incarnation_;
+  state_.next_fence_time = Time::min();
 }
 
 void NodeSession::handle_hello(const wire::Hello& hello, GatewayId gateway) {
@@ -129,7 +139,7 @@ void NodeSession::confirm_passes() {
     planner_.get_node(node_).confirmed_pass = passes.front().pass;
     last_reply_time_ = environment_.get_time();
     if (last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
-      late_reply_expiry_ = last_reply_time_ + late_reply_lifetime;
+      late_reply_time_ = last_reply_time_;
     }
     passes.pop_front();
   }
@@ -158,13 +168,15 @@ void NodeSession::handle_timer(Time now) {
   if (state_.connected) {
     planner_.set_responsive(node_, is_responsive(now));
   } else if (!state_.incarnation) {
-    if (confirmed_incarnation_ != seen_incarnation_ &&
-        environment_.replica.get_confirmed_round() >= confirmation_round_) {
-      confirmed_incarnation_ = seen_incarnation_;
-      state_.next_fence_time = now;
-    }
-    if (now >= state_.next_fence_time) send_fence();
+    update_confirmation();
+    if (now >= state_.next_fence_time || has_just_won()) send_fence();
+  } else if (has_just_won()) {
+    send_segments(true);
   }
+}
+
+bool NodeSession::has_just_won() const {
+  return state_.provisional && environment_.replica.is_leader();
 }
 
 void NodeSession::send_fence() {
@@ -174,6 +186,8 @@ void NodeSession::send_fence() {
   fence.set_term(environment_.replica.get_term());
   fence.set_session(state_.number);
   fence.set_confirmed_incarnation(confirmed_incarnation_);
+  state_.provisional = !environment_.replica.is_leader();
+  fence.set_provisional(state_.provisional);
   send_on_two_paths(message);
   const int factor =
       ++state_.fence_count < prompt_fence_count ? 1 : get_backoff_factor(environment_.network);
@@ -240,6 +254,9 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
 }
 
 void NodeSession::send_segments(bool acknowledge) {
+  // A segment makes the access node accept the term.
+  if (!environment_.replica.is_leader()) return;
+  state_.provisional = false;
   std::optional<wire::StreamSegment> next = state_.stream.poll_segment(environment_.get_time());
   if (!next && acknowledge) next = state_.stream.make_acknowledgement();
   if (!next) return;

@@ -33,8 +33,8 @@ class NodeSession {
   void send_message(const wire::Message& message) const;
 
   bool is_responsive(Time now) const;
-  /// True if a plan was recently acknowledged, but only after the node counted as unresponsive.
-  bool has_late_replies(Time now) const { return now < late_reply_expiry_; }
+  /// Returns when a plan was last acknowledged only after the node counted as unresponsive.
+  Time get_late_reply_time() const { return late_reply_time_; }
   /// Returns when the access node last showed that it receives this leader's messages.
   Time get_last_reply_time() const { return last_reply_time_; }
 
@@ -55,6 +55,7 @@ class NodeSession {
     std::vector<UserLease> reported_leases;
     bool leases_complete = false;
     bool connected = false;
+    bool provisional = false;  ///< The access node has only had fences of a candidate.
     std::vector<ForeignLoad> foreign_loads;
     std::uint64_t digest = 0;
     std::uint64_t enqueued_sequence = 0;
@@ -67,6 +68,8 @@ class NodeSession {
 
   void restart_session();
   void confirm_incarnation(std::uint64_t incarnation);
+  void update_confirmation();
+  bool has_just_won() const;
   void send_fence();
   void enqueue_plans(std::span<const BeamLevel> levels, scheduler::PassNumber pass,
                      Epoch plan_epoch);
@@ -81,7 +84,7 @@ class NodeSession {
   scheduler::Planner& planner_;
   AccessNodeId node_;
   std::uint64_t& session_counter_;
-  Time late_reply_expiry_ = Time::min();
+  Time late_reply_time_ = Time::min();
   std::vector<GatewayId> ranked_gateways_;
   std::size_t alternative_gateway_index_ = 0;
   GatewayId gateway_;
@@ -89,7 +92,7 @@ class NodeSession {
 
   /// The incarnation that this leader saw before it requested `confirmation_round_`.
   std::uint64_t seen_incarnation_ = 0;
-  std::uint64_t confirmation_round_ = 0;
+  std::optional<std::uint64_t> confirmation_round_;
   std::uint64_t confirmed_incarnation_ = 0;
   State state_;
 };

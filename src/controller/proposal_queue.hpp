@@ -20,9 +20,11 @@ class ProposalQueue {
   explicit ProposalQueue(const Environment& environment) : environment_(environment) {}
 
   bool contains(UserId user) const { return proposals_.contains(user); }
-  /// False while Raft takes no entries, or too many wait for it.
+  /// False while Raft takes no entries, or too many wait for it. Entries can wait for the first
+  /// commit of a term.
   bool has_room() const {
-    return environment_.replica.can_propose() && proposals_.size() < max_proposal_count;
+    const raft::Replica& replica = environment_.replica;
+    return (replica.can_propose() || !replica.is_ready()) && proposals_.size() < max_proposal_count;
   }
 
   /// Blocks other decisions on the user until `release_proposal`.

@@ -9,17 +9,23 @@
 
 namespace skylease::controller {
 
+/// What the leader knows when a follower has received a Hello from `node`.
+struct UnservedNodeEvidence {
+  AccessNodeId node{};
+  Time last_reply_time{};            ///< Of `node` to the leader.
+  std::size_t responsive_count = 0;  ///< The access nodes that do reply to the leader.
+  bool has_late_replies = false;     ///< From any access node.
+  bool follower_reaches_node = false;
+  bool follower_just_led = false;
+};
+
 class ReachabilityMonitor {
  public:
   /// Access nodes slow their Hellos by `backoff_factor`.
-  explicit ReachabilityMonitor(Time now, int backoff_factor = 1)
-      : leader_since_(now), backoff_factor_(backoff_factor) {}
+  explicit ReachabilityMonitor(int backoff_factor) : backoff_factor_(backoff_factor) {}
 
-  /// Notes that a follower received a Hello from `node`, which last replied to the leader at
-  /// `last_reply_time`. Returns true if that follower should lead. `responsive_count` access nodes
-  /// do reply to the leader, some of them late if `has_late_replies` is set.
-  bool add_unserved_node(AccessNodeId node, Time last_reply_time, std::size_t responsive_count,
-                         bool has_late_replies, Time now);
+  /// Returns true if the follower should lead.
+  bool add_unserved_node(const UnservedNodeEvidence& evidence, Time now);
 
   void forget_observations() { observations_.clear(); }
 
@@ -29,7 +35,6 @@ class ReachabilityMonitor {
     Time last{};
   };
 
-  Time leader_since_;
   int backoff_factor_;
   std::map<AccessNodeId, Observation> observations_;
 };

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration settling_timeout = 160ms;
 constexpr Epoch idle_session_epochs = 50;
 constexpr std::size_t congested_session_count = 12;
+constexpr Duration congestion_lifetime = 5s;
 constexpr std::size_t large_session_count = 100;
 constexpr Duration min_large_tenure = 10s;
 constexpr Duration min_isolated_tenure = 3s;
@@ -23,7 +24,7 @@ SessionTable::SessionTable(Environment& environment, scheduler::Planner& planner
     : environment_(environment),
       planner_(planner),
       start_time_(environment.get_time()),
-      reachability_(start_time_, get_backoff_factor(environment.network)) {}
+      reachability_(get_backoff_factor(environment.network)) {}
 
 NodeSession& SessionTable::open_session(AccessNodeId node) {
   auto found = sessions_.find(node);
@@ -87,7 +88,7 @@ bool SessionTable::is_handover_harmful(Time now) const {
   std::size_t late_count = 0;
   bool has_recent_reply = false;
   for (const auto& [node, entry] : sessions_) {
-    late_count += entry.session.has_late_replies(now);
+    late_count += entry.session.get_late_reply_time() > now - congestion_lifetime;
     has_recent_reply |= entry.session.get_last_reply_time() > now - recent_reply_age;
   }
   const Duration min_tenure = has_recent_reply ? min_large_tenure : min_isolated_tenure;
@@ -95,18 +96,26 @@ bool SessionTable::is_handover_harmful(Time now) const {
          (sessions_.size() >= large_session_count && now < start_time_ + min_tenure);
 }
 
-void SessionTable::handle_unserved_node(AccessNodeId node, std::size_t follower_index) {
+void SessionTable::handle_unserved_node(const wire::UnservedNode& notice,
+                                        std::size_t follower_index) {
+  const auto node = to_id<AccessNodeId>(notice.access_node());
   const Time now = environment_.get_time();
   if (is_handover_harmful(now)) return;
   // A new leader reaches access nodes before it has loaded its users and can plan on them.
   const std::size_t reached_count = std::ranges::count_if(sessions_, [&](const auto& entry) {
     return entry.second.session.is_responsive(now) || entry.second.session.can_connect();
   });
-  const bool has_late_replies = std::ranges::any_of(
-      sessions_, [&](const auto& entry) { return entry.second.session.has_late_replies(now); });
-  if (reachability_.add_unserved_node(node, open_session(node).get_last_reply_time(), reached_count,
-                                      has_late_replies, now) &&
-      environment_.replica.can_propose()) {
+  const bool has_late_replies = std::ranges::any_of(sessions_, [&](const auto& entry) {
+    return entry.second.session.get_late_reply_time() > now - recent_reply_age;
+  });
+  const UnservedNodeEvidence evidence{
+      .node = node,
+      .last_reply_time = open_session(node).get_last_reply_time(),
+      .responsive_count = reached_count,
+      .has_late_replies = has_late_replies,
+      .follower_reaches_node = !notice.awaits_offer(),
+      .follower_just_led = environment_.replica.get_replaced_leader() == follower_index};
+  if (reachability_.add_unserved_node(evidence, now) && environment_.replica.can_propose()) {
     spdlog::info("cannot reach access node {}; handing leadership to replica {}",
                  environment_.network.get_access_node_name(node), follower_index);
     environment_.replica.transfer_leadership(follower_index, now);

@@ -23,8 +23,8 @@ class SessionTable {
   void enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch);
   void send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic);
 
-  /// A follower has heard that `node` lacks a leader. Hands over to it if that would help.
-  void handle_unserved_node(AccessNodeId node, std::size_t follower_index);
+  /// A follower has heard that an access node lacks a leader. Hands over to it if that would help.
+  void handle_unserved_node(const wire::UnservedNode& notice, std::size_t follower_index);
   /// A leader that was stalled cannot tell an unreachable access node from its own silence.
   void handle_stall() { reachability_.forget_observations(); }
 

@@ -55,7 +55,10 @@ void Election::handle_request(std::size_t member_index, const wire::Message& mes
     // The refusal still tells the candidate this member's term and status.
   } else if (candidate_position < member_.get_log().get_last_position()) {
     // The candidate may be unable to win, so waiting for it by rank would only add delay.
-    if (request.pre_vote() && !vote_) deadline_ = std::min(deadline_, now - candidacy_delay_);
+    if (request.pre_vote() && !vote_) {
+      deadline_ =
+          std::min(deadline_, std::max(now, contact_time_ + election_timeout) - candidacy_delay_);
+    }
   } else if (request.pre_vote()) {
     granted = is_disk_ready();
     if (message.voting() && request.disk_ready()) yield_to_candidate(member_index, now);
@@ -90,22 +93,33 @@ void Election::handle_timer(Time now) {
   const std::size_t own_index = member_.options.member_index;
   send_cast_vote(now);
   if (pre_vote_ ? now >= pre_vote_->start_time + pre_vote_timeout
-                : now >= deadline_ + candidacy_delay_) {
+                : now >= get_vote_time() - pre_vote_lead) {
     pre_vote_ = make_ballot(now);
   }
   if (vote_ && member_.storage.is_term_durable()) vote_->grants[own_index] = member_.get_status();
   if (is_won()) return;
   if (pre_vote_ && is_disk_ready()) {
     pre_vote_->grants[own_index] = member_.get_status();
-    if (has_quorum(pre_vote_->grants, pre_vote_->grants)) start_vote(now);
+    if (now >= get_vote_time() && has_quorum(pre_vote_->grants, pre_vote_->grants)) start_vote(now);
   }
   if (pre_vote_) send_requests(*pre_vote_, true, now);
   if (vote_) send_requests(*vote_, false, now);
 }
 
-Time Election::get_next_timer() const {
-  return std::min(pre_vote_ ? pre_vote_->next_request_time : deadline_ + candidacy_delay_,
-                  vote_ ? vote_->next_request_time : infinite_time);
+Time Election::get_next_timer(Time now) const {
+  const Time vote_time = get_vote_time();
+  return std::min({pre_vote_ ? pre_vote_->next_request_time : vote_time - pre_vote_lead,
+                   now < vote_time ? vote_time : infinite_time,
+                   vote_ ? vote_->next_request_time : infinite_time});
+}
+
+Time Election::get_vote_time() const {
+  const auto is_voter = [](const auto& grant) { return grant.second.voting; };
+  const bool yields_to_voters =
+      !member_.voting && pre_vote_ &&
+      std::cmp_greater_equal(std::ranges::count_if(pre_vote_->grants, is_voter),
+                             get_majority_count(member_.options.member_count));
+  return deadline_ + candidacy_delay_ + (yields_to_voters ? non_voting_candidacy_delay : 0ms);
 }
 
 bool Election::is_won() const { return vote_ && has_quorum(vote_->grants, pre_vote_grants_); }
@@ -118,9 +132,9 @@ int Election::get_rank(Time now) const {
   const std::size_t own_index = member_.options.member_index;
   std::size_t rank = own_index;
   if (last_leader_index_.value_or(own_index) < own_index) --rank;
-  if (previous_leader_index_ && now < leader_change_time_ + failed_leader_timeout) {
-    if (*previous_leader_index_ < own_index) --rank;
-    if (*previous_leader_index_ == own_index) rank = member_.options.member_count - 2;
+  if (const std::optional<std::size_t> replaced_index = get_replaced_leader(now)) {
+    if (*replaced_index < own_index) --rank;
+    if (*replaced_index == own_index) rank = member_.options.member_count - 2;
   }
   return static_cast<int>(rank);
 }

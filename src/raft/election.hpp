@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "raft/limits.hpp"
 #include "raft/local_member.hpp"
 
 namespace skylease::raft {
@@ -27,10 +28,18 @@ class Election {
 
   /// Advances the ballots and sends what is due. Not for a leader.
   void handle_timer(Time now);
-  Time get_next_timer() const;
-  bool is_campaigning() const { return pre_vote_ || vote_; }
+  Time get_next_timer(Time now) const;
+  bool is_campaigning(Time now) const { return (pre_vote_ && now >= deadline_) || vote_; }
+  /// True from the start of this member's vote until it ends or is overdue.
+  bool expects_to_win(Time now) const {
+    return vote_ && now < vote_->start_time + expected_vote_duration;
+  }
   /// True once this member may lead the current term.
   bool is_won() const;
+  std::optional<std::size_t> get_replaced_leader(Time now) const {
+    return now < leader_change_time_ + failed_leader_timeout ? previous_leader_index_
+                                                             : std::nullopt;
+  }
 
  private:
   using Grants = std::map<std::size_t, MemberStatus>;
@@ -51,6 +60,8 @@ class Election {
 
   Ballot make_ballot(Time now);
   int get_rank(Time now) const;
+  /// Returns the earliest start of a vote that follows a pre-vote.
+  Time get_vote_time() const;
   void restart_timeout(Time now);
   void yield_to_candidate(std::size_t candidate_index, Time now);
   bool is_disk_ready() const;
@@ -65,7 +76,7 @@ class Election {
   Time leader_change_time_ = Time::min();
   Duration candidacy_delay_{};
   Time contact_time_ = Time::min();
-  Time deadline_;  ///< The pre-vote starts `candidacy_delay_` after it.
+  Time deadline_;  ///< The end of the election timeout.
   bool yielded_ = false;
   /// False in the stored term, in which an earlier incarnation may have voted.
   bool vote_available_ = false;

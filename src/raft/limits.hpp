@@ -10,8 +10,12 @@
 namespace skylease::raft {
 
 inline constexpr Duration heartbeat_interval = 50ms;
-/// The leader's silence after which the first-ranked successor starts a pre-vote.
-inline constexpr Duration election_timeout = 250ms;
+/// The leader's silence after which the first-ranked successor may start a vote.
+inline constexpr Duration election_timeout = 290ms;
+/// The pre-vote starts this much earlier, so that its round trip adds nothing to the timeout.
+inline constexpr Duration pre_vote_lead = 160ms;
+/// A member that is not voting needs every vote, so it leaves a voting majority this much time.
+inline constexpr Duration non_voting_candidacy_delay = 500ms;
 /// Added to `election_timeout` for each further rank.
 inline constexpr Duration rank_delay = 75ms;
 /// A replaced leader has probably failed, so it ranks last for this long.
@@ -19,6 +23,8 @@ inline constexpr Duration failed_leader_timeout = 2s;
 /// A member refuses pre-votes for this long after it heard from a leader or cast a vote.
 inline constexpr Duration leader_contact_timeout = 200ms;
 inline constexpr Duration vote_retransmit_interval = 25ms;
+/// A round trip and a slow sync.
+inline constexpr Duration expected_vote_duration = 500ms;
 /// The age at which a pre-vote starts again, so that old grants expire.
 inline constexpr Duration pre_vote_timeout = 1s;
 /// A leader steps down when no quorum has answered for this long.

@@ -146,10 +146,10 @@ Time Replica::get_next_timer() const {
   if (state.applier.get_applied_index() < state.member.get_commit_index()) {
     return state.last_event_time;
   }
-  const Time timer =
-      std::min({state.member.storage.get_next_timer(),
-                state.leader ? state.leader->get_next_timer() : state.election.get_next_timer(),
-                state.follower ? state.follower->get_next_timer() : infinite_time});
+  const Time timer = std::min({state.member.storage.get_next_timer(),
+                               state.leader ? state.leader->get_next_timer()
+                                            : state.election.get_next_timer(state.last_event_time),
+                               state.follower ? state.follower->get_next_timer() : infinite_time});
   return std::max(timer, state.last_event_time);
 }
 
@@ -165,14 +165,32 @@ bool Replica::is_ready() const {
          state_->applier.get_applied_index() >= state_->leader->get_term_start_index();
 }
 
+bool Replica::is_candidate() const {
+  return state_->election.expects_to_win(state_->last_event_time);
+}
+
+bool Replica::has_applied_earlier_terms() const {
+  if (!is_leader()) return false;
+  for (Index index = state_->applier.get_applied_index() + 1;
+       index < state_->leader->get_term_start_index(); ++index) {
+    if (!state_->member.get_log().get_entry(index).data.empty()) return false;
+  }
+  return true;
+}
+
 bool Replica::is_voting() const { return state_->member.voting; }
 
 Term Replica::get_term() const { return state_->member.get_term(); }
 
 std::optional<std::size_t> Replica::get_leader() const {
   if (is_leader()) return state_->member.options.member_index;
-  if (!state_->follower || state_->election.is_campaigning()) return std::nullopt;
+  if (!state_->follower || state_->election.is_campaigning(state_->last_event_time))
+    return std::nullopt;
   return state_->follower->get_leader_index();
+}
+
+std::optional<std::size_t> Replica::get_replaced_leader() const {
+  return state_->election.get_replaced_leader(state_->last_event_time);
 }
 
 bool Replica::can_propose() const {

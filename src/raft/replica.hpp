@@ -34,10 +34,17 @@ class Replica {
   bool is_leader() const;
   /// True for a leader that has applied an entry of its own term, and so all earlier entries.
   bool is_ready() const;
+  /// True for a leader whose log has no unapplied data of an earlier term, so that its first commit
+  /// will not change the host's state. It usually precedes `is_ready()` by a round trip and a sync.
+  bool has_applied_earlier_terms() const;
+  /// True while this member collects votes for the current term, unless they are overdue.
+  bool is_candidate() const;
   /// False from a restart until this replica has caught up.
   bool is_voting() const;
   Term get_term() const;
   std::optional<std::size_t> get_leader() const;
+  /// Returns the previous leader if it was replaced within `failed_leader_timeout`.
+  std::optional<std::size_t> get_replaced_leader() const;
 
   /// True for a ready leader that is not transferring leadership and whose backlog has room.
   bool can_propose() const;

@@ -95,6 +95,7 @@ struct ReportState {
   std::uint8_t underserved_count = 0;
   bool underserved = false;
   bool term_changed = false;
+  bool repeats_on_other_node = false;  ///< The next transmission avoids the preferred access node.
 };
 
 struct ActiveRestore {

@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "core/token_bucket.hpp"
 #include "protocol/reliable_stream.hpp"
 #include "terminal/group_state.hpp"
 #include "terminal/links.hpp"
 #include "terminal/recovery_queue.hpp"
-#include "terminal/token_bucket.hpp"
 
 namespace skylease::terminal {
 

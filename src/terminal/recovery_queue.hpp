@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "core/token_bucket.hpp"
 #include "terminal/group_state.hpp"
-#include "terminal/token_bucket.hpp"
 
 namespace skylease::terminal {
 

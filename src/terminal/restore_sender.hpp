@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "core/token_bucket.hpp"
 #include "terminal/assessment.hpp"
 #include "terminal/group_state.hpp"
-#include "terminal/token_bucket.hpp"
 
 namespace skylease::terminal {
 

@@ -106,15 +106,37 @@ std::optional<AccessNodeId> UplinkRouter::find_best_node(
 
 /// A restarted node has no leases, so only an uplink makes it search for a leader that it cannot
 /// hear.
-void UplinkRouter::probe_failed_nodes(UserId user, RegionId region) {
-  if (!failed_node_searches_.take_tokens(state_.now, 1)) return;
+bool UplinkRouter::probe_failed_nodes(UserId user, RegionId region) {
+  if (!failed_node_searches_.take_tokens(state_.now, 1)) return false;
+  bool has_failed_node = false;
   for (const AccessNodeId node : state_.radio.find_candidate_nodes(user)) {
     const NodeState& node_state = state_.get_node(node);
     if (node_state.failure_time != initial_time && !node_state.is_serving() &&
         state_.has_signal(user, node)) {
       request_probe({node, region});
+      has_failed_node = true;
     }
   }
+  return has_failed_node;
+}
+
+AccessNodeId UplinkRouter::select_other_node(const Terminal& terminal, AccessNodeId preferred) {
+  const RegionId region = terminal.admission.region;
+  std::optional<std::tuple<bool, Time, AccessNodeId>> best_rank;
+  for (const AccessNodeId node : state_.radio.find_candidate_nodes(terminal.user)) {
+    const Time turn_time = paths_[{node, region}].turn_time;
+    // The rows of one time slice share a node. A failure counts as a turn.
+    const std::tuple rank(turn_time != state_.now,
+                          std::max(turn_time, get_failure_time({node, region})), node);
+    if (node != preferred && (!best_rank || rank < *best_rank) &&
+        state_.has_signal(terminal.user, node)) {
+      best_rank = rank;
+    }
+  }
+  if (!best_rank) return preferred;
+  const auto node = std::get<AccessNodeId>(*best_rank);
+  paths_[{node, region}].turn_time = state_.now;
+  return node;
 }
 
 std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) {
@@ -123,7 +145,6 @@ std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) 
   const RegionId region = terminal.admission.last_transmission == initial_time
                               ? state_.network.get_tile_region(tile)
                               : terminal.admission.region;
-  if (terminal.admission.suspended) probe_failed_nodes(user, region);
   const std::pair key(get_tile_group(tile), region);
   std::optional<AccessNodeId> best_satellite;
   if (const auto entry = routes_.find(key);

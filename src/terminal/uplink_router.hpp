@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/token_bucket.hpp"
 #include "terminal/group_state.hpp"
-#include "terminal/token_bucket.hpp"
 
 namespace skylease::terminal {
 
@@ -24,6 +24,10 @@ class UplinkRouter {
 
   /// Returns nothing if `terminal` has no signal from any access node.
   std::optional<AccessNodeId> select_node(const Terminal& terminal);
+  /// Returns the nodes in view other than `preferred` in turn, or `preferred` if there is none.
+  AccessNodeId select_other_node(const Terminal& terminal, AccessNodeId preferred);
+  /// Returns true if it found a node in view of `user` that failed and has sent no map since.
+  bool probe_failed_nodes(UserId user, RegionId region);
   void handle_receipt(Path path) { paths_[path].receipt_time = state_.now; }
   void handle_timeout(Path path);
   std::vector<Path> take_probes() { return std::exchange(probes_, {}); }
@@ -36,6 +40,7 @@ class UplinkRouter {
     Time receipt_time = initial_time;
     Time timeout_time = initial_time;
     Time probe_time = initial_time;
+    Time turn_time = initial_time;  ///< When `select_other_node` last returned the node.
   };
 
   struct Route {
@@ -51,7 +56,6 @@ class UplinkRouter {
   std::optional<AccessNodeId> find_best_node(UserId user, RegionId region,
                                              std::optional<AccessNodeId> best_satellite);
   void limit_candidates(std::vector<AccessNodeId>& nodes, UserId user, RegionId region);
-  void probe_failed_nodes(UserId user, RegionId region);
   void request_probe(Path path);
 
   GroupState& state_;

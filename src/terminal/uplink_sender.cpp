@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "terminal/admission.hpp"
-#include "terminal/links.hpp"
 #include "terminal/prefetch.hpp"
 #include "terminal/reports.hpp"
 
@@ -30,6 +29,8 @@ constexpr int max_immediate_repeat_count = 6;
 constexpr Duration fast_repeat_interval = 30ms;
 constexpr Duration early_repeat_interval = 80ms;
 constexpr std::size_t max_early_repeat_rows = 1024;
+/// A longer recovery with receipts waits for capacity, not for a path.
+constexpr Epoch early_repeat_epochs = 20;
 constexpr Duration repeat_backoff = 500ms;
 
 }  // namespace
@@ -41,6 +42,11 @@ UplinkSender::RowClass UplinkSender::classify_row(const Terminal& terminal, bool
 }
 
 void UplinkSender::schedule_transmission(Terminal& terminal) {
+  if (terminal.admission.suspended &&
+      router_.probe_failed_nodes(terminal.user, terminal.admission.region)) {
+    may_have_due_rows_ = true;
+    state_.schedule_review(terminal.user, state_.now + signal_search_interval);
+  }
   ReportState& report = terminal.report;
   Priority priority = terminal.is_admitted() ? report.pending : Priority::none;
   if (priority == Priority::routine && state_.now < report.backoff_end) {
@@ -135,8 +141,10 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   // A receipt can have postponed the request while it waited in the queue.
   if (!is_request) state_.schedule_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
-  const std::optional<AccessNodeId> node = router_.select_node(terminal);
+  std::optional<AccessNodeId> node = router_.select_node(terminal);
   if (!node) return state_.schedule_review(terminal.user, state_.now + signal_search_interval);
+
+  if (terminal.report.repeats_on_other_node) node = router_.select_other_node(terminal, *node);
 
   const TerminalReport report = transmit_report(state_, terminal);
   std::optional<AdmissionRequest> request;
@@ -155,19 +163,22 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   open_batches_.erase(destination);
 }
 
-// A user without service must not wait out a timeout for each dead node or leader. The bound on the
-// rows in flight keeps these repeats out of a storm.
+// A user without service must not wait out a timeout for each dead node or leader. Every second
+// repeat tries another node. The bound on the rows in flight keeps these repeats out of a storm.
 void UplinkSender::schedule_early_repeat(Terminal& terminal) {
   const bool is_unserved = (terminal.recovery_epoch && !terminal.had_recovery_grant) ||
                            (!terminal.minimum_served && !terminal.admission.suspended);
-  const bool lost_all_links =
-      !terminal.lost_nodes.empty() && has_only_silent_links(state_, terminal);
+  const bool awaits_plan =
+      terminal.recovery_epoch && terminal.reports_recovery &&
+      state_.get_current_epoch() < *terminal.recovery_epoch + early_repeat_epochs;
+  const bool used_other_node = std::exchange(terminal.report.repeats_on_other_node, false);
   const RegionQueues& region = regions_[terminal.admission.region];
-  if (!is_unserved || (terminal.report.timeout_count == 0 && !lost_all_links) ||
+  if (!is_unserved || (terminal.report.timeout_count == 0 && !awaits_plan) ||
       region.sent_rows >= max_early_repeat_rows) {
     return;
   }
   terminal.mark_changed(Priority::routine);
+  terminal.report.repeats_on_other_node = !used_other_node && !state_.is_congested();
   const bool has_room = 2 * region.sent_rows < std::min(region.window_rows, max_early_repeat_rows);
   terminal.report.backoff_end =
       state_.now + (has_room ? fast_repeat_interval : early_repeat_interval);

@@ -51,7 +51,9 @@ TEST_F(Reports, RepeatsAReportThroughAnotherNodeUntilItHasAReceipt) {
 TEST_F(Reports, IdleTerminalDemandsOneBitAfterALostLinkUntilAGrantWorks) {
   node_indexes = {0};
   advance_epochs(3);
-  ASSERT_EQ(reports.size(), 1);
+  ASSERT_EQ(reports.size(), 2);
+  EXPECT_EQ(reports[1].time, 360ms);  // An unserved terminal repeats, through another node.
+  EXPECT_NE(reports[1].node, reports[0].node);
   EXPECT_EQ(reports[0].time, 320ms);  // The first flush after the timeout at 310 ms.
   EXPECT_EQ(reports[0].node, AccessNodeId{0});
   EXPECT_EQ(reports[0].row.demand_bps, 1);
@@ -60,16 +62,18 @@ TEST_F(Reports, IdleTerminalDemandsOneBitAfterALostLinkUntilAGrantWorks) {
   change_map({{make_grant({0, 1})}});
   advance_epochs(4);
   change_map({{make_standby()}});
-  ASSERT_EQ(reports.size(), 2);
-  EXPECT_GE(reports[1].time, 900ms);
-  EXPECT_EQ(reports[1].row.demand_bps, 0);
+  // The grant arrived before 500 ms, when one more repeat can have been queued.
+  std::erase_if(reports, [](const auto& report) { return report.time < 550ms; });
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_GE(reports[0].time, 900ms);
+  EXPECT_EQ(reports[0].row.demand_bps, 0);
 
   advance_epochs(20);
-  EXPECT_EQ(reports.size(), 2);
+  EXPECT_EQ(reports.size(), 1);
   group.set_demand(user, 5000);
   advance_epochs(1);
-  ASSERT_EQ(reports.size(), 3);
-  EXPECT_THAT(reports[2].row.lost_nodes, IsEmpty());
+  ASSERT_EQ(reports.size(), 2);
+  EXPECT_THAT(reports[1].row.lost_nodes, IsEmpty());
   EXPECT_THAT(restores, IsEmpty());
 }
 

@@ -5,7 +5,7 @@
 
 #include "core/time.hpp"
 
-namespace skylease::terminal {
+namespace skylease {
 
 /// Gains one token per `interval`, up to `capacity`. It starts full.
 class TokenBucket {
@@ -27,4 +27,4 @@ class TokenBucket {
   Time full_time_ = Time::min();
 };
 
-}  // namespace skylease::terminal
+}  // namespace skylease

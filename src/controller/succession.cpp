@@ -1,0 +1,57 @@
+#include "controller/succession.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace skylease::controller {
+namespace {
+
+/// Ranks a replica without gateway contact after all others.
+constexpr Duration isolated_candidacy_delay = 400ms;
+
+wire::Message make_offer() {
+  wire::Message offer;
+  offer.mutable_successor_offer();
+  return offer;
+}
+
+}  // namespace
+
+void Succession::check_gateway_contact() {
+  raft::Replica& replica = environment_.replica;
+  replica.set_candidacy_delay(gateways_.has_contact() ? 0ms : isolated_candidacy_delay);
+  if (!replica.is_leader() || !gateways_.is_reply_overdue()) return;
+  wire::Message query;
+  query.mutable_successor_query();
+  for (const ControllerId member : get_members()) {
+    if (to_address(member) != environment_.options.address)
+      environment_.send_to_controller(member, query);
+  }
+}
+
+bool Succession::handle_message(std::size_t member_index, const wire::Message& message) {
+  if (message.has_successor_query() && gateways_.has_stable_contact() && !is_draining_) {
+    environment_.send_to_controller(get_members()[member_index], make_offer());
+  }
+  if (message.has_successor_offer() && !gateways_.has_contact() &&
+      environment_.replica.can_propose()) {
+    spdlog::info("cannot reach a gateway; handing leadership to replica {}", member_index);
+    environment_.replica.transfer_leadership(member_index, environment_.get_time());
+  }
+  return message.has_successor_query() || message.has_successor_offer();
+}
+
+void Succession::handle_hello(AccessNodeId node, GatewayId gateway, const wire::Hello& hello) {
+  const std::optional<std::size_t> leader_index = environment_.replica.get_leader();
+  if (!leader_index || environment_.replica.is_leader() || !gateways_.has_contact()) return;
+  if (hello_replies_.take_tokens(environment_.get_time(), 1)) {
+    environment_.send_to_node(node, gateway, make_offer());
+  } else if (hello.awaits_offer()) {
+    return;
+  }
+  wire::Message notice;
+  notice.mutable_unserved_node()->set_access_node(to_index(node));
+  notice.mutable_unserved_node()->set_awaits_offer(hello.awaits_offer());
+  environment_.send_to_controller(get_members()[*leader_index], notice);
+}
+
+}  // namespace skylease::controller

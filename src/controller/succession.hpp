@@ -1,0 +1,36 @@
+// A replica's part in moving the leadership to one that reaches gateways and access nodes.
+#pragma once
+
+#include "controller/gateway_monitor.hpp"
+#include "core/token_bucket.hpp"
+
+namespace skylease::controller {
+
+class Succession {
+ public:
+  Succession(Environment& environment, const GatewayMonitor& gateways)
+      : environment_(environment), gateways_(gateways) {}
+
+  /// Ranks an isolated replica last, and makes an isolated leader search for a successor.
+  void check_gateway_contact();
+  /// Returns false unless `message` is a SuccessorQuery or a SuccessorOffer.
+  bool handle_message(std::size_t member_index, const wire::Message& message);
+  /// On a follower, offers to serve `node`, and tells the leader that `node` does not hear it.
+  void handle_hello(AccessNodeId node, GatewayId gateway, const wire::Hello& hello);
+
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  bool is_draining() const { return is_draining_; }
+
+ private:
+  const std::vector<ControllerId>& get_members() const {
+    return environment_.network.get_region(environment_.region).replicas;
+  }
+
+  Environment& environment_;
+  const GatewayMonitor& gateways_;
+  bool is_draining_ = false;
+  /// A congested leader causes Hellos from all access nodes, and a handover needs only some.
+  TokenBucket hello_replies_{200, 5ms};
+};
+
+}  // namespace skylease::controller
