@@ -1,6 +1,7 @@
 // Divides one minimum among beams, where no beam has room for it or room is scarce.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 #include <span>
 

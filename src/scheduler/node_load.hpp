@@ -57,7 +57,7 @@ class NodeLoad {
   std::vector<BeamLevel> take_level_changes();
 
   bool is_confirmed(const PlannedLink& link) const {
-    return !link.unconfirmed || static_cast<std::int32_t>(confirmed_pass - link.pass) >= 0;
+    return !link.unconfirmed || static_cast<std::int16_t>(confirmed_pass - link.pass) >= 0;
   }
 
   NodeStatus status = NodeStatus::disconnected;

@@ -5,9 +5,11 @@
 #include <deque>
 #include <functional>
 
+#include "core/prefetch.hpp"
 #include "core/report.hpp"
 #include "core/user_index_map.hpp"
 #include "scheduler/allocator.hpp"
+#include "scheduler/review_schedule.hpp"
 
 namespace skylease::scheduler {
 
@@ -93,11 +95,9 @@ class Planner {
  private:
   using UserIndex = std::uint32_t;
 
-  void prefetch_user(UserIndex index) const {
-    constexpr std::size_t cache_line_bytes = 64;
-    for (std::size_t offset = 0; offset < sizeof(UserState); offset += cache_line_bytes) {
-      __builtin_prefetch(reinterpret_cast<const char*>(&users_[index]) + offset);
-    }
+  /// GCC removes the call of a function that only prefetches, unless it is inlined first.
+  [[gnu::always_inline]] void prefetch_user(UserId id) const {
+    if (const auto index = indexes_.find_index(id)) prefetch_object(users_[*index]);
   }
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
@@ -111,7 +111,6 @@ class Planner {
 
   /// Returns the number of epochs until the user's next review, or 0 for none.
   int plan_user(UserIndex index);
-  void schedule_review(UserIndex index, int delay_epochs);
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
   void plan_reservation(UserState& user, std::span<Candidate> candidates);
@@ -142,8 +141,7 @@ class Planner {
   UserIndexMap indexes_;
   std::vector<UserState> users_;
   std::vector<UserIndex> free_indexes_;
-  /// Users by review epoch, modulo the size. An entry is void if the user's epoch has changed.
-  std::array<std::vector<UserIndex>, 1024> review_calendar_;
+  ReviewSchedule reviews_;
   std::array<std::deque<UserIndex>, to_index(Priority::none)> queues_;
 };
 

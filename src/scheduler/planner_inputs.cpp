@@ -23,6 +23,7 @@ constexpr int shortage_threshold_units = units_per_beam / 20;
 constexpr Epoch tile_sweep_epochs = 16;
 constexpr Epoch needed_epochs = 4 * tile_sweep_epochs;
 constexpr int initial_tile_count = 1000;
+constexpr int prefetch_batch_size = 64;
 
 }  // namespace
 
@@ -35,7 +36,8 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
       coverage_(network),
       nodes_(network.get_access_node_count()),
       finder_(network, tunables, coverage_, nodes_, region),
-      needed_until_epochs_(nodes_.size(), epoch) {
+      needed_until_epochs_(nodes_.size(), epoch),
+      reviews_(epoch) {
   // Growing the table later would copy it in the middle of an epoch.
   const std::size_t expected_count = network.get_region(region).subscriber_count * 9 / 8;
   users_.reserve(expected_count);
@@ -82,6 +84,7 @@ void Planner::remove_user(UserId id) {
   replace_links(user, {});
   change_tile_population(user.tile, -1);
   user = {};
+  reviews_.cancel_review(*found);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
 }
@@ -141,9 +144,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
 }
 
 void Planner::prefetch_users(std::span<const TerminalReport> reports) const {
-  for (const TerminalReport& report : reports) {
-    if (const auto index = indexes_.find_index(report.user)) prefetch_user(*index);
-  }
+  for (const TerminalReport& report : reports) prefetch_user(report.user);
 }
 
 const UserState* Planner::find_user(UserId id) const {
@@ -156,7 +157,13 @@ void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
   NodeLoad& node = get_node(id);
   node.connect(network_.get_beam_count(id));
   node.confirmed_pass = result_.pass;
-  for (const auto& [user_id, lease] : leases) {
+  for (std::size_t index = 0; index < leases.size(); ++index) {
+    if (index % prefetch_batch_size == 0) {
+      for (const UserLease& next : leases.subspan(index) | std::views::take(prefetch_batch_size)) {
+        prefetch_user(next.user);
+      }
+    }
+    const auto& [user_id, lease] = leases[index];
     node.adopt_lease(lease);
     const auto found = indexes_.find_index(user_id);
     UserState* user = found ? &users_[*found] : nullptr;
@@ -236,21 +243,16 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
 }
 
 void Planner::begin_epoch(Epoch epoch) {
-  const Epoch elapsed_epochs = epoch - std::exchange(epoch_, epoch);
+  epoch_ = epoch;
   sweep_phase_ = (sweep_phase_ + 1) % tile_sweep_epochs;
   for (const auto& [tile, population] : tile_populations_) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(tile);
   }
-  for (Epoch age = std::min<Epoch>(elapsed_epochs, review_calendar_.size()) - 1; age >= 0; --age) {
-    const auto due_users =
-        std::exchange(review_calendar_[(epoch - age) % review_calendar_.size()], {});
-    for (const UserIndex index : due_users) {
-      const UserState& user = users_[index];
-      if (user.review_epoch > epoch) continue;
-      if (user.suspended) queue_urgent_user(index);
-      queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
-    }
-  }
+  reviews_.take_due_reviews(epoch, [this](UserIndex index) {
+    const UserState& user = users_[index];
+    if (user.suspended) queue_urgent_user(index);
+    queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
+  });
 }
 
 std::size_t Planner::get_urgent_user_count() const {

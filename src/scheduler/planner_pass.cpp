@@ -43,12 +43,12 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
   queue_users_of_changed_nodes();
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
-      if (queue.size() > prefetch_distance) prefetch_user(queue[prefetch_distance]);
+      if (queue.size() > prefetch_distance) prefetch_object(users_[queue[prefetch_distance]]);
       const UserIndex index = queue.front();
       queue.pop_front();
       if (to_index(users_[index].queued_priority) != priority) continue;
       users_[index].queued_priority = Priority::none;
-      schedule_review(index, plan_user(index));
+      if (const int delay = plan_user(index); delay > 0) reviews_.set_review(index, epoch_ + delay);
       const bool is_last_review =
           priority == to_index(Priority::review) && ++result_.review_count >= max_review_count;
       if ((++result_.planned_count % users_per_deadline_check == 0 && is_past_deadline()) ||
@@ -59,14 +59,6 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
     }
   }
   return result_;
-}
-
-void Planner::schedule_review(UserIndex index, int delay_epochs) {
-  static_assert(max_review_delay_epochs < std::tuple_size_v<decltype(review_calendar_)>);
-  const Epoch due_epoch = epoch_ + delay_epochs;
-  if (delay_epochs > 0 && std::exchange(users_[index].review_epoch, due_epoch) != due_epoch) {
-    review_calendar_[due_epoch % review_calendar_.size()].push_back(index);
-  }
 }
 
 /// The ledger's position of a moving user is out of date, so its leases stay until it reports. One
@@ -191,7 +183,7 @@ void Planner::mark_unconfirmed_links(UserState& user, PlannedLinks& links) const
     const bool reserves = link.lease.tentative && !(before && before->lease == link.lease);
     if (starts_traffic || raises_floor || reserves) {
       link.unconfirmed = true;
-      link.pass = result_.pass;
+      link.pass = static_cast<std::uint16_t>(result_.pass);
     } else if (before) {
       link.unconfirmed = before->unconfirmed;
       link.pass = before->pass;

@@ -2,13 +2,12 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <cstdint>
-#include <limits>
 
 #include "core/lease.hpp"
 #include "core/service.hpp"
 #include "core/time.hpp"
+#include "scheduler/inline_vector.hpp"
 
 namespace skylease::scheduler {
 
@@ -20,14 +19,14 @@ struct PlannedLink {
   Lease lease;
   /// The access node has yet to acknowledge `pass`, in which the link got its units.
   bool unconfirmed = false;
-  bool unused = false;  ///< The access node has said so since the user was last planned.
-  PassNumber pass = 0;
+  bool unused = false;     ///< The access node has said so since the user was last planned.
+  std::uint16_t pass = 0;  ///< Modulo 2^16.
 
   bool carries_traffic() const { return lease.cap_units > 0 && !lease.protection; }
 };
 
 /// During a handover a user has its old links besides its new ones.
-using PlannedLinks = boost::container::static_vector<PlannedLink, max_links_per_user + 2>;
+using PlannedLinks = InlineVector<PlannedLink, max_links_per_user + 2>;
 
 template <typename Links>
 auto* find_link(Links& links, AccessNodeId node) {
@@ -45,13 +44,14 @@ enum class UserPhase : std::uint8_t {
 /// The order in which a pass plans users.
 enum class Priority : std::uint8_t { lost_minimum, lost_link, handover, changed, review, none };
 
-struct UserState {
+/// Planning is bound by the cache misses on this structure, so it is packed into three lines.
+struct alignas(64) UserState {
   UserId id{};
   ServiceTerms terms;
   UserPhase phase = UserPhase::absent;
   Priority queued_priority = Priority::none;
   bool suspended = false;
-  bool moving = false;
+  bool moving : 1 = false;
   bool underserved = false;
   bool shortfall : 1 = false;
   bool inherited : 1 = false;  ///< Another leader planned it, and this one has not yet.
@@ -60,8 +60,8 @@ struct UserState {
   /// No access node hears the user. It is planned as an idle one until it reports again.
   bool silent : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
-  std::uint8_t unmet_count = 0;
-  std::uint8_t reserved_link_count = 0;
+  std::uint8_t unmet_count : 4 = 0;
+  std::uint8_t reserved_link_count : 4 = 0;
   /// The access node that delivered the last report, through which notices are sent.
   AccessNodeId uplink_node{};
 
@@ -81,10 +81,9 @@ struct UserState {
   Epoch last_move_epoch = 0;
   /// When all access nodes in view were last compared.
   Epoch last_search_epoch = 0;
-  Epoch review_epoch = std::numeric_limits<Epoch>::max();
   /// `avoided_nodes` are a last resort before this epoch.
   Epoch avoid_until_epoch = 0;
-  boost::container::static_vector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
+  InlineVector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
   PlannedLinks links;
 
   bool has_minimum() const { return terms.min_rate_bps > 0 && !silent; }
@@ -92,5 +91,7 @@ struct UserState {
     return silent ? 0 : std::max(demand_bps, terms.min_rate_bps);
   }
 };
+
+static_assert(sizeof(UserState) == 192);
 
 }  // namespace skylease::scheduler
