@@ -9,17 +9,17 @@ namespace {
 /// How far a user can be from its reported position: rounding on the wire, or travel.
 constexpr double fixed_position_error_km = 0.02;
 constexpr double moving_position_error_km = 0.6;
-/// A ground cell never sets. It ranks like a satellite with this much of its pass left.
-constexpr int fixed_cell_visible_epochs = 3000;
 constexpr int moving_cell_visible_epochs = 600;
 /// The validity of a beam that the user is about to leave at an unknown time.
 constexpr int uncertain_valid_epochs = 3;
 constexpr float max_snr_bound_error_db = 1;
 constexpr int uncontended_idle_units = units_per_beam / 5;
+/// If this many draws yield too few usable access nodes, a search of all is cheaper.
+constexpr int max_standby_draw_count = 8;
 
 /// A plan takes effect one or two epochs after it is sent.
-bool is_plannable(const BeamPass& pass, Epoch epoch) {
-  return pass.start_epoch <= epoch + 1 && pass.end_epoch > epoch + 2;
+bool is_plannable(Epoch start_epoch, Epoch end_epoch, Epoch epoch) {
+  return start_epoch <= epoch + 1 && end_epoch > epoch + 2;
 }
 
 /// Limits `candidate` to what also holds on the tile of `next_view`.
@@ -29,7 +29,7 @@ void restrict_to_next_tile(Candidate& candidate, const TileView& next_view, floa
   int visible_epochs = uncertain_valid_epochs;
   for (const BeamPass& pass :
        std::ranges::equal_range(next_view.passes, candidate.node, {}, &BeamPass::access_node)) {
-    if (!is_plannable(pass, epoch)) continue;
+    if (!is_plannable(pass.start_epoch, pass.end_epoch, epoch)) continue;
     visible_epochs = static_cast<int>(pass.set_epoch - epoch);
     if (pass.beam != candidate.beam) continue;
     valid_epochs = static_cast<int>(pass.end_epoch - epoch);
@@ -41,67 +41,135 @@ void restrict_to_next_tile(Candidate& candidate, const TileView& next_view, floa
 
 }  // namespace
 
+/// Collects the candidates of one user.
+class CandidateFinder::Search {
+ public:
+  Search(CandidateFinder& finder, const UserState& user, SearchScope scope, Epoch epoch)
+      : finder_(finder),
+        user_(user),
+        tile_(*user.tile_table),
+        next_view_(user.next_tile == user.tile ? nullptr
+                                               : &finder.coverage_.get_view(user.next_tile, epoch)),
+        scope_(scope),
+        epoch_(epoch),
+        begin_(finder.candidates_.data()),
+        end_(begin_) {}
+
+  std::span<Candidate> collect_candidates();
+
+ private:
+  std::span<Candidate> get_candidates() const { return {begin_, end_}; }
+  bool has_candidate(AccessNodeId node) const {
+    return std::ranges::find(begin_, end_, node, &Candidate::node) != end_;
+  }
+
+  void add_linked_nodes();
+  void add_sampled_satellites();
+  /// Returns false if the sampled candidates might not serve the user. Extends later samples if
+  /// they are contended.
+  bool accept_sample();
+  /// Returns true if the access node is usable as a standby. `link` is the user's link to it.
+  bool add_node(AccessNodeId node, const PlannedLink* link);
+  void add_pass(const TilePass& pass, const PlannedLink* link);
+  void add_cell(AccessNodeId node, const PlannedLink* link);
+  void apply_exact_signal(Candidate& candidate) const;
+  /// Adds the load to `*end_`, whose geometry and link are set, and keeps it if it is usable.
+  void complete_candidate();
+
+  CandidateFinder& finder_;
+  const UserState& user_;
+  TileTable& tile_;
+  const TileView* next_view_;
+  SearchScope scope_;
+  Epoch epoch_;
+  Candidate* begin_;
+  Candidate* end_;
+};
+
 std::span<Candidate> CandidateFinder::find_candidates(const UserState& user, SearchScope scope,
                                                       Epoch epoch) {
-  candidates_.clear();
-  const TileView& view = coverage_.get_view(user.tile, epoch);
-  add_satellites(user, scope, view, epoch);
-  if (!view.cells.empty()) add_cells(user, scope, view, epoch);
-  return candidates_;
+  TileTable& tile = *user.tile_table;
+  tile.update_view(coverage_, epoch);
+  const std::size_t max_count = tile.get_passes().size() + tile.get_cells().size();
+  if (candidates_.size() < max_count) candidates_.resize(max_count);
+  return Search(*this, user, scope, epoch).collect_candidates();
 }
 
-void CandidateFinder::add_satellites(const UserState& user, SearchScope scope, const TileView& view,
-                                     Epoch epoch) {
-  const TileView* next_view =
-      user.next_tile == user.tile ? nullptr : &coverage_.get_view(user.next_tile, epoch);
-  const auto add_passes = [&](const auto& passes) {
-    for (const BeamPass& pass : passes) {
-      if (!is_plannable(pass, epoch)) continue;
-      Candidate& candidate = candidates_.emplace_back();
-      candidate.node = pass.access_node;
-      candidate.beam = pass.beam;
-      candidate.snr_db = pass.min_snr_db - user.satellite_loss_db;
-      candidate.valid_epochs = static_cast<int>(pass.end_epoch - epoch);
-      candidate.visible_epochs = static_cast<int>(pass.set_epoch - epoch);
-      if (next_view) restrict_to_next_tile(candidate, *next_view, user.satellite_loss_db, epoch);
-      if (scope == SearchScope::exact_signals) apply_exact_signal(user, candidate, epoch);
-      complete_last_candidate(user, epoch);
+inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
+  if (scope_ <= SearchScope::linked_and_drawn_nodes) {
+    add_linked_nodes();
+    return get_candidates();
+  }
+  if (scope_ == SearchScope::all_nodes && SatelliteSampler::is_sampled(tile_)) {
+    add_sampled_satellites();
+  } else {
+    for (const TilePass& pass : tile_.get_passes())
+      add_pass(pass, find_link(user_.links, pass.node));
+  }
+  for (const AccessNodeId node : tile_.get_cells()) add_cell(node, find_link(user_.links, node));
+  return get_candidates();
+}
+
+inline void CandidateFinder::Search::add_linked_nodes() {
+  int missing_count = user_.get_required_link_count();
+  for (const PlannedLink& link : user_.links) missing_count -= add_node(link.node, &link);
+  if (scope_ == SearchScope::linked_nodes) return;
+  for (int count = 0; missing_count > 0 && count < max_standby_draw_count; ++count) {
+    const std::optional<AccessNodeId> node = finder_.sampler_.draw_standby(tile_);
+    if (node && !find_link(user_.links, *node) && !has_candidate(*node)) {
+      missing_count -= add_node(*node, nullptr);
     }
-  };
-  if (scope == SearchScope::exact_signals ||
-      (scope == SearchScope::all_nodes &&
-       view.passes.size() <= SatelliteSampler::max_unsampled_pass_count)) {
-    return add_passes(view.passes);
   }
-  for (const PlannedLink& link : user.links) {
-    add_passes(std::ranges::equal_range(view.passes, link.node, {}, &BeamPass::access_node));
+}
+
+void CandidateFinder::Search::add_sampled_satellites() {
+  for (const PlannedLink& link : user_.links) {
+    if (finder_.network_.is_satellite(link.node)) add_node(link.node, &link);
   }
-  if (scope == SearchScope::linked_nodes) return;
-  for (const std::span<const BeamPass> passes : sampler_.draw_sample(user.tile, view)) {
-    if (!find_link(user.links, passes.front().access_node)) add_passes(passes);
+  for (const AccessNodeId node : finder_.sampler_.draw_sample(tile_)) {
+    if (!find_link(user_.links, node)) add_node(node, nullptr);
   }
-  if (accept_sample(user)) return;
   // Continuing in the region's order keeps its links on few satellites.
-  for (std::size_t index = 0;; ++index) {
-    const std::span<const BeamPass> passes = sampler_.get_ranked_passes(user.tile, view, index);
-    if (passes.empty()) return;
-    if (std::ranges::count(candidates_, passes.front().access_node, &Candidate::node) == 0) {
-      add_passes(passes);
-    }
-    if ((index + 1) % SatelliteSampler::sample_size == 0 && accept_sample(user)) return;
+  std::size_t count = 0;
+  for (const AccessNodeId node : finder_.sampler_.rank_satellites(tile_)) {
+    if (count++ % SatelliteSampler::sample_size == 0 && accept_sample()) return;
+    if (!has_candidate(node)) add_node(node, find_link(user_.links, node));
   }
 }
 
-void CandidateFinder::apply_exact_signal(const UserState& user, Candidate& candidate,
-                                         Epoch epoch) const {
+[[gnu::always_inline]] inline bool CandidateFinder::Search::add_node(AccessNodeId node,
+                                                                     const PlannedLink* link) {
+  const Candidate* const first = end_;
+  const std::span<const TilePass> passes = tile_.find_passes(node);
+  for (const TilePass& pass : passes) add_pass(pass, link);
+  if (passes.empty() && std::ranges::binary_search(tile_.get_cells(), node)) add_cell(node, link);
+  return first != end_ && first->can_hold_link() && (link || first->responsive);
+}
+
+[[gnu::always_inline]] inline void CandidateFinder::Search::add_pass(const TilePass& pass,
+                                                                     const PlannedLink* link) {
+  const auto offset = static_cast<int>(epoch_ - tile_.get_first_epoch());
+  if (!is_plannable(pass.start_offset, pass.end_offset, offset)) return;
+  *end_ = {.node = pass.node,
+           .beam = pass.beam,
+           .snr_db = pass.min_snr_db - user_.satellite_loss_db,
+           .valid_epochs = pass.end_offset - offset,
+           .visible_epochs = pass.set_offset - offset,
+           .link = link};
+  if (next_view_) restrict_to_next_tile(*end_, *next_view_, user_.satellite_loss_db, epoch_);
+  if (scope_ == SearchScope::exact_signals) apply_exact_signal(*end_);
+  complete_candidate();
+}
+
+void CandidateFinder::Search::apply_exact_signal(Candidate& candidate) const {
   const Cqi safe_cqi = get_cqi(candidate.snr_db);
   if (get_cqi(candidate.snr_db + max_snr_bound_error_db) == safe_cqi) return;
-  const Vec3 centre = get_tile_centre(user.tile);
+  const Vec3 centre = get_tile_centre(user_.tile);
   const auto compute_snr_db = [&](Epoch offset) {
     const auto frame =
-        compute_satellite_frame(network_, candidate.node, get_epoch_start(epoch + offset));
+        compute_satellite_frame(finder_.network_, candidate.node, get_epoch_start(epoch_ + offset));
     return frame ? static_cast<float>(get_clear_sky_snr_db(*frame, centre, candidate.beam)) -
-                       user.satellite_loss_db
+                       user_.satellite_loss_db
                  : candidate.snr_db;
   };
   const float snr_db = std::min(compute_snr_db(2), compute_snr_db(marginal_epochs));
@@ -109,18 +177,18 @@ void CandidateFinder::apply_exact_signal(const UserState& user, Candidate& candi
   if (candidate.marginal) candidate.snr_db = snr_db;
 }
 
-bool CandidateFinder::accept_sample(const UserState& user) {
+bool CandidateFinder::Search::accept_sample() {
   int usable_node_count = 0;
   int uncontended_node_count = 0;
   std::optional<AccessNodeId> counted_node;
-  for (const Candidate& candidate : candidates_) {
+  for (const Candidate& candidate : get_candidates()) {
     // Half of the free units leaves room for the allocator's own margins.
     const std::int64_t free_rate_bps =
         std::int64_t{candidate.free_floor_units} / 2 * get_unit_rate_bps(candidate.margin_cqi);
     // An unresponsive satellite counts. If a whole sample is, the cause is congestion, and an
     // unused satellite only seems responsive because it has no plan to acknowledge.
-    if (candidate.avoided || (candidate.shortage && user.has_minimum()) ||
-        !candidate.is_durable() || free_rate_bps <= user.terms.min_rate_bps ||
+    if (candidate.avoided || (candidate.shortage && user_.has_minimum()) ||
+        !candidate.is_durable() || free_rate_bps <= user_.terms.min_rate_bps ||
         candidate.node == counted_node) {
       continue;
     }
@@ -130,58 +198,55 @@ bool CandidateFinder::accept_sample(const UserState& user) {
   }
   // A new leader's sessions are not open yet, which is no evidence of load.
   if (usable_node_count > 0 && uncontended_node_count < max_links_per_user) {
-    sampler_.extend_prefix(user.tile);
+    finder_.sampler_.extend_prefix(tile_);
   }
   return usable_node_count >= max_links_per_user;
 }
 
-void CandidateFinder::add_cells(const UserState& user, SearchScope scope, const TileView& view,
-                                Epoch epoch) {
-  std::optional<Vec3> position;
-  const double error_km = user.moving ? moving_position_error_km : fixed_position_error_km;
-  for (const AccessNodeId node : view.cells) {
-    if (scope == SearchScope::linked_nodes && !find_link(user.links, node)) continue;
-    const GroundCell& cell = network_.get_cell(node);
-    if (!position) position = to_position({user.lat_deg, user.lon_deg});
-    // The arc of a chord, exact to a metre up to 500 km.
-    const double chord_km = get_length(cell.position - *position);
-    const double distance_km =
-        chord_km * (1 + chord_km * chord_km / (24 * earth_radius_km * earth_radius_km));
-    if (distance_km > cell.radius_km + fixed_position_error_km) continue;
-    const double farthest_km = distance_km + error_km;
-    int epochs = user.moving ? moving_cell_visible_epochs : fixed_cell_visible_epochs;
-    if (farthest_km > cell.radius_km) epochs = uncertain_valid_epochs;
-    const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km);
-    // A position this near the edge can be on either side of it.
-    const bool may_be_outside =
-        distance_km > cell.radius_km - fixed_position_error_km && (user.moving || user.underserved);
-    candidates_.push_back({.node = node,
-                           .avoided = may_be_outside,
-                           .snr_db = static_cast<float>(snr_db) - user.cell_loss_db,
-                           .valid_epochs = epochs,
-                           .visible_epochs = epochs});
-    complete_last_candidate(user, epoch);
-  }
+void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* link) {
+  const double error_km = user_.moving ? moving_position_error_km : fixed_position_error_km;
+  const GroundCell& cell = finder_.network_.get_cell(node);
+  const Vec3 position = to_position({user_.lat_deg, user_.lon_deg});
+  // The arc of a chord, exact to a metre up to 500 km.
+  const double chord_km = get_length(cell.position - position);
+  const double distance_km =
+      chord_km * (1 + chord_km * chord_km / (24 * earth_radius_km * earth_radius_km));
+  if (distance_km > cell.radius_km + fixed_position_error_km) return;
+  const double farthest_km = distance_km + error_km;
+  int epochs = user_.moving ? moving_cell_visible_epochs : fixed_cell_visible_epochs;
+  if (farthest_km > cell.radius_km) epochs = uncertain_valid_epochs;
+  const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km);
+  // A position this near the edge can be on either side of it.
+  const bool may_be_outside =
+      distance_km > cell.radius_km - fixed_position_error_km && (user_.moving || user_.underserved);
+  *end_ = {.node = node,
+           .avoided = may_be_outside,
+           .snr_db = static_cast<float>(snr_db) - user_.cell_loss_db,
+           .valid_epochs = epochs,
+           .visible_epochs = epochs,
+           .link = link};
+  complete_candidate();
 }
 
-void CandidateFinder::complete_last_candidate(const UserState& user, Epoch epoch) {
-  Candidate& candidate = candidates_.back();
-  const NodeLoad& node = nodes_[to_index(candidate.node)];
+[[gnu::always_inline]] inline void CandidateFinder::Search::complete_candidate() {
+  Candidate& candidate = *end_;
+  const NodeLoad& node = finder_.nodes_[to_index(candidate.node)];
   candidate.cqi = get_cqi(candidate.snr_db);
-  if (node.status == NodeStatus::disconnected || candidate.cqi == 0) return candidates_.pop_back();
+  if (node.status == NodeStatus::disconnected || candidate.cqi == 0) return;
+  ++end_;
   if (node.draining) candidate.valid_epochs = candidate.visible_epochs = uncertain_valid_epochs;
-  candidate.margin_cqi = std::max<Cqi>(get_cqi(candidate.snr_db - tunables_.fade_margin_db), 1);
+  candidate.margin_cqi =
+      std::max<Cqi>(get_cqi(candidate.snr_db - finder_.tunables_.fade_margin_db), 1);
   candidate.responsive = node.status == NodeStatus::responsive;
-  candidate.shortage = epoch < node.shortage_until_epoch;
-  candidate.avoided |=
-      epoch < user.avoid_until_epoch && std::ranges::count(user.avoided_nodes, candidate.node) > 0;
+  candidate.shortage = epoch_ < node.shortage_until_epoch;
+  candidate.avoided |= epoch_ < user_.avoid_until_epoch &&
+                       std::ranges::count(user_.avoided_nodes, candidate.node) > 0;
 
   const BeamLoad& beam = node.get_beam(candidate.beam);
   candidate.share_units = beam.water.get_newcomer_share();
   candidate.free_floor_units = beam.get_free_floor_units();
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
-  candidate.link = find_link(user.links, candidate.node);
   if (candidate.link && candidate.link->lease.beam == candidate.beam) {
     const Lease& lease = candidate.link->lease;
     candidate.free_floor_units += lease.floor_units;

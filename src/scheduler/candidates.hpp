@@ -49,11 +49,15 @@ struct Candidate {
     return static_cast<float>(get_unit_rate_bps(cqi)) * std::max(share_units, 0.01F);
   }
   bool is_durable() const { return valid_epochs > max_handover_lead_epochs; }
+  /// True if the user has no reason to give up a link to the access node.
+  bool can_hold_link() const { return !avoided && visible_epochs > max_handover_lead_epochs; }
 };
 
 /// Where many satellites are in view, `all_nodes` is a sample unless the user needs more.
 enum class SearchScope : std::uint8_t {
   linked_nodes,
+  /// The linked nodes, and as many random ones as the user needs for its standbys.
+  linked_and_drawn_nodes,
   all_nodes,
   /// All nodes, with their signal in the next epochs where that supports a higher modulation than
   /// its lower bound over the next seconds.
@@ -75,14 +79,7 @@ class CandidateFinder {
   std::span<Candidate> find_candidates(const UserState& user, SearchScope scope, Epoch epoch);
 
  private:
-  void add_satellites(const UserState& user, SearchScope scope, const TileView& view, Epoch epoch);
-  void apply_exact_signal(const UserState& user, Candidate& candidate, Epoch epoch) const;
-  void add_cells(const UserState& user, SearchScope scope, const TileView& view, Epoch epoch);
-  /// Returns false if the sampled candidates might not serve the user. Extends later samples if
-  /// they are contended.
-  bool accept_sample(const UserState& user);
-  /// Adds the load to a candidate whose geometry is set, or removes it if it is unusable.
-  void complete_last_candidate(const UserState& user, Epoch epoch);
+  class Search;
 
   const Network& network_;
   const Tunables& tunables_;

@@ -99,13 +99,15 @@ class Planner {
   [[gnu::always_inline]] void prefetch_user(UserId id) const {
     if (const auto index = indexes_.find_index(id)) prefetch_object(users_[*index]);
   }
+  void prefetch_queue(const std::deque<UserIndex>& queue) const;
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;
-  void mark_needed_nodes(TileId tile);
-  void change_tile_population(TileId tile, int change);
+  void mark_needed_nodes(TileTable& tile);
+  void enter_tile(UserState& user, TileId tile);
+  void leave_tile(const UserState& user);
   void declare_own_shortage(AccessNodeId id);
   void queue_users_of_changed_nodes();
 
@@ -113,7 +115,7 @@ class Planner {
   int plan_user(UserIndex index);
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
-  void plan_reservation(UserState& user, std::span<Candidate> candidates);
+  void plan_reservation(UserState& user);
   /// Returns true if it kept an old link, which a later pass must remove.
   bool keep_links_until_confirmed(std::span<const Candidate> candidates, PlannedLinks& links) const;
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
@@ -135,8 +137,8 @@ class Planner {
   Epoch sweep_phase_ = 0;
   /// The users with links on these access nodes are planned again by the next pass.
   std::vector<AccessNodeId> changed_nodes_;
-  /// Users per tile, plus 1 for a tile of the region that has subscribers.
-  boost::unordered_flat_map<TileId, std::uint32_t> tile_populations_;
+  /// The tiles whose population is positive.
+  boost::unordered_flat_map<TileId, std::unique_ptr<TileTable>> tiles_;
 
   UserIndexMap indexes_;
   std::vector<UserState> users_;

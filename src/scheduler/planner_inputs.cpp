@@ -42,12 +42,14 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
   const std::size_t expected_count = network.get_region(region).subscriber_count * 9 / 8;
   users_.reserve(expected_count);
   for (const TileSubscribers& entry : network.subscribers) {
-    if (network.get_tile_region(entry.tile) == region) tile_populations_[entry.tile] = 1;
+    if (network.get_tile_region(entry.tile) != region) continue;
+    tiles_.emplace(entry.tile, std::make_unique<TileTable>(entry.tile)).first->second->population =
+        1;
   }
   // Computing every view of a wide region would block a new leader for longer than an election.
   // A sample finds nearly all access nodes, and the first sweep finds the others.
-  for (const auto& [tile, population] : tile_populations_ | std::views::take(initial_tile_count)) {
-    mark_needed_nodes(tile);
+  for (const auto& [tile, table] : tiles_ | std::views::take(initial_tile_count)) {
+    mark_needed_nodes(*table);
   }
 }
 
@@ -65,9 +67,8 @@ void Planner::add_user(const TerminalReport& report, std::uint64_t report_versio
                    .terms = terms,
                    .phase = phase,
                    .inherited = report_version == 0,
-                   .tile = report.tile,
                    .last_move_epoch = epoch_};
-  change_tile_population(report.tile, 1);
+  enter_tile(users_[index], report.tile);
   store_report(index, report, report_version, uplink_node);
 }
 
@@ -82,7 +83,7 @@ void Planner::remove_user(UserId id) {
   if (!found) return;
   UserState& user = users_[*found];
   replace_links(user, {});
-  change_tile_population(user.tile, -1);
+  leave_tile(user);
   user = {};
   reviews_.cancel_review(*found);
   free_indexes_.push_back(*found);
@@ -105,8 +106,8 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
       user.report_version > 0 && (report.satellite_loss_db > user.satellite_loss_db ||
                                   report.next_tile || report.tile != user.tile);
   if (report.tile != user.tile) {
-    change_tile_population(user.tile, -1);
-    change_tile_population(report.tile, 1);
+    leave_tile(user);
+    enter_tile(user, report.tile);
   }
   user.lat_deg = report.lat_deg;
   user.lon_deg = report.lon_deg;
@@ -114,7 +115,6 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.report_epoch = static_cast<std::uint16_t>(epoch_);
   user.uplink_node = uplink_node;
   user.demand_bps = report.demand_bps;
-  user.tile = report.tile;
   user.next_tile = report.next_tile.value_or(report.tile);
   if (loss_changed) user.satellite_loss_db = report.satellite_loss_db;
   user.cell_loss_db = report.cell_loss_db;
@@ -245,8 +245,8 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
 void Planner::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
   sweep_phase_ = (sweep_phase_ + 1) % tile_sweep_epochs;
-  for (const auto& [tile, population] : tile_populations_) {
-    if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(tile);
+  for (const auto& [tile, table] : tiles_) {
+    if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
   reviews_.take_due_reviews(epoch, [this](UserIndex index) {
     const UserState& user = users_[index];
@@ -279,21 +279,28 @@ void Planner::avoid_node(UserState& user, AccessNodeId node) const {
   user.avoid_until_epoch = epoch_ + avoid_epochs;
 }
 
-void Planner::mark_needed_nodes(TileId tile) {
-  const TileView& view = coverage_.get_view(tile, epoch_);
-  for (const BeamPass& pass : view.passes) {
-    needed_until_epochs_[to_index(pass.access_node)] = epoch_ + needed_epochs;
-  }
-  for (const AccessNodeId cell : view.cells) {
-    needed_until_epochs_[to_index(cell)] = epoch_ + needed_epochs;
-  }
+void Planner::mark_needed_nodes(TileTable& tile) {
+  tile.update_view(coverage_, epoch_);
+  const Epoch until_epoch = epoch_ + needed_epochs;
+  for (const TilePass& pass : tile.get_passes())
+    needed_until_epochs_[to_index(pass.node)] = until_epoch;
+  for (const AccessNodeId cell : tile.get_cells())
+    needed_until_epochs_[to_index(cell)] = until_epoch;
 }
 
-void Planner::change_tile_population(TileId tile, int change) {
-  const auto [entry, inserted] = tile_populations_.try_emplace(tile, 0);
-  if (inserted) mark_needed_nodes(tile);
-  entry->second += change;
-  if (entry->second == 0) tile_populations_.erase(entry);
+void Planner::enter_tile(UserState& user, TileId tile) {
+  std::unique_ptr<TileTable>& table = tiles_[tile];
+  if (!table) {
+    table = std::make_unique<TileTable>(tile);
+    mark_needed_nodes(*table);
+  }
+  ++table->population;
+  user.tile = tile;
+  user.tile_table = table.get();
+}
+
+void Planner::leave_tile(const UserState& user) {
+  if (--user.tile_table->population == 0) tiles_.erase(user.tile);
 }
 
 void Planner::declare_own_shortage(AccessNodeId id) {

@@ -5,7 +5,7 @@ namespace skylease::scheduler {
 namespace {
 
 constexpr std::uint32_t users_per_deadline_check = 256;
-constexpr std::size_t prefetch_distance = 6;
+constexpr std::size_t prefetch_distance = 4;
 /// The review delay of a user whose state is about to change again.
 constexpr int retry_epochs = 2;
 constexpr int max_review_delay_epochs = 600;
@@ -37,13 +37,24 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
 
 }  // namespace
 
+/// Each stage follows a pointer that the previous one has loaded.
+[[gnu::always_inline]] inline void Planner::prefetch_queue(
+    const std::deque<UserIndex>& queue) const {
+  if (queue.size() <= 3 * prefetch_distance) return;
+  prefetch_object(users_[queue[3 * prefetch_distance]]);
+  const TileTable* next_tile = users_[queue[2 * prefetch_distance]].tile_table;
+  if (next_tile) prefetch_object(*next_tile);
+  const TileTable* tile = users_[queue[prefetch_distance]].tile_table;
+  if (tile && tile != users_[queue[prefetch_distance - 1]].tile_table) tile->prefetch_passes();
+}
+
 PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
                              Priority lowest_priority, std::size_t max_review_count) {
   result_ = {.pass = result_.pass + 1};
   queue_users_of_changed_nodes();
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
-      if (queue.size() > prefetch_distance) prefetch_object(users_[queue[prefetch_distance]]);
+      prefetch_queue(queue);
       const UserIndex index = queue.front();
       queue.pop_front();
       if (to_index(users_[index].queued_priority) != priority) continue;
@@ -80,7 +91,7 @@ int Planner::plan_user(UserIndex index) {
   for (PlannedLink& link : user.links) link.unconfirmed = !get_node(link.node).is_confirmed(link);
 
   if (user.phase == UserPhase::reserving) {
-    plan_reservation(user, finder_.find_candidates(user, SearchScope::all_nodes, epoch_));
+    plan_reservation(user);
     return 1;
   }
 
@@ -146,7 +157,7 @@ bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allo
          epoch_ >= std::max(user.last_search_epoch, user.last_move_epoch) + tunables_.dwell_epochs;
 }
 
-void Planner::plan_reservation(UserState& user, std::span<Candidate> candidates) {
+void Planner::plan_reservation(UserState& user) {
   const auto finish_reservation = [&](UserEvent::Kind kind) {
     user.phase = UserPhase::reserved;
     result_.events.push_back({user.id, kind});
@@ -166,7 +177,9 @@ void Planner::plan_reservation(UserState& user, std::span<Candidate> candidates)
   const bool awaits_replies = complete && std::ranges::all_of(user.links, [&](const auto& link) {
                                 return get_node(link.node).status == NodeStatus::responsive;
                               });
-  if (awaits_replies || std::ranges::none_of(candidates, &Candidate::responsive)) return;
+  if (awaits_replies) return;
+  const auto candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
+  if (std::ranges::none_of(candidates, &Candidate::responsive)) return;
 
   Allocation allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
   if (!allocation.minimum_met) return finish_reservation(UserEvent::Kind::reservation_failed);
@@ -255,7 +268,7 @@ int Planner::choose_review_delay(const UserState& user, const Allocation& alloca
   }
   const bool has_demand = user.get_offered_rate_bps() > 0;
   if (has_demand) delay = std::min<int>(delay, min_view_lookahead_epochs + lead_epochs);
-  if (user.links.size() < std::min<std::size_t>(2, user.terms.max_links)) {
+  if (std::ssize(user.links) < user.get_required_link_count()) {
     delay = std::min(delay, lead_epochs);
   }
   if (has_demand && std::ranges::none_of(user.links, &PlannedLink::carries_traffic)) delay = 0;

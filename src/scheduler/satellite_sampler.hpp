@@ -1,14 +1,24 @@
-// Bounds a search where many satellites are in view. See docs/scaling.md.
+// Draws standbys, and bounds a search where many satellites are in view. See docs/scaling.md.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <span>
+#include <optional>
 
 #include "core/random.hpp"
-#include "topology/coverage.hpp"
+#include "scheduler/tile_table.hpp"
 
 namespace skylease::scheduler {
+
+/// A ground cell never sets. It ranks like a satellite with this much of its pass left.
+inline constexpr int fixed_cell_visible_epochs = 3000;
+
+/// Returns the relative probability of an access node as a new standby. It spreads the standbys of
+/// a tile over the access nodes that stay in view for long.
+inline float get_standby_weight(int visible_epochs) {
+  constexpr float long_view_epochs = 5000;
+  const float view_fraction = static_cast<float>(visible_epochs) * (1 / long_view_epochs);
+  return view_fraction * view_fraction;
+}
 
 /// Each region has its own order of preference over satellites, and each tile draws from a prefix
 /// of that order, which grows with the load. A region and its terminal hosts therefore exchange
@@ -16,43 +26,42 @@ namespace skylease::scheduler {
 class SatelliteSampler {
  public:
   static constexpr std::size_t sample_size = 12;
-  /// A view with at most this many passes is searched completely.
-  static constexpr std::size_t max_unsampled_pass_count = 72;
-
-  /// The passes of each drawn satellite.
-  using Sample = boost::container::static_vector<std::span<const BeamPass>, sample_size>;
+  using Sample = boost::container::static_vector<AccessNodeId, sample_size>;
 
   SatelliteSampler(const Network& network, RegionId region);
 
-  Sample draw_sample(TileId tile, const TileView& view);
-  /// Returns the passes of the satellite at `index` in the order, or none beyond its end. `view` is
-  /// that of the tile's last sample.
-  std::span<const BeamPass> get_ranked_passes(TileId tile, const TileView& view,
-                                              std::size_t index) const;
+  /// False if the view is small enough to be searched completely.
+  static bool is_sampled(const TileTable& tile) {
+    constexpr std::size_t max_unsampled_pass_count = 72;
+    return tile.get_passes().size() > max_unsampled_pass_count;
+  }
+
+  Sample draw_sample(TileTable& tile);
+  /// Returns the satellites in view, in the region's order of preference.
+  std::span<const AccessNodeId> rank_satellites(TileTable& tile) const;
   /// Adds one satellite to the prefix of a tile that has been sampled, up to a limit that follows
   /// the region's size.
-  void extend_prefix(TileId tile);
+  void extend_prefix(TileTable& tile) const;
+  /// Draws a satellite of the prefix or a nearby cell, in proportion to `get_standby_weight`.
+  /// Returns nothing if there is none.
+  std::optional<AccessNodeId> draw_standby(TileTable& tile) {
+    const TileSampling& sampling = tile.get_sampling();
+    if (sampling.cumulative_weights.empty()) accumulate_weights(tile);
+    if (sampling.total_weight == 0) return std::nullopt;
+    const auto variate = ((random_.draw_bits() >> 32) * sampling.total_weight >> 32) + 1;
+    const std::size_t index = sampling.cumulative_weights.find_lower_bound(variate);
+    const std::span<const TilePass> passes = tile.get_passes();
+    return index < passes.size() ? passes[index].node : tile.get_cells()[index - passes.size()];
+  }
 
  private:
-  struct RankedSatellite {
-    std::uint32_t rank = 0;
-    std::uint32_t first_pass_index = 0;
-    std::uint32_t pass_count = 0;
-
-    auto operator<=>(const RankedSatellite&) const = default;
-  };
-  struct TileRanking {
-    std::optional<Epoch> view_epoch;
-    std::size_t prefix_size = sample_size;
-    std::vector<RankedSatellite> satellites;
-  };
-
-  void rank_satellites(const TileView& view, TileRanking& ranking) const;
+  std::uint32_t get_rank(AccessNodeId satellite) const;
+  void accumulate_weights(TileTable& tile);
 
   std::uint32_t rank_offset_;
   std::size_t max_prefix_size_;
   Random random_{0};
-  boost::unordered_flat_map<TileId, TileRanking> rankings_;
+  std::vector<float> weights_;
 };
 
 }  // namespace skylease::scheduler

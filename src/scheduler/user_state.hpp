@@ -11,6 +11,8 @@
 
 namespace skylease::scheduler {
 
+class TileTable;
+
 /// Counts planning passes. It is compared only for recent passes, so it may wrap.
 using PassNumber = std::uint32_t;
 
@@ -51,8 +53,8 @@ struct alignas(64) UserState {
   UserPhase phase = UserPhase::absent;
   Priority queued_priority = Priority::none;
   bool suspended = false;
-  bool moving : 1 = false;
   bool underserved = false;
+  bool moving : 1 = false;
   bool shortfall : 1 = false;
   bool inherited : 1 = false;  ///< Another leader planned it, and this one has not yet.
   /// A link has a modulation that only the exact signal of the next epochs supports.
@@ -65,10 +67,6 @@ struct alignas(64) UserState {
   /// The access node that delivered the last report, through which notices are sent.
   AccessNodeId uplink_node{};
 
-  /// The epoch of the last report, modulo 2^16.
-  std::uint16_t report_epoch = 0;
-  /// 0 until this leader has had a report.
-  std::uint64_t report_version = 0;
   std::uint32_t demand_bps = 0;
   TileId tile{};
   TileId next_tile{};  ///< Equal to `tile` unless the user is about to leave it.
@@ -76,6 +74,9 @@ struct alignas(64) UserState {
   float lon_deg = 0;
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
+  /// 0 until this leader has had a report.
+  std::uint64_t report_version = 0;
+  TileTable* tile_table = nullptr;  ///< That of `tile`, which the planner owns.
 
   /// When traffic last moved to another access node, or when the reservation began.
   Epoch last_move_epoch = 0;
@@ -84,8 +85,11 @@ struct alignas(64) UserState {
   /// `avoided_nodes` are a last resort before this epoch.
   Epoch avoid_until_epoch = 0;
   InlineVector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
+  /// The epoch of the last report, modulo 2^16.
+  std::uint16_t report_epoch = 0;
   PlannedLinks links;
 
+  int get_required_link_count() const { return std::min<int>(2, terms.max_links); }
   bool has_minimum() const { return terms.min_rate_bps > 0 && !silent; }
   std::uint32_t get_offered_rate_bps() const {
     return silent ? 0 : std::max(demand_bps, terms.min_rate_bps);

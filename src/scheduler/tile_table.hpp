@@ -1,0 +1,81 @@
+// What the searches of all users of one tile share.
+#pragma once
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "scheduler/sorted_keys.hpp"
+#include "topology/coverage.hpp"
+
+namespace skylease::scheduler {
+
+/// A `BeamPass` in 12 bytes instead of 32. Offsets count epochs from the start of the view.
+struct TilePass {
+  float min_snr_db = 0;
+  AccessNodeId node{};
+  std::uint16_t set_offset = 0;
+  BeamIndex beam = 0;
+  std::uint8_t start_offset = 0;
+  std::uint8_t end_offset = 0;
+};
+
+/// The state of `SatelliteSampler` for one tile.
+struct TileSampling {
+  /// The satellites in view, in the region's order of preference. Empty if out of date.
+  std::vector<AccessNodeId> ranked_satellites;
+  /// Of the tile's passes and then its cells, as new standbys. Empty if out of date.
+  SortedKeys cumulative_weights;
+  std::uint16_t total_weight = 0;
+  std::uint32_t prefix_size = 0;
+};
+
+/// A compact copy of the current view of one tile.
+class alignas(64) TileTable {
+ public:
+  explicit TileTable(TileId tile) : tile_(tile) {}
+
+  /// Makes the table that of `epoch`.
+  void update_view(CoverageCache& coverage, Epoch epoch) {
+    if (epoch < first_epoch_ || epoch > last_epoch_) copy_view(coverage.get_view(tile_, epoch));
+  }
+
+  TileSampling& get_sampling() { return sampling_; }
+  Epoch get_first_epoch() const { return first_epoch_; }
+  /// Sorted by access node.
+  std::span<const TilePass> get_passes() const { return passes_; }
+  std::span<const AccessNodeId> get_cells() const { return cells_; }
+
+  std::span<const TilePass> find_passes(AccessNodeId node) const {
+    const auto first = passes_.begin() + pass_nodes_.find_lower_bound(to_index(node));
+    auto last = first;
+    while (last != passes_.end() && last->node == node) ++last;
+    return {first, last};
+  }
+
+  [[gnu::always_inline]] void prefetch_passes() const {
+    constexpr std::size_t cache_line_bytes = 64;
+    for (const auto bytes : {pass_nodes_.get_bytes(), std::as_bytes(get_passes())}) {
+      for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes) {
+        __builtin_prefetch(&bytes[offset]);
+      }
+      if (!bytes.empty()) __builtin_prefetch(&bytes.back());
+    }
+  }
+
+  /// The number of users, plus 1 for a tile of the region that has subscribers.
+  std::uint32_t population = 0;
+
+ private:
+  void copy_view(const TileView& view);
+
+  TileId tile_;
+  Epoch first_epoch_ = std::numeric_limits<Epoch>::max();
+  Epoch last_epoch_ = 0;
+  std::vector<TilePass> passes_;
+  SortedKeys pass_nodes_;
+  std::vector<AccessNodeId> cells_;
+  TileSampling sampling_;
+};
+
+}  // namespace skylease::scheduler
