@@ -13,7 +13,6 @@ constexpr int floor_slack_units = units_per_beam / 10;
 /// Traffic is split onto a further link only for this relative gain in rate.
 constexpr double min_split_gain = 0.2;
 constexpr Epoch underserved_dwell_epochs = 10;
-constexpr float long_view_epochs = 5000;
 /// A factor that outweighs any difference between the scores of a policy.
 constexpr float tier_factor = 1e7F;
 
@@ -56,7 +55,8 @@ class Allocator {
       if (user_.has_minimum()) add_required_standbys();
       if (!tentative_) split_demand();
     }
-    add_standbys();
+    keep_existing_links();
+    add_required_standbys();
     for (PlannedLink& link : result_.links) {
       link.lease.tentative = tentative_;
       // A restore takes a floor that no plan accounts for, and hides the planned grant.
@@ -120,8 +120,7 @@ class Allocator {
   void add_link(const Candidate& candidate, const Lease& lease) {
     result_.links.push_back({candidate.node, lease});
     result_.robust &=
-        !candidate.avoided && candidate.visible_epochs > max_handover_lead_epochs &&
-        (lease.cqi == 0 || candidate.is_durable()) &&
+        candidate.can_hold_link() && (lease.cqi == 0 || candidate.is_durable()) &&
         (lease.floor_units + lease.reserve_units == 0 || fits_minimum_with_margin(candidate));
     result_.visible_epochs = std::min(result_.visible_epochs, candidate.visible_epochs);
     if (lease.cqi > 0)
@@ -267,8 +266,7 @@ class Allocator {
   /// the standbys of a tile over the access nodes that stay in view for long.
   float rank_standby(const Candidate& candidate, bool reserves) const {
     if (!candidate.responsive && (!candidate.link || tentative_)) return 0;
-    const float view_fraction = static_cast<float>(candidate.visible_epochs) / long_view_epochs;
-    float weight = view_fraction * view_fraction;
+    float weight = get_standby_weight(candidate.visible_epochs);
     if (reserves) weight *= get_floor_weight(candidate);
     // For small values a uniform variate approximates an exponential one, whose minimum samples
     // exactly.
@@ -314,7 +312,7 @@ class Allocator {
 
   void add_required_standbys() {
     // A tentative lease is not a link, so even a user limited to one link reserves its headroom.
-    const std::size_t required_count = tentative_ ? 2 : std::min<int>(2, user_.terms.max_links);
+    const std::size_t required_count = tentative_ ? 2 : user_.get_required_link_count();
     while (result_.links.size() < required_count) {
       const bool reserves = user_.has_minimum() && result_.minimum_met;
       const Candidate* best =
@@ -330,12 +328,10 @@ class Allocator {
     }
   }
 
-  void add_standbys() {
-    add_required_standbys();
-    // A further link that exists costs nothing, and can save a link change later.
+  /// A link that exists costs nothing, and can save a link change later.
+  void keep_existing_links() {
     for (const Candidate& candidate : candidates_) {
-      if (candidate.link && !candidate.avoided && !tentative_ &&
-          candidate.visible_epochs > max_handover_lead_epochs &&
+      if (candidate.link && candidate.can_hold_link() && !tentative_ &&
           result_.links.size() < user_.terms.max_links &&
           !find_link(result_.links, candidate.node)) {
         add_link(candidate, Lease{});

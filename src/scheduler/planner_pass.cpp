@@ -18,6 +18,10 @@ constexpr Epoch unreported_timeout_epochs = 30;
 constexpr Epoch reservation_timeout_epochs = 15;
 constexpr Epoch inherited_state_timeout_epochs = 10;
 
+bool is_served(const UserState& user) {
+  return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);
+}
+
 bool has_best_effort_room(const Candidate& candidate) {
   return candidate.is_available() && candidate.free_floor_units >= units_per_beam / 100;
 }
@@ -108,8 +112,10 @@ int Planner::plan_user(UserIndex index) {
   // Most changes fit the links that the user has, which are a tenth of the beams in view.
   std::span<Candidate> candidates;
   Allocation allocation{.robust = false};
-  if (!user.links.empty() && !user.underserved && !user.marginal) {
-    candidates = finder_.find_candidates(user, SearchScope::linked_nodes, epoch_);
+  const bool draws = user.terms.min_rate_bps == 0 && (user.demand_bps == 0 || !is_served(user));
+  if ((draws || !user.links.empty()) && !user.underserved && !user.marginal) {
+    candidates = finder_.find_candidates(
+        user, draws ? SearchScope::linked_and_drawn_nodes : SearchScope::linked_nodes, epoch_);
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
   }
   if (!allocation.robust || is_search_worthwhile(user, allocation)) {
@@ -153,7 +159,7 @@ int Planner::plan_user(UserIndex index) {
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
   if (user.get_offered_rate_bps() == 0 || (allocation.uncontended && policy_.follows_load))
     return false;
-  return std::ranges::none_of(user.links, &PlannedLink::carries_traffic) ||
+  return !is_served(user) ||
          epoch_ >= std::max(user.last_search_epoch, user.last_move_epoch) + tunables_.dwell_epochs;
 }
 
@@ -271,7 +277,7 @@ int Planner::choose_review_delay(const UserState& user, const Allocation& alloca
   if (std::ssize(user.links) < user.get_required_link_count()) {
     delay = std::min(delay, lead_epochs);
   }
-  if (has_demand && std::ranges::none_of(user.links, &PlannedLink::carries_traffic)) delay = 0;
+  if (has_demand && !is_served(user)) delay = 0;
   return std::max(delay, retry_epochs);
 }
 

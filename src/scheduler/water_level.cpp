@@ -28,11 +28,14 @@ constexpr auto steps_by_units = [] {
   return steps;
 }();
 
+constexpr int max_small_cap_units = units_per_beam / 8;
+
 }  // namespace
 
 void WaterLevel::change_lease(int floor_units, int cap_units, int sign) {
   if (cap_units == 0) return;
   floor_units_ += sign * floor_units;
+  if (cap_units > max_small_cap_units) large_lease_count_ += sign;
   add_breakpoint(floor_units, sign);
   add_breakpoint(cap_units, -sign);
   update_level();
@@ -83,6 +86,10 @@ void WaterLevel::update_level() {
     level_ += step_height * free_units / static_cast<float>(use_above - use);
   }
 
+  if (large_lease_count_ == 0 && idle_units_ >= max_small_cap_units) {
+    newcomer_share_ = free_units;  // It exceeds every cap, so no lease would give up a unit.
+    return;
+  }
   // The newcomer's share is the level at which the use plus that level fills the beam.
   int step = step_;
   Bucket below = below_;

@@ -52,6 +52,7 @@ class WaterLevel {
   float level_ = units_per_beam;
   float newcomer_share_ = units_per_beam;
   int idle_units_ = units_per_beam;
+  int large_lease_count_ = 0;
   std::int64_t floor_units_ = 0;
   std::int64_t external_fixed_units_ = 0;
   std::int64_t external_elastic_count_ = 0;
