@@ -122,9 +122,11 @@ class Allocator {
     result_.robust &=
         candidate.can_hold_link() && (lease.cqi == 0 || candidate.is_durable()) &&
         (lease.floor_units + lease.reserve_units == 0 || fits_minimum_with_margin(candidate));
-    result_.visible_epochs = std::min(result_.visible_epochs, candidate.visible_epochs);
+    result_.validity.visible_epochs =
+        std::min(result_.validity.visible_epochs, candidate.visible_epochs);
     if (lease.cqi > 0)
-      result_.valid_epochs = std::min(result_.valid_epochs, candidate.valid_epochs);
+      result_.validity.valid_epochs =
+          std::min(result_.validity.valid_epochs, candidate.valid_epochs);
   }
 
   void add_traffic_link(const Candidate& candidate, Cqi cqi, int floor_units, int cap_units) {

@@ -9,6 +9,13 @@
 
 namespace skylease::scheduler {
 
+struct LeaseValidity {
+  /// The leases hold for this long. A standby without a reservation does not limit it.
+  int valid_epochs = std::numeric_limits<int>::max();
+  /// The time until the first of the access nodes sets, which is an estimate when it is long.
+  int visible_epochs = std::numeric_limits<int>::max();
+};
+
 struct Allocation {
   PlannedLinks links;
   bool minimum_met = true;
@@ -17,10 +24,7 @@ struct Allocation {
   bool marginal = false;  ///< A link with traffic is on a marginal candidate.
   /// False if idle units do not carry the whole demand and the protection copy.
   bool uncontended = true;
-  /// The leases hold for this long. A standby without a reservation does not limit it.
-  int valid_epochs = std::numeric_limits<int>::max();
-  /// The time until the first of the access nodes sets, which is an estimate when it is long.
-  int visible_epochs = std::numeric_limits<int>::max();
+  LeaseValidity validity;
 };
 
 /// Places the user's minimum, then its further demand, then standbys. No floor exceeds the free

@@ -14,13 +14,6 @@ constexpr int moving_cell_visible_epochs = 600;
 constexpr int uncertain_valid_epochs = 3;
 constexpr float max_snr_bound_error_db = 1;
 constexpr int uncontended_idle_units = units_per_beam / 5;
-/// If this many draws yield too few usable access nodes, a search of all is cheaper.
-constexpr int max_standby_draw_count = 8;
-
-/// A plan takes effect one or two epochs after it is sent.
-bool is_plannable(Epoch start_epoch, Epoch end_epoch, Epoch epoch) {
-  return start_epoch <= epoch + 1 && end_epoch > epoch + 2;
-}
 
 /// Limits `candidate` to what also holds on the tile of `next_view`.
 void restrict_to_next_tile(Candidate& candidate, const TileView& next_view, float loss_db,
@@ -51,11 +44,17 @@ class CandidateFinder::Search {
         next_view_(user.next_tile == user.tile ? nullptr
                                                : &finder.coverage_.get_view(user.next_tile, epoch)),
         scope_(scope),
-        epoch_(epoch),
-        begin_(finder.candidates_.data()),
-        end_(begin_) {}
+        epoch_(epoch) {
+    const std::size_t max_count = tile_.get_passes().size() + tile_.get_cells().size();
+    if (finder.candidates_.size() < max_count) finder.candidates_.resize(max_count);
+    begin_ = end_ = finder.candidates_.data();
+  }
 
   std::span<Candidate> collect_candidates();
+  const Candidate* find_cell(AccessNodeId node) {
+    if (tile_.has_cell(node)) add_cell(node, find_link(user_.links, node));
+    return begin_ == end_ ? nullptr : begin_;
+  }
 
  private:
   std::span<Candidate> get_candidates() const { return {begin_, end_}; }
@@ -63,13 +62,12 @@ class CandidateFinder::Search {
     return std::ranges::find(begin_, end_, node, &Candidate::node) != end_;
   }
 
-  void add_linked_nodes();
   void add_sampled_satellites();
   /// Returns false if the sampled candidates might not serve the user. Extends later samples if
   /// they are contended.
   bool accept_sample();
-  /// Returns true if the access node is usable as a standby. `link` is the user's link to it.
-  bool add_node(AccessNodeId node, const PlannedLink* link);
+  /// `link` is the user's link to the access node, or null.
+  void add_node(AccessNodeId node, const PlannedLink* link);
   void add_pass(const TilePass& pass, const PlannedLink* link);
   void add_cell(AccessNodeId node, const PlannedLink* link);
   void apply_exact_signal(Candidate& candidate) const;
@@ -88,16 +86,16 @@ class CandidateFinder::Search {
 
 std::span<Candidate> CandidateFinder::find_candidates(const UserState& user, SearchScope scope,
                                                       Epoch epoch) {
-  TileTable& tile = *user.tile_table;
-  tile.update_view(coverage_, epoch);
-  const std::size_t max_count = tile.get_passes().size() + tile.get_cells().size();
-  if (candidates_.size() < max_count) candidates_.resize(max_count);
   return Search(*this, user, scope, epoch).collect_candidates();
 }
 
+const Candidate* CandidateFinder::find_cell(const UserState& user, AccessNodeId node, Epoch epoch) {
+  return Search(*this, user, SearchScope::linked_nodes, epoch).find_cell(node);
+}
+
 inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
-  if (scope_ <= SearchScope::linked_and_drawn_nodes) {
-    add_linked_nodes();
+  if (scope_ == SearchScope::linked_nodes) {
+    for (const PlannedLink& link : user_.links) add_node(link.node, &link);
     return get_candidates();
   }
   if (scope_ == SearchScope::all_nodes && SatelliteSampler::is_sampled(tile_)) {
@@ -108,18 +106,6 @@ inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
   }
   for (const AccessNodeId node : tile_.get_cells()) add_cell(node, find_link(user_.links, node));
   return get_candidates();
-}
-
-inline void CandidateFinder::Search::add_linked_nodes() {
-  int missing_count = user_.get_required_link_count();
-  for (const PlannedLink& link : user_.links) missing_count -= add_node(link.node, &link);
-  if (scope_ == SearchScope::linked_nodes) return;
-  for (int count = 0; missing_count > 0 && count < max_standby_draw_count; ++count) {
-    const std::optional<AccessNodeId> node = finder_.sampler_.draw_standby(tile_);
-    if (node && !find_link(user_.links, *node) && !has_candidate(*node)) {
-      missing_count -= add_node(*node, nullptr);
-    }
-  }
 }
 
 void CandidateFinder::Search::add_sampled_satellites() {
@@ -137,13 +123,11 @@ void CandidateFinder::Search::add_sampled_satellites() {
   }
 }
 
-[[gnu::always_inline]] inline bool CandidateFinder::Search::add_node(AccessNodeId node,
+[[gnu::always_inline]] inline void CandidateFinder::Search::add_node(AccessNodeId node,
                                                                      const PlannedLink* link) {
-  const Candidate* const first = end_;
   const std::span<const TilePass> passes = tile_.find_passes(node);
   for (const TilePass& pass : passes) add_pass(pass, link);
-  if (passes.empty() && std::ranges::binary_search(tile_.get_cells(), node)) add_cell(node, link);
-  return first != end_ && first->can_hold_link() && (link || first->responsive);
+  if (passes.empty() && tile_.has_cell(node)) add_cell(node, link);
 }
 
 [[gnu::always_inline]] inline void CandidateFinder::Search::add_pass(const TilePass& pass,
@@ -239,8 +223,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
       std::max<Cqi>(get_cqi(candidate.snr_db - finder_.tunables_.fade_margin_db), 1);
   candidate.responsive = node.status == NodeStatus::responsive;
   candidate.shortage = epoch_ < node.shortage_until_epoch;
-  candidate.avoided |= epoch_ < user_.avoid_until_epoch &&
-                       std::ranges::count(user_.avoided_nodes, candidate.node) > 0;
+  candidate.avoided |= user_.avoids_node(candidate.node, epoch_);
 
   const BeamLoad& beam = node.get_beam(candidate.beam);
   candidate.share_units = beam.water.get_newcomer_share();

@@ -19,6 +19,11 @@ static_assert(max_handover_lead_epochs < min_view_lookahead_epochs);
 
 inline constexpr int marginal_epochs = 6;
 
+/// A plan takes effect one or two epochs after it is sent in `epoch`.
+constexpr bool is_plannable(Epoch start_epoch, Epoch end_epoch, Epoch epoch) {
+  return start_epoch <= epoch + 1 && end_epoch > epoch + 2;
+}
+
 struct Candidate {
   AccessNodeId node{};
   BeamIndex beam = 0;
@@ -56,8 +61,6 @@ struct Candidate {
 /// Where many satellites are in view, `all_nodes` is a sample unless the user needs more.
 enum class SearchScope : std::uint8_t {
   linked_nodes,
-  /// The linked nodes, and as many random ones as the user needs for its standbys.
-  linked_and_drawn_nodes,
   all_nodes,
   /// All nodes, with their signal in the next epochs where that supports a higher modulation than
   /// its lower bound over the next seconds.
@@ -75,8 +78,11 @@ class CandidateFinder {
         sampler_(network, region) {}
 
   /// Returns the beams of connected access nodes that a plan sent in `epoch` can use. The result
-  /// is valid until the next call.
+  /// is valid until the next search. The user's tile table is that of `epoch`.
   std::span<Candidate> find_candidates(const UserState& user, SearchScope scope, Epoch epoch);
+  /// Searches `node` alone. Returns null unless it is a connected ground cell that covers the user.
+  const Candidate* find_cell(const UserState& user, AccessNodeId node, Epoch epoch);
+  SatelliteSampler& get_sampler() { return sampler_; }
 
  private:
   class Search;

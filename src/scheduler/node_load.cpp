@@ -11,22 +11,6 @@ void NodeLoad::connect(int beam_count) {
 
 void NodeLoad::disconnect() { *this = NodeLoad(); }
 
-void NodeLoad::adopt_lease(const Lease& lease) {
-  beams_[lease.beam].water.add_lease(lease.floor_units, lease.cap_units);
-  if (lease.protection) beams_[lease.beam].copy_units += lease.reserve_units;
-  ++lease_count_;
-}
-
-void NodeLoad::change_lease(const LeaseChange& change) {
-  if (const auto& lease = change.before) {
-    beams_[lease->beam].water.remove_lease(lease->floor_units, lease->cap_units);
-    if (lease->protection) beams_[lease->beam].copy_units -= lease->reserve_units;
-    --lease_count_;
-  }
-  if (change.after) adopt_lease(*change.after);
-  changes_.push_back(change);
-}
-
 void NodeLoad::set_foreign_loads(std::span<const ForeignLoad> loads) {
   std::array<ForeignLoad, beams_per_satellite> loads_by_beam{};
   for (const ForeignLoad& load : loads) loads_by_beam[load.beam] = load;

@@ -41,9 +41,22 @@ class NodeLoad {
   void disconnect();
 
   /// Accounts for a lease that the access node already has.
-  void adopt_lease(const Lease& lease);
-  /// Accounts for `change` and queues it for the next plan.
-  void change_lease(const LeaseChange& change);
+  void adopt_lease(const Lease& lease) { count_lease(lease, 1); }
+  /// These three account for a change and queue it for the next plan.
+  void add_lease(UserId user, const Lease& lease) {
+    changes_.emplace_back(user, std::nullopt, lease);
+    count_lease(lease, 1);
+  }
+  void replace_lease(UserId user, const Lease& before, const Lease& after) {
+    changes_.emplace_back(user, before, after);
+    count_lease(before, -1);
+    count_lease(after, 1);
+  }
+  void release_lease(UserId user, const Lease& lease) {
+    if (status == NodeStatus::disconnected) return;
+    changes_.emplace_back(user, lease, std::nullopt);
+    count_lease(lease, -1);
+  }
   /// Beams that `loads` does not name have no foreign load.
   void set_foreign_loads(std::span<const ForeignLoad> loads);
 
@@ -71,6 +84,13 @@ class NodeLoad {
   Epoch own_shortage_until_epoch = std::numeric_limits<Epoch>::min();
 
  private:
+  void count_lease(const Lease& lease, int sign) {
+    if (lease.cap_units > 0)
+      beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, sign);
+    if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
+    lease_count_ += sign;
+  }
+
   std::vector<BeamLoad> beams_;
   std::size_t lease_count_ = 0;
   std::vector<LeaseChange> changes_;

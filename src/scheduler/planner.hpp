@@ -2,14 +2,14 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <functional>
 
 #include "core/prefetch.hpp"
 #include "core/report.hpp"
 #include "core/user_index_map.hpp"
-#include "scheduler/allocator.hpp"
+#include "scheduler/fast_path.hpp"
 #include "scheduler/review_schedule.hpp"
+#include "scheduler/user_queue.hpp"
 
 namespace skylease::scheduler {
 
@@ -99,7 +99,7 @@ class Planner {
   [[gnu::always_inline]] void prefetch_user(UserId id) const {
     if (const auto index = indexes_.find_index(id)) prefetch_object(users_[*index]);
   }
-  void prefetch_queue(const std::deque<UserIndex>& queue) const;
+  void prefetch_queue(const UserQueue& queue) const;
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
@@ -113,6 +113,8 @@ class Planner {
 
   /// Returns the number of epochs until the user's next review, or 0 for none.
   int plan_user(UserIndex index);
+  int plan_with_allocator(UserState& user);
+  bool is_dwell_over(const UserState& user) const;
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
   void plan_reservation(UserState& user);
@@ -121,7 +123,7 @@ class Planner {
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
   int plan_unreported_user(UserState& user);
   void replace_links(UserState& user, const PlannedLinks& links);
-  int choose_review_delay(const UserState& user, const Allocation& allocation);
+  int choose_review_delay(const UserState& user, LeaseValidity validity);
 
   const Network& network_;
   const Tunables& tunables_;
@@ -133,6 +135,7 @@ class Planner {
   CoverageCache coverage_;
   std::vector<NodeLoad> nodes_;
   CandidateFinder finder_;
+  FastPath fast_path_{tunables_, policy_, finder_, nodes_};
   std::vector<Epoch> needed_until_epochs_;
   Epoch sweep_phase_ = 0;
   /// The users with links on these access nodes are planned again by the next pass.
@@ -144,7 +147,7 @@ class Planner {
   std::vector<UserState> users_;
   std::vector<UserIndex> free_indexes_;
   ReviewSchedule reviews_;
-  std::array<std::deque<UserIndex>, to_index(Priority::none)> queues_;
+  std::array<UserQueue, to_index(Priority::none)> queues_;
 };
 
 }  // namespace skylease::scheduler

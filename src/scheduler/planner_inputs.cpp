@@ -169,7 +169,7 @@ void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
     UserState* user = found ? &users_[*found] : nullptr;
     if (!user || user->phase != UserPhase::admitted ||
         user->links.size() == PlannedLinks::static_capacity || find_link(user->links, id)) {
-      node.change_lease({user_id, lease, std::nullopt});
+      node.release_lease(user_id, lease);
       continue;
     }
     user->links.push_back({id, lease});
@@ -248,11 +248,15 @@ void Planner::begin_epoch(Epoch epoch) {
   for (const auto& [tile, table] : tiles_) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
-  reviews_.take_due_reviews(epoch, [this](UserIndex index) {
+  const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
+  for (std::size_t position = 0; position < due_users.size(); ++position) {
+    __builtin_prefetch(
+        &users_[due_users[std::min(position + prefetch_batch_size, due_users.size() - 1)]]);
+    const UserIndex index = due_users[position];
     const UserState& user = users_[index];
     if (user.suspended) queue_urgent_user(index);
     queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
-  });
+  }
 }
 
 std::size_t Planner::get_urgent_user_count() const {

@@ -42,8 +42,7 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
 }  // namespace
 
 /// Each stage follows a pointer that the previous one has loaded.
-[[gnu::always_inline]] inline void Planner::prefetch_queue(
-    const std::deque<UserIndex>& queue) const {
+[[gnu::always_inline]] inline void Planner::prefetch_queue(const UserQueue& queue) const {
   if (queue.size() <= 3 * prefetch_distance) return;
   prefetch_object(users_[queue[3 * prefetch_distance]]);
   const TileTable* next_tile = users_[queue[2 * prefetch_distance]].tile_table;
@@ -59,8 +58,7 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
       prefetch_queue(queue);
-      const UserIndex index = queue.front();
-      queue.pop_front();
+      const UserIndex index = queue.pop_front();
       if (to_index(users_[index].queued_priority) != priority) continue;
       users_[index].queued_priority = Priority::none;
       if (const int delay = plan_user(index); delay > 0) reviews_.set_review(index, epoch_ + delay);
@@ -92,6 +90,14 @@ int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
   if (user.moving && user.report_version == 0) return plan_unreported_user(user);
+  user.tile_table->update_view(coverage_, epoch_);
+  const auto validity = fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass);
+  if (!validity) return plan_with_allocator(user);
+  user.inherited = false;
+  return choose_review_delay(user, *validity);
+}
+
+int Planner::plan_with_allocator(UserState& user) {
   for (PlannedLink& link : user.links) link.unconfirmed = !get_node(link.node).is_confirmed(link);
 
   if (user.phase == UserPhase::reserving) {
@@ -112,10 +118,8 @@ int Planner::plan_user(UserIndex index) {
   // Most changes fit the links that the user has, which are a tenth of the beams in view.
   std::span<Candidate> candidates;
   Allocation allocation{.robust = false};
-  const bool draws = user.terms.min_rate_bps == 0 && (user.demand_bps == 0 || !is_served(user));
-  if ((draws || !user.links.empty()) && !user.underserved && !user.marginal) {
-    candidates = finder_.find_candidates(
-        user, draws ? SearchScope::linked_and_drawn_nodes : SearchScope::linked_nodes, epoch_);
+  if (!user.links.empty() && !user.underserved && !user.marginal) {
+    candidates = finder_.find_candidates(user, SearchScope::linked_nodes, epoch_);
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
   }
   if (!allocation.robust || is_search_worthwhile(user, allocation)) {
@@ -152,15 +156,19 @@ int Planner::plan_user(UserIndex index) {
                            keep_links_until_confirmed(candidates, allocation.links);
   replace_links(user, allocation.links);
   if (lacks_minimum && candidates.empty()) return 1;  // A session can open at any time.
-  return in_handover || lacks_minimum || user.marginal ? retry_epochs
-                                                       : choose_review_delay(user, allocation);
+  return in_handover || lacks_minimum || user.marginal
+             ? retry_epochs
+             : choose_review_delay(user, allocation.validity);
 }
 
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
   if (user.get_offered_rate_bps() == 0 || (allocation.uncontended && policy_.follows_load))
     return false;
-  return !is_served(user) ||
-         epoch_ >= std::max(user.last_search_epoch, user.last_move_epoch) + tunables_.dwell_epochs;
+  return !is_served(user) || is_dwell_over(user);
+}
+
+bool Planner::is_dwell_over(const UserState& user) const {
+  return epoch_ >= std::max(user.last_search_epoch, user.last_move_epoch) + tunables_.dwell_epochs;
 }
 
 void Planner::plan_reservation(UserState& user) {
@@ -244,32 +252,28 @@ bool Planner::keep_links_until_confirmed(std::span<const Candidate> candidates,
 
 void Planner::replace_links(UserState& user, const PlannedLinks& links) {
   for (const PlannedLink& before : user.links) {
-    NodeLoad& node = get_node(before.node);
-    if (!find_link(links, before.node) && node.status != NodeStatus::disconnected) {
-      node.change_lease({user.id, before.lease, std::nullopt});
-    }
+    if (!find_link(links, before.node)) get_node(before.node).release_lease(user.id, before.lease);
   }
   for (const PlannedLink& after : links) {
     const PlannedLink* before = find_link(user.links, after.node);
     if (!before) {
-      get_node(after.node).change_lease({user.id, std::nullopt, after.lease});
+      get_node(after.node).add_lease(user.id, after.lease);
     } else if (before->lease != after.lease) {
-      get_node(after.node).change_lease({user.id, before->lease, after.lease});
+      get_node(after.node).replace_lease(user.id, before->lease, after.lease);
     }
   }
   user.links = links;
 }
 
-int Planner::choose_review_delay(const UserState& user, const Allocation& allocation) {
+int Planner::choose_review_delay(const UserState& user, LeaseValidity validity) {
   const int min_lead_epochs =
       user.has_minimum() ? min_rate_handover_lead_epochs : best_effort_handover_lead_epochs;
-  const int lead_epochs =
-      min_lead_epochs +
-      static_cast<int>(random_.draw_index(max_handover_lead_epochs - min_lead_epochs + 1));
-  int delay = std::min(allocation.valid_epochs, allocation.visible_epochs) - lead_epochs;
-  if (allocation.visible_epochs > 2 * min_view_lookahead_epochs) {
+  const int lead_epochs = min_lead_epochs + static_cast<int>(random_.draw_uniform(
+                                                0, max_handover_lead_epochs - min_lead_epochs + 1));
+  int delay = std::min(validity.valid_epochs, validity.visible_epochs) - lead_epochs;
+  if (validity.visible_epochs > 2 * min_view_lookahead_epochs) {
     // The setting time is an estimate, so the review comes well before it.
-    const int limit = std::min(allocation.visible_epochs, max_review_delay_epochs * 3 / 2) * 2 / 3;
+    const int limit = std::min(validity.visible_epochs, max_review_delay_epochs * 3 / 2) * 2 / 3;
     delay = std::min(delay, static_cast<int>(limit * random_.draw_uniform(0.7, 1)));
   }
   const bool has_demand = user.get_offered_rate_bps() > 0;

@@ -24,9 +24,9 @@ class ReviewSchedule {
 
   void cancel_review(std::uint32_t user_index) { set_review(user_index, first_epoch_ + no_review); }
 
-  /// Calls `visit(user_index)` for each review up to `epoch`, and cancels that review.
-  template <typename Visitor>
-  void take_due_reviews(Epoch epoch, Visitor visit) {
+  /// Cancels the reviews up to `epoch`, and returns the indexes of their users.
+  std::vector<std::uint32_t> take_due_reviews(Epoch epoch) {
+    std::vector<std::uint32_t> user_indexes;
     const std::int32_t due_offset = get_offset(epoch);
     for (std::uint32_t block = 0; block < blocks_.size(); ++block) {
       auto& offsets = blocks_[block].offsets;
@@ -36,9 +36,10 @@ class ReviewSchedule {
         if (offsets[index] > due_offset) continue;
         offsets[index] = no_review;
         --due_count;
-        visit(block * block_size + index);
+        user_indexes.push_back(block * block_size + index);
       }
     }
+    return user_indexes;
   }
 
  private:

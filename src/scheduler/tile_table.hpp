@@ -1,6 +1,7 @@
 // What the searches of all users of one tile share.
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <span>
 #include <vector>
@@ -45,6 +46,7 @@ class alignas(64) TileTable {
   /// Sorted by access node.
   std::span<const TilePass> get_passes() const { return passes_; }
   std::span<const AccessNodeId> get_cells() const { return cells_; }
+  bool has_cell(AccessNodeId node) const { return std::ranges::binary_search(cells_, node); }
 
   std::span<const TilePass> find_passes(AccessNodeId node) const {
     const auto first = passes_.begin() + pass_nodes_.find_lower_bound(to_index(node));

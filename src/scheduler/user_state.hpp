@@ -90,6 +90,9 @@ struct alignas(64) UserState {
   PlannedLinks links;
 
   int get_required_link_count() const { return std::min<int>(2, terms.max_links); }
+  bool avoids_node(AccessNodeId node, Epoch epoch) const {
+    return epoch < avoid_until_epoch && std::ranges::count(avoided_nodes, node) > 0;
+  }
   bool has_minimum() const { return terms.min_rate_bps > 0 && !silent; }
   std::uint32_t get_offered_rate_bps() const {
     return silent ? 0 : std::max(demand_bps, terms.min_rate_bps);

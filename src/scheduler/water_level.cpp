@@ -1,6 +1,7 @@
 #include "scheduler/water_level.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace skylease {
 namespace {
@@ -36,9 +37,19 @@ void WaterLevel::change_lease(int floor_units, int cap_units, int sign) {
   if (cap_units == 0) return;
   floor_units_ += sign * floor_units;
   if (cap_units > max_small_cap_units) large_lease_count_ += sign;
-  add_breakpoint(floor_units, sign);
+  if (floor_units == 0) {
+    below_.count += sign;  // No level is below step 0, so its bucket is never read.
+  } else {
+    add_breakpoint(floor_units, sign);
+  }
   add_breakpoint(cap_units, -sign);
-  update_level();
+  const std::int64_t free_units = units_per_beam - get_use(step_count - 1, below_);
+  if (step_ + 1 < step_count || large_lease_count_ > 0 || free_units < max_small_cap_units) {
+    return update_level();
+  }
+  // The idle units exceed every cap, so no lease would give up a unit to a newcomer.
+  idle_units_ = static_cast<int>(free_units);
+  newcomer_share_ = static_cast<float>(free_units);
 }
 
 void WaterLevel::set_external_load(int fixed_units, std::uint32_t elastic_count) {
@@ -59,7 +70,7 @@ void WaterLevel::add_breakpoint(int units, int sign) {
 
 std::int64_t WaterLevel::get_use(int step, const Bucket& below) const {
   return floor_units_ + external_fixed_units_ - below.sum +
-         (below.count + external_elastic_count_) * step_levels[step];
+         (std::int64_t{below.count} + external_elastic_count_) * step_levels[step];
 }
 
 void WaterLevel::update_level() {
@@ -86,10 +97,6 @@ void WaterLevel::update_level() {
     level_ += step_height * free_units / static_cast<float>(use_above - use);
   }
 
-  if (large_lease_count_ == 0 && idle_units_ >= max_small_cap_units) {
-    newcomer_share_ = free_units;  // It exceeds every cap, so no lease would give up a unit.
-    return;
-  }
   // The newcomer's share is the level at which the use plus that level fills the beam.
   int step = step_;
   Bucket below = below_;

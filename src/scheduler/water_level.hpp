@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <memory>
 
 #include "core/resources.hpp"
 
@@ -20,6 +20,8 @@ class WaterLevel {
   /// Requires `0 <= floor_units <= cap_units <= units_per_beam`.
   void add_lease(int floor_units, int cap_units) { change_lease(floor_units, cap_units, 1); }
   void remove_lease(int floor_units, int cap_units) { change_lease(floor_units, cap_units, -1); }
+  /// Adds a lease if `sign` is 1, and removes one if it is -1.
+  void change_lease(int floor_units, int cap_units, int sign);
 
   /// Sets load that is known only in aggregate: it takes `fixed_units + elastic_count * level`.
   void set_external_load(int fixed_units, std::uint32_t elastic_count);
@@ -44,7 +46,6 @@ class WaterLevel {
     std::int64_t sum = 0;
   };
 
-  void change_lease(int floor_units, int cap_units, int sign);
   void add_breakpoint(int units, int sign);
   std::int64_t get_use(int step, const Bucket& below) const;
   void update_level();
@@ -54,12 +55,13 @@ class WaterLevel {
   int idle_units_ = units_per_beam;
   int large_lease_count_ = 0;
   std::int64_t floor_units_ = 0;
-  std::int64_t external_fixed_units_ = 0;
-  std::int64_t external_elastic_count_ = 0;
+  int external_fixed_units_ = 0;
+  std::uint32_t external_elastic_count_ = 0;
   /// The highest step whose use fits the beam, and the sum of the buckets up to it.
   int step_ = step_count - 1;
   Bucket below_;
-  std::array<Bucket, step_count> buckets_{};
+  /// Out of line, so that the levels of an access node's beams share few cache lines and pages.
+  std::unique_ptr<Bucket[]> buckets_ = std::make_unique<Bucket[]>(step_count);
 };
 
 }  // namespace skylease

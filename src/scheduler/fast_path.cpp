@@ -1,0 +1,255 @@
+#include "scheduler/fast_path.hpp"
+
+namespace skylease::scheduler {
+namespace {
+
+/// If this many draws yield too few usable access nodes, the allocator searches all.
+constexpr int max_standby_draw_count = 8;
+/// Up to this share, moving whole users balances beams as well as splitting their traffic does.
+constexpr float max_unsplit_share_units = units_per_beam / 50.0F;
+
+/// An access node that the user can keep or get a link to, with its best beam.
+struct LinkOption {
+  AccessNodeId node;
+  BeamIndex beam;
+  Cqi cqi;
+  int valid_epochs;
+  int visible_epochs;
+  PlannedLink* link;
+};
+
+bool is_ordinary(const UserState& user) {
+  return user.terms.min_rate_bps == 0 && user.phase == UserPhase::admitted && !user.underserved &&
+         !user.suspended && !user.marginal && !user.silent && user.next_tile == user.tile &&
+         user.links.size() <= user.terms.max_links;
+}
+
+/// True if a user on a full beam neither has to take turns nor gains from a split.
+bool is_ordinary_share(float share_units) {
+  return share_units >= 1 && share_units <= max_unsplit_share_units;
+}
+
+}  // namespace
+
+class FastPath::Attempt {
+ public:
+  Attempt(const FastPath& path, UserState& user, Epoch epoch)
+      : path_(path), user_(user), epoch_(epoch) {}
+
+  /// Returns false if the traffic is on several links, or on a beam that it must leave.
+  bool keep_links() {
+    for (PlannedLink& link : user_.links) {
+      if (user_.avoids_node(link.node, epoch_)) continue;
+      const bool is_kept = add_option(link.node, &link);
+      if (user_.demand_bps == 0 || !link.carries_traffic()) continue;
+      if (!is_kept || serving_) return false;
+      serving_ = &get_options().back();
+      if (serving_->beam != link.lease.beam || !can_carry_traffic(*serving_)) return false;
+    }
+    return true;
+  }
+
+  bool draw_standbys() {
+    for (int count = 0; option_count_ < user_.get_required_link_count(); ++count) {
+      const auto node = path_.finder_.get_sampler().draw_standby(*user_.tile_table);
+      if (!node || count == max_standby_draw_count) return false;
+      if (get_node(*node).status == NodeStatus::responsive && !find_option(*node) &&
+          !find_link(user_.links, *node) && !user_.avoids_node(*node, epoch_)) {
+        add_option(*node, nullptr);
+      }
+    }
+    return true;
+  }
+
+  bool place_traffic(bool may_move) {
+    if (user_.demand_bps == 0) return true;
+    if (!path_.policy_.follows_load) return false;
+    if (!serving_) return start_on_held_link() || start_on_best_beam();
+    const WaterLevel& water = get_water(*serving_);
+    const bool fits_idle_units =
+        water.get_level() >= units_per_beam &&
+        water.get_idle_units() + serving_->link->lease.cap_units >= get_cap_units(serving_->cqi);
+    return fits_idle_units || (!may_move && is_ordinary_share(water.get_level()));
+  }
+
+  LeaseValidity commit_links(PassNumber pass) {
+    LeaseValidity validity;
+    for (const LinkOption& option : get_options()) {
+      validity.visible_epochs = std::min(validity.visible_epochs, option.visible_epochs);
+      commit_link(option, pass);
+    }
+    if (serving_) validity.valid_epochs = serving_->valid_epochs;
+    for (PlannedLink* link = user_.links.begin(); std::ssize(user_.links) > option_count_;) {
+      if (find_option(link->node)) {
+        ++link;
+        continue;
+      }
+      get_node(link->node).release_lease(user_.id, link->lease);
+      user_.links.erase(link);
+    }
+    return validity;
+  }
+
+ private:
+  std::span<LinkOption> get_options() { return std::span(options_).first(option_count_); }
+  NodeLoad& get_node(AccessNodeId node) const { return path_.nodes_[to_index(node)]; }
+  const WaterLevel& get_water(const LinkOption& option) const {
+    return get_node(option.node).get_beam(option.beam).water;
+  }
+  std::uint16_t get_cap_units(Cqi cqi) const {
+    return std::min<std::uint32_t>(get_required_units(user_.demand_bps, cqi), units_per_beam);
+  }
+  bool can_carry_traffic(const LinkOption& option) const {
+    return option.valid_epochs > max_handover_lead_epochs &&
+           get_node(option.node).status == NodeStatus::responsive;
+  }
+
+  LinkOption* find_option(AccessNodeId node) {
+    for (LinkOption& option : get_options()) {
+      if (option.node == node) return &option;
+    }
+    return nullptr;
+  }
+
+  /// Returns false, and adds nothing, if the access node is unusable or about to be.
+  bool add_option(AccessNodeId node, PlannedLink* link) {
+    LinkOption& option = options_[option_count_];
+    option = {.node = node, .link = link};
+    find_best_beam(option);
+    const NodeLoad& load = get_node(node);
+    if (option.cqi == 0 || option.visible_epochs <= max_handover_lead_epochs ||
+        load.status == NodeStatus::disconnected || load.draining) {
+      return false;
+    }
+    ++option_count_;
+    return true;
+  }
+
+  /// Prefers a beam that lasts, then the one with the user's traffic, then the strongest.
+  void find_best_beam(LinkOption& option) const {
+    const TileTable& tile = *user_.tile_table;
+    const std::span<const TilePass> passes = tile.find_passes(option.node);
+    if (passes.empty()) return find_cell_beam(option);
+    const auto offset = static_cast<int>(epoch_ - tile.get_first_epoch());
+    const auto rank_pass = [&](const TilePass& pass) {
+      return std::tuple(
+          is_plannable(pass.start_offset, pass.end_offset, offset),
+          pass.end_offset - offset > max_handover_lead_epochs,
+          option.link && option.link->carries_traffic() && option.link->lease.beam == pass.beam,
+          pass.min_snr_db);
+    };
+    const TilePass& pass = *std::ranges::max_element(passes, {}, rank_pass);
+    if (!is_plannable(pass.start_offset, pass.end_offset, offset)) return;
+    option.beam = pass.beam;
+    option.cqi = get_cqi(pass.min_snr_db - user_.satellite_loss_db);
+    option.valid_epochs = pass.end_offset - offset;
+    option.visible_epochs = pass.set_offset - offset;
+  }
+
+  void find_cell_beam(LinkOption& option) const {
+    const Candidate* cell = path_.finder_.find_cell(user_, option.node, epoch_);
+    if (cell && !cell->avoided) option = make_option(*cell);
+  }
+
+  LinkOption make_option(const Candidate& candidate) const {
+    return {
+        candidate.node,         candidate.beam,           candidate.cqi,
+        candidate.valid_epochs, candidate.visible_epochs, find_link(user_.links, candidate.node)};
+  }
+
+  /// No other beam is better if idle units carry the demand, or if it takes a single unit.
+  bool start_on_held_link() {
+    std::uint32_t best_rate_bps = user_.demand_bps - 1;
+    for (LinkOption& option : get_options()) {
+      const WaterLevel& water = get_water(option);
+      const int units = std::max<int>(water.get_idle_units(), water.get_level() >= 2);
+      const std::uint32_t rate_bps =
+          can_carry_traffic(option) ? units * get_unit_rate_bps(option.cqi) : 0;
+      serving_ = rate_bps > best_rate_bps ? &option : serving_;
+      best_rate_bps = std::max(best_rate_bps, rate_bps);
+    }
+    return serving_ != nullptr;
+  }
+
+  bool start_on_best_beam() {
+    const Candidate* best = find_best_candidate();
+    if (!best ||
+        !(best->idle_units >= get_cap_units(best->cqi) || is_ordinary_share(best->share_units))) {
+      return false;
+    }
+    user_.last_search_epoch = epoch_;
+    serving_ = find_option(best->node);
+    if (!serving_) serving_ = &choose_option_slot();
+    *serving_ = make_option(*best);
+    return true;
+  }
+
+  const Candidate* find_best_candidate() const {
+    const auto hysteresis = static_cast<float>(1 + path_.tunables_.move_hysteresis);
+    const Candidate* best = nullptr;
+    float best_score = 0;
+    for (const Candidate& candidate :
+         path_.finder_.find_candidates(user_, SearchScope::all_nodes, epoch_)) {
+      if (!candidate.is_available() || !candidate.is_durable()) continue;
+      const float score =
+          path_.policy_.score_candidate(candidate) * (candidate.link ? hysteresis : 1);
+      best = score > best_score ? &candidate : best;
+      best_score = std::max(best_score, score);
+    }
+    return best;
+  }
+
+  /// A new link replaces a drawn standby, or at the link limit the link that would end first.
+  LinkOption& choose_option_slot() {
+    if (!get_options().back().link) return get_options().back();
+    if (option_count_ < user_.terms.max_links) return options_[option_count_++];
+    return *std::ranges::min_element(get_options(), {}, &LinkOption::visible_epochs);
+  }
+
+  void commit_link(const LinkOption& option, PassNumber pass) {
+    const bool restorable = path_.tunables_.restore_leases;
+    const bool is_serving = &option == serving_;
+    const Lease lease = is_serving ? Lease{.beam = option.beam,
+                                           .cqi = option.cqi,
+                                           .cap_units = get_cap_units(option.cqi),
+                                           .restorable = restorable}
+                                   : Lease{.restorable = restorable};
+    NodeLoad& node = get_node(option.node);
+    PlannedLink* link = option.link;
+    const bool starts_traffic = is_serving && !(link && link->carries_traffic());
+    if (!link) {
+      node.add_lease(user_.id, lease);
+      user_.links.push_back({option.node, lease});
+      link = &user_.links.back();
+    } else if (link->lease != lease) {
+      node.replace_lease(user_.id, link->lease, lease);
+      link->lease = lease;
+    }
+    link->unused = false;
+    link->unconfirmed = starts_traffic || (is_serving && !node.is_confirmed(*link));
+    if (starts_traffic) {
+      link->pass = static_cast<std::uint16_t>(pass);
+      user_.last_move_epoch = epoch_;
+    }
+  }
+
+  const FastPath& path_;
+  UserState& user_;
+  Epoch epoch_;
+  std::array<LinkOption, max_links_per_user> options_;
+  int option_count_ = 0;
+  LinkOption* serving_ = nullptr;
+};
+
+[[gnu::flatten]] std::optional<LeaseValidity> FastPath::try_plan_user(UserState& user,
+                                                                      bool may_move, Epoch epoch,
+                                                                      PassNumber pass) {
+  if (!is_ordinary(user)) return std::nullopt;
+  Attempt attempt(*this, user, epoch);
+  if (!attempt.keep_links() || !attempt.draw_standbys() || !attempt.place_traffic(may_move)) {
+    return std::nullopt;
+  }
+  return attempt.commit_links(pass);
+}
+
+}  // namespace skylease::scheduler
