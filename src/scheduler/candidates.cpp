@@ -51,6 +51,7 @@ class CandidateFinder::Search {
   }
 
   std::span<Candidate> collect_candidates();
+  std::span<Candidate> collect_faster_beams(float min_rate_bps);
   const Candidate* find_cell(AccessNodeId node) {
     if (tile_.has_cell(node)) add_cell(node, find_link(user_.links, node));
     return begin_ == end_ ? nullptr : begin_;
@@ -89,6 +90,11 @@ std::span<Candidate> CandidateFinder::find_candidates(const UserState& user, Sea
   return Search(*this, user, scope, epoch).collect_candidates();
 }
 
+std::span<Candidate> CandidateFinder::find_faster_beams(const UserState& user, float min_rate_bps,
+                                                        Epoch epoch) {
+  return Search(*this, user, SearchScope::all_nodes, epoch).collect_faster_beams(min_rate_bps);
+}
+
 const Candidate* CandidateFinder::find_cell(const UserState& user, AccessNodeId node, Epoch epoch) {
   return Search(*this, user, SearchScope::linked_nodes, epoch).find_cell(node);
 }
@@ -105,6 +111,26 @@ inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
       add_pass(pass, find_link(user_.links, pass.node));
   }
   for (const AccessNodeId node : tile_.get_cells()) add_cell(node, find_link(user_.links, node));
+  return get_candidates();
+}
+
+inline std::span<Candidate> CandidateFinder::Search::collect_faster_beams(float min_rate_bps) {
+  if (SatelliteSampler::is_sampled(tile_)) return collect_candidates();
+  const auto is_faster = [&](AccessNodeId id, BeamIndex beam, Cqi cqi) {
+    const NodeLoad& node = finder_.nodes_[to_index(id)];
+    return node.status != NodeStatus::disconnected &&
+           node.get_beam(beam).water.get_newcomer_share() *
+                   static_cast<float>(get_unit_rate_bps(cqi)) >
+               min_rate_bps;
+  };
+  for (const TilePass& pass : tile_.get_passes()) {
+    if (is_faster(pass.node, pass.beam, get_cqi(pass.min_snr_db - user_.satellite_loss_db))) {
+      add_pass(pass, find_link(user_.links, pass.node));
+    }
+  }
+  for (const AccessNodeId node : tile_.get_cells()) {
+    if (is_faster(node, 0, max_cqi)) add_cell(node, find_link(user_.links, node));
+  }
   return get_candidates();
 }
 
@@ -146,6 +172,9 @@ void CandidateFinder::Search::add_sampled_satellites() {
 }
 
 void CandidateFinder::Search::apply_exact_signal(Candidate& candidate) const {
+  // Under congestion every access node seems unresponsive, and can then only keep a minimum.
+  const bool responsive = finder_.nodes_[to_index(candidate.node)].status == NodeStatus::responsive;
+  if (!responsive && !(candidate.link && user_.has_minimum())) return;
   const Cqi safe_cqi = get_cqi(candidate.snr_db);
   if (get_cqi(candidate.snr_db + max_snr_bound_error_db) == safe_cqi) return;
   const Vec3 centre = get_tile_centre(user_.tile);

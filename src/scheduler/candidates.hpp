@@ -80,6 +80,8 @@ class CandidateFinder {
   /// Returns the beams of connected access nodes that a plan sent in `epoch` can use. The result
   /// is valid until the next search. The user's tile table is that of `epoch`.
   std::span<Candidate> find_candidates(const UserState& user, SearchScope scope, Epoch epoch);
+  /// Searches `all_nodes`, but may omit beams on which a newcomer gets at most `min_rate_bps`.
+  std::span<Candidate> find_faster_beams(const UserState& user, float min_rate_bps, Epoch epoch);
   /// Searches `node` alone. Returns null unless it is a connected ground cell that covers the user.
   const Candidate* find_cell(const UserState& user, AccessNodeId node, Epoch epoch);
   SatelliteSampler& get_sampler() { return sampler_; }

@@ -68,7 +68,7 @@ class FastPath::Attempt {
     const WaterLevel& water = get_water(*serving_);
     const bool fits_idle_units =
         water.get_level() >= units_per_beam &&
-        water.get_idle_units() + serving_->link->lease.cap_units >= get_cap_units(serving_->cqi);
+        water.get_idle_units() + serving_->link->lease.cap_units >= get_demand_units(serving_->cqi);
     return fits_idle_units || (!may_move && is_ordinary_share(water.get_level()));
   }
 
@@ -96,9 +96,7 @@ class FastPath::Attempt {
   const WaterLevel& get_water(const LinkOption& option) const {
     return get_node(option.node).get_beam(option.beam).water;
   }
-  std::uint16_t get_cap_units(Cqi cqi) const {
-    return std::min<std::uint32_t>(get_required_units(user_.demand_bps, cqi), units_per_beam);
-  }
+  std::int64_t get_demand_units(Cqi cqi) const { return get_required_units(user_.demand_bps, cqi); }
   bool can_carry_traffic(const LinkOption& option) const {
     return option.valid_epochs > max_handover_lead_epochs &&
            get_node(option.node).status == NodeStatus::responsive;
@@ -172,29 +170,34 @@ class FastPath::Attempt {
   }
 
   bool start_on_best_beam() {
-    const Candidate* best = find_best_candidate();
-    if (!best ||
-        !(best->idle_units >= get_cap_units(best->cqi) || is_ordinary_share(best->share_units))) {
-      return false;
+    float best_score = 0;
+    for (LinkOption& option : get_options()) {
+      const float rate_bps = get_water(option).get_newcomer_share() *
+                             static_cast<float>(get_unit_rate_bps(option.cqi));
+      const float score = can_carry_traffic(option) ? rate_bps : 0;
+      serving_ = score > best_score ? &option : serving_;
+      best_score = std::max(best_score, score);
+    }
+    const auto hysteresis = static_cast<float>(1 + path_.tunables_.move_hysteresis);
+    if (const Candidate* best = find_new_link(best_score * hysteresis)) {
+      serving_ = find_option(best->node);
+      if (!serving_) serving_ = &choose_option_slot();
+      *serving_ = make_option(*best);
     }
     user_.last_search_epoch = epoch_;
-    serving_ = find_option(best->node);
-    if (!serving_) serving_ = &choose_option_slot();
-    *serving_ = make_option(*best);
-    return true;
+    if (!serving_) return false;
+    const WaterLevel& water = get_water(*serving_);
+    return is_ordinary_share(water.get_newcomer_share()) ||
+           water.get_idle_units() >= get_demand_units(serving_->cqi);
   }
 
-  const Candidate* find_best_candidate() const {
-    const auto hysteresis = static_cast<float>(1 + path_.tunables_.move_hysteresis);
+  const Candidate* find_new_link(float min_score) const {
     const Candidate* best = nullptr;
-    float best_score = 0;
-    for (const Candidate& candidate :
-         path_.finder_.find_candidates(user_, SearchScope::all_nodes, epoch_)) {
+    for (const Candidate& candidate : path_.finder_.find_faster_beams(user_, min_score, epoch_)) {
       if (!candidate.is_available() || !candidate.is_durable()) continue;
-      const float score =
-          path_.policy_.score_candidate(candidate) * (candidate.link ? hysteresis : 1);
-      best = score > best_score ? &candidate : best;
-      best_score = std::max(best_score, score);
+      const float score = path_.policy_.score_candidate(candidate);
+      best = score > min_score ? &candidate : best;
+      min_score = std::max(min_score, score);
     }
     return best;
   }
@@ -209,11 +212,13 @@ class FastPath::Attempt {
   void commit_link(const LinkOption& option, PassNumber pass) {
     const bool restorable = path_.tunables_.restore_leases;
     const bool is_serving = &option == serving_;
-    const Lease lease = is_serving ? Lease{.beam = option.beam,
-                                           .cqi = option.cqi,
-                                           .cap_units = get_cap_units(option.cqi),
-                                           .restorable = restorable}
-                                   : Lease{.restorable = restorable};
+    const Lease lease = is_serving
+                            ? Lease{.beam = option.beam,
+                                    .cqi = option.cqi,
+                                    .cap_units = static_cast<std::uint16_t>(std::min<std::int64_t>(
+                                        get_demand_units(option.cqi), units_per_beam)),
+                                    .restorable = restorable}
+                            : Lease{.restorable = restorable};
     NodeLoad& node = get_node(option.node);
     PlannedLink* link = option.link;
     const bool starts_traffic = is_serving && !(link && link->carries_traffic());
@@ -241,15 +246,15 @@ class FastPath::Attempt {
   LinkOption* serving_ = nullptr;
 };
 
-[[gnu::flatten]] std::optional<LeaseValidity> FastPath::try_plan_user(UserState& user,
-                                                                      bool may_move, Epoch epoch,
-                                                                      PassNumber pass) {
-  if (!is_ordinary(user)) return std::nullopt;
+[[gnu::flatten]] bool FastPath::try_plan_user(UserState& user, bool may_move, Epoch epoch,
+                                              PassNumber pass) {
+  if (!is_ordinary(user)) return false;
   Attempt attempt(*this, user, epoch);
   if (!attempt.keep_links() || !attempt.draw_standbys() || !attempt.place_traffic(may_move)) {
-    return std::nullopt;
+    return false;
   }
-  return attempt.commit_links(pass);
+  validity_ = attempt.commit_links(pass);
+  return true;
 }
 
 }  // namespace skylease::scheduler

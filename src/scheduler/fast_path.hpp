@@ -1,8 +1,6 @@
 // Plans the common case without the allocator: a best-effort user that is idle or needs one beam.
 #pragma once
 
-#include <optional>
-
 #include "scheduler/allocator.hpp"
 
 namespace skylease::scheduler {
@@ -14,10 +12,11 @@ class FastPath {
       : tunables_(tunables), policy_(policy), finder_(finder), nodes_(nodes) {}
 
   /// Changes the leases of `user`, whose tile table is that of `epoch`. Returns
-  /// nothing, and changes no lease, if the user needs the allocator: for a minimum, a handover, a
+  /// false, and changes no lease, if the user needs the allocator: for a minimum, a handover, a
   /// split, a last resort, or an optional move while `may_move` is set.
-  std::optional<LeaseValidity> try_plan_user(UserState& user, bool may_move, Epoch epoch,
-                                             PassNumber pass);
+  bool try_plan_user(UserState& user, bool may_move, Epoch epoch, PassNumber pass);
+  /// Returns that of the user who was planned last.
+  const LeaseValidity& get_validity() const { return validity_; }
 
  private:
   class Attempt;
@@ -26,6 +25,7 @@ class FastPath {
   const Policy& policy_;
   CandidateFinder& finder_;
   std::span<NodeLoad> nodes_;
+  LeaseValidity validity_;
 };
 
 }  // namespace skylease::scheduler

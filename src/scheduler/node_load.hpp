@@ -44,17 +44,17 @@ class NodeLoad {
   void adopt_lease(const Lease& lease) { count_lease(lease, 1); }
   /// These three account for a change and queue it for the next plan.
   void add_lease(UserId user, const Lease& lease) {
-    changes_.emplace_back(user, std::nullopt, lease);
+    queue_change(user, std::nullopt, lease);
     count_lease(lease, 1);
   }
   void replace_lease(UserId user, const Lease& before, const Lease& after) {
-    changes_.emplace_back(user, before, after);
+    queue_change(user, before, after);
     count_lease(before, -1);
     count_lease(after, 1);
   }
   void release_lease(UserId user, const Lease& lease) {
     if (status == NodeStatus::disconnected) return;
-    changes_.emplace_back(user, lease, std::nullopt);
+    queue_change(user, lease, std::nullopt);
     count_lease(lease, -1);
   }
   /// Beams that `loads` does not name have no foreign load.
@@ -84,6 +84,14 @@ class NodeLoad {
   Epoch own_shortage_until_epoch = std::numeric_limits<Epoch>::min();
 
  private:
+  void queue_change(UserId user, const auto& before, const auto& after) {
+    // A pass appends to more lists than the hardware prefetcher follows.
+    constexpr std::size_t prefetch_distance = 4;
+    __builtin_prefetch(changes_.data() +
+                       std::min(changes_.size() + prefetch_distance, changes_.capacity()));
+    changes_.emplace_back(user, before, after);
+  }
+
   void count_lease(const Lease& lease, int sign) {
     if (lease.cap_units > 0)
       beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, sign);

@@ -123,7 +123,7 @@ class Planner {
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
   int plan_unreported_user(UserState& user);
   void replace_links(UserState& user, const PlannedLinks& links);
-  int choose_review_delay(const UserState& user, LeaseValidity validity);
+  int choose_review_delay(const UserState& user, const LeaseValidity& validity);
 
   const Network& network_;
   const Tunables& tunables_;

@@ -45,6 +45,7 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
 [[gnu::always_inline]] inline void Planner::prefetch_queue(const UserQueue& queue) const {
   if (queue.size() <= 3 * prefetch_distance) return;
   prefetch_object(users_[queue[3 * prefetch_distance]]);
+  reviews_.prefetch_review(queue[3 * prefetch_distance]);
   const TileTable* next_tile = users_[queue[2 * prefetch_distance]].tile_table;
   if (next_tile) prefetch_object(*next_tile);
   const TileTable* tile = users_[queue[prefetch_distance]].tile_table;
@@ -91,10 +92,11 @@ int Planner::plan_user(UserIndex index) {
   if (user.phase == UserPhase::reserved) return 0;
   if (user.moving && user.report_version == 0) return plan_unreported_user(user);
   user.tile_table->update_view(coverage_, epoch_);
-  const auto validity = fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass);
-  if (!validity) return plan_with_allocator(user);
+  if (!fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
+    return plan_with_allocator(user);
+  }
   user.inherited = false;
-  return choose_review_delay(user, *validity);
+  return choose_review_delay(user, fast_path_.get_validity());
 }
 
 int Planner::plan_with_allocator(UserState& user) {
@@ -265,7 +267,7 @@ void Planner::replace_links(UserState& user, const PlannedLinks& links) {
   user.links = links;
 }
 
-int Planner::choose_review_delay(const UserState& user, LeaseValidity validity) {
+int Planner::choose_review_delay(const UserState& user, const LeaseValidity& validity) {
   const int min_lead_epochs =
       user.has_minimum() ? min_rate_handover_lead_epochs : best_effort_handover_lead_epochs;
   const int lead_epochs = min_lead_epochs + static_cast<int>(random_.draw_uniform(

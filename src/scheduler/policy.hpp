@@ -15,7 +15,8 @@ struct Policy {
   float (*score_candidate)(const Candidate& candidate) = nullptr;
   /// Whether a user leaves a working beam for one with a better score.
   bool rebalances = false;
-  /// Whether a beam with idle units is as good as any other, so that the search can stop there.
+  /// Whether the score is `get_share_rate_bps()`, less any discount for a new link. A search then
+  /// skips slower beams, and stops at one with enough idle units.
   bool follows_load = false;
 };
 

@@ -22,6 +22,11 @@ class ReviewSchedule {
     blocks_[user_index / block_size].offsets[user_index % block_size] = get_offset(epoch);
   }
 
+  [[gnu::always_inline]] void prefetch_review(std::uint32_t user_index) const {
+    if (user_index / block_size >= blocks_.size()) return;
+    __builtin_prefetch(&blocks_[user_index / block_size].offsets[user_index % block_size]);
+  }
+
   void cancel_review(std::uint32_t user_index) { set_review(user_index, first_epoch_ + no_review); }
 
   /// Cancels the reviews up to `epoch`, and returns the indexes of their users.

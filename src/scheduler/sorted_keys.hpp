@@ -25,7 +25,8 @@ class SortedKeys {
   }
 
   /// Returns the index of the first key that is at least `key`, or the number of keys.
-  std::uint32_t find_lower_bound(std::uint16_t key) const {
+  /// If this is inlined, GCC reloads `key` with a wider load, which stalls store forwarding.
+  [[gnu::noinline]] std::uint32_t find_lower_bound(std::uint16_t key) const {
     std::uint32_t index = 0;
     for (const Block& block : blocks_) {
       std::uint16_t lower_count = 0;

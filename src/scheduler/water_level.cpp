@@ -58,14 +58,22 @@ void WaterLevel::set_external_load(int fixed_units, std::uint32_t elastic_count)
   update_level();
 }
 
-void WaterLevel::add_breakpoint(int units, int sign) {
-  const int step = steps_by_units[units];
-  buckets_[step].count += sign;
-  buckets_[step].sum += sign * units;
-  if (step <= step_) {
+inline void WaterLevel::add_breakpoint(int units, int sign) {
+  if (pending_breakpoints_.size() == pending_breakpoints_.capacity()) flush_breakpoints();
+  pending_breakpoints_.push_back(static_cast<std::int16_t>(sign * units));
+  if (units <= step_levels[step_]) {
     below_.count += sign;
     below_.sum += sign * units;
   }
+}
+
+void WaterLevel::flush_breakpoints() {
+  for (const int signed_units : pending_breakpoints_) {
+    Bucket& bucket = buckets_[steps_by_units[std::abs(signed_units)]];
+    bucket.count += signed_units > 0 ? 1 : -1;
+    bucket.sum += signed_units;
+  }
+  pending_breakpoints_.clear();
 }
 
 std::int64_t WaterLevel::get_use(int step, const Bucket& below) const {
@@ -74,6 +82,7 @@ std::int64_t WaterLevel::get_use(int step, const Bucket& below) const {
 }
 
 void WaterLevel::update_level() {
+  flush_breakpoints();
   while (step_ > 0 && get_use(step_, below_) > units_per_beam) {
     below_.count -= buckets_[step_].count;
     below_.sum -= buckets_[step_].sum;

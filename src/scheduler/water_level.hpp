@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/resources.hpp"
+#include "scheduler/inline_vector.hpp"
 
 namespace skylease {
 
@@ -48,6 +49,7 @@ class WaterLevel {
 
   void add_breakpoint(int units, int sign);
   std::int64_t get_use(int step, const Bucket& below) const;
+  void flush_breakpoints();
   void update_level();
 
   float level_ = units_per_beam;
@@ -62,6 +64,9 @@ class WaterLevel {
   Bucket below_;
   /// Out of line, so that the levels of an access node's beams share few cache lines and pages.
   std::unique_ptr<Bucket[]> buckets_ = std::make_unique<Bucket[]>(step_count);
+  /// Signed breakpoints that `below_` has and `buckets_` lacks. A beam with many idle units does
+  /// not read its buckets, so it updates them in batches, whose cache misses overlap.
+  scheduler::InlineVector<std::int16_t, 15> pending_breakpoints_;
 };
 
 }  // namespace skylease

@@ -3,16 +3,15 @@
 
 namespace skylease::scheduler::policies {
 
-/// The rate per price, discounted for a satellite that forces another handover soon.
-extern const Policy price{.score_candidate =
-                              [](const Candidate& candidate) {
-                                constexpr float handover_cost_epochs = 100;
-                                const auto visible_epochs =
-                                    static_cast<float>(candidate.visible_epochs);
-                                return candidate.get_share_rate_bps() * visible_epochs /
-                                       (visible_epochs + handover_cost_epochs);
-                              },
-                          .rebalances = true,
-                          .follows_load = true};
+/// The rate per price. A new link is discounted if its satellite forces another link change soon.
+static float score_by_price(const Candidate& candidate) {
+  constexpr float link_cost_epochs = 100;
+  const auto visible_epochs = static_cast<float>(candidate.visible_epochs);
+  const float discount = candidate.link ? 1 : visible_epochs / (visible_epochs + link_cost_epochs);
+  return candidate.get_share_rate_bps() * discount;
+}
+
+extern const Policy price{
+    .score_candidate = score_by_price, .rebalances = true, .follows_load = true};
 
 }  // namespace skylease::scheduler::policies
