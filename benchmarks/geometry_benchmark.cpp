@@ -86,9 +86,8 @@ void admit_users(benchmark::State& state, std::size_t max_tile_count) {
       forecast.advance_epoch(epoch);
       for (const AdmissionLoad& load :
            std::span(loads).subspan(epoch * user_count / 100, user_count / 100)) {
-        if (forecast.evaluate_request(load, epoch).admitted) {
-          forecast.add_load(load);
-        }
+        std::optional<AdmissionVerdict> verdict;
+        while (!verdict) verdict = forecast.try_admit_request(load, epoch);
       }
     }
   }

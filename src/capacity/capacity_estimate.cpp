@@ -18,6 +18,11 @@ constexpr std::size_t max_class_count = 200;
 /// Several beam diameters.
 constexpr double max_influence_km = 3000;
 
+/// A tile is exhausted once it has less than this fraction of its spare capacity left.
+constexpr double exhausted_fraction = 0.02;
+
+using SpareRates = std::map<TileId, double>;
+
 struct Request {
   Time arrival{};
   UserId user{};
@@ -110,6 +115,15 @@ class AdmissionReplay {
 
   Bottleneck make_bottleneck(TileId tile) { return {tile, forecast_.find_tightest_instant(tile)}; }
 
+  SpareRates compute_spare_rates_kbps(std::span<const AdmissionLoad> loads) {
+    SpareRates rates_kbps;
+    for (const AdmissionLoad& load : loads) {
+      if (!rates_kbps.contains(load.tile))
+        rates_kbps[load.tile] = forecast_.compute_spare_rate_kbps(load.tile);
+    }
+    return rates_kbps;
+  }
+
  private:
   /// Returns true if it admitted any.
   bool admit_requests(std::span<Request> requests) {
@@ -129,14 +143,28 @@ class AdmissionReplay {
   Epoch epoch_ = get_epoch(-startup_duration);
 };
 
+/// Tiles that share beams fill up together, so it is chance which of them refuses first. Returns
+/// the one that had the least spare capacity to begin with.
+TileId find_tightest_tile(TileId refusing_tile, const SpareRates& initial,
+                          const SpareRates& remaining) {
+  TileId tightest = refusing_tile;
+  for (const auto& [tile, rate_kbps] : initial) {
+    if (rate_kbps < initial.at(tightest) && remaining.at(tile) < exhausted_fraction * rate_kbps)
+      tightest = tile;
+  }
+  return tightest;
+}
+
 /// Submits copies of `loads`, in turn, until one is refused.
 void measure_headroom(std::span<const AdmissionLoad> loads, AdmissionReplay& replay,
                       CapacityEstimate& estimate) {
+  const SpareRates initial_rates_kbps = replay.compute_spare_rates_kbps(loads);
   for (;; ++estimate.headroom_count) {
     Request copy{.load = loads[estimate.headroom_count % loads.size()]};
     replay.submit_requests({&copy, 1});
     if (copy.verdict.admitted) continue;
-    estimate.bottleneck = replay.make_bottleneck(copy.load.tile);
+    estimate.bottleneck = replay.make_bottleneck(find_tightest_tile(
+        copy.load.tile, initial_rates_kbps, replay.compute_spare_rates_kbps(loads)));
     return;
   }
 }

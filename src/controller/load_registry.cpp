@@ -13,8 +13,9 @@ AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) const {
 
 std::optional<AdmissionVerdict> LoadRegistry::try_add_user(const LedgerEntry& entry, Epoch epoch) {
   const AdmissionLoad load = make_load(entry);
-  const std::optional<AdmissionVerdict> verdict = forecast_.try_evaluate_request(load, epoch);
-  if (verdict && verdict->admitted) add_load(entry.user, load);
+  if (loads_.contains(entry.user)) return forecast_.try_evaluate_request(load, epoch);
+  const std::optional<AdmissionVerdict> verdict = forecast_.try_admit_request(load, epoch);
+  if (verdict && verdict->admitted) loads_.insert_value(entry.user, load);
   return verdict;
 }
 

@@ -1,10 +1,11 @@
 #include "scheduler/capacity_forecast.hpp"
 
 #include <map>
+#include <utility>
 
 #include "scheduler/forecast_backlog.hpp"
-#include "scheduler/forecast_contention.hpp"
 #include "scheduler/forecast_foreign_blocks.hpp"
+#include "scheduler/forecast_local_sampler.hpp"
 #include "scheduler/forecast_rebuilder.hpp"
 
 namespace skylease {
@@ -21,16 +22,14 @@ constexpr Epoch min_rebuild_cycle_epochs = 20;
 /// Unreserved load nearby may be this fraction of a tile's spare capacity. A neighbour shares only
 /// some of the tile's beams, but takes failure headroom from them too.
 constexpr double tolerated_backlog_fraction = 1.0 / 3;
-/// A tile gets local samples once less than this fraction of its capacity is free, unless a tile
-/// within this distance has some.
-constexpr double contended_free_fraction = 0.5;
-constexpr double min_anchor_spacing_km = 100;
 /// Above this mean number of satellites in view, capacity varies little over time and between
 /// nearby tiles. The forecast then merges foreign tiles and adds no local samples.
 constexpr double dense_sky_satellite_count = 64;
 /// Work is counted in links, because time would make the forecast non-deterministic.
 constexpr std::size_t max_work_per_epoch = 8000;
-constexpr std::size_t max_competitor_work = 50'000;
+/// Applies while minimums are refused: rebuilds also rebalance the ledgers, which frees capacity.
+constexpr std::size_t max_work_per_overloaded_epoch = 32'000;
+constexpr std::size_t max_request_work = 50'000;
 
 }  // namespace
 
@@ -43,28 +42,32 @@ class CapacityForecast::Implementation {
         unit_costs_(tunables),
         beam_reach_(network),
         window_(network),
-        surveyor_(window_),
-        has_dense_sky_(beam_reach_.get_mean_satellites_in_view() > dense_sky_satellite_count) {}
+        has_dense_sky_(beam_reach_.get_mean_satellites_in_view() > dense_sky_satellite_count),
+        surveyor_(window_, has_dense_sky_) {}
 
-  std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch) {
+  std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch,
+                                                       bool keeps_admitted_load) {
     if (!advance_window(epoch)) return std::nullopt;
-    competitor_work_ = 0;
+    request_work_ = 0;
     const std::uint32_t index = find_account(load.tile);
     TileAccount& account = accounts_[index];
     const bool fits_cell = update_demand(account, load, 1);
     const AdmissionVerdict verdict = load.terms.min_rate_bps > 0
                                          ? evaluate_minimum(index, load, fits_cell)
                                          : evaluate_best_effort(index, load, fits_cell);
-    update_demand(account, load, -1);
-    return competitor_work_ < max_competitor_work ? std::optional(verdict) : std::nullopt;
+    const bool is_decided = request_work_ < max_request_work;
+    if (is_decided && verdict.admitted && keeps_admitted_load) {
+      handle_own_demand_change(index);
+    } else {
+      update_demand(account, load, -1);
+    }
+    return is_decided ? std::optional(verdict) : std::nullopt;
   }
 
   void update_load(const AdmissionLoad& load, int sign) {
     const std::uint32_t index = find_account(load.tile);
-    TileAccount& account = accounts_[index];
-    update_demand(account, load, sign);
-    account.had_own_load = true;
-    handle_demand_change(index);
+    update_demand(accounts_[index], load, sign);
+    handle_own_demand_change(index);
   }
 
   void advance_epoch(Epoch epoch) {
@@ -75,23 +78,28 @@ class CapacityForecast::Implementation {
     }
     // One survey can exceed the budget in a large constellation, and must not starve the rebuild.
     work = std::min(work, max_work_per_epoch / 2);
-    while (work < max_work_per_epoch && (rebuilder_ || start_next_rebuild())) {
-      work += rebuilder_->continue_rebuild(accounts_, max_work_per_epoch - work);
+    const std::size_t max_work =
+        epoch_ < overload_end_epoch_ ? max_work_per_overloaded_epoch : max_work_per_epoch;
+    while (work < max_work && (rebuilder_ || start_next_rebuild())) {
+      work += rebuilder_->continue_rebuild(accounts_, max_work - work);
       if (rebuilder_->is_finished()) {
         rebuilder_.reset();
-        work += network_.satellites.size() / 4;  // Initialising the next ledgers.
+        // The cost of initialising the ledgers.
+        work += window_.get_samples()[remaining_rebuild_count_].satellite_count / 4;
       }
     }
   }
 
   std::vector<TileLoad> get_border_loads(RegionId neighbour) {
+    auto& [border_accounts, examined_count] = borders_[neighbour];
+    for (const TileAccount* account : std::span(own_accounts_).subspan(examined_count)) {
+      if (beam_reach_.is_near_region(account->tile, neighbour)) border_accounts.push_back(account);
+    }
+    examined_count = own_accounts_.size();
     std::vector<TileLoad> loads;
-    for (const TileAccount& account : accounts_) {
-      // A user who awaits a transfer loads a tile that its new region reports.
-      if (account.had_own_load && beam_reach_.is_near_region(account.tile, neighbour) &&
-          network_.get_tile_region(account.tile) == region_) {
-        loads.push_back(account.demand.get_own_load(account.tile));
-      }
+    loads.reserve(border_accounts.size());
+    for (const TileAccount* account : border_accounts) {
+      loads.push_back(account->demand.get_own_load(account->tile));
     }
     return loads;
   }
@@ -120,7 +128,20 @@ class CapacityForecast::Implementation {
     return {{instants.epochs[tightest - instants.links.begin()], tightest->size()}};
   }
 
+  double compute_spare_rate_kbps(TileId tile) {
+    TileAccount& account = accounts_[find_account(tile)];
+    surveyor_.survey_tile(account, epoch_);
+    return forecast::reference_unit_rate_kbps *
+           (account.quotas[to_index(Constraint::minimums)].limit -
+            account.get_required(Constraint::minimums, account.demand.get_satellite_load()));
+  }
+
  private:
+  struct Border {
+    std::vector<const TileAccount*> accounts;
+    std::size_t examined_count = 0;  ///< Of `own_accounts_`.
+  };
+
   std::uint32_t find_account(TileId tile) {
     const auto [entry, inserted] = account_indexes_.try_emplace(tile, account_indexes_.size());
     if (inserted) {
@@ -139,6 +160,16 @@ class CapacityForecast::Implementation {
       cell = &entry->second;
     }
     return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
+  }
+
+  void handle_own_demand_change(std::uint32_t index) {
+    TileAccount& account = accounts_[index];
+    // A user who awaits a transfer loads a tile that its new region reports.
+    if (!std::exchange(account.had_own_load, true) &&
+        network_.get_tile_region(account.tile) == region_) {
+      own_accounts_.push_back(&account);
+    }
+    handle_demand_change(index);
   }
 
   void handle_demand_change(std::uint32_t index) {
@@ -202,36 +233,28 @@ class CapacityForecast::Implementation {
       }
     }
     do {
-      if (competitor_work_ >= max_competitor_work) return false;
+      if (request_work_ >= max_request_work) return false;
       surveyor_.survey_tile(account, epoch_);
-      if (constraint == Constraint::minimums) sample_contended_instants(account);
       if (account.get_required(constraint, load) > quota.limit) {
+        if (constraint == Constraint::minimums &&
+            quota.limit < account.outlook.surviving_capacity) {
+          overload_end_epoch_ = epoch_ + refusal_lifetime_epochs;
+        }
         return false;
       }
-    } while (reserve_for_competitors(index, load));
+    } while (reserve_for_competitors(index, load) ||
+             (constraint == Constraint::minimums && sample_contended_instants(account)));
     grow_quotas(index);
     return true;
   }
 
-  /// Adds local samples for a surveyed tile that has little capacity left, and surveys it again.
-  void sample_contended_instants(TileAccount& account) {
-    if (has_dense_sky_) return;
-    const Quota& quota = account.quotas[to_index(Constraint::minimums)];
-    if (quota.limit - quota.reserved >=
-            contended_free_fraction * account.outlook.surviving_capacity ||
-        account.contention_epoch >= window_.get_samples().front().epoch ||
-        window_.get_local_sample_budget() == 0 ||
-        window_.has_anchor_within(account.centre, min_anchor_spacing_km)) {
-      return;
-    }
-    account.contention_epoch = epoch_;
-    for (const Epoch instant :
-         find_contended_instants(network_, window_, accounts_, account, epoch_)) {
-      if (window_.get_local_sample_budget() == 0) break;
-      forecast::LedgerRebuilder(network_, window_.add_local_sample(account.centre, instant))
-          .continue_rebuild(accounts_, std::numeric_limits<std::size_t>::max());
-    }
-    surveyor_.survey_tile(account, epoch_);
+  /// Works on the local samples that a surveyed tile lacks. Returns false if it lacks none.
+  bool sample_contended_instants(const TileAccount& account) {
+    if (has_dense_sky_ || !local_sampler_.needs_samples(account)) return false;
+    request_work_ +=
+        local_sampler_.continue_sampling(account.centre, epoch_, max_request_work - request_work_);
+    handle_sample_change();
+    return true;
   }
 
   /// Reserves for as much of the nearby backlog as could change the surveyed tile's answer.
@@ -247,8 +270,8 @@ class CapacityForecast::Implementation {
     const auto competitors = backlog_.find_competitors(beam_reach_, index, account.centre,
                                                        spare_units * tolerated_backlog_fraction);
     for (const std::uint32_t competitor : competitors) {
-      if (competitor_work_ >= max_competitor_work) break;
-      competitor_work_ += reserve_unconditionally(competitor);
+      if (request_work_ >= max_request_work) break;
+      request_work_ += reserve_unconditionally(competitor);
     }
     return !competitors.empty();
   }
@@ -260,7 +283,10 @@ class CapacityForecast::Implementation {
   }
 
   void grow_quotas(std::uint32_t index) {
+    const Quota& quota = accounts_[index].quotas[to_index(Constraint::minimums)];
+    const double previous_reserved = quota.reserved;
     surveyor_.grow_quotas(accounts_[index]);
+    local_sampler_.record_growth(accounts_[index].centre, quota.reserved - previous_reserved);
     handle_demand_change(index);
     if (rebuilder_) {
       rebuilder_->update_account(accounts_, index);
@@ -278,9 +304,8 @@ class CapacityForecast::Implementation {
   }
 
   void handle_window_change(forecast::ForecastWindow::Change change) {
-    // A new cycle starts with the newest sample, which has no quotas yet.
-    rebuilder_.reset();
-    remaining_rebuild_count_ = window_.get_samples().size();
+    local_sampler_.clear();
+    handle_sample_change();
     if (change == forecast::ForecastWindow::Change::restarted) {
       remaining_rebuild_count_ = 0;
       for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
@@ -288,6 +313,13 @@ class CapacityForecast::Implementation {
         handle_demand_change(index);
       }
     }
+  }
+
+  void handle_sample_change() {
+    surveyor_.clear_link_cache();
+    // A new cycle starts with the newest sample, which has no quotas after a roll.
+    rebuilder_.reset();
+    remaining_rebuild_count_ = window_.get_samples().size();
   }
 
   bool start_next_rebuild() {
@@ -302,7 +334,7 @@ class CapacityForecast::Implementation {
         account.trim_quotas(epoch_);
       }
     }
-    rebuilder_.emplace(network_, window_.get_samples()[--remaining_rebuild_count_]);
+    rebuilder_.emplace(window_.get_samples()[--remaining_rebuild_count_]);
     return true;
   }
 
@@ -312,22 +344,26 @@ class CapacityForecast::Implementation {
   forecast::UnitCosts unit_costs_;
   forecast::BeamReach beam_reach_;
   forecast::ForecastWindow window_;
-  forecast::TileSurveyor surveyor_;
   bool has_dense_sky_;
+  forecast::TileSurveyor surveyor_;
   forecast::ForeignBlocks foreign_blocks_;
   Epoch epoch_ = std::numeric_limits<Epoch>::min();
 
   std::deque<TileAccount> accounts_;
   boost::unordered_flat_map<TileId, std::uint32_t> account_indexes_;
+  std::vector<const TileAccount*> own_accounts_;
+  std::map<RegionId, Border> borders_;
   std::map<AccessNodeId, forecast::CellBudget> cell_budgets_;
   forecast::Backlog backlog_;
+  forecast::LocalSampler local_sampler_{network_, window_, accounts_};
 
   std::optional<forecast::LedgerRebuilder> rebuilder_;
   std::size_t remaining_rebuild_count_ = 0;
   Epoch next_cycle_epoch_ = std::numeric_limits<Epoch>::min();
+  Epoch overload_end_epoch_ = std::numeric_limits<Epoch>::min();
   bool needs_rebuild_ = false;
   bool is_window_complete_ = false;
-  std::size_t competitor_work_ = 0;  ///< In the current call of `try_evaluate_request`.
+  std::size_t request_work_ = 0;  ///< In the current call of `try_evaluate_request`.
 };
 
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
@@ -345,7 +381,12 @@ AdmissionVerdict CapacityForecast::evaluate_request(const AdmissionLoad& load, E
 
 std::optional<AdmissionVerdict> CapacityForecast::try_evaluate_request(const AdmissionLoad& load,
                                                                        Epoch epoch) {
-  return implementation_->try_evaluate_request(load, epoch);
+  return implementation_->try_evaluate_request(load, epoch, /*keeps_admitted_load=*/false);
+}
+
+std::optional<AdmissionVerdict> CapacityForecast::try_admit_request(const AdmissionLoad& load,
+                                                                    Epoch epoch) {
+  return implementation_->try_evaluate_request(load, epoch, /*keeps_admitted_load=*/true);
 }
 
 void CapacityForecast::add_load(const AdmissionLoad& load) {
@@ -362,6 +403,10 @@ void CapacityForecast::advance_epoch(Epoch epoch) { implementation_->advance_epo
 
 std::optional<TightestInstant> CapacityForecast::find_tightest_instant(TileId tile) {
   return implementation_->find_tightest_instant(tile);
+}
+
+double CapacityForecast::compute_spare_rate_kbps(TileId tile) {
+  return implementation_->compute_spare_rate_kbps(tile);
 }
 
 std::vector<TileLoad> CapacityForecast::get_border_loads(RegionId neighbour) const {

@@ -57,6 +57,8 @@ class CapacityForecast {
   AdmissionVerdict evaluate_request(const AdmissionLoad& load, Epoch epoch);
   /// The same with bounded work. Returns nothing if the verdict needs another call.
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch);
+  /// The same, but it adds the load of an admitted request, for less than `add_load` costs.
+  std::optional<AdmissionVerdict> try_admit_request(const AdmissionLoad& load, Epoch epoch);
 
   /// Unconditional, in constant time.
   void add_load(const AdmissionLoad& load);
@@ -77,6 +79,9 @@ class CapacityForecast {
   /// Returns the covered instant at which the satellites over `tile` have the least capacity after
   /// one failure, if there is any. Requires an earlier request or `advance_epoch`.
   std::optional<TightestInstant> find_tightest_instant(TileId tile);
+  /// Returns the further minimums that fit in `tile`, as a rate in clear sky. Requires an admitted
+  /// minimum there.
+  double compute_spare_rate_kbps(TileId tile);
 
  private:
   class Implementation;

@@ -3,7 +3,7 @@
 namespace skylease::forecast {
 namespace {
 
-using InstantLinks = std::vector<std::vector<TileLink>>;
+using InstantLinks = std::span<const std::vector<TileLink>>;
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
@@ -16,6 +16,9 @@ constexpr double default_derating = 0.9;
 /// A search costs about as much as this many links per satellite of the network.
 constexpr std::size_t search_work_factor = 6;
 
+constexpr double contended_fraction = 0.5;
+constexpr std::size_t max_cached_tile_count = 256;
+
 /// A tile keeps quota that it does not use for this long after a survey.
 constexpr Epoch chunk_lifetime_epochs = 150;
 
@@ -23,7 +26,7 @@ constexpr Epoch chunk_lifetime_epochs = 150;
 /// when the beams become full.
 double get_target_quota(double required, double limit) {
   const double free_capacity = std::max(0.0, limit - required);
-  return required + std::max(free_capacity / 1024, std::min(required / 4, free_capacity / 16));
+  return required + std::max(free_capacity / 1024, std::min(required / 4, free_capacity / 8));
 }
 
 Efficiency get_efficiency(const UnitProfile& profile, double derating = 1) {
@@ -37,7 +40,7 @@ Efficiency get_efficiency(const UnitProfile& profile, double derating = 1) {
 }
 
 /// Returns infinity if no instant is covered.
-double find_tightest_capacity(const InstantLinks& instants, const Efficiency& efficiency,
+double find_tightest_capacity(InstantLinks instants, const Efficiency& efficiency,
                               Constraint constraint) {
   double tightest = infinity;
   for (const TileLinks links : instants) {
@@ -48,7 +51,7 @@ double find_tightest_capacity(const InstantLinks& instants, const Efficiency& ef
   return tightest;
 }
 
-void merge_into_outlook(std::span<const std::vector<TileLink>> instants, Outlook& outlook) {
+void merge_into_outlook(InstantLinks instants, Outlook& outlook) {
   constexpr double no_link_snr_db = -100;
   for (const TileLinks links : instants) {
     outlook.min_satellite_count = std::min(outlook.min_satellite_count, links.size());
@@ -107,18 +110,28 @@ void TileAccount::trim_quotas(Epoch epoch) {
   }
 }
 
-std::size_t TileSurveyor::survey_tile(TileAccount& account, Epoch epoch) {
-  std::deque<Sample>& samples = window_.get_samples();
-  sample_links_.resize(samples.size());
-  std::size_t link_count = 0;
-  for (std::size_t index = 0; index < samples.size(); ++index) {
-    sample_links_[index].clear();
-    samples[index].append_links(account.tile, account.centre, sample_links_[index]);
-    link_count += sample_links_[index].size();
+void TileSurveyor::find_links(const TileAccount& account, std::size_t sample_count) {
+  if (link_cache_.size() > max_cached_tile_count) link_cache_.clear();
+  const bool is_cached = sample_count > regular_sample_count && account.outlook.is_contended;
+  SampleLinks& links = is_cached ? link_cache_[account.tile] : uncached_links_;
+  if (!is_cached || links.empty()) {
+    links.resize(std::max(links.size(), sample_count));
+    for (std::size_t index = 0; index < sample_count; ++index) {
+      links[index].clear();
+      window_.get_samples()[index].append_links(account.tile, account.centre, links[index]);
+    }
   }
+  sample_links_ = std::span(links).first(sample_count);
+}
+
+std::size_t TileSurveyor::survey_tile(TileAccount& account, Epoch epoch) {
+  const bool needs_minimums = has_minimums(account.demand.get_satellite_load());
+  find_links(account, needs_minimums ? window_.get_samples().size() : regular_sample_count);
+  std::size_t link_count = 0;
+  for (const TileLinks links : sample_links_) link_count += links.size();
   account.is_covered = link_count > 0;
-  std::size_t work = samples.size() + link_count + survey_floors(account, epoch);
-  if (has_minimums(account.demand.get_satellite_load())) {
+  std::size_t work = sample_links_.size() + link_count + survey_floors(account, epoch);
+  if (needs_minimums) {
     work += survey_minimums(account, epoch);
   }
   return work;
@@ -132,14 +145,14 @@ std::size_t TileSurveyor::survey_floors(TileAccount& account, Epoch epoch) {
   quota.survey_epoch = epoch;
   quota.efficiency = get_efficiency(profile);
   if (account.is_covered) {
-    quota.limit =
-        std::min(find_tightest_capacity(sample_links_, quota.efficiency, Constraint::floors),
-                 quota.reserved + find_free_capacity(Constraint::floors, quota));
+    quota.limit = std::min(find_tightest_capacity(sample_links_.first(regular_sample_count),
+                                                  quota.efficiency, Constraint::floors),
+                           quota.reserved + find_free_capacity(Constraint::floors, quota));
     return 0;
   }
   // A short pass can lie between two samples.
   const std::size_t work = refresh_tight_instants(account, epoch);
-  const InstantLinks& instants = account.tight_instants.links;
+  const InstantLinks instants = account.tight_instants.links;
   account.is_covered = !instants.empty();
   quota.limit = account.is_covered
                     ? find_tightest_capacity(instants, quota.efficiency, Constraint::floors)
@@ -158,7 +171,7 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
   }
   outlook.min_satellite_count = std::numeric_limits<std::size_t>::max();
   outlook.link_snrs_db.fill(std::numeric_limits<float>::max());
-  merge_into_outlook(std::span(sample_links_).first(regular_sample_count), outlook);
+  merge_into_outlook(sample_links_.first(regular_sample_count), outlook);
 
   const UnitProfile& profile = account.demand.get_profiles().minimum;
   const Efficiency efficiency = get_efficiency(profile);
@@ -181,11 +194,16 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
   }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
-  // Derating makes the tightest sample as full as the tightest instant, for neighbours too.
-  quota.derating = sampled < infinity ? surviving / sampled : 1;
-  quota.efficiency = get_efficiency(profile, quota.derating);
-  quota.limit =
-      std::min(surviving, quota.reserved + find_free_capacity(Constraint::minimums, quota));
+  quota.efficiency = is_derating_ && sampled < infinity
+                         ? get_efficiency(profile, surviving / sampled)
+                         : efficiency;
+  const double free_capacity = find_free_capacity(Constraint::minimums, quota);
+  const double required =
+      account.get_required(Constraint::minimums, account.demand.get_satellite_load());
+  const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
+  outlook.is_contended =
+      used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
+  quota.limit = std::min(surviving, quota.reserved + free_capacity);
   return work;
 }
 
@@ -201,11 +219,11 @@ std::size_t TileSurveyor::refresh_tight_instants(TileAccount& account, Epoch epo
 double TileSurveyor::find_free_capacity(Constraint constraint, const Quota& quota) const {
   double free_capacity = infinity;
   for (std::size_t index = 0; index < sample_links_.size(); ++index) {
-    if (!sample_links_[index].empty()) {
-      const Sample& sample = window_.get_samples()[index];
+    const Sample& sample = window_.get_samples()[index];
+    if (!sample_links_[index].empty() && sample.checks_constraint(constraint)) {
       const double capacity = sample.ledgers[to_index(constraint)].get_free_capacity(
           sample_links_[index], quota.efficiency);
-      free_capacity = std::min(free_capacity, capacity / quota.get_load_scale(sample));
+      free_capacity = std::min(free_capacity, capacity);
     }
   }
   return free_capacity;
@@ -222,9 +240,9 @@ void TileSurveyor::grow_quotas(TileAccount& account) {
     const double target = get_target_quota(required, quota.limit);
     for (std::size_t index = 0; index < sample_links_.size(); ++index) {
       Sample& sample = window_.get_samples()[index];
-      sample.ledgers[to_index(constraint)].reserve_load(
-          sample_links_[index], quota.efficiency,
-          (target - quota.reserved) * quota.get_load_scale(sample));
+      if (!sample.checks_constraint(constraint)) continue;
+      sample.ledgers[to_index(constraint)].reserve_load(sample_links_[index], quota.efficiency,
+                                                        target - quota.reserved);
     }
     quota.reserved = target;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 
 #include "scheduler/forecast_demand.hpp"
 #include "scheduler/forecast_window.hpp"
@@ -10,16 +11,11 @@ namespace skylease::forecast {
 
 /// Loads are in reference units.
 struct Quota {
-  /// Returns the factor that undoes the derating at a local sample, which is a tight instant
-  /// itself.
-  double get_load_scale(const Sample& sample) const { return sample.anchor ? derating : 1; }
-
   double reserved = 0;
   /// The greatest load that fitted at `survey_epoch`.
   double limit = 0;
   Epoch survey_epoch = std::numeric_limits<Epoch>::min();
   Efficiency efficiency{};
-  double derating = 1;  ///< The factor that `efficiency` includes.
 };
 
 /// The worst geometry of a tile over the window.
@@ -29,6 +25,8 @@ struct Outlook {
   double surviving_capacity = 0;
   /// The tightest capacity after the loss of one satellite, over the tightest without a loss.
   double surviving_fraction = 0;
+  /// Much of that capacity is reserved or requested, by this tile and others.
+  bool is_contended = false;
   /// The lowest clear-sky SNR of the best, second and third link that remain after that loss.
   std::array<float, max_links_per_user> link_snrs_db{};
 };
@@ -57,7 +55,10 @@ struct TileAccount {
 /// The slow path of admission. It keeps the links of the tile that it surveyed last.
 class TileSurveyor {
  public:
-  explicit TileSurveyor(ForecastWindow& window) : window_(window) {}
+  /// `is_derating` stands in for local samples: it charges minimums so much more that a tile's
+  /// tightest sample is as full as its tightest instant.
+  TileSurveyor(ForecastWindow& window, bool is_derating)
+      : window_(window), is_derating_(is_derating) {}
 
   /// Updates the outlook, and the limit of each constraint under which the tile has demand.
   /// Returns the work done, in links.
@@ -65,15 +66,24 @@ class TileSurveyor {
   /// Raises the quotas of the surveyed tile to its demand, whether or not that fits, plus a chunk
   /// of the remaining capacity for later requests.
   void grow_quotas(TileAccount& account);
+  /// Call when the window's samples have changed.
+  void clear_link_cache() { link_cache_.clear(); }
 
  private:
+  using SampleLinks = std::vector<std::vector<TileLink>>;
+
+  void find_links(const TileAccount& account, std::size_t sample_count);
   std::size_t survey_minimums(TileAccount& account, Epoch epoch);
   std::size_t survey_floors(TileAccount& account, Epoch epoch);
   std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch);
   double find_free_capacity(Constraint constraint, const Quota& quota) const;
 
   ForecastWindow& window_;
-  std::vector<std::vector<TileLink>> sample_links_;
+  bool is_derating_;
+  std::span<const std::vector<TileLink>> sample_links_;  ///< In one of the next two members.
+  SampleLinks uncached_links_;
+  /// Contended tiles are surveyed often, and at many local samples.
+  std::map<TileId, SampleLinks> link_cache_;
 };
 
 }  // namespace skylease::forecast

@@ -1,140 +1,196 @@
 #include "scheduler/forecast_contention.hpp"
 
-#include <utility>
-
 namespace skylease::forecast {
 namespace {
 
-/// Neighbourhood i is the tile and the most loaded tiles of rings 0 to i.
-constexpr std::array<double, 4> ring_radii_km{100, 200, 400, 800};
-constexpr std::size_t ring_count = ring_radii_km.size();
-constexpr std::size_t tiles_per_ring = 2;
-/// A neighbour with less than this fraction of the tile's load is negligible.
-constexpr double min_load_fraction = 0.02;
-constexpr std::size_t instants_per_neighbourhood = 4;
-constexpr Epoch min_instant_spacing_epochs = 100;
+/// Includes the tiles that share most beams with the edge of the scanned area.
+constexpr double competitor_radius_km = 2 * scanned_area_radius_km;
+/// Clusters are split until they move the load by no more than this on average.
+constexpr double max_mean_displacement_km = 10;
+/// Limits on the product of the satellites in view and the clusters or the resulting samples. With
+/// few satellites capacity varies most, and a scan can afford the most detail.
+constexpr std::size_t max_cluster_link_count = 400;
+constexpr std::size_t max_sample_link_count = 500;
+constexpr std::size_t samples_per_cluster = 8;
 
-constexpr std::size_t max_scanned_instant_count = 600;
-/// Limits the scan in a large constellation, whose capacity varies little.
-constexpr std::size_t max_scanned_frame_count = 12'000;
-constexpr Epoch scan_step_epochs = 40;
-/// A neighbour can see a satellite for about this long before and after the tile does.
-constexpr Epoch pass_extension_epochs = 600;
-
-using Rings = std::array<std::vector<const TileAccount*>, ring_count>;
-using Capacities = std::array<double, ring_count>;
+/// Shorter than the overlap of two beams, so that a scan misses no combination of beams.
+constexpr Epoch coarse_step_epochs = 50;
+constexpr Epoch fine_step_epochs = 7;
+/// Computing a frame costs about as much as this many links.
+constexpr std::size_t frame_work = 2;
 
 const Quota& get_quota(const TileAccount& account) {
   return account.quotas[to_index(Constraint::minimums)];
 }
 
-Rings select_neighbours(const std::deque<TileAccount>& accounts, const TileAccount& account) {
-  Rings rings;
-  for (const TileAccount& other : accounts) {
-    if (&other == &account ||
-        get_quota(other).reserved <= min_load_fraction * get_quota(account).reserved)
-      continue;
-    const auto* radius =
-        std::ranges::lower_bound(ring_radii_km, get_length(other.centre - account.centre));
-    if (radius != ring_radii_km.end()) rings[radius - ring_radii_km.begin()].push_back(&other);
-  }
-  for (auto& ring : rings) {
-    std::ranges::stable_sort(ring, std::greater(),
-                             [](const TileAccount* other) { return get_quota(*other).reserved; });
-    ring.resize(std::min(ring.size(), tiles_per_ring));
-  }
-  return rings;
-}
-
-/// Returns what one satellite's beams carry for each neighbourhood, each beam counted once.
-Capacities compute_capacities(const SatelliteFrame& frame, const TileAccount& account,
-                              const Rings& rings) {
-  BeamMask counted_beams = 0;
-  double capacity = 0;
-  const auto add_tile = [&](const TileAccount& member) {
-    if (!is_above_mask(frame, member.centre)) return;
-    const auto [beam, snr_db] = find_primary_beam(frame, member.centre);
-    if ((counted_beams >> beam & 1) == 0)
-      capacity += get_quota(account).efficiency[get_snr_bin(snr_db)];
-    counted_beams |= 1U << beam;
-  };
-  add_tile(account);
-  Capacities capacities{};
-  for (std::size_t ring = 0; ring < ring_count; ++ring) {
-    for (const TileAccount* member : rings[ring]) add_tile(*member);
-    capacities[ring] = capacity;
-  }
-  return capacities;
-}
-
-struct ScannedInstant {
-  Epoch epoch = 0;
-  Capacities total{};
-  Capacities largest{};
-
-  double get_surviving_capacity(std::size_t ring) const {
-    return total[ring] > largest[ring] ? total[ring] - largest[ring] : total[ring];
-  }
-};
-
-/// Scans the periods in which the tile sees the fewest satellites.
-std::vector<ScannedInstant> scan_instants(const Network& network, const PassSchedule& schedule,
-                                          const TileAccount& account, const Rings& rings) {
-  std::vector<ScannedInstant> instants;
-  std::size_t frame_count = 0;
-  for (const Period& period : schedule.periods) {
-    for (Epoch epoch = period.start_epoch; epoch < period.end_epoch; epoch += scan_step_epochs) {
-      if (instants.size() == max_scanned_instant_count || frame_count >= max_scanned_frame_count)
-        return instants;
-      ScannedInstant& instant = instants.emplace_back(ScannedInstant{epoch});
-      std::optional<AccessNodeId> previous_satellite;
-      for (const auto& [satellite, rise_epoch, set_epoch] : schedule.passes) {
-        if (epoch < rise_epoch - pass_extension_epochs ||
-            epoch >= set_epoch + pass_extension_epochs ||
-            std::exchange(previous_satellite, satellite) == satellite) {
-          continue;
-        }
-        ++frame_count;
-        const auto frame = compute_satellite_frame(network, satellite, get_epoch_start(epoch));
-        const Capacities capacities =
-            frame ? compute_capacities(*frame, account, rings) : Capacities{};
-        for (std::size_t ring = 0; ring < ring_count; ++ring) {
-          instant.total[ring] += capacities[ring];
-          instant.largest[ring] = std::max(instant.largest[ring], capacities[ring]);
-        }
-      }
+std::vector<Pass> merge_passes(std::vector<Pass> passes) {
+  std::ranges::sort(passes, {},
+                    [](const Pass& pass) { return std::pair(pass.satellite, pass.rise_epoch); });
+  std::vector<Pass> merged;
+  for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
+    // The margin exceeds the error of interpolated rises and sets, so that the frames decide.
+    const Pass pass{satellite, rise_epoch - coarse_step_epochs, set_epoch + coarse_step_epochs};
+    if (merged.empty() || merged.back().satellite != satellite ||
+        merged.back().set_epoch < pass.rise_epoch) {
+      merged.push_back(pass);
     }
+    merged.back().set_epoch = std::max(merged.back().set_epoch, pass.set_epoch);
   }
-  return instants;
+  return merged;
 }
 
 }  // namespace
 
-std::vector<Epoch> find_contended_instants(const Network& network, const ForecastWindow& window,
-                                           const std::deque<TileAccount>& accounts,
-                                           const TileAccount& account, Epoch epoch) {
-  const Rings rings = select_neighbours(accounts, account);
-  if (std::ranges::all_of(rings, [](const auto& ring) { return ring.empty(); })) return {};
-  std::vector<ScannedInstant> instants =
-      scan_instants(network, window.find_passes(account.centre, epoch), account, rings);
-  std::vector<Epoch> epochs;
-  for (std::size_t ring = 0; ring < ring_count; ++ring) {
-    if (rings[ring].empty()) continue;
-    std::ranges::sort(instants, {}, [&](const ScannedInstant& instant) {
-      return std::pair(instant.get_surviving_capacity(ring), instant.epoch);
-    });
-    std::vector<Epoch> selected;
-    for (const ScannedInstant& instant : instants) {
-      if (selected.size() == instants_per_neighbourhood) break;
-      const auto is_near = [&](Epoch other) {
-        return std::abs(other - instant.epoch) < min_instant_spacing_epochs;
-      };
-      if (std::ranges::any_of(selected, is_near)) continue;
-      selected.push_back(instant.epoch);
-      if (std::ranges::count(epochs, instant.epoch) == 0) epochs.push_back(instant.epoch);
+ContentionScan::ContentionScan(const Network& network, const ForecastWindow& window,
+                               const std::deque<TileAccount>& accounts, const Vec3& centre,
+                               Epoch epoch)
+    : network_(network), window_(window), centre_(centre), start_epoch_(epoch) {
+  const std::vector<Period> periods = window.find_passes(centre, epoch).periods;
+  const std::size_t median_satellite_count =
+      periods.empty() ? 1 : periods[periods.size() / 2].satellite_count;
+  clusters_ = make_clusters(accounts, centre, 1 + max_cluster_link_count / median_satellite_count);
+  max_sample_count_ = std::min(samples_per_cluster * clusters_.size(),
+                               1 + max_sample_link_count / median_satellite_count);
+  for (Epoch instant = window.get_end_epoch(); instant >= epoch; instant -= coarse_step_epochs) {
+    pending_epochs_.push_back(instant);
+  }
+  for (const Cluster& cluster : clusters_) {
+    const PassSchedule schedule = window.find_passes(cluster.account->centre, epoch);
+    passes_.insert(passes_.end(), schedule.passes.begin(), schedule.passes.end());
+    // The grid can miss a short period between one satellite's set and another's rise.
+    for (const Period& period : schedule.get_sparsest_periods()) {
+      if (period.end_epoch - period.start_epoch < 2 * coarse_step_epochs) {
+        pending_epochs_.push_back((period.start_epoch + period.end_epoch) / 2);
+      }
     }
   }
+  passes_ = merge_passes(std::move(passes_));
+}
+
+/// Each step promotes the tile whose load is displaced most.
+std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(
+    const std::deque<TileAccount>& accounts, const Vec3& centre, std::size_t max_count) {
+  struct Member {
+    double get_displacement() const { return load * distance_km; }
+
+    const TileAccount* account = nullptr;
+    double load = 0;
+    double distance_km = 2 * competitor_radius_km;
+    std::size_t cluster_index = 0;
+  };
+  std::vector<Member> members;
+  for (const TileAccount& account : accounts) {
+    if (get_length(account.centre - centre) > competitor_radius_km) continue;
+    const double load =
+        account.get_required(Constraint::minimums, account.demand.get_satellite_load());
+    if (load > 0 && account.outlook.surviving_capacity > 0) members.push_back({&account, load});
+  }
+  std::vector<Cluster> clusters;
+  auto promoted = std::ranges::min_element(members, {}, [&](const Member& member) {
+    return get_length(member.account->centre - centre);
+  });
+  while (promoted != members.end() && clusters.size() < max_count) {
+    double excess_displacement = 0;
+    for (Member& member : members) {
+      const double distance_km = get_length(member.account->centre - promoted->account->centre);
+      if (distance_km < member.distance_km) {
+        member.distance_km = distance_km;
+        member.cluster_index = clusters.size();
+      }
+      excess_displacement += member.load * (member.distance_km - max_mean_displacement_km);
+    }
+    clusters.push_back({promoted->account});
+    if (excess_displacement <= 0) break;
+    promoted = std::ranges::max_element(members, {}, &Member::get_displacement);
+  }
+  for (const Member& member : members) clusters[member.cluster_index].load += member.load;
+  return clusters;
+}
+
+std::vector<SatelliteFrame> ContentionScan::compute_frames(Epoch epoch) const {
+  std::vector<SatelliteFrame> frames;
+  for (const auto& [satellite, rise_epoch, set_epoch] : passes_) {
+    if (epoch < rise_epoch || epoch >= set_epoch) continue;
+    if (const auto frame = compute_satellite_frame(network_, satellite, get_epoch_start(epoch))) {
+      frames.push_back(*frame);
+    }
+  }
+  return frames;
+}
+
+/// Each cluster claims the fraction of its beams that it would need alone, and each beam is divided
+/// in proportion to the claims.
+std::size_t ContentionScan::scan_next_instant() {
+  const Epoch epoch = pending_epochs_.back();
+  pending_epochs_.pop_back();
+  const std::vector<SatelliteFrame> frames = compute_frames(epoch);
+  std::size_t work = clusters_.size() + frame_work * frames.size();
+  std::vector<float> claims(frames.size() * beams_per_satellite);
+  for (auto& [account, load, capacity_ratios, links] : clusters_) {
+    links.clear();
+    append_links(frames, account->centre, links);
+    const double capacity =
+        get_empty_capacity(links, get_quota(*account).efficiency, Constraint::minimums);
+    for (const TileLink& link : links)
+      claims[link.beam_index] += static_cast<float>(load / capacity);
+    if (!links.empty()) capacity_ratios.emplace_back(1 / capacity, epoch);
+    work += links.size();
+  }
+  for (auto& [account, load, capacity_ratios, links] : clusters_) {
+    if (links.empty()) continue;
+    capacity_ratios.back().first *= static_cast<float>(sum_capacity(
+        links, get_quota(*account).efficiency, Constraint::minimums,
+        [&](const TileLink& link) { return units_per_beam / claims[link.beam_index]; }));
+  }
+  if (pending_epochs_.empty()) finish_round();
+  return work;
+}
+
+void ContentionScan::finish_round() {
+  selected_epochs_ = select_tightest_epochs();
+  if (std::exchange(is_refining_, true)) return;
+  for (const Epoch selected : selected_epochs_) {
+    for (Epoch offset = fine_step_epochs; offset < coarse_step_epochs; offset += fine_step_epochs) {
+      pending_epochs_.push_back(std::max(selected - offset, start_epoch_));
+      pending_epochs_.push_back(std::min(selected + offset, window_.get_end_epoch()));
+    }
+  }
+}
+
+/// Takes the tightest instant of every cluster in the area, then the second tightest, and so on.
+std::vector<Epoch> ContentionScan::select_tightest_epochs() {
+  const auto is_near_any = [](std::span<const Epoch> epochs, Epoch epoch, Epoch distance) {
+    return std::ranges::any_of(epochs,
+                               [&](Epoch other) { return std::abs(other - epoch) < distance; });
+  };
+  std::vector<std::tuple<std::size_t, float, Epoch>> candidates;
+  for (Cluster& cluster : clusters_) {
+    if (!is_in_area(centre_, cluster.account->centre)) continue;
+    std::span heap(cluster.capacity_ratios);
+    std::ranges::make_heap(heap, std::greater());
+    for (std::vector<Epoch> own; !heap.empty() && own.size() < max_sample_count_;) {
+      const auto [capacity_ratio, epoch] = heap.front();
+      std::ranges::pop_heap(heap, std::greater());
+      heap = heap.first(heap.size() - 1);
+      if (is_near_any(own, epoch, coarse_step_epochs)) continue;
+      candidates.emplace_back(own.size(), capacity_ratio, epoch);
+      own.push_back(epoch);
+    }
+  }
+  std::ranges::sort(candidates);
+  std::vector<Epoch> epochs;
+  for (const auto& [rank, capacity_ratio, epoch] : candidates) {
+    if (epochs.size() == max_sample_count_) break;
+    if (!is_near_any(epochs, epoch, fine_step_epochs)) epochs.push_back(epoch);
+  }
   return epochs;
+}
+
+std::optional<Epoch> ContentionScan::take_instant() {
+  if (selected_epochs_.empty()) return std::nullopt;
+  const Epoch epoch = selected_epochs_.back();
+  selected_epochs_.pop_back();
+  return epoch;
 }
 
 }  // namespace skylease::forecast

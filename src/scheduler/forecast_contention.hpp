@@ -6,10 +6,52 @@
 
 namespace skylease::forecast {
 
-/// Returns the instants from `epoch` on at which `account` and its most loaded neighbours have the
-/// least capacity together, for neighbourhoods of several sizes. Empty without loaded neighbours.
-std::vector<Epoch> find_contended_instants(const Network& network, const ForecastWindow& window,
-                                           const std::deque<TileAccount>& accounts,
-                                           const TileAccount& account, Epoch epoch);
+/// A scan finds the tightest instants of all tiles within this distance of its centre.
+inline constexpr double scanned_area_radius_km = 600;
+
+inline bool is_in_area(const Vec3& centre, const Vec3& position) {
+  return get_length(position - centre) <= scanned_area_radius_km;
+}
+
+/// A resumable search of the orbit for the instants at which an area's minimums fit worst.
+class ContentionScan {
+ public:
+  ContentionScan(const Network& network, const ForecastWindow& window,
+                 const std::deque<TileAccount>& accounts, const Vec3& centre, Epoch epoch);
+
+  const Vec3& get_centre() const { return centre_; }
+  bool is_finished() const { return pending_epochs_.empty(); }
+  /// Evaluates one instant and returns the work done, in links. Requires an unfinished scan.
+  std::size_t scan_next_instant();
+  /// Removes and returns one result of a finished scan.
+  std::optional<Epoch> take_instant();
+
+ private:
+  /// A tile that stands for itself and for the loaded tiles that are nearest to it.
+  struct Cluster {
+    const TileAccount* account = nullptr;
+    double load = 0;
+    /// For each scanned instant, the cluster's share of its beams' capacity over its load.
+    std::vector<std::pair<float, Epoch>> capacity_ratios;
+    std::vector<TileLink> links;  ///< At the instant being scanned.
+  };
+
+  static std::vector<Cluster> make_clusters(const std::deque<TileAccount>& accounts,
+                                            const Vec3& centre, std::size_t max_count);
+  std::vector<SatelliteFrame> compute_frames(Epoch epoch) const;
+  std::vector<Epoch> select_tightest_epochs();
+  void finish_round();
+
+  const Network& network_;
+  const ForecastWindow& window_;
+  Vec3 centre_;
+  Epoch start_epoch_;
+  std::size_t max_sample_count_ = 0;
+  std::vector<Cluster> clusters_;
+  std::vector<Pass> passes_;  ///< Over any cluster; those of one satellite are disjoint.
+  std::vector<Epoch> pending_epochs_;
+  bool is_refining_ = false;
+  std::vector<Epoch> selected_epochs_;
+};
 
 }  // namespace skylease::forecast

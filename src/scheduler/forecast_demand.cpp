@@ -10,12 +10,12 @@ constexpr double negligible_units = 1e-4;
 
 double drop_residue(double units) { return units < negligible_units ? 0 : units; }
 
-void add_scaled(UnitProfile& profile, std::span<const double, snr_bin_count> units, double scale) {
-  UnitProfile sum;  // A local result cannot alias `units`, so the loop vectorises.
+/// Without `__restrict` the loop does not vectorize.
+void add_scaled(UnitProfile& __restrict profile, std::span<const double, snr_bin_count> units,
+                double scale) {
   for (int bin = 0; bin < snr_bin_count; ++bin) {
-    sum[bin] = profile[bin] + scale * units[bin];
+    profile[bin] += scale * units[bin];
   }
-  profile = sum;
 }
 
 }  // namespace

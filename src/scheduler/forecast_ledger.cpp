@@ -3,72 +3,113 @@
 namespace skylease::forecast {
 namespace {
 
-constexpr float nearly_full_units = 0.1F * units_per_beam;
+/// Water-filling is worth its cost once a beam is reserved above this fraction.
+constexpr float busy_fraction = 0.25F;
+constexpr int bisection_step_count = 8;
 
-struct Capacity {
-  double usable = 0;
-  /// Capacity of one link beyond this is of no use, because that link can be the one that fails.
-  double link_limit = 0;
+/// A link carries the part of its free capacity that lies between the two levels.
+struct WaterLevels {
+  double get_load(double capacity) const {
+    return std::max(0.0, std::min(capacity, upper) - lower);
+  }
+
+  double lower = 0;
+  double upper = 0;
 };
 
-template <typename GetUnits>
-Capacity sum_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint,
-                      GetUnits get_units) {
+/// Returns the lower level at which all links but the first carry `load`; negative if they cannot.
+double find_lower_level(std::span<const double> capacities, double upper, double load) {
   double total = 0;
-  double largest = 0;
-  double second_largest = 0;
-  for (const TileLink& link : links) {
-    const double capacity = get_units(link) * efficiency[link.snr_bin];
-    total += capacity;
-    second_largest = std::max(second_largest, std::min(largest, capacity));
-    largest = std::max(largest, capacity);
+  for (std::size_t count = 1;; ++count) {
+    total += std::min(capacities[count], upper);
+    if (count + 1 == capacities.size() || total - load >= count * capacities[count + 1]) {
+      return (total - load) / count;
+    }
   }
-  if (constraint == Constraint::minimums && links.size() > 1) {
-    return {total - largest, second_largest};
+}
+
+/// Returns the levels that carry `load` without any one link and maximize the product of the beams'
+/// free units. `capacities` has two or more values, in descending order.
+WaterLevels find_water_levels(std::span<const double> capacities, double load) {
+  WaterLevels levels{std::max(0.0, find_lower_level(capacities, capacities[1], load)),
+                     capacities[1]};
+  double min_upper = 0;
+  for (int step = 0; step < bisection_step_count && levels.lower > 0; ++step) {
+    const double upper = (min_upper + levels.upper) / 2;
+    const double lower = find_lower_level(capacities, upper, load);
+    // A higher level moves load to the links above it, and costs as much in failure headroom.
+    double gain = 0;
+    for (std::size_t index = 0; lower > 0 && gain <= 1 && index < capacities.size(); ++index) {
+      const double excess = capacities[index] - upper;
+      if (excess <= 0) break;
+      gain += excess / (excess + lower);
+    }
+    if (lower <= 0 || gain > 1) {
+      min_upper = upper;
+    } else {
+      levels = {lower, upper};
+    }
   }
-  return {total, largest};
+  return levels;
 }
 
 }  // namespace
 
 double get_empty_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint) {
   return sum_capacity(links, efficiency, constraint,
-                      [](const TileLink&) { return double{units_per_beam}; })
-      .usable;
+                      [](const TileLink&) { return double{units_per_beam}; });
 }
 
-BeamLedger::BeamLedger(const Network& network, Constraint constraint)
-    : constraint_(constraint),
-      free_units_(network.satellites.size() * beams_per_satellite, units_per_beam) {}
+BeamLedger::BeamLedger(std::size_t satellite_count, Constraint constraint)
+    : constraint_(constraint), free_units_(satellite_count * beams_per_satellite, units_per_beam) {}
 
 double BeamLedger::get_free_capacity(TileLinks links, const Efficiency& efficiency) const {
   return sum_capacity(links, efficiency, constraint_,
-                      [&](const TileLink& link) { return get_free_units(link); })
-      .usable;
+                      [&](const TileLink& link) { return get_free_units(link); });
 }
 
 void BeamLedger::reserve_load(TileLinks links, const Efficiency& efficiency, double load,
-                              std::span<float> reserved_units) {
+                              std::span<float> reserved_units, float slack_units) {
   if (load <= 0 || links.empty()) {
     return;
   }
-  const auto [usable, link_limit] = sum_capacity(
-      links, efficiency, constraint_, [&](const TileLink& link) { return get_free_units(link); });
-  const bool fits = load <= usable;
-  const double fraction = fits ? load / usable : 1;
-  const double overdraft_units =
-      fits ? 0
-           : units_per_beam * (load - usable) / get_empty_capacity(links, efficiency, constraint_);
-  for (std::size_t index = 0; index < links.size(); ++index) {
-    const TileLink& link = links[index];
-    const double useful_units =
-        std::min(get_free_units(link), link_limit / efficiency[link.snr_bin]);
-    const auto units = static_cast<float>(fraction * useful_units + overdraft_units);
-    free_units_[link.beam_index] -= units;
-    if (!reserved_units.empty()) {
-      reserved_units[index] = units;
-    }
+  const auto get_units = [&](const TileLink& link) { return get_free_units(link, slack_units); };
+  const double usable = sum_capacity(links, efficiency, constraint_, get_units);
+  const double fraction = load <= usable ? load / usable : 1;
+  if (reserved_units.empty()) {
+    link_units_.resize(std::max(link_units_.size(), links.size()));
+    reserved_units = std::span(link_units_).first(links.size());
   }
+  if (constraint_ == Constraint::minimums && links.size() > 1 &&
+      (fraction > busy_fraction || has_beam_reserved_above(links, busy_fraction))) {
+    divide_by_water_filling(links, efficiency, load, slack_units, reserved_units);
+  } else {
+    std::ranges::transform(links, reserved_units.begin(), [&](const TileLink& link) {
+      return static_cast<float>(fraction * get_units(link));
+    });
+  }
+  const double overdraft_units =
+      load <= usable
+          ? 0
+          : units_per_beam * (load - usable) / get_empty_capacity(links, efficiency, constraint_);
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    reserved_units[index] += static_cast<float>(overdraft_units);
+    free_units_[links[index].beam_index] -= reserved_units[index];
+  }
+}
+
+void BeamLedger::divide_by_water_filling(TileLinks links, const Efficiency& efficiency, double load,
+                                         float slack_units, std::span<float> units) {
+  const auto get_capacity = [&](const TileLink& link) {
+    return get_free_units(link, slack_units) * efficiency[link.snr_bin];
+  };
+  sorted_capacities_.resize(links.size());
+  std::ranges::transform(links, sorted_capacities_.begin(), get_capacity);
+  std::ranges::sort(sorted_capacities_, std::greater());
+  const WaterLevels levels = find_water_levels(sorted_capacities_, load);
+  std::ranges::transform(links, units.begin(), [&](const TileLink& link) {
+    return static_cast<float>(levels.get_load(get_capacity(link)) / efficiency[link.snr_bin]);
+  });
 }
 
 void BeamLedger::release_units(TileLinks links, std::span<const float> reserved_units) {
@@ -77,14 +118,15 @@ void BeamLedger::release_units(TileLinks links, std::span<const float> reserved_
   }
 }
 
-bool BeamLedger::has_nearly_full_beam(TileLinks links) const {
+bool BeamLedger::has_beam_reserved_above(TileLinks links, float fraction) const {
   return std::ranges::any_of(links, [&](const TileLink& link) {
-    return free_units_[link.beam_index] <= nearly_full_units;
+    return free_units_[link.beam_index] < (1 - fraction) * units_per_beam;
   });
 }
 
-PerConstraint<BeamLedger> make_empty_ledgers(const Network& network) {
-  return {BeamLedger(network, Constraint::minimums), BeamLedger(network, Constraint::floors)};
+PerConstraint<BeamLedger> make_empty_ledgers(std::size_t satellite_count) {
+  return {BeamLedger(satellite_count, Constraint::minimums),
+          BeamLedger(satellite_count, Constraint::floors)};
 }
 
 }  // namespace skylease::forecast

@@ -27,33 +27,52 @@ using TileLinks = std::span<const TileLink>;
 /// The reference units of a tile's load that one unit of a beam carries, by SNR bin.
 using Efficiency = std::array<float, snr_bin_count>;
 
+/// Returns the reference units that `links` carry under `constraint` with `get_units(link)` each.
+template <typename GetUnits>
+double sum_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint,
+                    GetUnits get_units) {
+  double total = 0;
+  double largest = 0;
+  for (const TileLink& link : links) {
+    const double capacity = get_units(link) * efficiency[link.snr_bin];
+    total += capacity;
+    largest = std::max(largest, capacity);
+  }
+  return constraint == Constraint::minimums && links.size() > 1 ? total - largest : total;
+}
+
 /// Returns the reference units that `links` carry under `constraint` when their beams are empty.
 double get_empty_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint);
 
 class BeamLedger {
  public:
-  BeamLedger(const Network& network, Constraint constraint);
+  BeamLedger(std::size_t satellite_count, Constraint constraint);
 
   /// Returns the reference units that can still be reserved over `links`.
   double get_free_capacity(TileLinks links, const Efficiency& efficiency) const;
 
-  /// Reserves the same fraction of each beam's free units, so that they carry `load` under the
-  /// constraint. A load that does not fit overdraws the beams. The units reserved per link are
-  /// written to `reserved_units` unless it is empty.
+  /// Reserves units that carry `load` under the constraint. A load that does not fit overdraws the
+  /// beams. The units reserved per link are written to `reserved_units` unless it is empty.
+  /// Each beam counts as having `slack_units` more than it has.
   void reserve_load(TileLinks links, const Efficiency& efficiency, double load,
-                    std::span<float> reserved_units = {});
+                    std::span<float> reserved_units = {}, float slack_units = 0);
   void release_units(TileLinks links, std::span<const float> reserved_units);
-  bool has_nearly_full_beam(TileLinks links) const;
+  bool has_beam_reserved_above(TileLinks links, float fraction) const;
 
  private:
-  double get_free_units(const TileLink& link) const {
-    return std::max(0.0F, free_units_[link.beam_index]);
+  void divide_by_water_filling(TileLinks links, const Efficiency& efficiency, double load,
+                               float slack_units, std::span<float> units);
+  double get_free_units(const TileLink& link, float slack_units = 0) const {
+    return std::max(free_units_[link.beam_index] + slack_units, 0.0F);
   }
 
   Constraint constraint_;
   std::vector<float> free_units_;
+  /// Buffers of `reserve_load`.
+  std::vector<float> link_units_;
+  std::vector<double> sorted_capacities_;
 };
 
-PerConstraint<BeamLedger> make_empty_ledgers(const Network& network);
+PerConstraint<BeamLedger> make_empty_ledgers(std::size_t satellite_count);
 
 }  // namespace skylease::forecast

@@ -3,14 +3,17 @@
 namespace skylease::forecast {
 namespace {
 
-constexpr int max_repair_pass_count = 4;
+/// The slack of each repair pass, as a fraction of a beam. Without slack, tiles on full beams could
+/// not exchange them.
+constexpr std::array repair_slack_fractions = {0.3F, 0.09F, 0.027F, 0.0F};
+constexpr float nearly_full_fraction = 0.9F;
 /// The work of visiting an account, besides its links.
 constexpr std::size_t account_work = 2;
 
 }  // namespace
 
-LedgerRebuilder::LedgerRebuilder(const Network& network, Sample& sample)
-    : sample_(sample), ledgers_(make_empty_ledgers(network)) {}
+LedgerRebuilder::LedgerRebuilder(Sample& sample)
+    : sample_(sample), ledgers_(make_empty_ledgers(sample.satellite_count)) {}
 
 std::size_t LedgerRebuilder::continue_rebuild(const std::deque<TileAccount>& accounts,
                                               std::size_t max_work) {
@@ -21,7 +24,7 @@ std::size_t LedgerRebuilder::continue_rebuild(const std::deque<TileAccount>& acc
     } else if (repair_index_ < accounts.size()) {
       work += account_work + repair_account(accounts[repair_index_], repair_index_);
       ++repair_index_;
-    } else if (pass_found_full_beam_ && ++repair_pass_count_ < max_repair_pass_count) {
+    } else if (pass_found_full_beam_ && ++repair_pass_count_ < std::ssize(repair_slack_fractions)) {
       repair_index_ = 0;
       pass_found_full_beam_ = false;
     } else {
@@ -43,7 +46,11 @@ void LedgerRebuilder::update_account(const std::deque<TileAccount>& accounts,
 
 std::size_t LedgerRebuilder::add_account(const TileAccount& account) {
   const std::size_t account_index = get_account_count();
-  if (std::ranges::any_of(account.quotas, [](const Quota& quota) { return quota.reserved > 0; })) {
+  const auto has_quota = [&](Constraint constraint) {
+    return sample_.checks_constraint(constraint) &&
+           account.quotas[to_index(constraint)].reserved > 0;
+  };
+  if (std::ranges::any_of(all_constraints, has_quota)) {
     sample_.append_links(account.tile, account.centre, links_);
   }
   link_offsets_.push_back(links_.size());
@@ -60,9 +67,11 @@ std::size_t LedgerRebuilder::repair_account(const TileAccount& account, std::siz
   const TileLinks links = get_links(account_index);
   std::size_t work = 0;
   for (const Constraint constraint : all_constraints) {
-    if (ledgers_[to_index(constraint)].has_nearly_full_beam(links)) {
+    if (sample_.checks_constraint(constraint) &&
+        ledgers_[to_index(constraint)].has_beam_reserved_above(links, nearly_full_fraction)) {
       pass_found_full_beam_ = true;
-      place_quota(account, account_index, constraint);
+      place_quota(account, account_index, constraint,
+                  units_per_beam * repair_slack_fractions[repair_pass_count_]);
       work += links.size() / 4;
     }
   }
@@ -70,7 +79,8 @@ std::size_t LedgerRebuilder::repair_account(const TileAccount& account, std::siz
 }
 
 void LedgerRebuilder::place_quota(const TileAccount& account, std::size_t account_index,
-                                  Constraint constraint) {
+                                  Constraint constraint, float slack_units) {
+  if (!sample_.checks_constraint(constraint)) return;
   const TileLinks links = get_links(account_index);
   const auto units = std::span(reserved_units_[to_index(constraint)])
                          .subspan(link_offsets_[account_index], links.size());
@@ -78,8 +88,7 @@ void LedgerRebuilder::place_quota(const TileAccount& account, std::size_t accoun
   BeamLedger& ledger = ledgers_[to_index(constraint)];
   ledger.release_units(links, units);
   std::ranges::fill(units, 0.0F);
-  ledger.reserve_load(links, quota.efficiency, quota.reserved * quota.get_load_scale(sample_),
-                      units);
+  ledger.reserve_load(links, quota.efficiency, quota.reserved, units, slack_units);
 }
 
 TileLinks LedgerRebuilder::get_links(std::size_t account_index) const {

@@ -10,7 +10,7 @@ namespace skylease::forecast {
 class LedgerRebuilder {
  public:
   /// `sample` must outlive this object.
-  LedgerRebuilder(const Network& network, Sample& sample);
+  explicit LedgerRebuilder(Sample& sample);
 
   /// Works for about `max_work` links and returns the work done. When it finishes, the sample has
   /// the new ledgers. `accounts` may only grow between calls.
@@ -23,7 +23,8 @@ class LedgerRebuilder {
  private:
   std::size_t add_account(const TileAccount& account);
   std::size_t repair_account(const TileAccount& account, std::size_t account_index);
-  void place_quota(const TileAccount& account, std::size_t account_index, Constraint constraint);
+  void place_quota(const TileAccount& account, std::size_t account_index, Constraint constraint,
+                   float slack_units = 0);
   TileLinks get_links(std::size_t account_index) const;
   std::size_t get_account_count() const { return link_offsets_.size() - 1; }
 

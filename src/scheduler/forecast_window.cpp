@@ -5,9 +5,6 @@
 namespace skylease::forecast {
 namespace {
 
-/// Local samples are limited in number for time, and in satellite frames for memory.
-constexpr std::size_t max_local_sample_count = 96;
-constexpr std::size_t max_local_frame_count = 200'000;
 /// Several beam diameters, so that the neighbours of a tile's neighbours are included.
 constexpr double local_sample_radius_km = 2500;
 constexpr std::size_t max_frames_per_call = 10'000;
@@ -31,10 +28,10 @@ Epoch get_sample_interval(const Network& network) {
          1;
 }
 
-void append_link(AccessNodeId satellite, const std::optional<SatelliteFrame>& frame,
-                 const Vec3& centre, std::vector<TileLink>& links) {
-  if (frame && is_above_mask(*frame, centre)) {
-    const auto [beam, snr_db] = find_primary_beam(*frame, centre);
+void append_link(AccessNodeId satellite, const SatelliteFrame& frame, const Vec3& centre,
+                 std::vector<TileLink>& links) {
+  if (is_above_mask(frame, centre)) {
+    const auto [beam, snr_db] = find_primary_beam(frame, centre);
     links.push_back({to_index(satellite) * beams_per_satellite + beam, get_snr_bin(snr_db)});
   }
 }
@@ -44,7 +41,7 @@ std::optional<Pass> find_pass(AccessNodeId satellite, const std::array<const Sam
                               const Vec3& centre) {
   std::array<double, 3> clearances{};
   for (std::size_t index = 0; index < arc.size(); ++index) {
-    const auto& frame = arc[index]->constellation.get_frame(satellite);
+    const auto& frame = arc[index]->constellation->get_frame(satellite);
     if (!frame) {
       return std::nullopt;
     }
@@ -97,20 +94,46 @@ std::vector<Period> split_into_periods(const std::vector<Pass>& passes, Epoch st
 
 }  // namespace
 
-Sample::Sample(const Network& network, Epoch sample_epoch)
-    : epoch(sample_epoch),
-      constellation(network, get_epoch_start(sample_epoch), 0s),
-      ledgers(make_empty_ledgers(network)) {}
-
-void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links) {
-  if (!applies_to(centre)) return;
-  for (const AccessNodeId satellite : constellation.find_candidates(tile)) {
-    append_link(satellite, constellation.get_frame(satellite), centre, links);
+void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
+                  std::vector<TileLink>& links) {
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    append_link(to_id<AccessNodeId>(index), frames[index], centre, links);
   }
 }
 
-bool Sample::applies_to(const Vec3& centre) const {
-  return !anchor || get_length(*anchor - centre) <= local_sample_radius_km;
+void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links) {
+  if (constellation) {
+    for (const AccessNodeId satellite : constellation->find_candidates(tile)) {
+      const auto& frame = constellation->get_frame(satellite);
+      if (!frame || !is_above_mask(*frame, centre)) continue;
+      const auto [beam, snr_bin] = footprint_table->find_entry(*frame, centre);
+      links.push_back({to_index(satellite) * beams_per_satellite + beam, snr_bin});
+    }
+  } else if (anchor && get_length(*anchor - centre) <= local_sample_radius_km) {
+    forecast::append_links(local_frames, centre, links);
+  }
+}
+
+Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor) {
+  const double radius_angle = 2 * std::asin(local_sample_radius_km / (2 * earth_radius_km));
+  std::vector<SatelliteFrame> frames;
+  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
+    const auto frame =
+        compute_satellite_frame(network, to_id<AccessNodeId>(index), get_epoch_start(epoch));
+    if (frame && dot(frame->position, anchor) >=
+                     std::cos(std::acos(frame->cos_footprint_angle) + radius_angle) *
+                         frame->radius_km * earth_radius_km) {
+      frames.push_back(*frame);
+    }
+  }
+  return {.epoch = epoch,
+          .satellite_count = frames.size(),
+          .anchor = anchor,
+          .local_frames = std::move(frames)};
+}
+
+std::span<const Period> PassSchedule::get_sparsest_periods() const {
+  return std::span(periods).first(std::min(periods.size(), max_tight_period_count));
 }
 
 ForecastWindow::ForecastWindow(const Network& network)
@@ -119,8 +142,7 @@ ForecastWindow::ForecastWindow(const Network& network)
 ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
   if (!samples_.empty() && epoch >= samples_.front().epoch + 2 * interval_epochs_) samples_.clear();
   for (std::size_t frame_count = 0; samples_.size() < regular_sample_count;) {
-    samples_.emplace_back(network_,
-                          samples_.empty() ? epoch : samples_.back().epoch + interval_epochs_);
+    add_regular_sample(samples_.empty() ? epoch : samples_.back().epoch + interval_epochs_);
     if (samples_.size() == regular_sample_count) return Change::restarted;
     frame_count += network_.satellites.size();
     if (frame_count >= max_frames_per_call) return Change::restarting;
@@ -130,26 +152,14 @@ ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
   }
   while (samples_.back().anchor) samples_.pop_back();
   samples_.pop_front();
-  samples_.emplace_back(network_, samples_.back().epoch + interval_epochs_);
+  add_regular_sample(samples_.back().epoch + interval_epochs_);
   return Change::rolled;
 }
 
-Sample& ForecastWindow::add_local_sample(const Vec3& anchor, Epoch epoch) {
-  Sample& sample = samples_.emplace_back(network_, epoch);
-  sample.anchor = anchor;
-  return sample;
-}
-
-std::size_t ForecastWindow::get_local_sample_budget() const {
-  const std::size_t limit =
-      std::min(max_local_sample_count, max_local_frame_count / (network_.satellites.size() + 1));
-  return regular_sample_count + limit - samples_.size();
-}
-
-bool ForecastWindow::has_anchor_within(const Vec3& centre, double distance_km) const {
-  return std::ranges::any_of(samples_, [&](const Sample& sample) {
-    return sample.anchor && get_length(*sample.anchor - centre) <= distance_km;
-  });
+void ForecastWindow::add_regular_sample(Epoch epoch) {
+  samples_.push_back({epoch, get_satellite_count(),
+                      ConstellationSnapshot(network_, get_epoch_start(epoch), 0s),
+                      &footprint_table_});
 }
 
 PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const {
@@ -163,8 +173,8 @@ PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const 
     }
   }
   std::ranges::stable_sort(schedule.passes, {}, &Pass::satellite);
-  schedule.periods = split_into_periods(schedule.passes, std::max(epoch, samples_.front().epoch),
-                                        samples_[regular_sample_count - 1].epoch);
+  schedule.periods =
+      split_into_periods(schedule.passes, std::max(epoch, samples_.front().epoch), get_end_epoch());
   schedule.has_gap = std::erase_if(schedule.periods, [](const Period& period) {
                        return period.satellite_count == 0;
                      }) > 0;
@@ -173,18 +183,15 @@ PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const 
 }
 
 TightInstants ForecastWindow::find_tight_instants(const Vec3& centre, Epoch epoch) const {
-  auto [passes, periods, has_gap] = find_passes(centre, epoch);
-  TightInstants instants{has_gap};
-  periods.resize(std::min(periods.size(), max_tight_period_count));
-  for (const Period& period : periods) {
+  const PassSchedule schedule = find_passes(centre, epoch);
+  TightInstants instants{schedule.has_gap};
+  for (const Period& period : schedule.get_sparsest_periods()) {
     for (const Epoch instant : {period.start_epoch, period.end_epoch - 1}) {
       std::vector<TileLink> links;
-      for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
-        if (rise_epoch <= instant && instant < set_epoch) {
-          append_link(satellite,
-                      compute_satellite_frame(network_, satellite, get_epoch_start(instant)),
-                      centre, links);
-        }
+      for (const auto& [satellite, rise_epoch, set_epoch] : schedule.passes) {
+        if (instant < rise_epoch || instant >= set_epoch) continue;
+        const auto frame = compute_satellite_frame(network_, satellite, get_epoch_start(instant));
+        if (frame) append_link(satellite, *frame, centre, links);
       }
       if (!links.empty()) {
         instants.links.push_back(std::move(links));

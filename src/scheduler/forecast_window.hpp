@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "scheduler/forecast_footprint_table.hpp"
 #include "scheduler/forecast_ledger.hpp"
 #include "topology/constellation_snapshot.hpp"
 
@@ -11,20 +12,29 @@ namespace skylease::forecast {
 /// Odd, so that the regular samples form whole arcs of three.
 inline constexpr std::size_t regular_sample_count = 33;
 
+/// Appends one link per frame that covers `centre`, numbering satellites by their index in
+/// `frames`. Beam overlaps last seconds, so they do not count.
+void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
+                  std::vector<TileLink>& links);
+
+/// A regular sample has `constellation` and `footprint_table`. A local one has `anchor` and
+/// `local_frames`, and applies only to the minimums of the tiles near the anchor.
 struct Sample {
-  Sample(const Network& network, Epoch sample_epoch);
-
-  /// Appends one link per satellite in view. Beam overlaps last seconds, so they do not count.
   void append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links);
+  bool checks_constraint(Constraint constraint) const {
+    return !anchor || constraint == Constraint::minimums;
+  }
 
-  bool applies_to(const Vec3& centre) const;
-
-  Epoch epoch;
-  /// Set for a local sample, which has links only for the tiles near this point.
+  Epoch epoch = 0;
+  std::size_t satellite_count = 0;
+  std::optional<ConstellationSnapshot> constellation;
+  FootprintTable* footprint_table = nullptr;
   std::optional<Vec3> anchor;
-  ConstellationSnapshot constellation;
-  PerConstraint<BeamLedger> ledgers;
+  std::vector<SatelliteFrame> local_frames;
+  PerConstraint<BeamLedger> ledgers = make_empty_ledgers(satellite_count);
 };
+
+Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor);
 
 /// The part of a satellite's pass that lies in one arc of samples.
 struct Pass {
@@ -41,6 +51,9 @@ struct Period {
 };
 
 struct PassSchedule {
+  /// Returns the first few of `periods`.
+  std::span<const Period> get_sparsest_periods() const;
+
   std::vector<Pass> passes;     ///< By satellite.
   std::vector<Period> periods;  ///< Those with coverage, the fewest satellites first.
   bool has_gap = false;
@@ -65,14 +78,11 @@ class ForecastWindow {
   /// `restarting`.
   Change advance_to(Epoch epoch);
 
-  /// Appends a sample with empty ledgers. It lasts until the window rolls or restarts.
-  Sample& add_local_sample(const Vec3& anchor, Epoch epoch);
-  /// Returns how many more local samples may be added.
-  std::size_t get_local_sample_budget() const;
-  bool has_anchor_within(const Vec3& centre, double distance_km) const;
-
-  /// The regular samples in order of time, then the local ones.
+  /// The regular samples in order of time, then the local ones, which last until the window rolls
+  /// or restarts.
   std::deque<Sample>& get_samples() { return samples_; }
+  const std::deque<Sample>& get_samples() const { return samples_; }
+  Epoch get_end_epoch() const { return samples_[regular_sample_count - 1].epoch; }
   std::size_t get_satellite_count() const { return network_.satellites.size(); }
 
   /// Finds every rise and set from `epoch` on, including those between the samples.
@@ -80,8 +90,11 @@ class ForecastWindow {
   TightInstants find_tight_instants(const Vec3& centre, Epoch epoch) const;
 
  private:
+  void add_regular_sample(Epoch epoch);
+
   const Network& network_;
   Epoch interval_epochs_;
+  FootprintTable footprint_table_;
   std::deque<Sample> samples_;
 };
 

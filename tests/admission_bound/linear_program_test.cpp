@@ -17,7 +17,6 @@ struct Overload {
   std::vector<LatLon> centres;
   double radius_km = 0;
   std::uint32_t min_rate_bps = 256'000;
-  double min_fraction_of_optimum = 0.8;
   WalkerShell shell = TestNetworkOptions{}.shell;
 };
 
@@ -25,6 +24,7 @@ std::ostream& operator<<(std::ostream& stream, const Overload& overload) {
   return stream << overload.name;
 }
 
+constexpr double min_fraction_of_optimum = 0.8;
 constexpr float user_loss_db = 0.5;
 
 std::vector<TileId> select_tiles(const Overload& overload) {
@@ -81,32 +81,27 @@ TEST_P(AdmissionUnderOverload, SurvivesAnyFailureAndApproachesTheOptimum) {
       GetParam().name, tiles.size(), admitted_count, 100 * admitted_count / same_ratio_bound,
       100 * admitted_count / any_ratio_bound);
   EXPECT_LE(admitted_count, same_ratio_bound);
-  EXPECT_GE(admitted_count, GetParam().min_fraction_of_optimum * same_ratio_bound);
+  EXPECT_GE(admitted_count, min_fraction_of_optimum * same_ratio_bound);
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Areas, AdmissionUnderOverload,
-    testing::Values(Overload{"equatorial_tile", {{0.2, 10}}},
-                    Overload{"small_minimums", {{48, 2}}, 0, 64'000},
-                    Overload{"edge_of_coverage", {{69, 19}}},
-                    Overload{"adjacent_tiles", {{10, 40}, {10, 40.7}}},
-                    Overload{"radius_50_km", {{6.5, 3.4}}, 50},
-                    Overload{"three_cities", {{40, 0}, {42, 3}, {39, 5}}},
-                    Overload{"radius_100_km", {{19, 73}}, 100},
-                    // Wide areas miss the 80% target (docs/admission-control.md); these bounds
-                    // detect regressions.
-                    Overload{"radius_250_km", {{5, -60}}, 250, 2'000'000, 0.72},
-                    Overload{"radius_800_km", {{30, 110}}, 800, 256'000, 0.75}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Areas, AdmissionUnderOverload,
+                         testing::Values(Overload{"equatorial_tile", {{0.2, 10}}},
+                                         Overload{"small_minimums", {{48, 2}}, 0, 64'000},
+                                         Overload{"edge_of_coverage", {{69, 19}}},
+                                         Overload{"adjacent_tiles", {{10, 40}, {10, 40.7}}},
+                                         Overload{"radius_50_km", {{6.5, 3.4}}, 50},
+                                         Overload{"three_cities", {{40, 0}, {42, 3}, {39, 5}}},
+                                         Overload{"radius_100_km", {{19, 73}}, 100},
+                                         Overload{"radius_250_km", {{5, -60}}, 250, 2'000'000},
+                                         Overload{"radius_800_km", {{30, 110}}, 800}),
+                         testing::PrintToStringParamName());
 
 /// Returns overloads of one to four areas under shells of 300 to 1,600 satellites.
 std::vector<Overload> draw_overloads(const std::vector<int>& seeds) {
   std::vector<Overload> overloads;
   for (const int seed : seeds) {
     Random random(seed);
-    Overload overload{.name = fmt::format("seed_{}", seed),
-                      .min_rate_bps = 1'000'000,
-                      .min_fraction_of_optimum = 0};
+    Overload overload{.name = fmt::format("seed_{}", seed), .min_rate_bps = 1'000'000};
     const LatLon centre{random.draw_uniform(0, 55), random.draw_uniform(-170, 170)};
     const double spread_deg = random.draw_uniform(0.5, 6);
     overload.centres.resize(1 + random.draw_index(4));
@@ -123,9 +118,11 @@ std::vector<Overload> draw_overloads(const std::vector<int>& seeds) {
   return overloads;
 }
 
-// Without local samples, these seeds admit up to 140% of the optimum.
+// Without local samples, these seeds admit up to 140% of the optimum. The last two exceed it if
+// instants are ranked by the joint capacity of a few neighbours, whatever their loads.
 INSTANTIATE_TEST_SUITE_P(RandomAreas, AdmissionUnderOverload,
-                         testing::ValuesIn(draw_overloads({9, 13, 36, 38, 41, 48, 56, 65})),
+                         testing::ValuesIn(draw_overloads({9, 13, 36, 38, 41, 48, 56, 65, 128,
+                                                           137})),
                          testing::PrintToStringParamName());
 
 }  // namespace
