@@ -9,43 +9,75 @@ constexpr Epoch segment_epochs = 64;
 /// Twice the escape velocity: each of the two terms of the clearance changes more slowly than that
 /// velocity times the Earth's radius.
 constexpr double max_approach_km_per_s = 2 * 11.2;
-constexpr double clearance_margin =
-    max_approach_km_per_s * earth_radius_km * to_seconds(segment_epochs / 2 * epoch_duration);
+constexpr Epoch max_probes_per_satellite = 64;
+/// Holds every frame of a run of 150 s. In a longer run, further segments are computed on each use.
+constexpr std::size_t max_cached_segments_per_satellite = 24;
 
 }  // namespace
 
-Ephemeris::Ephemeris(const Network& network, EpochSpan epochs) : network_(network) {
-  const std::size_t segment_count = (epochs.get_length() + segment_epochs - 1) / segment_epochs;
-  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
-    Epoch start = epochs.start;
-    for (Segment& segment : tracks_.emplace_back(segment_count)) {
-      segment.epochs = {start, std::min(start + segment_epochs, epochs.end)};
-      segment.middle_frame = compute_satellite_frame(network, to_id<AccessNodeId>(index),
-                                                     get_epoch_start(start + segment_epochs / 2));
-      start += segment_epochs;
+Ephemeris::Probe::Probe(const Network& network, AccessNodeId satellite, EpochSpan epochs)
+    : epochs(epochs),
+      middle_frame(compute_satellite_frame(
+          network, satellite, get_epoch_start(epochs.start + epochs.get_length() / 2))) {}
+
+bool Ephemeris::Probe::may_rise_on(const Vec3& point) const {
+  constexpr double margin_per_epoch =
+      max_approach_km_per_s * earth_radius_km * to_seconds(epoch_duration) / 2;
+  return !middle_frame || get_mask_clearance(*middle_frame, point) >=
+                              -margin_per_epoch * static_cast<double>(epochs.get_length());
+}
+
+Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
+    : network_(network), tracks_(network.satellites.size()) {
+  const Epoch probe_epochs =
+      (epochs.get_length() / segment_epochs / max_probes_per_satellite + 1) * segment_epochs;
+  for (std::size_t index = 0; index < tracks_.size(); ++index) {
+    for (Epoch start = epochs.start; start < epochs.end; start += probe_epochs) {
+      tracks_[index].probes.emplace_back(network, to_id<AccessNodeId>(index),
+                                         epochs.clip_to({start, start + probe_epochs}));
     }
   }
 }
 
-bool Ephemeris::Segment::may_rise_on(const Vec3& point) const {
-  return !middle_frame || get_mask_clearance(*middle_frame, point) >= -clearance_margin;
+std::vector<EpochSpan> Ephemeris::find_nearby_segments(AccessNodeId satellite, const Vec3& point,
+                                                       std::size_t max_count) const {
+  std::vector<EpochSpan> segments;
+  for (const Probe& probe : tracks_[to_index(satellite)].probes) {
+    if (!probe.may_rise_on(point)) continue;
+    for (Epoch start = probe.epochs.start; start < probe.epochs.end; start += segment_epochs) {
+      const EpochSpan segment = probe.epochs.clip_to({start, start + segment_epochs});
+      if (segment != probe.epochs && !Probe(network_, satellite, segment).may_rise_on(point))
+        continue;
+      segments.push_back(segment);
+      if (segments.size() == max_count) return segments;
+    }
+  }
+  return segments;
 }
 
-std::vector<const Ephemeris::Frames*> Ephemeris::find_nearby_frames(AccessNodeId satellite,
-                                                                    const Vec3& point) const {
-  std::vector<const Frames*> frames;
-  for (const Segment& segment : tracks_[to_index(satellite)]) {
-    if (!segment.may_rise_on(point)) continue;
-    std::call_once(segment.computed, [&] {
-      segment.frames = Frames(segment.epochs);
-      for (Epoch epoch = segment.epochs.start; epoch < segment.epochs.end; ++epoch) {
-        segment.frames[epoch] =
-            compute_satellite_frame(network_, satellite, get_epoch_start(epoch));
-      }
-    });
-    frames.push_back(&segment.frames);
+std::shared_ptr<const Ephemeris::Frames> Ephemeris::get_frames(AccessNodeId satellite,
+                                                               EpochSpan segment) const {
+  const Track& track = tracks_[to_index(satellite)];
+  std::unique_lock lock(track.mutex);
+  const auto cached = track.cached_segments.find(segment.start);
+  if (cached != track.cached_segments.end()) return cached->second;
+  lock.unlock();
+  const auto frames = std::make_shared<Frames>(segment);
+  for (Epoch epoch = segment.start; epoch < segment.end; ++epoch) {
+    (*frames)[epoch] = compute_satellite_frame(network_, satellite, get_epoch_start(epoch));
+  }
+  if (cached_segment_count_ < max_cached_segments_per_satellite * tracks_.size()) {
+    lock.lock();
+    cached_segment_count_ += track.cached_segments.try_emplace(segment.start, frames).second;
   }
   return frames;
+}
+
+void Ephemeris::visit_nearby_frames(AccessNodeId satellite, const Vec3& point,
+                                    const std::function<void(const Frames&)>& visit) const {
+  for (const EpochSpan segment : find_nearby_segments(satellite, point, SIZE_MAX)) {
+    visit(*get_frames(satellite, segment));
+  }
 }
 
 const std::vector<AccessNodeId>& Ephemeris::get_candidate_satellites(TileId tile) const {
@@ -58,12 +90,10 @@ const std::vector<AccessNodeId>& Ephemeris::get_candidate_satellites(TileId tile
 }
 
 std::vector<AccessNodeId> Ephemeris::find_candidate_satellites(const Vec3& point) const {
-  const auto may_rise = [&](const Segment& segment) { return segment.may_rise_on(point); };
   std::vector<AccessNodeId> satellites;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
-    if (std::ranges::any_of(tracks_[index], may_rise)) {
-      satellites.push_back(to_id<AccessNodeId>(index));
-    }
+    const auto satellite = to_id<AccessNodeId>(index);
+    if (!find_nearby_segments(satellite, point, 1).empty()) satellites.push_back(satellite);
   }
   return satellites;
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -11,33 +14,46 @@
 
 namespace skylease::checker {
 
-/// The frame of every satellite in every epoch of a run, computed on first use. Thread-safe.
+/// The frame of every satellite in every epoch of a run. Frames are computed on use, and cached up
+/// to a limit that does not depend on the length of the run. Thread-safe.
 class Ephemeris {
  public:
   using Frames = EpochVector<std::optional<SatelliteFrame>>;
 
   Ephemeris(const Network& network, EpochSpan epochs);
 
-  /// Returns segments of the satellite's track, in order, that include every epoch in which it is
-  /// above the mask at `point`. Other segments are not computed, which bounds a long run's memory.
-  std::vector<const Frames*> find_nearby_frames(AccessNodeId satellite, const Vec3& point) const;
+  /// Calls `visit` for segments of the satellite's track, in order, that include every epoch in
+  /// which it is above the mask at `point`.
+  void visit_nearby_frames(AccessNodeId satellite, const Vec3& point,
+                           const std::function<void(const Frames&)>& visit) const;
   /// Returns a superset of the satellites that rise on `tile` during the run, ascending.
   const std::vector<AccessNodeId>& get_candidate_satellites(TileId tile) const;
 
  private:
-  struct Segment {
+  /// Tells from one frame whether a satellite can rise during `epochs`.
+  struct Probe {
+    Probe(const Network& network, AccessNodeId satellite, EpochSpan epochs);
+    bool may_rise_on(const Vec3& point) const;
+
     EpochSpan epochs;
     std::optional<SatelliteFrame> middle_frame;
-    mutable std::once_flag computed;
-    mutable Frames frames;
-
-    bool may_rise_on(const Vec3& point) const;
   };
 
+  struct Track {
+    std::vector<Probe> probes;
+    mutable std::mutex mutex;
+    mutable std::map<Epoch, std::shared_ptr<const Frames>> cached_segments;
+  };
+
+  /// Returns the segments in which `satellite` can be above the mask, at most `max_count`.
+  std::vector<EpochSpan> find_nearby_segments(AccessNodeId satellite, const Vec3& point,
+                                              std::size_t max_count) const;
+  std::shared_ptr<const Frames> get_frames(AccessNodeId satellite, EpochSpan segment) const;
   std::vector<AccessNodeId> find_candidate_satellites(const Vec3& point) const;
 
   const Network& network_;
-  std::vector<std::vector<Segment>> tracks_;
+  std::vector<Track> tracks_;
+  mutable std::atomic<std::size_t> cached_segment_count_ = 0;
   mutable std::mutex candidates_mutex_;
   mutable std::map<TileId, std::vector<AccessNodeId>> candidates_;
 };

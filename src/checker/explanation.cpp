@@ -167,9 +167,11 @@ Json explain_user(const RunContext& context, UserId id, std::optional<Time> at) 
     throw InputError(fmt::format("--user {}: expected a user from 0 to {}", to_index(id),
                                  network.user_count - 1));
   }
-  const HostRecords host(*context.host_files[to_index(network.get_terminal_host(id))], network);
+  const HostRecords host(*context.host_files[to_index(network.get_terminal_host(id))], network,
+                         {to_index(id), to_index(id) + 1});
+  UserCursor cursor(host);
   Visibility visibility(context);
-  const UserTimeline user(context, visibility, id, host.get_user_records(id));
+  const UserTimeline user(context, visibility, id, cursor.read_user_records(id));
   std::vector<Event> events;
   add_recorded_events(user, events);
   add_derived_events(user, events);

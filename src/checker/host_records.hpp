@@ -2,10 +2,13 @@
 
 #include <cstdint>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "checker/interval_set.hpp"
+#include "checker/spill_store.hpp"
 #include "core/records.hpp"
+#include "history/history_reader.hpp"
 #include "history/run_history.hpp"
 #include "topology/network.hpp"
 
@@ -22,32 +25,60 @@ struct UserRecords {
   std::span<const GrantRecord> grants;
 };
 
-template <typename Record>
-struct RowsByUser {
-  std::vector<Record> rows;
-  std::vector<std::size_t> offsets;  ///< User i of the host has [offsets[i], offsets[i + 1]).
+/// One `Table` for each record type of `UserRecords`.
+template <template <typename> class Table>
+using UserTables =
+    std::tuple<Table<AdmissionRecord>, Table<DemandRecord>, Table<LinkRecord>, Table<GrantRecord>>;
 
-  std::span<const Record> get_rows(std::size_t index) const {
-    return {rows.data() + offsets[index], rows.data() + offsets[index + 1]};
-  }
-};
-
-/// The rows of one terminal host, indexed by user.
+/// The rows of one terminal host, in partitions of consecutive users. A longer run has fewer users
+/// per partition. Thread-safe.
 class HostRecords {
  public:
-  /// Throws InputError if `file` is damaged or has a row that cannot belong to this host.
-  HostRecords(const RecordFile& file, const Network& network);
+  /// Keeps the rows of those `users` who are on the host. Throws InputError if `file` is damaged or
+  /// has a row that cannot belong to this host.
+  HostRecords(const RecordFile& file, const Network& network, UserSpan users);
 
-  UserRecords get_user_records(UserId user) const;
-  const std::vector<GeneratorLagRecord>& get_generator_lags() const { return generator_lags_; }
+  const HistoryReader& get_reader() const { return reader_; }
 
  private:
-  UserSpan users_;
-  RowsByUser<AdmissionRecord> admissions_;
-  RowsByUser<DemandRecord> demand_;
-  RowsByUser<LinkRecord> links_;
-  RowsByUser<GrantRecord> grants_;
-  std::vector<GeneratorLagRecord> generator_lags_;
+  friend class UserCursor;
+
+  template <typename Record>
+  void partition_rows(const Network& network, SpilledRows<Record>& table);
+
+  HistoryReader reader_;
+  UserSpan host_users_;
+  UserSpan selected_users_;
+  std::uint32_t users_per_partition_;
+  UserTables<SpilledRows> tables_;
+};
+
+/// Holds one partition of a host in memory, so it suits ascending users.
+class UserCursor {
+ public:
+  explicit UserCursor(const HostRecords& host) : host_(host) {}
+
+  /// The result is valid until the next call.
+  UserRecords read_user_records(UserId user);
+
+ private:
+  template <typename Record>
+  struct RowsByUser {
+    std::vector<Record> rows;
+    std::vector<std::size_t>
+        offsets;  ///< User i of the partition has [offsets[i], offsets[i + 1]).
+
+    std::span<const Record> get_rows(std::size_t index) const {
+      return {rows.data() + offsets[index], rows.data() + offsets[index + 1]};
+    }
+  };
+
+  template <typename Record>
+  void load_rows(PartitionKey key, RowsByUser<Record>& table) const;
+
+  const HostRecords& host_;
+  std::optional<PartitionKey> key_;
+  UserTables<RowsByUser> tables_;
 };
 
 UserSpan get_host_users(const Network& network, std::uint32_t host_index);

@@ -56,25 +56,27 @@ void collect_withdrawn_units(const UserTimeline& user, const Outage& outage,
   if (units != needed.end()) evidence.withdrawn_units.push_back(*units);
 }
 
+void store_needed_units(const NeededUnits& units, NeededUnitStore::Writer& writer,
+                        MinimumEvidence& evidence) {
+  for (Epoch epoch = units.epochs.start; epoch < units.epochs.end; epoch = get_window(epoch).end) {
+    writer.add_row(get_window_key(units.beam.node, epoch), units);
+  }
+  if (units.is_first_grant &&
+      get_epoch_start(units.epochs.start) <= units.admission_time + restore_timeout) {
+    evidence.admitted_units.push_back(units);
+  }
+}
+
+/// Sums the needed units of a window on first use. Not thread-safe.
 class SpareCapacity {
  public:
-  SpareCapacity(const std::vector<NeededUnits>& needed_units, EpochSpan epochs) {
-    for (const NeededUnits& units : needed_units) {
-      EpochVector<int>& changes =
-          needed_by_epoch_.try_emplace(units.beam, EpochSpan{epochs.start, epochs.end + 1})
-              .first->second;
-      changes[units.epochs.start] += units.unit_count;
-      changes[units.epochs.end] -= units.unit_count;
-    }
-    for (auto& [beam, counts] : needed_by_epoch_) {
-      std::partial_sum(counts.begin(), counts.end(), counts.begin());
-    }
-  }
+  explicit SpareCapacity(const NeededUnitStore& store) : store_(store) {}
 
   /// Returns the number of units that no minimum needs, other than one with `own_units`.
-  int get_spare_units(BeamId beam, Epoch epoch, std::span<const NeededUnits> own_units = {}) const {
-    const auto needed = needed_by_epoch_.find(beam);
-    if (needed == needed_by_epoch_.end()) return units_per_beam;
+  int get_spare_units(BeamId beam, Epoch epoch, std::span<const NeededUnits> own_units = {}) {
+    const NeededByBeam& beams = load_window(beam.node, epoch);
+    const auto needed = beams.find(beam.index);
+    if (needed == beams.end()) return units_per_beam;
     int spare_units = units_per_beam - needed->second[epoch];
     for (const NeededUnits& units : own_units) {
       if (units.beam == beam && units.epochs.contains(epoch)) spare_units += units.unit_count;
@@ -83,7 +85,32 @@ class SpareCapacity {
   }
 
  private:
-  std::map<BeamId, EpochVector<int>> needed_by_epoch_;
+  using NeededByBeam = std::map<BeamIndex, EpochVector<int>>;
+  /// More than the access nodes that a user of the largest constellation sees in one window.
+  static constexpr std::size_t max_window_count = 512;
+
+  const NeededByBeam& load_window(AccessNodeId node, Epoch epoch) {
+    const PartitionKey key = get_window_key(node, epoch);
+    if (const auto found = windows_.find(key); found != windows_.end()) return found->second;
+    if (windows_.size() == max_window_count) windows_.clear();
+    const EpochSpan window = get_window(epoch);
+    NeededByBeam& beams = windows_[key];
+    for (const NeededUnits& units : store_.read_rows(key)) {
+      EpochVector<int>& changes =
+          beams.try_emplace(units.beam.index, EpochSpan{window.start, window.end + 1})
+              .first->second;
+      const EpochSpan epochs = units.epochs.clip_to(window);
+      changes[epochs.start] += units.unit_count;
+      changes[epochs.end] -= units.unit_count;
+    }
+    for (auto& [beam, counts] : beams) {
+      std::partial_sum(counts.begin(), counts.end(), counts.begin());
+    }
+    return beams;
+  }
+
+  const NeededUnitStore& store_;
+  std::map<PartitionKey, NeededByBeam> windows_;
 };
 
 /// What the best beam of one access node could carry for a user.
@@ -94,7 +121,7 @@ struct Offer {
 
 /// Returns, for each epoch of `shortfall`, the offers of the best access nodes in descending order.
 std::vector<std::array<Offer, max_links_per_user>> find_best_offers(const RunContext& context,
-                                                                    const SpareCapacity& spare,
+                                                                    SpareCapacity& spare,
                                                                     const UserChannel& channel,
                                                                     const Shortfall& shortfall) {
   std::vector<std::array<Offer, max_links_per_user>> best_offers(shortfall.epochs.get_length());
@@ -128,7 +155,7 @@ struct ShortfallVerdict {
   bool unserved_at_end = false;
 };
 
-ShortfallVerdict evaluate_shortfall(const RunContext& context, const SpareCapacity& spare,
+ShortfallVerdict evaluate_shortfall(const RunContext& context, SpareCapacity& spare,
                                     Visibility& visibility, const Shortfall& shortfall) {
   const UserProfile profile = context.world.get_user(shortfall.user);
   const UserChannel channel(context, visibility, shortfall.user, profile);
@@ -156,14 +183,10 @@ ShortfallVerdict evaluate_shortfall(const RunContext& context, const SpareCapaci
   return verdict;
 }
 
-void check_displacements(const MinimumEvidence& evidence, const SpareCapacity& spare,
-                         ViolationLog& log) {
+void check_displacements(const MinimumEvidence& evidence, SpareCapacity spare, ViolationLog& log) {
   std::map<std::tuple<BeamId, Epoch, UserId>, const NeededUnits*> new_admissions;
-  for (const NeededUnits& units : evidence.needed_units) {
-    if (units.is_first_grant &&
-        get_epoch_start(units.epochs.start) <= units.admission_time + restore_timeout) {
-      new_admissions[{units.beam, units.epochs.start, units.user}] = &units;
-    }
+  for (const NeededUnits& units : evidence.admitted_units) {
+    new_admissions[{units.beam, units.epochs.start, units.user}] = &units;
   }
   for (const NeededUnits& withdrawn : evidence.withdrawn_units) {
     const Epoch epoch = withdrawn.epochs.end;
@@ -187,10 +210,11 @@ void check_displacements(const MinimumEvidence& evidence, const SpareCapacity& s
 
 }  // namespace
 
-void check_minimum(const UserTimeline& user, MinimumEvidence& evidence, ViolationLog& log) {
+void check_minimum(const UserTimeline& user, NeededUnitStore::Writer& needed_units,
+                   MinimumEvidence& evidence, ViolationLog& log) {
   if (!user.has_minimum() || user.admitted.is_empty()) return;
   const std::vector<NeededUnits> needed = find_needed_units(user);
-  std::ranges::copy(needed, std::back_inserter(evidence.needed_units));
+  for (const NeededUnits& units : needed) store_needed_units(units, needed_units, evidence);
   for (const EpochSpan lost : get_lost_epochs(user) & user.enforced) {
     if (lost.get_length() < reuse_epochs) continue;
     const Outage outage = find_outage_at(user, lost.start);
@@ -215,16 +239,15 @@ void check_minimum(const UserTimeline& user, MinimumEvidence& evidence, Violatio
 }
 
 void merge_evidence(const MinimumEvidence& part, MinimumEvidence& total) {
-  std::ranges::copy(part.needed_units, std::back_inserter(total.needed_units));
+  std::ranges::copy(part.admitted_units, std::back_inserter(total.admitted_units));
   std::ranges::copy(part.shortfalls, std::back_inserter(total.shortfalls));
   std::ranges::copy(part.withdrawn_units, std::back_inserter(total.withdrawn_units));
 }
 
-std::uint64_t check_spare_capacity(const RunContext& context, MinimumEvidence evidence,
-                                   Threading threading, ViolationLog& log) {
-  if (evidence.shortfalls.empty() && evidence.withdrawn_units.empty()) return 0;
-  const SpareCapacity spare(evidence.needed_units, context.epochs);
-  check_displacements(evidence, spare, log);
+std::uint64_t check_spare_capacity(const RunContext& context, const NeededUnitStore& needed_units,
+                                   MinimumEvidence evidence, Threading threading,
+                                   ViolationLog& log) {
+  check_displacements(evidence, SpareCapacity(needed_units), log);
 
   std::ranges::sort(evidence.shortfalls, {}, &Shortfall::user);
   std::uint64_t unserved_count = 0;
@@ -232,6 +255,7 @@ std::uint64_t check_spare_capacity(const RunContext& context, MinimumEvidence ev
   run_batches(evidence.shortfalls.size(), users_per_task, threading,
               [&](std::size_t start, std::size_t end) {
                 Visibility visibility(context);
+                SpareCapacity spare(needed_units);
                 for (std::size_t index = start; index < end; ++index) {
                   const ShortfallVerdict verdict =
                       evaluate_shortfall(context, spare, visibility, evidence.shortfalls[index]);

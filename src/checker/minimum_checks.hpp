@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "checker/checker.hpp"
+#include "checker/node_windows.hpp"
 #include "checker/user_timeline.hpp"
 #include "checker/violations.hpp"
 
@@ -30,21 +31,27 @@ struct Shortfall {
   std::vector<NeededUnits> own_units;
 };
 
+/// By access node and window. Units that span several windows are in each of them.
+using NeededUnitStore = SpilledRows<NeededUnits>;
+
 struct MinimumEvidence {
-  std::vector<NeededUnits> needed_units;
+  /// The first grants that followed an admission within the restore timeout.
+  std::vector<NeededUnits> admitted_units;
   std::vector<Shortfall> shortfalls;
   /// Needed units that the network took away at `epochs.end`, leaving their user under its minimum.
   std::vector<NeededUnits> withdrawn_units;
 };
 
 /// The first pass. Counts the outages without a notice.
-void check_minimum(const UserTimeline& user, MinimumEvidence& evidence, ViolationLog& log);
+void check_minimum(const UserTimeline& user, NeededUnitStore::Writer& needed_units,
+                   MinimumEvidence& evidence, ViolationLog& log);
 
 void merge_evidence(const MinimumEvidence& part, MinimumEvidence& total);
 
 /// The second pass. Counts the shortfalls beside enough spare capacity and the minimums that a new
 /// admission displaced. Returns how many such shortfalls lasted through the run's last second.
-std::uint64_t check_spare_capacity(const RunContext& context, MinimumEvidence evidence,
-                                   Threading threading, ViolationLog& log);
+std::uint64_t check_spare_capacity(const RunContext& context, const NeededUnitStore& needed_units,
+                                   MinimumEvidence evidence, Threading threading,
+                                   ViolationLog& log);
 
 }  // namespace skylease::checker

@@ -20,18 +20,15 @@ void run_batches(std::size_t count, std::size_t batch_size, Threading threading,
   }
 }
 
-void visit_users(const RunContext& context, UserSpan users, Threading threading,
-                 const std::function<void(UserId, Visibility&)>& visit) {
+void run_user_batches(const RunContext& context, UserSpan users, Threading threading,
+                      const std::function<void(UserSpan)>& task) {
   // The coverage of a tile costs more in a larger constellation, so more users share it.
   constexpr std::size_t satellites_per_multiple = 750;
   const std::size_t multiple =
       std::clamp<std::size_t>(context.network.satellites.size() / satellites_per_multiple, 1, 16);
   run_batches(users.get_length(), multiple * users_per_task, threading,
-              [&](std::size_t start, std::size_t end) {
-                Visibility visibility(context);
-                for (std::size_t index = start; index < end; ++index) {
-                  visit(to_id<UserId>(users.start + index), visibility);
-                }
+              [&](std::uint32_t start, std::uint32_t end) {
+                task({users.start + start, users.start + end});
               });
 }
 

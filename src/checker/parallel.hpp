@@ -16,8 +16,8 @@ inline constexpr std::size_t users_per_task = 256;
 void run_batches(std::size_t count, std::size_t batch_size, Threading threading,
                  const std::function<void(std::size_t, std::size_t)>& task);
 
-/// Calls `visit` for each of `users`, with the `Visibility` of its batch.
-void visit_users(const RunContext& context, UserSpan users, Threading threading,
-                 const std::function<void(UserId, Visibility&)>& visit);
+/// Calls `task` for consecutive batches of `users`, each of a size that suits one `Visibility`.
+void run_user_batches(const RunContext& context, UserSpan users, Threading threading,
+                      const std::function<void(UserSpan)>& task);
 
 }  // namespace skylease::checker

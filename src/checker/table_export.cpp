@@ -1,5 +1,6 @@
 #include "checker/table_export.hpp"
 
+#include <tbb/enumerable_thread_specific.h>
 #include <tbb/parallel_pipeline.h>
 
 #include <charconv>
@@ -16,8 +17,11 @@ namespace {
 
 using history::get_name;
 
-/// Bounds memory: the grants of a full-size terminal host are over 100 MiB of text.
 constexpr std::size_t max_buffered_parts = 12;
+constexpr std::size_t max_open_files = 16;
+constexpr std::size_t blocks_per_part = 16;
+/// The coverage of a user grows with the run, so a part of a long run has fewer users.
+constexpr Epoch max_user_epochs_per_part = 1 << 18;
 
 struct ExportJob {
   const RunContext& context;
@@ -47,14 +51,16 @@ struct ExportJob {
   }
 
   void write_users(const std::function<void(UserId, Visibility&, CsvBuffer&)>& format_user) const {
-    const std::size_t part_count = (users.get_length() + users_per_task - 1) / users_per_task;
-    write_parts(part_count, [&](std::size_t part, CsvBuffer& csv) {
-      const std::uint32_t start = users.start + part * users_per_task;
-      const std::uint32_t end = start + users_per_task;
-      visit_users(context, users.clip_to({start, end}), Threading::single_thread,
-                  [&](UserId user, Visibility& visibility) {
-                    if (context.world.has_terminal(user)) format_user(user, visibility, csv);
-                  });
+    const auto part_size = static_cast<std::uint32_t>(std::clamp<Epoch>(
+        max_user_epochs_per_part / (context.epochs.get_length() + 1), 1, users_per_task));
+    tbb::enumerable_thread_specific<Visibility> visibilities([&] { return Visibility(context); });
+    write_parts((users.get_length() + part_size - 1) / part_size, [&](std::size_t part,
+                                                                      CsvBuffer& csv) {
+      const std::uint32_t start = users.start + part * part_size;
+      for (std::uint32_t index = start; index < std::min(start + part_size, users.end); ++index) {
+        const auto user = to_id<UserId>(index);
+        if (context.world.has_terminal(user)) format_user(user, visibilities.local(), csv);
+      }
     });
   }
 
@@ -101,20 +107,43 @@ void format_row(const EpochRecord& row, CsvBuffer& csv) {
 }
 
 template <typename Record>
-void export_records(const ExportJob& job) {
-  constexpr bool is_per_user = requires(Record row) { row.user; };
-  const std::vector<RecordFile>& files = job.context.history.files;
-  job.write_parts(files.size(), [&](std::size_t index, CsvBuffer& csv) {
-    const NodeAddress node = files[index].node;
-    if ((node.role == Role::terminal_host) != is_per_user) return;
-    if (is_per_user && job.select_host_users(node.index).is_empty()) return;
-    HistoryReader(files[index]).visit_rows<Record>([&](const Record& row) {
-      if constexpr (is_per_user) {
+constexpr bool is_per_user = requires(Record row) { row.user; };
+
+template <typename Record>
+void export_files(const ExportJob& job, std::span<const RecordFile* const> files) {
+  std::vector<std::unique_ptr<HistoryReader>> readers(files.size());
+  run_batches(files.size(), 1, Threading::all_cores, [&](std::size_t index, std::size_t) {
+    readers[index] = std::make_unique<HistoryReader>(*files[index]);
+  });
+  std::vector<std::pair<const HistoryReader*, std::size_t>> parts;
+  for (const auto& reader : readers) {
+    for (std::size_t block = 0; block < reader->get_block_count(); block += blocks_per_part) {
+      parts.emplace_back(reader.get(), block);
+    }
+  }
+  job.write_parts(parts.size(), [&](std::size_t index, CsvBuffer& csv) {
+    const auto [reader, first_block] = parts[index];
+    const std::size_t end_block =
+        std::min(first_block + blocks_per_part, reader->get_block_count());
+    reader->visit_rows<Record>(first_block, end_block, [&](const Record& row) {
+      if constexpr (is_per_user<Record>) {
         if (!job.users.contains(to_index(row.user))) return;
       }
       format_row(row, csv);
     });
   });
+}
+
+template <typename Record>
+void export_records(const ExportJob& job) {
+  std::vector<const RecordFile*> files;
+  for (const RecordFile& file : job.context.history.files) {
+    if ((file.node.role == Role::terminal_host) != is_per_user<Record>) continue;
+    if (is_per_user<Record> && job.select_host_users(file.node.index).is_empty()) continue;
+    files.push_back(&file);
+    if (files.size() == max_open_files) export_files<Record>(job, std::exchange(files, {}));
+  }
+  export_files<Record>(job, files);
 }
 
 void export_users(const ExportJob& job) {
@@ -180,12 +209,15 @@ void export_outages(const ExportJob& job) {
   job.write_parts(context.host_files.size(), [&](std::size_t host_index, CsvBuffer& csv) {
     const UserSpan users = job.select_host_users(host_index);
     if (users.is_empty()) return;
-    const HostRecords host(*context.host_files[host_index], context.network);
-    visit_users(context, users, Threading::single_thread, [&](UserId id, Visibility& visibility) {
-      const UserRecords records = host.get_user_records(id);
-      if (replay_admissions(records.admissions).get_min_rate_bps() == 0) return;
+    const HostRecords host(*context.host_files[host_index], context.network, users);
+    UserCursor cursor(host);
+    Visibility visibility(context);
+    for (std::uint32_t index = users.start; index < users.end; ++index) {
+      const auto id = to_id<UserId>(index);
+      const UserRecords records = cursor.read_user_records(id);
+      if (replay_admissions(records.admissions).get_min_rate_bps() == 0) continue;
       format_outages(UserTimeline(context, visibility, id, records), csv);
-    });
+    }
   });
 }
 

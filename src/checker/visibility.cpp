@@ -5,6 +5,9 @@
 namespace skylease::checker {
 namespace {
 
+/// 4 MiB of signal-to-noise ratios.
+constexpr std::size_t max_cached_epoch_count = 1 << 19;
+
 void append_covered_spans(const Ephemeris::Frames& frames, const Vec3& point,
                           std::vector<CoveredSpan>& spans) {
   const EpochSpan epochs = frames.get_epochs();
@@ -42,17 +45,29 @@ const VehiclePath& Visibility::get_path(UserId user, const UserProfile& profile)
   } else {
     trace_fixed_path(user);
   }
+  if (cached_epoch_count_ > max_cached_epoch_count) evict_other_tiles();
   return path_;
+}
+
+void Visibility::evict_other_tiles() {
+  std::erase_if(tiles_, [&](const auto& entry) {
+    return std::ranges::count(path_.segments, entry.first, &PathSegment::tile) == 0;
+  });
+  cached_epoch_count_ = 0;
 }
 
 const std::vector<CoveredSpan>& Visibility::get_covered_spans(TileId tile, AccessNodeId satellite) {
   const auto [entry, inserted] = tiles_[tile].covered_spans.try_emplace(satellite);
   if (inserted) {
     const Vec3 centre = get_tile_centre(tile);
-    for (const auto* frames : context_.ephemeris.find_nearby_frames(satellite, centre)) {
-      append_covered_spans(*frames, centre, entry->second);
+    std::vector<CoveredSpan>& spans = entry->second;
+    context_.ephemeris.visit_nearby_frames(satellite, centre, [&](const Ephemeris::Frames& frames) {
+      append_covered_spans(frames, centre, spans);
+    });
+    for (CoveredSpan& span : spans) {
+      span.snr_db.shrink_to_fit();
+      cached_epoch_count_ += span.snr_db.size();
     }
-    for (CoveredSpan& span : entry->second) span.snr_db.shrink_to_fit();
   }
   return entry->second;
 }

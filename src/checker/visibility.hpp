@@ -36,7 +36,7 @@ struct VehiclePath {
   const PathSegment& get_segment(Epoch epoch) const;
 };
 
-/// Memoizes results for a small batch of neighbouring users. Not thread-safe.
+/// Memoizes results for consecutive, neighbouring users. Not thread-safe.
 class Visibility {
  public:
   explicit Visibility(const RunContext& context) : context_(context) {}
@@ -55,12 +55,15 @@ class Visibility {
   };
 
   const EpochSet& get_fade_epochs(TileId tile);
+  /// Keeps only the tiles of the current path.
+  void evict_other_tiles();
   void trace_fixed_path(UserId user);
   void trace_moving_path(UserId user);
   void extend_path(Epoch end_epoch, TileId tile, const Fade& fade);
 
   const RunContext& context_;
   std::map<TileId, TileEntry> tiles_;
+  std::size_t cached_epoch_count_ = 0;  ///< Added to `tiles_` since the last eviction.
   std::optional<std::uint32_t> vehicle_;
   VehiclePath path_;
 };

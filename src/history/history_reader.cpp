@@ -5,15 +5,19 @@
 #include <algorithm>
 
 #include "core/errors.hpp"
-#include "history/file_io.hpp"
 #include "history/output_directory.hpp"
 
 namespace skylease {
+namespace {
+
+constexpr std::size_t scan_bytes = 1 << 15;
+
+}  // namespace
 
 HistoryReader::HistoryReader(const RecordFile& file)
     : name_(file.path.empty() ? get_file_stem(file.node) : file.path.string()) {
-  if (!file.path.empty()) loaded_contents_.push_back(history::read_file(file.path));
-  append_blocks(file.path.empty() ? file.contents : loaded_contents_.back(),
+  append_blocks(file.path.empty() ? sources_.emplace_back(std::nullopt, file.contents)
+                                  : open_source(file.path),
                 file.node.role == Role::terminal_host);
   for (const std::filesystem::path& path : file.continuation_paths) append_continuation(path);
 }
@@ -22,32 +26,70 @@ HistoryReader::HistoryReader(const RecordFile& file)
 void HistoryReader::append_continuation(const std::filesystem::path& path) {
   const auto find_marker = [this](std::size_t first_index, history::BlockType marker) {
     const auto found = std::ranges::find(blocks_.begin() + first_index, blocks_.end(), marker,
-                                         &history::Block::type);
+                                         &BlockEntry::type);
     if (found == blocks_.end()) throw_input_error("expected a rotation marker");
     return found;
   };
   blocks_.erase(find_marker(0, history::BlockType::closing_marker), blocks_.end());
   const std::size_t first_index = blocks_.size();
   name_ = path.string();
-  append_blocks(loaded_contents_.emplace_back(history::read_file(path)), /*must_be_closed=*/true);
+  append_blocks(open_source(path), /*must_be_closed=*/true);
   blocks_.erase(blocks_.begin() + first_index,
                 find_marker(first_index, history::BlockType::opening_marker));
 }
 
-void HistoryReader::append_blocks(std::string_view contents, bool must_be_closed) {
-  std::string_view input = contents;
+const HistoryReader::Source& HistoryReader::open_source(const std::filesystem::path& path) {
+  sources_.emplace_back().file.emplace(path);
+  return sources_.back();
+}
+
+void HistoryReader::append_blocks(const Source& source, bool must_be_closed) {
+  std::string buffer;
+  std::string_view input;
+  std::uint64_t input_end = 0;
+  const auto extend_input = [&] {
+    const std::string bytes = source.read_bytes(input_end, std::max(scan_bytes, input.size()));
+    input_end += bytes.size();
+    buffer = std::string(input) + bytes;
+    input = buffer;
+    return !bytes.empty();
+  };
   try {
-    if (history::consume_file_header(input)) {
-      while (const auto block = history::consume_block(input)) blocks_.push_back(*block);
+    for (bool has_input = extend_input() && history::consume_file_header(input); has_input;
+         has_input = extend_input()) {
+      while (const auto block = history::consume_block(input)) {
+        const auto size = static_cast<std::uint32_t>(block->stored_payload.size());
+        blocks_.push_back({&source, input_end - input.size() - size, size,
+                           static_cast<std::uint16_t>(block->row_count), block->type,
+                           block->compressed});
+      }
     }
   } catch (const history::FormatError& error) {
-    throw_input_error(fmt::format("{} at byte {}", error.what(), contents.size() - input.size()));
+    throw_input_error(fmt::format("{} at byte {}", error.what(), input_end - input.size()));
   }
   const bool closed =
       input.empty() && !blocks_.empty() && blocks_.back().type == history::BlockType::end_marker;
   if (must_be_closed && !closed) {
-    throw_input_error(fmt::format("truncated: no end marker at byte {}", contents.size()));
+    throw_input_error(fmt::format("truncated: no end marker at byte {}", input_end));
   }
+}
+
+std::size_t HistoryReader::count_rows() const {
+  std::size_t row_count = 0;
+  for (const BlockEntry& block : blocks_) row_count += block.row_count;
+  return row_count;
+}
+
+std::string HistoryReader::Source::read_bytes(std::uint64_t offset, std::size_t max_size) const {
+  if (!file) return std::string(contents.substr(offset, max_size));
+  std::string bytes(max_size, '\0');
+  bytes.resize(file->read_at(offset, bytes));
+  return bytes;
+}
+
+std::string HistoryReader::BlockEntry::read_payload() const {
+  return history::decompress_payload(
+      {type, compressed, row_count, source->read_bytes(payload_offset, stored_bytes)});
 }
 
 void HistoryReader::throw_input_error(std::string_view problem) const {

@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "history/block_format.hpp"
+#include "history/random_access_file.hpp"
 #include "history/record_codec.hpp"
 #include "history/run_history.hpp"
 
 namespace skylease {
 
-/// Reads one record file. Rows of one type come in the order of their recording.
+/// Reads one record file, one block at a time. Rows of one type come in the order of their
+/// recording. Thread-safe.
 ///
 /// Throws InputError for a checksum mismatch anywhere, and for a missing end marker in the file of
 /// a terminal host. Other nodes can be killed, so their files can end anywhere.
@@ -21,14 +23,24 @@ class HistoryReader {
   HistoryReader(const HistoryReader&) = delete;
   HistoryReader& operator=(const HistoryReader&) = delete;
 
+  /// Both counts include all record types.
+  std::size_t get_block_count() const { return blocks_.size(); }
+  std::size_t count_rows() const;
+
   template <typename Record, typename Visitor>
   void visit_rows(Visitor&& visit) const {
+    visit_rows<Record>(0, blocks_.size(), visit);
+  }
+
+  /// Visits only the blocks with an index in [first_block, end_block).
+  template <typename Record, typename Visitor>
+  void visit_rows(std::size_t first_block, std::size_t end_block, Visitor&& visit) const {
     std::vector<Record> rows;
-    for (const history::Block& block : blocks_) {
+    for (const BlockEntry& block : std::span(blocks_).first(end_block).subspan(first_block)) {
       if (block.type != history::Schema<Record>::block_type) continue;
       rows.resize(block.row_count);
       try {
-        history::decode_rows<Record>(history::decompress_payload(block), rows);
+        history::decode_rows<Record>(block.read_payload(), rows);
       } catch (const history::FormatError& error) {
         throw_input_error(error.what());
       }
@@ -40,12 +52,32 @@ class HistoryReader {
   [[noreturn]] void throw_input_error(std::string_view problem) const;
 
  private:
-  void append_blocks(std::string_view contents, bool must_be_closed);
+  /// An open file or, without one, `contents`.
+  struct Source {
+    std::optional<history::RandomAccessFile> file;
+    std::string_view contents;
+
+    std::string read_bytes(std::uint64_t offset, std::size_t max_size) const;
+  };
+
+  struct BlockEntry {
+    const Source* source = nullptr;
+    std::uint64_t payload_offset = 0;
+    std::uint32_t stored_bytes = 0;
+    std::uint16_t row_count = 0;
+    history::BlockType type{};
+    bool compressed = false;
+
+    std::string read_payload() const;
+  };
+
+  const Source& open_source(const std::filesystem::path& path);
+  void append_blocks(const Source& source, bool must_be_closed);
   void append_continuation(const std::filesystem::path& path);
 
   std::string name_;
-  std::deque<std::string> loaded_contents_;
-  std::vector<history::Block> blocks_;
+  std::deque<Source> sources_;
+  std::vector<BlockEntry> blocks_;
 };
 
 }  // namespace skylease
