@@ -4,6 +4,7 @@ Exit status: 0 promises kept, 1 a violation or a disagreement with report.json, 
 """
 
 import argparse
+import os
 import subprocess
 import sys
 
@@ -16,6 +17,12 @@ def parse_user_range(text):
     if first > last:
         raise ValueError(text)
     return range(first, last + 1)
+
+
+def parse_job_count(text):
+    if int(text) < 1:
+        raise ValueError(text)
+    return int(text)
 
 
 def make_parser():
@@ -37,6 +44,12 @@ def make_parser():
     parser.add_argument(
         "--replicas", type=int, default=5, help="per region: 5 (default), or 3 with under 5 zones"
     )
+    parser.add_argument(
+        "--jobs",
+        type=parse_job_count,
+        default=len(os.sched_getaffinity(0)),
+        help="parallel processes; default: one per core",
+    )
     return parser
 
 
@@ -45,12 +58,12 @@ def check_directories(options):
     parameters = Parameters(
         report["duration_s"], report["warmup_s"], options.max_links, options.replicas
     )
-    history = export_history(options.program, options.directories)
+    history = export_history(options.program, options.directories, options.jobs)
     print(f"read {len(history.users)} users and {len(history.grants)} grant rows", flush=True)
     all_users = range(len(history.users))
     user_ranges = [all_users[users.start:users.stop] for users in options.users or [all_users]]
-    coverage = export_coverage(options.program, options.directories, user_ranges)
-    result = check_history(history, coverage, parameters)
+    coverage = export_coverage(options.program, options.directories, user_ranges, options.jobs)
+    result = check_history(history, coverage, parameters, options.jobs)
     print("service checks:", ", ".join(f"{name} {count}" for name, count in result.counts.items()))
     print(result.format_violations())
     disagreements = find_disagreements(result, report)

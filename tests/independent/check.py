@@ -41,23 +41,23 @@ class Result:
         return "\n".join(lines)
 
 
-def check_history(history, coverage_batches, parameters):
+def check_history(history, coverage_batches, parameters, job_count=1):
     """`coverage_batches` yields disjoint ranges of users, each with its coverage table."""
-    violations = check_safety(history, parameters.max_links)
+    violations = check_safety(history, parameters.max_links, job_count)
     checker = ServiceChecker(history, parameters)
     for users, coverage in coverage_batches:
-        checker.check_users(users, coverage)
+        checker.check_users(users, coverage, job_count)
     for counter, rows in checker.get_violations().items():
         violations[counter] = pd.concat([violations.get(counter), rows])
     return Result(violations, checker.counts, checker.counts["users"] == len(history.users))
 
 
-def export_coverage(program, directories, user_ranges):
+def export_coverage(program, directories, user_ranges, job_count=1):
     for user_range in user_ranges:
         for offset in range(0, len(user_range), USERS_PER_EXPORT):
             users = user_range[offset:offset + USERS_PER_EXPORT]
             option = f"--users={users[0]}-{users[-1]}"
-            yield users, export_table(program, directories, "coverage", option)
+            yield users, export_table(program, directories, "coverage", option, job_count=job_count)
 
 
 def read_report(directory):

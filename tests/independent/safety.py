@@ -3,9 +3,11 @@
 import numpy as np
 import pandas as pd
 
+from .parallel import map_in_processes
 from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM
 
 LINK = ["user", "access_node"]
+GRANTS_PER_PARTITION = 1_000_000
 
 
 def holds_units(grants):
@@ -191,11 +193,14 @@ def find_grants_without_link(history):
     return merged[merged.start_ms.isna() | outlasts_link].drop(columns=["key", "time_ms"])
 
 
-def check_safety(history, max_links):
-    """Returns a table of violations for each counter."""
+def check_access_nodes(history):
+    """These checks compare only rows of the same access node."""
+    return {"double_grant": find_double_grants(history), "stale_term": find_stale_terms(history)}
+
+
+def check_users(history, max_links):
+    """These checks compare only rows of the same user."""
     return {
-        "double_grant": find_double_grants(history),
-        "stale_term": find_stale_terms(history),
         "version_regression": find_version_regressions(history),
         "lost_admission": find_lost_admissions(history),
         "invalid_answer": find_invalid_answers(history),
@@ -204,3 +209,17 @@ def check_safety(history, max_links):
             [find_excess_links(history, max_links), find_grants_without_link(history)]
         ),
     }
+
+
+def check_safety(history, max_links, job_count=1):
+    """Returns a table of violations for each counter."""
+    partition_count = max(job_count, len(history.grants) // GRANTS_PER_PARTITION)
+
+    def check_partition(index):
+        return {
+            **check_access_nodes(history.select_partition("access_node", index, partition_count)),
+            **check_users(history.select_partition("user", index, partition_count), max_links),
+        }
+
+    results = map_in_processes(check_partition, range(partition_count), job_count)
+    return {counter: pd.concat(result[counter] for result in results) for counter in results[0]}

@@ -1,19 +1,23 @@
 """Checks of the deadlines, which need each user's coverage."""
 
 from collections import Counter, defaultdict
+from copy import copy
+from functools import partial
 
 import numpy as np
 import pandas as pd
 
 from .capacity import BeamLoads
 from .faults import get_epochs_without_quorum, get_fault_starts_ms, get_running_epochs
+from .parallel import map_in_processes
 from .tables import EPOCH_MS, find_runs, get_next_epoch
-from .timeline import Timeline, group_by_user
+from .timeline import Timeline, group_by_user, select_users
 
 RESTORE_EPOCHS = 20
 ANSWER_EPOCHS = 50
 DISPLACEMENT_EPOCHS = 5
 NEW_ADMISSION_MS = 1000
+USERS_PER_TASK = 100
 
 
 def find_long_runs(mask, max_epochs):
@@ -47,13 +51,26 @@ class ServiceChecker:
         self.violations = defaultdict(list)
         self.counts = Counter(users=0, link_drops=0)
 
-    def check_users(self, users, coverage):
+    def check_users(self, users, coverage, job_count):
         """`coverage` must have all rows of the range `users`."""
         tables = coverage, self.history.admissions, self.history.links, self.history.grants
+        check_task = partial(self.check_task, [select_users(table, users) for table in tables])
+        starts = range(0, len(users), USERS_PER_TASK)
+        tasks = [users[start:start + USERS_PER_TASK] for start in starts]
+        for violations, counts in map_in_processes(check_task, tasks, job_count):
+            self.counts.update(counts)
+            for counter, rows in violations.items():
+                self.violations[counter] += rows
+
+    def check_task(self, tables, users):
+        """Returns the violations and counts of `users`, without adding them to this checker."""
+        checker = copy(self)
+        checker.violations, checker.counts = defaultdict(list), Counter()
         groups = [group_by_user(table, users) for table in tables]
         for user in users:
             rows = (group[user] for group in groups)
-            self.check_user(user, Timeline(self.epoch_count, self.running_epochs, *rows))
+            checker.check_user(user, Timeline(self.epoch_count, self.running_epochs, *rows))
+        return checker.violations, checker.counts
 
     def check_user(self, user, timeline):
         has_quorum = self.get_quorum_epochs(timeline)

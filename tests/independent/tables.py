@@ -1,6 +1,8 @@
 """The exported tables, and their units."""
 
+import io
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, fields
 
 import numpy as np
@@ -9,6 +11,7 @@ import pandas as pd
 EPOCH_MS = 100
 UNITS_PER_BEAM = 10_000
 BEAMS_PER_SATELLITE = 16
+CHUNK_BYTES = 16 << 20
 
 COLUMN_TYPES = {
     **dict.fromkeys(["user", "access_node", "beam", "first_unit", "unit_count"], "int32"),
@@ -33,12 +36,19 @@ class History:
     plans: pd.DataFrame
     faults: pd.DataFrame
 
+    def select_partition(self, column, index, count):
+        """Keeps the rows whose `column` is `index` modulo `count`, and the tables without it."""
+        tables = (getattr(self, field.name) for field in fields(self))
+        return History(
+            *(rows[rows[column] % count == index] if column in rows else rows for rows in tables)
+        )
 
-def export_table(program, directories, table, *options):
+
+def export_table(program, directories, table, *options, job_count=1):
     command = [program, "export", *directories, table, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         has_output = process.stdout.peek(1)
-        rows = parse_table(process.stdout) if has_output else None
+        rows = parse_chunks(process.stdout, job_count) if has_output else None
     if process.returncode != 0:
         raise subprocess.CalledProcessError(process.returncode, command)
     return rows
@@ -48,8 +58,29 @@ def parse_table(stream):
     return pd.read_csv(stream, dtype=COLUMN_TYPES, keep_default_na=False, na_values=[""])
 
 
-def export_history(program, directories):
-    return History(*(export_table(program, directories, field.name) for field in fields(History)))
+def parse_chunks(stream, job_count, chunk_bytes=CHUNK_BYTES):
+    """As `parse_table`, on `job_count` threads. The parser releases the interpreter lock."""
+    header = stream.readline()
+    futures = []
+    with ThreadPoolExecutor(job_count) as executor:
+        while (lines := stream.read(chunk_bytes) + stream.readline()) or not futures:
+            futures.append(executor.submit(parse_table, io.BytesIO(header + lines)))
+            if len(futures) > job_count:
+                futures[-job_count - 1].result()  # Bounds the text in memory.
+    chunks = [future.result() for future in futures]
+    # Concatenation keeps a categorical column only if all chunks have the same categories.
+    for column in chunks[0].select_dtypes("category"):
+        categories = sorted({name for chunk in chunks for name in chunk[column].cat.categories})
+        for chunk in chunks:
+            chunk[column] = chunk[column].cat.set_categories(categories)
+    return pd.concat(chunks, ignore_index=True)
+
+
+def export_history(program, directories, job_count=1):
+    names = (field.name for field in fields(History))
+    return History(
+        *(export_table(program, directories, name, job_count=job_count) for name in names)
+    )
 
 
 def iterate_rows(table, *columns):

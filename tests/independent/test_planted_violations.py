@@ -95,7 +95,8 @@ class PlantedRun:
         users = [dict(user=user) for user in range(3)]
         tables = users, nodes, self.admissions, self.links, self.grants, self.plans, self.faults
         batches = [(range(3), make_table(self.coverage))]
-        return check_history(History(*map(make_table, tables)), batches, Parameters(END_EPOCH / 10))
+        history = History(*map(make_table, tables))
+        return check_history(history, batches, Parameters(END_EPOCH / 10), job_count=2)
 
     def assert_counters(self, *counters, is_broken=True):
         result = self.check_promises()

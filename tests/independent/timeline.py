@@ -7,10 +7,14 @@ import numpy as np
 from .tables import get_epoch, get_next_epoch
 
 
+def select_users(table, users):
+    return table[table.user.between(users.start, users.stop - 1)]
+
+
 def group_by_user(table, users):
     """Returns, by user, a list of the rows of `table`, for the range `users`."""
     groups = defaultdict(list)
-    for row in table[table.user.between(users.start, users.stop - 1)].itertuples(index=False):
+    for row in select_users(table, users).itertuples(index=False):
         groups[row.user].append(row)
     return groups
 
