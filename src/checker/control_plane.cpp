@@ -75,7 +75,7 @@ class ControlPlaneScan {
       for (auto term = terms.begin(); term != terms.end(); ++term) {
         if (const auto time =
                 find_failover_time(context_, context_.no_quorum_times[index], term, terms.end())) {
-          result_.measures.failover_times.push_back(*time);
+          result_.measures.failover_times.add_sample(*time);
         }
       }
     }
@@ -122,7 +122,7 @@ class ControlPlaneScan {
     longest = std::max(longest, Duration(pass.compute_us));
     if (!context_.measured_epochs.contains(pass.epoch)) return;
     measures.missed_epochs += count_missed_epochs(leader, pass, previous_epoch);
-    measures.compute_times.emplace_back(pass.compute_us);
+    measures.compute_times.add_sample(Duration(pass.compute_us));
   }
 
   const RunContext& context_;

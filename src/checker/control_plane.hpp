@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "checker/duration_histogram.hpp"
 #include "checker/run_context.hpp"
 #include "checker/violations.hpp"
 #include "core/records.hpp"
@@ -28,9 +29,9 @@ class AcceptedTerms {
 struct ControlPlaneMeasures {
   std::uint64_t stale_plans_rejected = 0;
   std::uint64_t missed_epochs = 0;
-  std::vector<Duration> compute_times;
+  DurationHistogram compute_times;
   EpochVector<Duration> max_compute_time_by_epoch;
-  std::vector<Duration> failover_times;
+  DurationHistogram failover_times;
 };
 
 struct ControlPlane {

@@ -55,7 +55,7 @@ class RunAnalysis {
     const std::scoped_lock lock(mutex_);
     host.get_reader().visit_rows<GeneratorLagRecord>([&](const GeneratorLagRecord& row) {
       if (context_.measured_epochs.contains(get_epoch(row.time))) {
-        findings_.generator_lags.push_back(row.lag);
+        findings_.generator_lags.add_sample(row.lag);
       }
     });
   }

@@ -14,7 +14,7 @@ struct Findings {
   ViolationLog violations;
   ServiceMeasures service;
   ControlPlaneMeasures control_plane;
-  std::vector<Duration> generator_lags;  ///< After the warm-up.
+  DurationHistogram generator_lags;  ///< After the warm-up.
   /// Nodes that granted units and have no record file, so that their terms cannot be checked.
   std::vector<AccessNodeId> unrecorded_access_nodes;
   std::optional<RunBounds> bounds;

@@ -19,30 +19,25 @@ double divide_or_zero(double numerator, double denominator) {
 }
 
 /// Percentiles are nearest-rank, and 0 without samples.
-Report make_distribution(std::vector<Duration> samples) {
-  const auto get_percentile_ms = [&](std::size_t per_mille) {
-    if (samples.empty()) return 0.0;
-    const auto sample = samples.begin() + (samples.size() * per_mille - 1) / 1000;
-    std::ranges::nth_element(samples, sample);
-    return to_milliseconds(*sample);
-  };
-  return {{"count", samples.size()},
-          {"p50", get_percentile_ms(500)},
-          {"p99", get_percentile_ms(990)},
-          {"p999", get_percentile_ms(999)},
-          {"max", get_percentile_ms(1000)}};
+Report make_distribution(const DurationHistogram& samples) {
+  const std::vector<Duration> percentiles = samples.find_percentiles({500, 990, 999, 1000});
+  return {{"count", samples.count_samples()},
+          {"p50", to_milliseconds(percentiles[0])},
+          {"p99", to_milliseconds(percentiles[1])},
+          {"p999", to_milliseconds(percentiles[2])},
+          {"max", to_milliseconds(percentiles[3])}};
 }
 
 template <typename SampleMap>
-std::vector<Duration> get_samples(const SampleMap& samples, typename SampleMap::key_type key) {
+DurationHistogram get_samples(const SampleMap& samples, typename SampleMap::key_type key) {
   const auto entry = samples.find(key);
-  return entry == samples.end() ? std::vector<Duration>() : entry->second;
+  return entry == samples.end() ? DurationHistogram() : entry->second;
 }
 
 /// Samples of `infinite_time` are counted apart, as `never`.
-Report make_recovery_distribution(std::vector<Duration> times) {
-  const std::size_t never_count = std::erase(times, infinite_time);
-  Report distribution = make_distribution(std::move(times));
+Report make_recovery_distribution(DurationHistogram times) {
+  const std::uint64_t never_count = times.remove_samples(infinite_time);
+  Report distribution = make_distribution(times);
   distribution["never"] = never_count;
   return distribution;
 }
@@ -189,13 +184,13 @@ void add_restores(const ServiceMeasures& service, Report& report) {
   report["unplanned_restore_ms"] = {
       {"min_rate", make_unplanned_restore_times(service, TrafficClass::min_rate)},
       {"best_effort", make_unplanned_restore_times(service, TrafficClass::best_effort)}};
-  const auto handovers =
+  DurationHistogram handovers =
       get_samples(service.restore_times, {TrafficClass::min_rate, DropKind::planned});
-  const std::size_t gap_count = handovers.size() - std::ranges::count(handovers, Duration(0));
-  report["min_rate_handovers"] = {
-      {"count", handovers.size()},
-      {"with_gap", gap_count},
-      {"gapless_share", 1 - divide_or_zero(gap_count, handovers.size())}};
+  const std::uint64_t handover_count = handovers.count_samples();
+  const std::uint64_t gap_count = handover_count - handovers.remove_samples(Duration(0));
+  report["min_rate_handovers"] = {{"count", handover_count},
+                                  {"with_gap", gap_count},
+                                  {"gapless_share", 1 - divide_or_zero(gap_count, handover_count)}};
   report["drops_without_alternative"] = service.drops_without_alternative;
   report["best_effort_wait_ms"] = make_distribution(service.best_effort_waits);
 }

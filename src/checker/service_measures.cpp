@@ -44,8 +44,8 @@ void measure_admission(const UserTimeline& user, ServiceMeasures& measures) {
   for (const Exchange& exchange : admission.exchanges) {
     if (!exchange.answered) continue;
     const Duration answer_time = (usable_times & exchange.pending).get_length();
-    measures.answer_times.push_back(answer_time);
-    if (exchange.repeated) measures.repeat_answer_times.push_back(answer_time);
+    measures.answer_times.add_sample(answer_time);
+    if (exchange.repeated) measures.repeat_answer_times.add_sample(answer_time);
     measures.max_requests_per_answer =
         std::max(measures.max_requests_per_answer, exchange.transmission_count);
   }
@@ -124,7 +124,7 @@ void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& dro
     const Epoch end_epoch = entitled.find_next_span(get_epoch(start))->end;
     const std::optional<Duration> time =
         find_time_to_service(user, start, user.has_minimum() ? stable_epochs : 1, end_epoch);
-    if (time) measures.restore_times[{traffic_class, kind}].push_back(*time);
+    if (time) measures.restore_times[{traffic_class, kind}].add_sample(*time);
     return time;
   };
   for (const LinkDrop& drop : drops) {
@@ -139,7 +139,7 @@ void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& dro
     const auto time = add_restore(drop.time, classify_drop(user, drop), user.admitted);
     if (!time || drop.planned) continue;
     const DropCause cause = find_drop_cause(user.context, drop);
-    measures.unplanned_restore_times[{traffic_class, cause}].push_back(*time);
+    measures.unplanned_restore_times[{traffic_class, cause}].add_sample(*time);
   }
   for (const Epoch epoch : find_handovers(user, drops)) {
     if (user.context.measured_epochs.contains(epoch) && user.usable.contains(epoch)) {
@@ -157,7 +157,7 @@ void measure_waits(const UserTimeline& user, ServiceMeasures& measures) {
     if (!is_measured(user, row.time) || !entitled.contains(epoch)) continue;
     const Epoch end_epoch = entitled.find_next_span(epoch)->end;
     if (const auto wait = find_time_to_service(user, row.time, 1, end_epoch)) {
-      measures.best_effort_waits.push_back(std::min(*wait, get_epoch_start(end_epoch) - row.time));
+      measures.best_effort_waits.add_sample(std::min(*wait, get_epoch_start(end_epoch) - row.time));
     }
   }
 }
@@ -189,7 +189,7 @@ void measure_storms(const UserTimeline& user, const std::vector<LinkDrop>& drops
       StormMeasures& storm = measures.storms[{false, drop.access_node, drop.time}];
       ++storm.user_count;
       if (const auto time = find_recovery_time(user, drop.time)) {
-        storm.recovery_times.push_back(*time);
+        storm.recovery_times.add_sample(*time);
         const Time deadline = get_epoch_start(get_epoch(drop.time) + max_storm_lost_epochs);
         storm.late_user_count += *time > deadline - drop.time;
       }
@@ -343,19 +343,19 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
     StormMeasures& total = storms[storm];
     total.user_count += part.user_count;
     total.late_user_count += part.late_user_count;
-    merge_samples(part.recovery_times, total.recovery_times);
+    total.recovery_times.merge_histogram(part.recovery_times);
   }
   merge_samples(other.user_rates_bps, user_rates_bps);
-  merge_samples(other.answer_times, answer_times);
-  merge_samples(other.repeat_answer_times, repeat_answer_times);
+  answer_times.merge_histogram(other.answer_times);
+  repeat_answer_times.merge_histogram(other.repeat_answer_times);
   max_requests_per_answer = std::max(max_requests_per_answer, other.max_requests_per_answer);
   merge_counts(other.lost_epochs_by_cause, lost_epochs_by_cause);
-  for (const auto& [key, times] : other.restore_times) merge_samples(times, restore_times[key]);
+  for (const auto& [key, times] : other.restore_times) restore_times[key].merge_histogram(times);
   for (const auto& [key, times] : other.unplanned_restore_times) {
-    merge_samples(times, unplanned_restore_times[key]);
+    unplanned_restore_times[key].merge_histogram(times);
   }
   drops_without_alternative += other.drops_without_alternative;
-  merge_samples(other.best_effort_waits, best_effort_waits);
+  best_effort_waits.merge_histogram(other.best_effort_waits);
   unserved_users_at_end += other.unserved_users_at_end;
   admitted_epochs += other.admitted_epochs;
   added_links += other.added_links;

@@ -7,6 +7,7 @@
 #include <map>
 #include <vector>
 
+#include "checker/duration_histogram.hpp"
 #include "checker/link_events.hpp"
 #include "checker/outages.hpp"
 #include "checker/user_timeline.hpp"
@@ -61,7 +62,7 @@ struct StormMeasures {
   /// Users who lost more than two epochs to a failure, or still held the link at a setting.
   std::uint64_t late_user_count = 0;
   /// For a failure. `infinite_time` stands for a user who never recovered.
-  std::vector<Duration> recovery_times;
+  DurationHistogram recovery_times;
 };
 
 struct RegionMeasures {
@@ -84,16 +85,16 @@ struct ServiceMeasures {
 
   std::vector<PopulationMeasures> populations;
   std::vector<RegionMeasures> regions;
-  std::vector<Duration> answer_times;
-  std::vector<Duration> repeat_answer_times;
+  DurationHistogram answer_times;
+  DurationHistogram repeat_answer_times;
   std::uint32_t max_requests_per_answer = 0;
 
   std::map<OutageCause, std::uint64_t> lost_epochs_by_cause;
   /// `infinite_time` stands for a user who never recovered.
-  std::map<std::pair<TrafficClass, DropKind>, std::vector<Duration>> restore_times;
-  std::map<std::pair<TrafficClass, DropCause>, std::vector<Duration>> unplanned_restore_times;
+  std::map<std::pair<TrafficClass, DropKind>, DurationHistogram> restore_times;
+  std::map<std::pair<TrafficClass, DropCause>, DurationHistogram> unplanned_restore_times;
   std::uint64_t drops_without_alternative = 0;
-  std::vector<Duration> best_effort_waits;
+  DurationHistogram best_effort_waits;
   std::map<Storm, StormMeasures> storms;
   /// Excludes suspended minimums, which `check_spare_capacity` evaluates.
   std::uint64_t unserved_users_at_end = 0;
