@@ -28,7 +28,7 @@ bool Ephemeris::Probe::may_rise_on(const Vec3& point) const {
 }
 
 Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
-    : network_(network), tracks_(network.satellites.size()) {
+    : network_(network), epochs_(epochs), tracks_(network.satellites.size()) {
   const Epoch probe_epochs =
       (epochs.get_length() / segment_epochs / max_probes_per_satellite + 1) * segment_epochs;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
@@ -40,12 +40,14 @@ Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
 }
 
 std::vector<EpochSpan> Ephemeris::find_nearby_segments(AccessNodeId satellite, const Vec3& point,
+                                                       EpochSpan epochs,
                                                        std::size_t max_count) const {
   std::vector<EpochSpan> segments;
   for (const Probe& probe : tracks_[to_index(satellite)].probes) {
-    if (!probe.may_rise_on(point)) continue;
+    if (probe.epochs.clip_to(epochs).is_empty() || !probe.may_rise_on(point)) continue;
     for (Epoch start = probe.epochs.start; start < probe.epochs.end; start += segment_epochs) {
       const EpochSpan segment = probe.epochs.clip_to({start, start + segment_epochs});
+      if (segment.clip_to(epochs).is_empty()) continue;
       if (segment != probe.epochs && !Probe(network_, satellite, segment).may_rise_on(point))
         continue;
       segments.push_back(segment);
@@ -73,9 +75,9 @@ std::shared_ptr<const Ephemeris::Frames> Ephemeris::get_frames(AccessNodeId sate
   return frames;
 }
 
-void Ephemeris::visit_nearby_frames(AccessNodeId satellite, const Vec3& point,
+void Ephemeris::visit_nearby_frames(AccessNodeId satellite, const Vec3& point, EpochSpan epochs,
                                     const std::function<void(const Frames&)>& visit) const {
-  for (const EpochSpan segment : find_nearby_segments(satellite, point, SIZE_MAX)) {
+  for (const EpochSpan segment : find_nearby_segments(satellite, point, epochs, SIZE_MAX)) {
     visit(*get_frames(satellite, segment));
   }
 }
@@ -93,7 +95,8 @@ std::vector<AccessNodeId> Ephemeris::find_candidate_satellites(const Vec3& point
   std::vector<AccessNodeId> satellites;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
     const auto satellite = to_id<AccessNodeId>(index);
-    if (!find_nearby_segments(satellite, point, 1).empty()) satellites.push_back(satellite);
+    if (!find_nearby_segments(satellite, point, epochs_, 1).empty())
+      satellites.push_back(satellite);
   }
   return satellites;
 }

@@ -22,9 +22,10 @@ class Ephemeris {
 
   Ephemeris(const Network& network, EpochSpan epochs);
 
-  /// Calls `visit` for segments of the satellite's track, in order, that include every epoch in
-  /// which it is above the mask at `point`.
-  void visit_nearby_frames(AccessNodeId satellite, const Vec3& point,
+  /// Calls `visit` for segments of the satellite's track, in order, that include every one of
+  /// `epochs`
+  /// in which it is above the mask at `point`.
+  void visit_nearby_frames(AccessNodeId satellite, const Vec3& point, EpochSpan epochs,
                            const std::function<void(const Frames&)>& visit) const;
   /// Returns a superset of the satellites that rise on `tile` during the run, ascending.
   const std::vector<AccessNodeId>& get_candidate_satellites(TileId tile) const;
@@ -47,11 +48,12 @@ class Ephemeris {
 
   /// Returns the segments in which `satellite` can be above the mask, at most `max_count`.
   std::vector<EpochSpan> find_nearby_segments(AccessNodeId satellite, const Vec3& point,
-                                              std::size_t max_count) const;
+                                              EpochSpan epochs, std::size_t max_count) const;
   std::shared_ptr<const Frames> get_frames(AccessNodeId satellite, EpochSpan segment) const;
   std::vector<AccessNodeId> find_candidate_satellites(const Vec3& point) const;
 
   const Network& network_;
+  EpochSpan epochs_;
   std::vector<Track> tracks_;
   mutable std::atomic<std::size_t> cached_segment_count_ = 0;
   mutable std::mutex candidates_mutex_;

@@ -16,6 +16,17 @@ namespace {
 /// Bounds the temporary files, which hold the rows of these hosts. All threads share their users.
 constexpr std::size_t max_loaded_hosts = 8;
 
+/// The users of a town alternate between its tiles, and in a long run `Visibility` holds only one.
+std::vector<std::pair<TileId, UserId>> sort_by_tile(const RunContext& context, UserSpan users) {
+  std::vector<std::pair<TileId, UserId>> sorted;
+  for (std::uint32_t index = users.start; index < users.end; ++index) {
+    const auto id = to_id<UserId>(index);
+    sorted.emplace_back(get_tile(context.world.get_position(id, context.epochs.start)), id);
+  }
+  std::ranges::sort(sorted);
+  return sorted;
+}
+
 /// Analyzes the users in batches, then applies the checks that compare users.
 class RunAnalysis {
  public:
@@ -68,8 +79,7 @@ class RunAnalysis {
     ServiceMeasures service(context_);
     ViolationLog violations;
     MinimumEvidence evidence;
-    for (std::uint32_t index = users.start; index < users.end; ++index) {
-      const auto id = to_id<UserId>(index);
+    for (const auto& [tile, id] : sort_by_tile(context_, users)) {
       const UserTimeline user(context_, visibility, id, cursor.read_user_records(id));
       const std::vector<LinkDrop> drops = find_link_drops(user);
       check_grants(user, control_plane_.terms, violations);

@@ -41,7 +41,7 @@ class UserChannel {
         visit_cell_coverage(context_.network.get_cell(node), epochs, segment.fade, visit);
         continue;
       }
-      for (const CoveredSpan& span : visibility_.get_covered_spans(segment.tile, node)) {
+      for (const CoveredSpan& span : visibility_.get_covered_spans(segment, node)) {
         visit_beam_coverage(span, span.epochs.clip_to(epochs), segment.fade, sufficient_cqi, visit);
       }
     }

@@ -2,15 +2,16 @@
 
 #include <bit>
 
+#include "checker/node_windows.hpp"
+
 namespace skylease::checker {
 namespace {
 
 /// 4 MiB of signal-to-noise ratios.
 constexpr std::size_t max_cached_epoch_count = 1 << 19;
 
-void append_covered_spans(const Ephemeris::Frames& frames, const Vec3& point,
+void append_covered_spans(const Ephemeris::Frames& frames, EpochSpan epochs, const Vec3& point,
                           std::vector<CoveredSpan>& spans) {
-  const EpochSpan epochs = frames.get_epochs();
   for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
     const std::optional<SatelliteFrame>& frame = frames[epoch];
     if (!frame || !is_above_mask(*frame, point)) continue;
@@ -56,20 +57,28 @@ void Visibility::evict_other_tiles() {
   cached_epoch_count_ = 0;
 }
 
-const std::vector<CoveredSpan>& Visibility::get_covered_spans(TileId tile, AccessNodeId satellite) {
-  const auto [entry, inserted] = tiles_[tile].covered_spans.try_emplace(satellite);
-  if (inserted) {
-    const Vec3 centre = get_tile_centre(tile);
-    std::vector<CoveredSpan>& spans = entry->second;
-    context_.ephemeris.visit_nearby_frames(satellite, centre, [&](const Ephemeris::Frames& frames) {
-      append_covered_spans(frames, centre, spans);
-    });
-    for (CoveredSpan& span : spans) {
-      span.snr_db.shrink_to_fit();
-      cached_epoch_count_ += span.snr_db.size();
-    }
+const std::vector<CoveredSpan>& Visibility::get_covered_spans(const PathSegment& segment,
+                                                              AccessNodeId satellite) {
+  Coverage& coverage = tiles_[segment.tile].coverage[satellite];
+  if (coverage.known_epochs.contains_span(segment.epochs)) return coverage.spans;
+  const EpochSpan windows = {get_window(segment.epochs.start).start,
+                             get_window(segment.epochs.end - 1).end};
+  const EpochSet needed = path_.is_fixed() ? context_.epochs : windows;
+  const Vec3 centre = get_tile_centre(segment.tile);
+  std::vector<CoveredSpan> spans;
+  for (const EpochSpan epochs : needed - coverage.known_epochs) {
+    context_.ephemeris.visit_nearby_frames(
+        satellite, centre, epochs, [&](const Ephemeris::Frames& frames) {
+          append_covered_spans(frames, epochs.clip_to(frames.get_epochs()), centre, spans);
+        });
   }
-  return entry->second;
+  for (CoveredSpan& span : spans) {
+    span.snr_db.shrink_to_fit();
+    cached_epoch_count_ += span.snr_db.size();
+    coverage.spans.push_back(std::move(span));
+  }
+  coverage.known_epochs |= needed;
+  return coverage.spans;
 }
 
 const std::vector<AccessNodeId>& Visibility::get_candidates(TileId tile) {

@@ -43,15 +43,22 @@ class Visibility {
 
   /// The result is valid until the next call for another vehicle.
   const VehiclePath& get_path(UserId user, const UserProfile& profile);
-  const std::vector<CoveredSpan>& get_covered_spans(TileId tile, AccessNodeId satellite);
+  /// Returns the coverage of the tile of `segment` during at least its epochs.
+  const std::vector<CoveredSpan>& get_covered_spans(const PathSegment& segment,
+                                                    AccessNodeId satellite);
   /// Returns a superset of the access nodes that cover any user in `tile` during the run.
   const std::vector<AccessNodeId>& get_candidates(TileId tile);
 
  private:
+  struct Coverage {
+    EpochSet known_epochs;
+    std::vector<CoveredSpan> spans;
+  };
+
   struct TileEntry {
     std::optional<EpochSet> fade_epochs;
     std::optional<std::vector<AccessNodeId>> candidates;
-    std::map<AccessNodeId, std::vector<CoveredSpan>> covered_spans;
+    std::map<AccessNodeId, Coverage> coverage;
   };
 
   const EpochSet& get_fade_epochs(TileId tile);

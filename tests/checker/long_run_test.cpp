@@ -125,7 +125,7 @@ TEST_F(LongRunTest, EphemerisHasEveryEpochAboveTheMask) {
     if (is_above_mask(compute_frame(epoch), point)) expected.add_span({epoch, epoch + 1});
   }
   EpochSet visible;
-  Ephemeris(network, epochs).visit_nearby_frames(satellite, point, [&](const auto& frames) {
+  Ephemeris(network, epochs).visit_nearby_frames(satellite, point, epochs, [&](const auto& frames) {
     for (Epoch epoch = frames.get_epochs().start; epoch < frames.get_epochs().end; ++epoch) {
       if (is_above_mask(frames[epoch].value(), point)) visible.add_span({epoch, epoch + 1});
     }
