@@ -23,6 +23,13 @@ CLI::Option* add_host_options(CLI::App& command, runtime::HostOptions& options) 
       ->check(CLI::Range(1, 65'535))
       ->capture_default_str()
       ->needs(host);
+  command
+      .add_option("--bundle-bytes", options.bundle_bytes,
+                  "Largest bundle of datagrams between machines, if the MTU allows; 0 for none")
+      ->check(CLI::Range(runtime::max_datagram_bytes, runtime::max_bundle_bytes) |
+              CLI::IsMember({0}))
+      ->capture_default_str()
+      ->needs(host);
   return host;
 }
 

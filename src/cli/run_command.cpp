@@ -8,7 +8,6 @@
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
 #include "cli/seed_option.hpp"
-#include "runtime/bundle.hpp"
 
 namespace skylease {
 namespace {
@@ -79,12 +78,6 @@ void add_run_command(CLI::App& app, ExitStatus& exit_status) {
       ->add_flag("--collect", arguments->launch.host.collects_history,
                  "On all hosts: send the results to the first host, which checks them")
       ->needs("--host");
-  command
-      ->add_option("--bundle-bytes", arguments->launch.host.bundle_bytes,
-                   "On all hosts: bundle datagrams between machines into packets of this size")
-      ->check(CLI::Range(runtime::max_datagram_bytes, runtime::max_bundle_bytes))
-      ->needs("--host")
-      ->excludes("--prepare-only");
   command->callback([arguments, &exit_status] {
     if (arguments->scenario_path.empty()) arguments->scenario_path = find_demo_scenario();
     if (arguments->launch.options.output_directory.empty()) {

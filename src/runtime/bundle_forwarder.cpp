@@ -5,9 +5,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "runtime/bundle.hpp"
-#include "runtime/datagram.hpp"
-
 namespace skylease::runtime {
 namespace {
 
@@ -19,13 +16,12 @@ constexpr int forwarder_niceness = -10;
 /// The incomplete bundle of each next hop.
 class OpenBundles {
  public:
-  OpenBundles(FileDescriptor output, std::size_t max_bytes)
-      : socket_(std::move(output)), max_bytes_(max_bytes) {}
+  explicit OpenBundles(FileDescriptor output) : socket_(std::move(output)) {}
 
-  void add_entry(Endpoint next_hop, const BundleEntry& entry) {
-    OpenBundle& bundle = bundles_[{next_hop.ipv4_address, next_hop.port}];
-    if (!fits_bundle(entry, bundle.packet.bytes, max_bytes_)) send_bundle(bundle);
-    bundle.packet.destination = next_hop;
+  void add_entry(const BundleRoute& route, const BundleEntry& entry) {
+    OpenBundle& bundle = bundles_[{route.next_hop.ipv4_address, route.next_hop.port}];
+    if (!fits_bundle(entry, bundle.packet.bytes, route.max_packet_bytes)) send_bundle(bundle);
+    bundle.packet.destination = route.next_hop;
     append_bundle_entry(entry, bundle.packet.bytes);
     ++bundle.entry_count;
   }
@@ -55,12 +51,11 @@ class OpenBundles {
   }
 
   UdpSocket socket_;
-  std::size_t max_bytes_;
   boost::unordered_flat_map<std::pair<std::uint32_t, std::uint16_t>, OpenBundle> bundles_;
 };
 
 void forward_bundles(const std::stop_token& stop, UdpSocket input, OpenBundles bundles,
-                     const BundleForwarder::RouteFunction& find_next_hop) {
+                     const BundleForwarder::RouteFunction& find_route) {
   // Fails without the privilege, which only costs latency under load.
   ::setpriority(PRIO_PROCESS, ::gettid(), forwarder_niceness);
   while (!stop.stop_requested()) {
@@ -72,9 +67,8 @@ void forward_bundles(const std::stop_token& stop, UdpSocket input, OpenBundles b
       const UdpSocket::Batch batch = input.receive_batch();
       for (const std::string_view packet : batch) {
         visit_bundle_entries(packet, [&](const BundleEntry& entry) {
-          const std::optional<Endpoint> next_hop = find_next_hop(entry.destination);
-          if (next_hop && entry.bytes.size() <= max_datagram_bytes)
-            bundles.add_entry(*next_hop, entry);
+          const std::optional<BundleRoute> route = find_route(entry.destination);
+          if (route && entry.bytes.size() <= max_datagram_bytes) bundles.add_entry(*route, entry);
         });
       }
       may_have_more = batch.size() == UdpSocket::batch_size;
@@ -87,8 +81,8 @@ void forward_bundles(const std::stop_token& stop, UdpSocket input, OpenBundles b
 }  // namespace
 
 BundleForwarder::BundleForwarder(FileDescriptor input, FileDescriptor output,
-                                 std::size_t max_packet_bytes, RouteFunction find_next_hop)
+                                 RouteFunction find_route)
     : thread_(forward_bundles, UdpSocket(std::move(input), max_bundle_bytes),
-              OpenBundles(std::move(output), max_packet_bytes), std::move(find_next_hop)) {}
+              OpenBundles(std::move(output)), std::move(find_route)) {}
 
 }  // namespace skylease::runtime

@@ -5,20 +5,23 @@
 #include <optional>
 #include <thread>
 
-#include "runtime/udp_socket.hpp"
+#include "runtime/bundle.hpp"
 
 namespace skylease::runtime {
+
+struct BundleRoute {
+  Endpoint next_hop;
+  std::size_t max_packet_bytes = max_datagram_bytes;  ///< A node accepts no more than the default.
+};
 
 /// A thread that receives bundles and regroups their entries by next hop, once per millisecond. It
 /// holds no keys: datagrams stay authenticated between their nodes.
 class BundleForwarder {
  public:
   /// Returns nothing for a destination that the forwarder must not send to.
-  using RouteFunction = std::function<std::optional<Endpoint>(Endpoint destination)>;
+  using RouteFunction = std::function<std::optional<BundleRoute>(Endpoint destination)>;
 
-  /// Sends packets of at most `max_packet_bytes`, which is at least `max_datagram_bytes`.
-  BundleForwarder(FileDescriptor input, FileDescriptor output, std::size_t max_packet_bytes,
-                  RouteFunction find_next_hop);
+  BundleForwarder(FileDescriptor input, FileDescriptor output, RouteFunction find_route);
 
  private:
   std::jthread thread_;

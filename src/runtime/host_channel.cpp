@@ -13,13 +13,15 @@ constexpr Duration max_round_trip = 2s;
 }  // namespace
 
 HostChannel::HostChannel(asio::io_context& io, const RunClock& clock, const FileDescriptor& socket,
-                         std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key)
+                         std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key,
+                         HostBundling* bundling)
     : clock_(clock),
       socket_(io, asio::ip::udp::v4(),
               check_system_call(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0), "fcntl")),
       endpoints_(std::move(endpoints)),
       own_index_(own_index),
       key_(derive_key(run_key, "launchers")),
+      bundling_(bundling),
       receive_buffer_(max_udp_payload_bytes),
       clock_samples_(endpoints_.size()),
       probe_timer_(io, clock, [this] { return send_clock_probes(); }) {
@@ -34,15 +36,22 @@ void HostChannel::send_observation(std::size_t host_index, const wire::Observati
   send_message(host_index, std::move(message));
 }
 
-void HostChannel::send_message(std::size_t host_index, wire::HostMessage message) {
+std::string HostChannel::seal_message(wire::HostMessage message) const {
   message.set_version(message_version);
   message.set_sender_host_index(own_index_);
   std::string bytes = message.SerializeAsString();
   append_tag(key_, bytes);
-  const Endpoint endpoint = endpoints_[host_index];
+  return bytes;
+}
+
+void HostChannel::send_message(std::size_t host_index, wire::HostMessage message) {
+  send_packet({endpoints_[host_index], seal_message(std::move(message))});
+}
+
+void HostChannel::send_packet(const OutgoingDatagram& packet) {
+  const auto [ipv4_address, port] = packet.destination;
   std::error_code error;  // An error is a loss; senders retry.
-  socket_.send_to(asio::buffer(bytes), {asio::ip::address_v4(endpoint.ipv4_address), endpoint.port},
-                  0, error);
+  socket_.send_to(asio::buffer(packet.bytes), {asio::ip::address_v4(ipv4_address), port}, 0, error);
 }
 
 void HostChannel::receive_messages() {
@@ -67,10 +76,36 @@ void HostChannel::handle_datagram(std::string_view bytes) {
     handler_(sender, message.observation());
   } else if (!message.clock_probe().has_response_us()) {
     message.mutable_clock_probe()->set_response_us(now.count());
+    message.mutable_clock_probe()->set_accepts_bundles(bundling_ != nullptr);
     send_message(sender, std::move(message));
   } else {
     add_clock_sample(sender, message.clock_probe());
+    if (bundling_) update_bundle_size(sender, message.clock_probe());
   }
+}
+
+void HostChannel::update_bundle_size(std::size_t host_index, const wire::ClockProbe& response) {
+  const Endpoint launcher = endpoints_[host_index];
+  if (!response.accepts_bundles()) return bundling_->reset_size(launcher.ipv4_address);
+  if (response.bundle_bytes() > 0) {
+    return bundling_->confirm_size(launcher.ipv4_address, response.bundle_bytes());
+  }
+  for (const std::size_t size : bundling_->list_probe_sizes(launcher.ipv4_address)) {
+    wire::HostMessage message = make_clock_probe();
+    message.mutable_clock_probe()->set_bundle_bytes(size);
+    send_packet(bundling_->make_probe({launcher, seal_message(std::move(message))}, size));
+  }
+}
+
+std::size_t HostChannel::get_bundle_bytes(std::size_t host_index) const {
+  return bundling_ ? bundling_->get_confirmed_size(endpoints_[host_index].ipv4_address) : 0;
+}
+
+wire::HostMessage HostChannel::make_clock_probe() const {
+  wire::HostMessage message;
+  message.mutable_clock_probe()->set_request_us(
+      clock_.to_instant(clock_.get_time()).time_since_epoch().count());
+  return message;
 }
 
 /// Keeps the sample with the shortest round trip until a later one contradicts it.
@@ -99,11 +134,7 @@ Time HostChannel::send_clock_probes() {
   for (std::size_t host_index = 0; host_index < endpoints_.size(); ++host_index) {
     const bool is_due =
         host_index == 0 || host_index == probed_index_ || !clock_samples_[host_index];
-    if (host_index == own_index_ || !is_due) continue;
-    wire::HostMessage message;
-    message.mutable_clock_probe()->set_request_us(
-        clock_.to_instant(clock_.get_time()).time_since_epoch().count());
-    send_message(host_index, std::move(message));
+    if (host_index != own_index_ && is_due) send_message(host_index, make_clock_probe());
   }
   return clock_.get_time() + probe_interval;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/event_sources.hpp"
+#include "runtime/host_bundling.hpp"
 #include "runtime/keys.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/udp_socket.hpp"
@@ -24,15 +25,19 @@ class HostChannel {
  public:
   using ObservationHandler = std::function<void(std::size_t host_index, const wire::Observation&)>;
 
-  /// `endpoints` has one entry per host. `socket` is bound to the entry `own_index`.
+  /// `endpoints` has one entry per host. `socket` is bound to the entry `own_index`. The channel
+  /// probes the bundle sizes for `bundling`, unless that is null.
   HostChannel(asio::io_context& io, const RunClock& clock, const FileDescriptor& socket,
-              std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key);
+              std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key,
+              HostBundling* bundling);
 
   void set_observation_handler(ObservationHandler handler) { handler_ = std::move(handler); }
   void send_observation(std::size_t host_index, const wire::Observation& observation);
 
   /// Returns nothing if the host never answered.
   std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
+  /// Returns 0 if the datagrams to that host are not bundled.
+  std::size_t get_bundle_bytes(std::size_t host_index) const;
 
  private:
   struct ClockSample {
@@ -41,7 +46,11 @@ class HostChannel {
   };
 
   void add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe);
+  void update_bundle_size(std::size_t host_index, const wire::ClockProbe& response);
+  wire::HostMessage make_clock_probe() const;
+  std::string seal_message(wire::HostMessage message) const;
   void send_message(std::size_t host_index, wire::HostMessage message);
+  void send_packet(const OutgoingDatagram& packet);
   void receive_messages();
   void handle_datagram(std::string_view bytes);
   Time send_clock_probes();
@@ -51,6 +60,7 @@ class HostChannel {
   std::vector<Endpoint> endpoints_;
   std::size_t own_index_;
   Key key_;
+  HostBundling* bundling_;
   ObservationHandler handler_;
   std::vector<char> receive_buffer_;
   std::vector<std::optional<ClockSample>> clock_samples_;

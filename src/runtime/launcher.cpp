@@ -196,7 +196,8 @@ void Launcher::write_metrics() const {
     if (const std::optional<ClockEstimate>& estimate = host_channel_->get_clock_estimate(index)) {
       metrics["hosts"][deployment_.scenario.hosts[index].name] = {
           {"clock_offset_ms", estimate->offset / 1.0ms},
-          {"round_trip_ms", estimate->round_trip / 1.0ms}};
+          {"round_trip_ms", estimate->round_trip / 1.0ms},
+          {"bundle_bytes", host_channel_->get_bundle_bytes(index)}};
     }
   }
   history::write_file(directory_.get_metrics_path(), metrics.dump(2) + "\n");

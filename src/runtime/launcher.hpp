@@ -10,6 +10,7 @@
 
 #include "deployment/deployment.hpp"
 #include "history/run_summary.hpp"
+#include "runtime/bundle.hpp"
 #include "runtime/retention.hpp"
 
 namespace skylease::runtime {
@@ -23,10 +24,8 @@ struct HostOptions {
   UtcTime start_time{};  ///< The wall-clock instant of time 0.
   std::filesystem::path key_file;
   std::uint16_t base_port = 10'000;
-  /// The size of the packets that datagrams between machines are bundled into, or 0. Bundling
-  /// multiplies the datagram rate that a network carries. It is off because it adds up to 2 ms per
-  /// hop; turn it on above about 50,000 datagrams/s per machine. See journal/scaling.md.
-  std::size_t bundle_bytes = 0;
+  /// The largest packet that datagrams between machines are bundled into. 0 disables bundling.
+  std::size_t bundle_bytes = max_bundle_bytes;
   bool collects_history = false;  ///< After the run, all hosts send their results to the first.
 };
 

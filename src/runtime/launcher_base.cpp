@@ -32,11 +32,11 @@ LauncherBase::LauncherBase(const Deployment& deployment, const LaunchOptions& op
                           : RunClock::from_current_time(-load_timeout)),
       supervisor_(io_, deployment.network, directory_, std::move(setup_.sockets),
                   options.cpu_group_size),
-      host_channel_(setup_.host
-                        ? std::make_unique<HostChannel>(io_, clock_, setup_.host->launcher_socket,
-                                                        setup_.host->launcher_endpoints,
-                                                        setup_.host->host_index, setup_.run_key)
-                        : nullptr),
+      host_channel_(setup_.host ? std::make_unique<HostChannel>(
+                                      io_, clock_, setup_.host->launcher_socket,
+                                      setup_.host->launcher_endpoints, setup_.host->host_index,
+                                      setup_.run_key, setup_.host->bundling.get())
+                                : nullptr),
       observer_(io_, clock_, deployment, supervisor_, host_channel_.get(), journal_),
       schedule_(deployment, observer_),
       executor_(clock_, schedule_, observer_, supervisor_, directory_, journal_),

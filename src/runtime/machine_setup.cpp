@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <asio/ip/udp.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <fstream>
 
 #include "core/errors.hpp"
@@ -114,33 +113,18 @@ EndpointMap set_up_loopback(const Deployment& deployment, MachineSetup& setup) {
   return endpoints;
 }
 
-/// Outbound bundles go only to the hosts of the run, and inbound ones only to this host's nodes.
-void start_forwarders(const HostOptions& options, const SocketMap& sockets, HostSetup& host) {
-  const std::uint32_t own_address = host.launcher_endpoints[host.host_index].ipv4_address;
-  if (options.base_port < 2) {
-    throw InputError("--base-port 1: --bundle-bytes needs the port below it");
+/// A machine without bundling still exchanges datagrams with all others, so no failure is fatal.
+void start_bundling(std::size_t max_bytes, std::size_t node_count, HostSetup& host) {
+  const Endpoint launcher = host.launcher_endpoints[host.host_index];
+  const bool shares_address = std::ranges::count(host.launcher_endpoints, launcher.ipv4_address,
+                                                 &Endpoint::ipv4_address) > 1;
+  if (max_bytes == 0 || shares_address || launcher.port == 1) return;
+  try {
+    host.bundling = std::make_unique<HostBundling>(launcher, host.launcher_endpoints, max_bytes);
+    host.bundling->set_node_count(node_count);
+  } catch (const InputError& error) {
+    print_line(fmt::format("warning: datagrams are not bundled: {}", error.what()));
   }
-  const auto bundle_port = static_cast<std::uint16_t>(options.base_port - 1);
-  boost::unordered_flat_set<std::uint16_t> ports;
-  for (const auto& [node, socket] : sockets) ports.insert(get_local_endpoint(socket).port);
-  host.forwarders.emplace_back(bind_udp_socket({own_address, bundle_port}),
-                               bind_udp_socket({own_address, 0}), max_datagram_bytes,
-                               [=](Endpoint destination) {
-                                 const bool is_local = destination.ipv4_address == own_address &&
-                                                       ports.contains(destination.port);
-                                 return is_local ? std::optional(destination) : std::nullopt;
-                               });
-
-  boost::unordered_flat_set<std::uint32_t> addresses;
-  for (const Endpoint endpoint : host.launcher_endpoints) addresses.insert(endpoint.ipv4_address);
-  FileDescriptor input = bind_udp_socket({INADDR_LOOPBACK, 0});
-  host.forwarder_port = get_local_endpoint(input).port;
-  host.forwarders.emplace_back(
-      std::move(input), bind_udp_socket({own_address, 0}), options.bundle_bytes,
-      [=](Endpoint destination) {
-        const Endpoint next_hop{destination.ipv4_address, bundle_port};
-        return addresses.contains(next_hop.ipv4_address) ? std::optional(next_hop) : std::nullopt;
-      });
 }
 
 EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& options,
@@ -167,9 +151,8 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   host.launcher_socket = bind_udp_socket(host.launcher_endpoints[host.host_index]);
   setup.sockets = bind_node_sockets(nodes, endpoints, setup);
   warn_about_colocated_replicas(deployment, host.host_index);
+  start_bundling(options.host->bundle_bytes, nodes.size(), host);
   if (options.state) return endpoints;
-
-  if (options.host->bundle_bytes > 0) start_forwarders(*options.host, setup.sockets, host);
 
   host.history = read_launcher_journal(directory.get_cluster_path());
   const bool is_rejoining = host.history.run_identity == run_identity &&
@@ -230,6 +213,8 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
   }
   SocketMap sockets = bind_node_sockets(local_nodes, added, setup);
   setup.endpoints.merge(added);
+  if (setup.host && setup.host->bundling)
+    setup.host->bundling->set_node_count(setup.local_node_count);
   return sockets;
 }
 
@@ -238,7 +223,8 @@ void write_peer_files(const Deployment& deployment, const LaunchOptions& options
   const ClusterDirectory directory(options.output_directory);
   wire::ClusterConfig config =
       make_cluster_config(options.policy, deployment.scenario.tunables, setup.endpoints);
-  if (setup.host) config.set_forwarder_port(setup.host->forwarder_port);
+  if (setup.host && setup.host->bundling)
+    config.set_forwarder_port(setup.host->bundling->get_outbound_port());
   directory.write_config(std::move(config));
   for (const NodeAddress node : local_nodes) {
     directory.write_credential(node, derive_credential(setup.run_key, node, deployment.nodes));

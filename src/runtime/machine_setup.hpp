@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/bundle_forwarder.hpp"
+#include "runtime/host_bundling.hpp"
 #include "runtime/keys.hpp"
 #include "runtime/launcher.hpp"
 #include "runtime/launcher_journal.hpp"
@@ -18,8 +18,7 @@ struct HostSetup {
   FileDescriptor launcher_socket;
   std::unique_ptr<LauncherJournal> journal;
   LauncherHistory history;
-  std::vector<BundleForwarder> forwarders;
-  std::uint16_t forwarder_port = 0;
+  std::unique_ptr<HostBundling> bundling;  ///< Null if all datagrams go directly.
 };
 
 struct MachineSetup {

@@ -91,10 +91,13 @@ def test_hosts_agree_on_selectors_and_rejoin(program, run_skylease, make_argumen
 
 
 def test_first_host_collects_and_checks(program, run_skylease, make_arguments, tmp_path):
-    options = ["--collect", "--bundle-bytes", "1472"]
+    options = {"edge": [], "a": [], "b": ["--bundle-bytes", "1472"], "c": ["--bundle-bytes", "0"]}
     with contextlib.ExitStack() as stack:
-        launchers = [stack.enter_context(start_process(program, *make_arguments(name), *options))
-                     for name in HOST_NAMES]
+        launchers = [
+            stack.enter_context(
+                start_process(program, *make_arguments(name), "--collect", *options[name]))
+            for name in HOST_NAMES
+        ]
         for launcher in launchers[1:]:
             read_until(launcher, "corrected the clock by")
             assert launcher.wait(TIMEOUT_S) == 0, launcher.stdout.read()
@@ -112,6 +115,14 @@ def test_first_host_collects_and_checks(program, run_skylease, make_arguments, t
     assert report["process_count"] == sum(summary["process_count"] for summary in summaries)
     assert report["clock_error_ms"] == max(summary["clock_error_ms"] for summary in summaries) > 0
     assert "controller:" in run_skylease("export", tmp_path / "edge", "faults").stdout
+
+    def read_bundle_sizes(name):
+        hosts = json.loads((tmp_path / name / "metrics.json").read_text())["hosts"]
+        return [hosts[peer]["bundle_bytes"] for peer in HOST_NAMES]
+
+    assert read_bundle_sizes("edge") == [0, 59_000, 59_000, 0]
+    assert read_bundle_sizes("b") == [1472, 1472, 0, 0]
+    assert read_bundle_sizes("c") == [0, 0, 0, 0]
 
 
 def test_bad_host_options_are_named(run_skylease, make_arguments, tmp_path):

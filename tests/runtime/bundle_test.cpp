@@ -36,8 +36,9 @@ TEST(BundleForwarder, KeepsOrderAndPacketSizeAndDropsEntriesWithoutARoute) {
   UdpSocket receiver(bind_socket(allowed), max_bundle_bytes);
   UdpSocket sender(bind_socket(forbidden));
   const BundleForwarder forwarder(
-      bind_socket(input), bind_socket(output), max_datagram_bytes, [=](Endpoint destination) {
-        return destination.port == allowed.port ? std::optional(destination) : std::nullopt;
+      bind_socket(input), bind_socket(output), [=](Endpoint destination) {
+        return destination.port == allowed.port ? std::optional(BundleRoute{destination})
+                                                : std::nullopt;
       });
 
   std::vector<std::string> expected{std::string(max_datagram_bytes, 'x')};
