@@ -10,6 +10,7 @@ using scheduler::UserPhase;
 constexpr Epoch min_rate_answer_delay_epochs = 4;
 /// A transferred user keeps its leases this long, so that the new region's begin before they end.
 constexpr Epoch departure_epochs = 30;
+constexpr std::size_t prefetch_distance = 3;
 constexpr double min_retry_after_ms = 5'000;
 constexpr double max_retry_after_ms = 20'000;
 
@@ -34,14 +35,19 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
 }
 
 void AdmissionService::process_queues(Time deadline) {
-  while (has_queued_users() && environment_.get_time() < deadline) {
-    if (!unregistered_users_.empty()) {
-      register_load(unregistered_users_.front());
-      unregistered_users_.pop_front();
-    } else if (try_decide_admission(proposals_.get_proposal(waiting_newcomers_.front()))) {
-      waiting_newcomers_.pop_front();
-    }
+  while (has_queued_users() && environment_.get_time() < deadline) process_next_user();
+}
+
+void AdmissionService::process_next_user() {
+  if (!unregistered_users_.empty()) {
+    register_load(unregistered_users_.front());
+    return unregistered_users_.pop_front();
   }
+  if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
+    __builtin_prefetch(&proposals_.get_proposal(*later));
+  }
+  if (try_decide_admission(proposals_.get_proposal(newcomers_.get_next_user())))
+    newcomers_.pop_user();
 }
 
 void AdmissionService::register_load(UserId id) {
@@ -83,7 +89,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
     proposal.entry.terms = request.terms;
     proposal.entry.set_report(request.report);
     proposals_.hold_proposal(proposal);
-    waiting_newcomers_.push_back(user);
+    newcomers_.push_user(user, request.report.tile);
   }
 }
 

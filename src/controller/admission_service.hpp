@@ -4,6 +4,7 @@
 
 #include "controller/downlink_queue.hpp"
 #include "controller/load_registry.hpp"
+#include "controller/newcomer_queue.hpp"
 #include "controller/proposal_queue.hpp"
 #include "scheduler/planner.hpp"
 
@@ -20,9 +21,7 @@ class AdmissionService {
   /// Adds loaded users to the forecast, and then decides the queued newcomers, until `deadline`.
   /// Neither happens in a message handler, where a burst would delay Raft's acknowledgements.
   void process_queues(Time deadline);
-  bool has_queued_users() const {
-    return !unregistered_users_.empty() || !waiting_newcomers_.empty();
-  }
+  bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
 
   void handle_request(const AdmissionRequest& request, std::uint64_t version, AccessNodeId node);
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
@@ -44,6 +43,7 @@ class AdmissionService {
     std::uint32_t transfer_count = 0;
   };
 
+  void process_next_user();
   void register_load(UserId id);
   /// Returns false if the decision needs another call.
   bool try_decide_admission(Proposal& proposal);
@@ -60,7 +60,7 @@ class AdmissionService {
   Random random_;
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
-  std::deque<UserId> waiting_newcomers_;
+  NewcomerQueue newcomers_;
   std::deque<DelayedAnswer> delayed_answers_;
   std::deque<Departure> departures_;
 };

@@ -1,6 +1,7 @@
 // Tells other regions about the admitted load that can share a beam with theirs.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "controller/environment.hpp"

@@ -14,7 +14,8 @@ class DownlinkQueue {
 
   void add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id);
   void add_answer(AccessNodeId node, const Answer& answer);
-  void flush_messages(const std::function<void(AccessNodeId, const wire::Message&)>& send_message);
+  void flush_messages(Duration backlog,
+                      const std::function<void(AccessNodeId, const wire::Message&)>& send_message);
 
  private:
   struct Pending {

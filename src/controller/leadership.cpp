@@ -12,6 +12,8 @@ constexpr Duration slice_duration = 16ms;
 constexpr std::size_t entries_per_deadline_check = 1024;
 /// Raft sends one burst of entries per timer call, so a slice must not decide more than fit in it.
 constexpr Duration admission_slice_duration = 4ms;
+/// Twice what one core needs, because a repeated request costs more than a late repeat.
+constexpr Duration time_per_queued_user = 8us;
 constexpr Duration stall_threshold = 150ms;
 
 }  // namespace
@@ -118,12 +120,14 @@ void Leadership::handle_timer() {
   record_.compute_us += (environment_.get_time() - started).count();
   if (periodic) record_epoch();
 
-  if (users_loaded_) uplinks_.apply_early_batches(environment_.get_time() + slice_duration);
+  if (users_loaded_) uplinks_.process_queue(environment_.get_time() + admission_slice_duration);
   if (can_admit()) admissions_.process_queues(environment_.get_time() + admission_slice_duration);
   proposals_.flush_proposals();
-  downlinks_.flush_messages([&](AccessNodeId node, const wire::Message& message) {
-    if (const NodeSession* session = sessions_.find_session(node)) session->send_message(message);
-  });
+  downlinks_.flush_messages(estimate_backlog(),
+                            [&](AccessNodeId node, const wire::Message& message) {
+                              if (const NodeSession* session = sessions_.find_session(node))
+                                session->send_message(message);
+                            });
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   if (users_loaded_) advance_forecast(periodic);
   next_timer_ = std::min(std::max(started + get_tick_interval(), environment_.get_time()),
@@ -132,10 +136,15 @@ void Leadership::handle_timer() {
 
 Duration Leadership::get_tick_interval() const {
   const bool is_loading = users_loaded_
-                              ? uplinks_.has_early_batches()
+                              ? uplinks_.has_queued_batches()
                               : loaded_entry_count_ < environment_.ledger.get_entries().size();
   if (is_loading) return 0ms;
   return can_admit() && admissions_.has_queued_users() ? admission_slice_duration : tick_interval;
+}
+
+Duration Leadership::estimate_backlog() const {
+  return time_per_queued_user * (uplinks_.estimate_queued_row_count() + proposals_.size() +
+                                 planner_.get_queued_review_count());
 }
 
 bool Leadership::can_admit() const {

@@ -34,6 +34,7 @@ class Leadership {
  private:
   void load_users(Time deadline);
   Duration get_tick_interval() const;
+  Duration estimate_backlog() const;
   bool can_admit() const;
   void advance_forecast(bool periodic);
   void begin_epoch(Epoch epoch);

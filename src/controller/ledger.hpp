@@ -1,7 +1,6 @@
 // The replicated state of a region: the last answer that it gave each user.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <span>
 #include <string>
@@ -53,6 +52,7 @@ class Ledger {
  public:
   void store_entry(const LedgerEntry& entry);
   const LedgerEntry* find_entry(UserId user) const;
+  void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
   const std::deque<LedgerEntry>& get_entries() const { return entries_; }
   std::string encode_snapshot() const;
 

@@ -3,7 +3,9 @@
 namespace skylease::controller {
 namespace {
 
-constexpr std::size_t max_early_row_count = 400'000;
+constexpr std::size_t typical_row_bytes = 28;
+constexpr std::size_t max_queued_bytes = 1'500'000 * typical_row_bytes;
+constexpr std::size_t max_request_bytes_per_tick = 1000 * typical_row_bytes;
 
 }  // namespace
 
@@ -18,60 +20,88 @@ UplinkIntake::UplinkIntake(Environment& environment, scheduler::Planner& planner
       transfers_(transfers) {}
 
 bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) {
-  const Network& network = environment_.network;
-  wire::UplinkBatch message;
+  wire::UplinkBatchOutline outline;
   if (uplink.region() != to_index(environment_.region) ||
-      !message.ParseFromString(uplink.batch()) || message.batch_id() == 0 ||
-      uplink.terminal_host() >= network.get_terminal_host_count()) {
+      uplink.terminal_host() >= environment_.network.get_terminal_host_count() ||
+      !outline.ParseFromString(uplink.batch()) || outline.batch_id() == 0) {
     return false;
   }
-  const auto host = to_id<TerminalHostId>(uplink.terminal_host());
+  const Source source{node, to_id<TerminalHostId>(uplink.terminal_host())};
+  const bool can_take_requests =
+      queue_.empty() && proposals_.has_room() && recent_request_bytes_ < max_request_bytes_per_tick;
+  if (users_loaded_ && (outline.requests().empty() || can_take_requests)) {
+    recent_request_bytes_ += outline.requests().size();
+    return apply_batch(source, uplink.batch(), false);
+  }
+  // Reports can be urgent, so they do not wait with the requests.
+  if (users_loaded_ && !outline.reports().empty()) {
+    wire::UplinkBatchOutline reports;
+    reports.set_batch_id(outline.batch_id());
+    reports.mutable_reports()->swap(*outline.mutable_reports());
+    if (!apply_batch(source, reports.SerializeAsString(), true)) return false;
+  }
+  if (queued_byte_count_ + queue_.size() * sizeof(QueuedBatch) >= max_queued_bytes) {
+    ++environment_.counters.dropped_uplinks;
+    return true;
+  }
+  if (users_loaded_) downlinks_.add_receipt(node, source.host, outline.batch_id());
+  queue_.push_back({source, users_loaded_, outline.SerializeAsString()});
+  queued_byte_count_ += queue_.back().bytes.size();
+  return true;
+}
+
+void UplinkIntake::process_queue(Time deadline) {
+  users_loaded_ = true;
+  recent_request_bytes_ = 0;
+  for (; has_queued_batches() && environment_.get_time() < deadline; queue_.pop_front()) {
+    const auto& [source, has_receipt, bytes] = queue_.front();
+    queued_byte_count_ -= bytes.size();
+    if (!apply_batch(source, bytes, has_receipt)) ++environment_.counters.malformed_messages;
+  }
+}
+
+std::size_t UplinkIntake::estimate_queued_row_count() const {
+  return queued_byte_count_ / typical_row_bytes;
+}
+
+bool UplinkIntake::apply_batch(Source source, const std::string& bytes, bool has_receipt) {
+  const Network& network = environment_.network;
   const auto belongs_to_host = [&](const TerminalReport& report) {
     return to_index(report.user) < network.user_count &&
-           network.get_terminal_host(report.user) == host;
+           network.get_terminal_host(report.user) == source.host;
   };
-  // Without a receipt, the terminals send again. Decoding those repetitions would take the time
-  // that the queue needs to drain.
-  const bool has_room = is_open_ ? message.requests().empty() || proposals_.has_room()
-                                 : early_row_count_ < max_early_row_count;
-  if (!has_room) message.clear_requests();
-  auto reports = decode_rows<TerminalReport>(message.reports());
-  auto requests = decode_rows<AdmissionRequest>(message.requests());
+  if (!batch_.ParseFromString(bytes)) return false;
+  const auto reports = decode_rows<TerminalReport>(batch_.reports());
+  const auto requests = decode_rows<AdmissionRequest>(batch_.requests());
   if (!reports || !requests || !std::ranges::all_of(*reports, belongs_to_host) ||
       !std::ranges::all_of(*requests, belongs_to_host, &AdmissionRequest::report)) {
     return false;
   }
-
-  Batch batch{node, host, message.batch_id(), has_room, std::move(*requests), std::move(*reports)};
-  if (!has_room) ++environment_.counters.dropped_uplinks;
-  if (is_open_) {
-    apply_batch(batch);
-  } else if (has_room) {
-    early_row_count_ += 1 + batch.requests.size() + batch.reports.size();
-    early_batches_.push_back(std::move(batch));
-  }
+  if (!has_receipt) downlinks_.add_receipt(source.node, source.host, batch_.batch_id());
+  apply_requests(*requests, batch_.batch_id(), source.node);
+  apply_reports(*reports, batch_.batch_id(), source.node);
   return true;
 }
 
-void UplinkIntake::apply_early_batches(Time deadline) {
-  for (; has_early_batches() && environment_.get_time() < deadline; early_batches_.pop_front()) {
-    apply_batch(early_batches_.front());
+void UplinkIntake::apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,
+                                  AccessNodeId node) {
+  for (const AdmissionRequest& request : requests) {
+    environment_.ledger.prefetch_index(request.report.user);
+    proposals_.prefetch_index(request.report.user);
   }
-  is_open_ = !has_early_batches();
+  for (const AdmissionRequest& request : requests)
+    admissions_.handle_request(request, version, node);
 }
 
-void UplinkIntake::apply_batch(const Batch& batch) {
-  if (batch.is_complete) downlinks_.add_receipt(batch.node, batch.host, batch.id);
-  for (const AdmissionRequest& request : batch.requests) {
-    admissions_.handle_request(request, batch.id, batch.node);
-  }
-  planner_.prefetch_users(batch.reports);
-  for (const TerminalReport& report : batch.reports) {
-    admissions_.handle_report(report, batch.id, batch.node);
+void UplinkIntake::apply_reports(std::span<const TerminalReport> reports, std::uint64_t version,
+                                 AccessNodeId node) {
+  planner_.prefetch_users(reports);
+  for (const TerminalReport& report : reports) {
+    admissions_.handle_report(report, version, node);
     const scheduler::UserState* user = report.moving ? planner_.find_user(report.user) : nullptr;
-    if (user && user->report_version == batch.id) transfers_.handle_report(report);
+    if (user && user->report_version == version) transfers_.handle_report(report);
   }
-  environment_.counters.reports += batch.reports.size();
+  environment_.counters.reports += reports.size();
 }
 
 }  // namespace skylease::controller

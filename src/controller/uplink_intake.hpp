@@ -6,32 +6,40 @@
 
 namespace skylease::controller {
 
-/// A new leader cannot apply a row until it has loaded its users. It keeps the batches that arrive
-/// before, because their terminals would repeat them only after a timeout.
+/// Batches are applied on arrival, with two exceptions that wait undecoded: those that reach a
+/// leader before it has loaded its users, and the requests of a burst. Decoding a burst on arrival
+/// would delay the acknowledgements of followers and access nodes beyond their timeouts.
 class UplinkIntake {
  public:
   UplinkIntake(Environment& environment, scheduler::Planner& planner,
                const ProposalQueue& proposals, DownlinkQueue& downlinks,
                AdmissionService& admissions, TransferService& transfers);
 
-  /// Returns false if `uplink` is malformed.
+  /// Returns false if `uplink` is malformed. Waiting batches are validated and counted later.
   bool handle_uplink(AccessNodeId node, const wire::Uplink& uplink);
-  /// Applies the kept batches until `deadline`. Once none is left, later ones are applied on
-  /// arrival. The leader must have loaded its users.
-  void apply_early_batches(Time deadline);
-  bool has_early_batches() const { return !early_batches_.empty(); }
+  /// Applies waiting batches until `deadline`. Call it in every tick once the users are loaded.
+  void process_queue(Time deadline);
+  bool has_queued_batches() const { return !queue_.empty() && proposals_.has_room(); }
+  std::size_t estimate_queued_row_count() const;
 
  private:
-  struct Batch {
+  struct Source {
     AccessNodeId node{};
     TerminalHostId host{};
-    std::uint64_t id = 0;
-    bool is_complete = true;  ///< False if its requests were dropped.
-    std::vector<AdmissionRequest> requests;
-    std::vector<TerminalReport> reports;
   };
 
-  void apply_batch(const Batch& batch);
+  struct QueuedBatch {
+    Source source;
+    bool has_receipt = false;
+    std::string bytes;
+  };
+
+  /// Returns false if the batch is malformed.
+  bool apply_batch(Source source, const std::string& bytes, bool has_receipt);
+  void apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,
+                      AccessNodeId node);
+  void apply_reports(std::span<const TerminalReport> reports, std::uint64_t version,
+                     AccessNodeId node);
 
   Environment& environment_;
   scheduler::Planner& planner_;
@@ -39,9 +47,12 @@ class UplinkIntake {
   DownlinkQueue& downlinks_;
   AdmissionService& admissions_;
   TransferService& transfers_;
-  std::deque<Batch> early_batches_;
-  std::size_t early_row_count_ = 0;
-  bool is_open_ = false;
+  wire::UplinkBatch batch_;  ///< Keeps its buffers between batches.
+  std::deque<QueuedBatch> queue_;
+  std::size_t queued_byte_count_ = 0;
+  /// Of the requests that were applied on arrival since the last tick.
+  std::size_t recent_request_bytes_ = 0;
+  bool users_loaded_ = false;
 };
 
 }  // namespace skylease::controller

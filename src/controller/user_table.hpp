@@ -19,6 +19,8 @@ class UserTable {
   /// Throws `std::bad_optional_access` if `user` has no value.
   Value& get_value(UserId user) { return values_[indexes_.find_index(user).value()]; }
 
+  void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
+
   /// `user` must have no value.
   void insert_value(UserId user, const Value& value) {
     SKYLEASE_ASSERT(!contains(user));

@@ -14,11 +14,10 @@ namespace skylease {
 class UserIndexMap {
  public:
   std::optional<std::uint32_t> find_index(UserId user) const {
-    const std::size_t page = to_index(user) / page_size;
-    if (page >= pages_.size() || !pages_[page]) return std::nullopt;
-    const std::uint32_t stored = (*pages_[page])[to_index(user) % page_size];
-    return stored == 0 ? std::nullopt : std::optional(stored - 1);
+    const std::uint32_t* slot = find_slot(user);
+    return slot && *slot != 0 ? std::optional(*slot - 1) : std::nullopt;
   }
+  void prefetch_index(UserId user) const { __builtin_prefetch(find_slot(user)); }
 
   void set_index(UserId user, std::uint32_t index) { get_slot(user) = index + 1; }
   void erase_index(UserId user) { get_slot(user) = 0; }
@@ -26,6 +25,12 @@ class UserIndexMap {
  private:
   static constexpr std::size_t page_size = 256;
   using Page = std::array<std::uint32_t, page_size>;
+
+  const std::uint32_t* find_slot(UserId user) const {
+    const std::size_t page = to_index(user) / page_size;
+    if (page >= pages_.size() || !pages_[page]) return nullptr;
+    return &(*pages_[page])[to_index(user) % page_size];
+  }
 
   std::uint32_t& get_slot(UserId user) {
     const std::size_t page = to_index(user) / page_size;

@@ -91,6 +91,7 @@ class Planner {
   /// True if a queued user has lost a link or its minimum.
   bool has_urgent_users() const { return get_urgent_user_count() > 0; }
   std::size_t get_urgent_user_count() const;
+  std::size_t get_queued_review_count() const { return queues_[to_index(Priority::review)].size(); }
 
  private:
   using UserIndex = std::uint32_t;

@@ -73,10 +73,11 @@ AdmissionRequest transmit_request(GroupState& state, Terminal& terminal,
   return {report, admission.sequence, is_release, admission.terms};
 }
 
-void handle_request_receipt(Terminal& terminal, Time sent) {
+void handle_request_receipt(const GroupState& state, Terminal& terminal, Time sent) {
   AdmissionState& admission = terminal.admission;
   if (admission.awaits_answer && admission.last_transmission == sent) {
-    admission.next_transmission = sent + answer_timeout;
+    admission.next_transmission =
+        sent + answer_timeout + state.leader_backlogs[to_index(admission.region)];
   }
 }
 

@@ -189,6 +189,8 @@ struct GroupState {
   std::vector<NodeState> nodes;
   TimerWheel review_timers;
   Counters counters;
+  /// By region: how much longer than usual its leader takes for answers and first links.
+  std::vector<Duration> leader_backlogs = std::vector<Duration>(network.regions.size());
   Epoch restart_epoch = initial_epoch;  ///< When this host took over from an earlier incarnation.
   Duration stall_duration{};  ///< The total time for which the host has been behind its timer.
   Time congestion_end = initial_time;

@@ -95,13 +95,14 @@ bool has_mismatch(const Terminal& terminal, const Assessment& assessment) {
          (required_rate_bps == 0 && assessment.has_planned_units) || terminal.admission.suspended;
 }
 
-Duration get_underserved_interval(const Terminal& terminal) {
+Duration get_underserved_interval(const GroupState& state, const Terminal& terminal) {
   if (terminal.recovery_epoch) return underserved_interval;
   if (terminal.admission.suspended) return suspended_interval;
   if (terminal.admission.terms.min_rate_bps > 0) return underserved_interval;
   // Best-effort users that take turns on a full beam are without units most of the time.
   const int exponent = terminal.report.underserved_count + (terminal.demand_bps == 0 ? 1 : 0);
-  return underserved_interval * (1 << std::min(exponent, max_backoff_exponent));
+  return underserved_interval * (1 << std::min(exponent, max_backoff_exponent)) +
+         state.leader_backlogs[to_index(terminal.admission.region)];
 }
 
 void update_underserved(GroupState& state, Terminal& terminal, const Assessment& assessment) {
@@ -119,7 +120,7 @@ void update_underserved(GroupState& state, Terminal& terminal, const Assessment&
     terminal.mark_changed(Priority::routine);
   }
   report.underserved_time =
-      std::min(report.underserved_time, state.now + get_underserved_interval(terminal));
+      std::min(report.underserved_time, state.now + get_underserved_interval(state, terminal));
   state.schedule_review(terminal.user, report.underserved_time);
 }
 

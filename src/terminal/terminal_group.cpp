@@ -169,6 +169,8 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
   observe_term(region, downlink.term());
   // A receipt from a deposed leader does not show that the current one has the batch.
   if (downlink.term() == terms_[downlink.region()]) {
+    state_.leader_backlogs[downlink.region()] =
+        std::min<Duration>(downlink.backlog_ms() * 1ms, max_leader_backlog);
     for (const std::uint64_t batch_id : downlink.received_batch_ids()) {
       uplink_.handle_receipt(node, batch_id);
     }

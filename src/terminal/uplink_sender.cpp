@@ -220,7 +220,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
     Terminal& terminal = state_.get_terminal(user);
     if (state_.has_signal(user, node)) {
       handle_report_receipt(state_, terminal);
-      handle_request_receipt(terminal, entry.mapped().sent);
+      handle_request_receipt(state_, terminal, entry.mapped().sent);
     } else if (terminal.report.batch_id == batch_id && !is_late) {
       repeat_report(terminal);
     }

@@ -49,6 +49,14 @@ TEST_F(Admission, RepeatsAReceivedRequestSlowlyAndToTheSameRegion) {
   EXPECT_EQ(requests.back().region, RegionId{0});
 }
 
+TEST_F(Admission, WaitsForTheLeadersBacklogUpToALimit) {
+  leader_backlog = 500ms;
+  run_until(2s);
+  leader_backlog = 60s;
+  run_until(7s);
+  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2900ms, 6100ms));
+}
+
 TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
   send_answer({.user = user, .sequence = 1});
   returns_receipts = false;

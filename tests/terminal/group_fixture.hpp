@@ -114,6 +114,7 @@ class GroupFixture : public testing::Test {
 
   bool returns_receipts = true;
   Term receipt_term = 1;
+  Duration leader_backlog{};
   std::vector<Transmission<TerminalReport>> reports;
   std::vector<Transmission<AdmissionRequest>> requests;
   std::vector<Transmission<Restore>> restores;
@@ -134,7 +135,8 @@ class GroupFixture : public testing::Test {
                 decode_rows<UnusedLink>(decoded.message.link_feedback().unused_links()).value());
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts) {
-      deliver_message(make_downlink(decoded.node, {{decoded.batch_id}, {}, receipt_term, region}));
+      deliver_message(make_downlink(
+          decoded.node, {{decoded.batch_id}, {}, receipt_term, region, leader_backlog}));
     }
   }
 };

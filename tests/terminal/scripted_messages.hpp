@@ -67,6 +67,7 @@ struct DownlinkContent {
   std::vector<Answer> answers;
   Term term = 1;
   RegionId region{};
+  Duration backlog{};
 };
 
 inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& content) {
@@ -74,6 +75,7 @@ inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& conte
   wire::Downlink& downlink = *message.mutable_downlink();
   downlink.set_region(to_index(content.region));
   downlink.set_term(content.term);
+  downlink.set_backlog_ms(content.backlog / 1ms);
   for (const std::uint64_t id : content.batch_ids) downlink.add_received_batch_ids(id);
   for (const Answer& answer : content.answers) append_row(*downlink.mutable_answers(), answer);
   return {{to_address(node), to_address(TerminalHostId{0})}, message.SerializeAsString()};

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "core/identifiers.hpp"
+
+namespace skylease::controller {
+
+/// Users that await a decision. A tile's users leave together, in order of arrival, when the first
+/// of them is due. In a burst, every later stage then finds the tile's data and the neighbouring
+/// users in the cache.
+class NewcomerQueue {
+ public:
+  bool is_empty() const { return due_users_.empty(); }
+
+  void push_user(UserId user, TileId tile) {
+    if (is_empty()) return due_users_.push_back(user);
+    const auto [entry, inserted] = users_by_tile_.try_emplace(tile);
+    if (inserted) tiles_.push_back(tile);
+    entry->second.push_back(user);
+  }
+
+  UserId get_next_user() const { return due_users_.front(); }
+  /// Returns the user that leaves `distance` positions after the next, if that is known already.
+  std::optional<UserId> find_later_user(std::size_t distance) const {
+    return distance < due_users_.size() ? std::optional(due_users_[distance]) : std::nullopt;
+  }
+
+  void pop_user() {
+    due_users_.pop_front();
+    if (!due_users_.empty() || tiles_.empty()) return;
+    const auto entry = users_by_tile_.find(tiles_.front());
+    due_users_.assign(entry->second.begin(), entry->second.end());
+    users_by_tile_.erase(entry);
+    tiles_.pop_front();
+  }
+
+ private:
+  std::deque<UserId> due_users_;
+  std::deque<TileId> tiles_;
+  boost::unordered_flat_map<TileId, std::vector<UserId>> users_by_tile_;
+};
+
+}  // namespace skylease::controller
