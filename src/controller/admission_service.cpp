@@ -44,7 +44,7 @@ void AdmissionService::process_next_user() {
     return unregistered_users_.pop_front();
   }
   if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
-    __builtin_prefetch(&proposals_.get_proposal(*later));
+    proposals_.prefetch_proposal(*later);
   }
   if (try_decide_admission(proposals_.get_proposal(newcomers_.get_next_user())))
     newcomers_.pop_user();

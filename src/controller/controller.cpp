@@ -119,7 +119,9 @@ class Controller final : public Node, private raft::Host {
 
   void apply_entry(std::string_view batch) override {
     if (!is_leadership_current()) leadership_.reset();
-    for (const LedgerEntry& entry : decode_ledger_batch(batch)) {
+    const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
+    if (leadership_) leadership_->prefetch_commits(entries);
+    for (const LedgerEntry& entry : entries) {
       ledger_.store_entry(entry);
       if (leadership_) leadership_->handle_commit(entry);
     }

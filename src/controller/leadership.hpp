@@ -22,6 +22,9 @@ class Leadership {
   void handle_unserved_node(const wire::UnservedNode& notice, std::size_t follower_index) {
     sessions_.handle_unserved_node(notice, follower_index);
   }
+  void prefetch_commits(std::span<const LedgerEntry> entries) const {
+    for (const LedgerEntry& entry : entries) proposals_.prefetch_proposal(entry.user);
+  }
   void handle_commit(const LedgerEntry& entry);
   void set_foreign_loads(std::span<const TileLoad> loads);
 

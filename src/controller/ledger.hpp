@@ -1,10 +1,10 @@
 // The replicated state of a region: the last answer that it gave each user.
 #pragma once
 
-#include <deque>
 #include <span>
 #include <string>
 
+#include "controller/block_deque.hpp"
 #include "core/user_index_map.hpp"
 #include "protocol/rows.hpp"
 
@@ -53,12 +53,12 @@ class Ledger {
   void store_entry(const LedgerEntry& entry);
   const LedgerEntry* find_entry(UserId user) const;
   void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
-  const std::deque<LedgerEntry>& get_entries() const { return entries_; }
+  const BlockDeque<LedgerEntry>& get_entries() const { return entries_; }
   std::string encode_snapshot() const;
 
  private:
   UserIndexMap indexes_;
-  std::deque<LedgerEntry> entries_;
+  BlockDeque<LedgerEntry> entries_;
 };
 
 }  // namespace controller

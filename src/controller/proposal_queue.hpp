@@ -22,6 +22,7 @@ class ProposalQueue {
   std::size_t size() const { return proposals_.size(); }
   bool contains(UserId user) const { return proposals_.contains(user); }
   void prefetch_index(UserId user) const { proposals_.prefetch_index(user); }
+  void prefetch_proposal(UserId user) const { proposals_.prefetch_value(user); }
   /// False while Raft takes no entries, or too many wait for it. Entries can wait for the first
   /// commit of a term.
   bool has_room() const {
@@ -57,7 +58,7 @@ class ProposalQueue {
   Proposal take_proposal(UserId user) { return proposals_.take_value(user); }
 
  private:
-  static constexpr std::size_t max_proposal_count = 1'000'000;
+  static constexpr std::size_t max_proposal_count = 250'000;
   /// Each flush costs every replica a disk sync, which can take a millisecond of CPU time.
   static constexpr Duration min_flush_interval = 35ms;
 

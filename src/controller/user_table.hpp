@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "controller/block_deque.hpp"
 #include "core/errors.hpp"
 #include "core/user_index_map.hpp"
 
@@ -20,6 +19,14 @@ class UserTable {
   Value& get_value(UserId user) { return values_[indexes_.find_index(user).value()]; }
 
   void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
+
+  void prefetch_value(UserId user) const {
+    if (const auto index = indexes_.find_index(user)) {
+      const auto* bytes = reinterpret_cast<const char*>(&values_[*index]);
+      for (const std::size_t offset : {std::size_t{0}, sizeof(Value) / 2, sizeof(Value) - 1})
+        __builtin_prefetch(bytes + offset);
+    }
+  }
 
   /// `user` must have no value.
   void insert_value(UserId user, const Value& value) {
@@ -50,8 +57,8 @@ class UserTable {
 
  private:
   UserIndexMap indexes_;
-  std::deque<Value> values_;
-  std::deque<std::uint32_t> free_indexes_;
+  BlockDeque<Value> values_;
+  BlockDeque<std::uint32_t> free_indexes_;
 };
 
 }  // namespace skylease::controller
