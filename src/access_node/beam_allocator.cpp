@@ -20,12 +20,14 @@ ClaimIndex BeamAllocator::add_claim(UserId user, const Claim& claim) {
   if (index == allocations_.size()) allocations_.emplace_back();
   Allocation& allocation = allocations_[index];
   allocation.user = user;
+  allocation.first_unit_wait_epochs = 0;
   allocation.announced_end = allocation.retry_epoch = epoch_;
   allocation.epochs_below_floor = allocation.starved_epochs = 0;
   return index;
 }
 
 void BeamAllocator::update_claim(ClaimIndex index, const Claim& claim) {
+  if (loan_ && loan_->lender_index == index) loan_.reset();
   if (claim == get_claim(index)) return;
   allocations_[index].announced_end = get_free_epoch(index);
   allocations_[index].retry_epoch = epoch_;
@@ -33,6 +35,7 @@ void BeamAllocator::update_claim(ClaimIndex index, const Claim& claim) {
 }
 
 void BeamAllocator::remove_claim(ClaimIndex index) {
+  if (loan_ && loan_->lender_index == index) loan_.reset();
   release_units(index, 0);
   balancer_.remove_claim(index);
 }
@@ -80,6 +83,7 @@ void BeamAllocator::shrink_allocation(ClaimIndex index, int kept_count) {
 
 std::vector<UserId> BeamAllocator::place_claims(
     const ShareBalancer::PlanLevelGetter& get_plan_level) {
+  update_loan();
   for (const ClaimIndex index : balancer_.update_targets(get_plan_level)) {
     mark_pending(index);
     shrink_allocation(index, balancer_.get_target(index));
@@ -214,6 +218,7 @@ std::vector<UserId> BeamAllocator::finish_epoch() {
   for (const Snapshot& snapshot : std::exchange(snapshots_, {})) {
     Allocation& allocation = allocations_[snapshot.index];
     allocation.modified = false;
+    if (allocation.unit_count > 0) allocation.first_unit_wait_epochs.reset();
     std::ranges::sort(allocation.ranges, {}, &UnitRange::first_unit);
     if (allocation.ranges != snapshot.ranges) changed_users.push_back(allocation.user);
   }

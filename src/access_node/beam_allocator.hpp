@@ -1,7 +1,7 @@
 #pragma once
 
+#include <optional>
 #include <queue>
-#include <span>
 #include <tuple>
 #include <vector>
 
@@ -55,6 +55,8 @@ class BeamAllocator {
     std::uint16_t quota_units = 0;
     std::uint8_t epochs_below_floor = 0;
     std::uint8_t starved_epochs = 0;  ///< Unlike the above, `clear_window` does not reset it.
+    /// The epochs for which floors have left no unit for it. Absent once it has had a unit.
+    std::optional<std::uint8_t> first_unit_wait_epochs;
     bool pending = false;
     bool modified = false;
   };
@@ -63,6 +65,13 @@ class BeamAllocator {
   struct Snapshot {
     ClaimIndex index = 0;
     RangeList ranges;
+  };
+
+  /// A floor that is lowered until `end_epoch`.
+  struct Loan {
+    ClaimIndex lender_index = 0;
+    Claim original_claim;
+    Epoch end_epoch = 0;
   };
 
   Epoch get_free_epoch(ClaimIndex index) const;
@@ -87,12 +96,21 @@ class BeamAllocator {
   bool relocate_allocation(ClaimIndex index, int unit_count, int max_moved_units);
   UnitRange find_emptiest_window(int unit_count) const;
   void clear_window(ClaimIndex starved_index);
-  bool can_place_after_quarantine(std::span<const ClaimIndex> starved_indexes) const;
+  std::vector<ClaimIndex> list_starved_large_floors() const;
+  RangeList take_floor_ranges(UnitPool& pool, ClaimIndex index) const;
+  std::optional<std::vector<RangeList>> find_awaited_ranges() const;
+  void reserve_awaited_ranges();
   bool release_for_large_floors();
   void release_fragments(int max_range_units);
   void compact_for_starved_floors();
 
+  // Loans, in beam_loans.cpp.
+  void update_loan();
+  bool age_first_unit_waits();
+  void start_loan(int unit_count);
+
   Epoch epoch_ = 0;
+  std::optional<Loan> loan_;
   Epoch compaction_end_ = 0;  ///< No allocation grows before this epoch.
   ShareBalancer balancer_;
   UnitPool pool_;

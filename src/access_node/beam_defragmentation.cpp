@@ -96,42 +96,79 @@ void BeamAllocator::clear_window(ClaimIndex starved_index) {
   }
 }
 
-/// True if the floors fit once all quarantines have ended, beside their units or instead of them.
-bool BeamAllocator::can_place_after_quarantine(std::span<const ClaimIndex> starved_indexes) const {
-  UnitPool pool = make_pool_without_movable(units_per_beam);
-  pool.advance_epoch(std::numeric_limits<Epoch>::max());
-  return std::ranges::all_of(starved_indexes, [&](ClaimIndex index) {
-    int unit_count = get_claim(index).floor_units - get_unit_count(index);
-    if (!pool.can_allocate(unit_count, max_ranges_per_grant - get_ranges(index).size())) {
-      unit_count = get_claim(index).floor_units;
-    }
-    RangeList ranges;
-    return pool.allocate_units(ranges, unit_count, max_ranges_per_grant) == unit_count;
+std::vector<ClaimIndex> BeamAllocator::list_starved_large_floors() const {
+  std::vector<ClaimIndex> indexes;
+  std::ranges::copy_if(pending_indexes_, std::back_inserter(indexes), [&](ClaimIndex index) {
+    const int floor_units = get_claim(index).floor_units;
+    return floor_units >= large_floor_units && get_unit_count(index) < floor_units;
   });
+  return indexes;
+}
+
+/// Takes from `pool` what completes a floor, beside its units or instead of them. Returns no range
+/// if the floor does not fit.
+RangeList BeamAllocator::take_floor_ranges(UnitPool& pool, ClaimIndex index) const {
+  int unit_count = get_claim(index).floor_units - get_unit_count(index);
+  if (!pool.can_allocate(unit_count, max_ranges_per_grant - get_ranges(index).size())) {
+    unit_count = get_claim(index).floor_units;
+  }
+  RangeList ranges;
+  if (pool.can_allocate(unit_count, max_ranges_per_grant)) {
+    pool.allocate_units(ranges, unit_count, max_ranges_per_grant);
+  }
+  return ranges;
+}
+
+/// Returns the ranges that large floors get once quarantines have ended, without those of floors
+/// that fit now. Returns nothing if a floor does not fit even then.
+std::optional<std::vector<RangeList>> BeamAllocator::find_awaited_ranges() const {
+  UnitPool pool = make_pool_without_movable(units_per_beam);
+  std::vector<ClaimIndex> waiting_indexes;
+  for (const ClaimIndex index : list_starved_large_floors()) {
+    if (take_floor_ranges(pool, index).empty()) waiting_indexes.push_back(index);
+  }
+  pool.advance_epoch(std::numeric_limits<Epoch>::max());
+  std::vector<RangeList> awaited_ranges;
+  for (const ClaimIndex index : waiting_indexes) {
+    const RangeList ranges = take_floor_ranges(pool, index);
+    if (ranges.empty()) return std::nullopt;
+    awaited_ranges.push_back(ranges);
+  }
+  return awaited_ranges;
 }
 
 /// Frees now what the large floors need, so that they wait for one quarantine only. Returns true if
 /// one is not placed.
 bool BeamAllocator::release_for_large_floors() {
-  std::vector<ClaimIndex> starved_indexes;
-  std::ranges::copy_if(
-      pending_indexes_, std::back_inserter(starved_indexes), [&](ClaimIndex index) {
-        const int floor_units = get_claim(index).floor_units;
-        return floor_units >= large_floor_units && get_unit_count(index) < floor_units;
-      });
+  const std::vector<ClaimIndex> starved_indexes = list_starved_large_floors();
   if (starved_indexes.empty()) return false;
-  const auto is_blocked = [&] { return !can_place_after_quarantine(starved_indexes); };
-  if (is_overfull() || !is_blocked()) return true;
-  release_fragments(0);
+  if (is_overfull()) return true;
+  const auto is_blocked = [&] { return !find_awaited_ranges(); };
+  if (is_blocked()) release_fragments(0);
   for (const ClaimIndex index : starved_indexes) {
     if (is_blocked()) clear_window(index);
   }
   // What follows can cost other minimums a gap, so units in quarantine get time to return first.
-  if (allocations_[starved_indexes.front()].starved_epochs <= gapless_epochs) return true;
-  for (int range_units = 8; range_units < 2 * units_per_beam && is_blocked(); range_units *= 2) {
-    release_fragments(range_units);
+  if (allocations_[starved_indexes.front()].starved_epochs > gapless_epochs) {
+    for (int range_units = 8; range_units < 2 * units_per_beam && is_blocked(); range_units *= 2) {
+      release_fragments(range_units);
+    }
   }
+  reserve_awaited_ranges();
   return true;
+}
+
+/// A small floor that is placed inside the awaited ranges would fragment them again.
+void BeamAllocator::reserve_awaited_ranges() {
+  const auto is_starved_small_floor = [&](ClaimIndex index) {
+    const int floor_units = get_claim(index).floor_units;
+    return floor_units < large_floor_units && get_unit_count(index) < floor_units;
+  };
+  if (std::ranges::none_of(pending_indexes_, is_starved_small_floor)) return;
+  for (const RangeList& ranges : find_awaited_ranges().value_or(std::vector<RangeList>{})) {
+    evict_movable(ranges);
+    for (const UnitRange range : ranges) pool_.quarantine_window(range, epoch_ + 1);
+  }
 }
 
 /// Frees the units above floors, and the grants whose mean range has up to `max_range_units`.

@@ -13,6 +13,12 @@ constexpr Epoch load_lifetime_epochs = 3;
 
 std::uint16_t limit_to_beam(int unit_count) { return std::min(unit_count, units_per_beam); }
 
+/// A restore replaces a grant that fails, so part of its floor serves better than the old grant.
+bool awaits_full_floor(const LinkShare& share) {
+  return share.requested_floor_units > 0 &&
+         (share.origin != GrantOrigin::restore || share.floor_units == share.requested_floor_units);
+}
+
 }  // namespace
 
 std::vector<GrantChange> Placement::place_epoch(const std::vector<LinkUpdate>& updates,
@@ -92,7 +98,7 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   if (is_new) {
     link = next;
     changes_.push_back({user, std::nullopt, share.region});
-  } else if (share.requested_floor_units > 0 && link.claim_index != no_claim && link != next) {
+  } else if (awaits_full_floor(share) && link.claim_index != no_claim && link != next) {
     transitions_[user] = {next, share.requested_floor_units,
                           deadline.value_or(epoch_ + transition_timeout_epochs)};
   } else {

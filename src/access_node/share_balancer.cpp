@@ -94,7 +94,7 @@ float ShareBalancer::get_share(const Entry& entry) const {
 std::vector<ClaimIndex> ShareBalancer::update_targets(const PlanLevelGetter& get_plan_level) {
   const bool review_all = update_levels(get_plan_level) || taking_turns_;
   if (!review_all && changed_indexes_.empty()) return {};
-  taking_turns_ = water_level_.get_floor_units() + best_effort_count_ > units_per_beam;
+  taking_turns_ = get_excess_claim_count() > 0;
   if (taking_turns_) {
     rotate_turns();
   } else {

@@ -56,6 +56,10 @@ class ShareBalancer {
   const Claim& get_claim(ClaimIndex index) const { return entries_[index].claim; }
   int get_target(ClaimIndex index) const { return entries_[index].target_units; }
   std::int64_t get_floor_units() const { return water_level_.get_floor_units(); }
+  /// Returns by how many the claims without a floor outnumber the units that floors leave.
+  std::int64_t get_excess_claim_count() const {
+    return get_floor_units() + best_effort_count_ - units_per_beam;
+  }
   bool is_empty() const { return entries_.size() == unused_indexes_.size(); }
   RegionLoads compute_loads() const;
   bool has_served_other_region(RegionId region) const {

@@ -11,6 +11,8 @@ constexpr Epoch min_rate_answer_delay_epochs = 4;
 /// A transferred user keeps its leases this long, so that the new region's begin before they end.
 constexpr Epoch departure_epochs = 30;
 constexpr std::size_t prefetch_distance = 3;
+/// In a shortage, other minimums wait for those units. This covers a redirect, a report and a plan.
+constexpr Epoch shortage_departure_epochs = 5;
 constexpr double min_retry_after_ms = 5'000;
 constexpr double max_retry_after_ms = 20'000;
 
@@ -31,7 +33,7 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   // The redirect can have been lost with the previous leader, so the departure starts again.
   const bool departs = entry.state == LedgerState::transferred;
   if (entry.is_served() || departs) start_serving({entry, std::nullopt, entry.make_report()});
-  if (departs) departures_.push_back({epoch_ + departure_epochs, entry.user, entry.transfer_count});
+  if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }
 
 void AdmissionService::process_queues(Time deadline) {
@@ -167,7 +169,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     for (const scheduler::PlannedLink& link : user->links) {
       if (link.node != user->uplink_node) downlinks_.add_answer(link.node, make_answer(entry));
     }
-    departures_.push_back({epoch_ + departure_epochs, entry.user, entry.transfer_count});
+    departures_.push_back({epoch_, entry.user, entry.transfer_count});
   }
   if (proposal.uplink_node) downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
 }
@@ -178,13 +180,20 @@ void AdmissionService::begin_epoch(Epoch epoch) {
        delayed_answers_.pop_front()) {
     downlinks_.add_answer(delayed_answers_.front().node, delayed_answers_.front().answer);
   }
-  for (; !departures_.empty() && departures_.front().due_epoch <= epoch; departures_.pop_front()) {
-    const LedgerEntry& entry = *environment_.ledger.find_entry(departures_.front().user);
-    if (entry.state == LedgerState::transferred &&
-        entry.transfer_count == departures_.front().transfer_count) {
-      stop_serving(entry.user);
-    }
+  std::erase_if(departures_,
+                [&](const Departure& departure) { return try_end_departure(departure); });
+}
+
+bool AdmissionService::try_end_departure(const Departure& departure) {
+  const LedgerEntry& entry = *environment_.ledger.find_entry(departure.user);
+  if (entry.state != LedgerState::transferred || entry.transfer_count != departure.transfer_count) {
+    return true;
   }
+  const Epoch duration_epochs =
+      planner_.is_in_shortage(departure.user) ? shortage_departure_epochs : departure_epochs;
+  if (epoch_ < departure.start_epoch + duration_epochs) return false;
+  stop_serving(departure.user);
+  return true;
 }
 
 void AdmissionService::start_serving(const Proposal& proposal) {

@@ -38,7 +38,7 @@ class AdmissionService {
   };
 
   struct Departure {
-    Epoch due_epoch = 0;
+    Epoch start_epoch = 0;
     UserId user{};
     std::uint32_t transfer_count = 0;
   };
@@ -47,6 +47,8 @@ class AdmissionService {
   void register_load(UserId id);
   /// Returns false if the decision needs another call.
   bool try_decide_admission(Proposal& proposal);
+  /// Removes the leases of a transferred user when they are due. Returns false until then.
+  bool try_end_departure(const Departure& departure);
   void start_serving(const Proposal& proposal);
   void stop_serving(UserId user);
   Answer make_answer(const LedgerEntry& entry);

@@ -27,7 +27,7 @@ struct TerminalReport {
   float lat_deg = 0;
   float lon_deg = 0;
   /// Loss beyond the clear-sky model. The wire rounds both up to 0.25 dB, or the first to 1/256 dB
-  /// if `underserved` is set.
+  /// if `underserved` or `lost_nodes` is set.
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
   bool moving = false;

@@ -37,7 +37,7 @@ std::uint32_t encode_report_flags(const TerminalReport& row) {
       static_cast<std::uint32_t>(excess_db * fine_steps_per_db), fine_steps_per_loss_step - 1);
   return encode_flags(row.moving, row.underserved, row.suspended) +
          (row.shortfall ? shortfall_flag : 0) +
-         (row.underserved ? excess_steps * report_flag_limit : 0);
+         (row.underserved || !row.lost_nodes.empty() ? excess_steps * report_flag_limit : 0);
 }
 
 float decode_satellite_loss(std::uint32_t loss_steps, std::uint32_t flags) {
@@ -76,8 +76,7 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
   const auto [user, demand_bps, tile, next_tile, latitude, longitude, satellite_loss, cell_loss,
               flags, first_lost, second_lost, third_lost] = values;
   if (tile >= tile_id_limit || next_tile > tile_id_limit || latitude > 180 * steps_per_degree ||
-      longitude > 360 * steps_per_degree ||
-      flags >= report_flag_limit * ((flags & 2) != 0 ? fine_steps_per_loss_step : 1) ||
+      longitude > 360 * steps_per_degree || flags >= report_flag_limit * fine_steps_per_loss_step ||
       std::max(satellite_loss, cell_loss) > encode_loss(max_loss_db)) {
     return std::nullopt;
   }

@@ -77,6 +77,8 @@ class Planner {
   bool has_own_shortage(AccessNodeId id) const {
     return epoch_ < nodes_[to_index(id)].own_shortage_until_epoch;
   }
+  /// True if the user has a link to an access node in a shortage.
+  bool is_in_shortage(UserId id) const;
   NodeLoad& get_node(AccessNodeId id) { return nodes_[to_index(id)]; }
   /// True if the access node covers, or is about to cover, a tile with users or subscribers.
   bool needs_node(AccessNodeId id) const { return epoch_ < needed_until_epochs_[to_index(id)]; }

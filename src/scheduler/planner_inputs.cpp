@@ -307,6 +307,13 @@ void Planner::leave_tile(const UserState& user) {
   if (--user.tile_table->population == 0) tiles_.erase(user.tile);
 }
 
+bool Planner::is_in_shortage(UserId id) const {
+  const UserState* user = find_user(id);
+  return user && std::ranges::any_of(user->links, [&](const PlannedLink& link) {
+           return epoch_ < nodes_[to_index(link.node)].shortage_until_epoch;
+         });
+}
+
 void Planner::declare_own_shortage(AccessNodeId id) {
   get_node(id).own_shortage_until_epoch = epoch_ + own_shortage_epochs;
   declare_shortage(id);

@@ -8,6 +8,8 @@ constexpr std::uint32_t users_per_deadline_check = 256;
 constexpr std::size_t prefetch_distance = 4;
 /// The review delay of a user whose state is about to change again.
 constexpr int retry_epochs = 2;
+/// An access node that has not acknowledged a plan after this time is unresponsive.
+constexpr int confirmation_timeout_epochs = 4;
 constexpr int max_review_delay_epochs = 600;
 /// Handovers are spread from `max_handover_lead_epochs` down to these leads. That of a minimum
 /// outlasts a failover.
@@ -20,6 +22,10 @@ constexpr Epoch inherited_state_timeout_epochs = 10;
 
 bool is_served(const UserState& user) {
   return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);
+}
+
+bool has_unconfirmed_floor(const PlannedLink& link) {
+  return link.unconfirmed && link.carries_traffic() && link.lease.floor_units > 0;
 }
 
 bool has_best_effort_room(const Candidate& candidate) {
@@ -210,7 +216,8 @@ void Planner::mark_unconfirmed_links(UserState& user, PlannedLinks& links) const
     const bool starts_traffic = link.carries_traffic() && !(before && before->carries_traffic());
     const bool raises_floor = before && link.lease.floor_units > 2 * before->lease.floor_units;
     const bool reserves = link.lease.tentative && !(before && before->lease == link.lease);
-    if (starts_traffic || raises_floor || reserves) {
+    const bool commits = before && before->lease.tentative && !link.lease.tentative;
+    if (starts_traffic || raises_floor || reserves || commits) {
       link.unconfirmed = true;
       link.pass = static_cast<std::uint16_t>(result_.pass);
     } else if (before) {
@@ -284,6 +291,10 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
     delay = std::min(delay, lead_epochs);
   }
   if (has_demand && !is_served(user)) delay = 0;
+  // A terminal cannot report the loss of a node that fails before its first map.
+  if (std::ranges::any_of(user.links, has_unconfirmed_floor)) {
+    delay = std::min(delay, confirmation_timeout_epochs);
+  }
   return std::max(delay, retry_epochs);
 }
 

@@ -14,6 +14,11 @@ bool is_decodable(const GroupState& state, const Link& link) {
                              state.get_current_epoch() + 1) >= grant.cqi;
 }
 
+/// True for a lease from before a release or a transfer, if the terminal does not hold its link.
+bool is_abandoned(const Terminal& terminal, const Link& link) {
+  return !link.held && (!terminal.is_active() || link.grant.region != terminal.admission.region);
+}
+
 /// True for a dedicated copy, or a lease from before a transfer, if other grants carry the minimum.
 bool is_superseded(const GroupState& state, const Terminal& terminal, const Link& link) {
   const RegionId region = terminal.admission.region;
@@ -54,8 +59,8 @@ void update_unused_links(GroupState& state, const Terminal& terminal) {
   for (const Link& link : terminal.links) {
     NodeState& node = state.get_node(link.node);
     if (!node.shortage) continue;
-    if (link.grant.cqi > 0 &&
-        (!is_decodable(state, link) || is_superseded(state, terminal, link))) {
+    if (link.grant.cqi > 0 && (!is_decodable(state, link) || is_abandoned(terminal, link) ||
+                               is_superseded(state, terminal, link))) {
       node.unused_links[terminal.user] = {terminal.user, link.grant.beam, link.grant.cqi};
     } else {
       node.unused_links.erase(terminal.user);

@@ -131,17 +131,25 @@ bool has_free_slot(const Terminal& terminal) {
   return std::ranges::count_if(terminal.links, &Link::held) < terminal.admission.terms.max_links;
 }
 
-/// Returns the oldest standby, or else the oldest link. The terminal holds at least one link.
+/// Ascends from standbys over units from the terminal's previous region to units from its own.
+int get_retention_rank(const Terminal& terminal, const Link& link) {
+  if (!link.has_units()) return 0;
+  return link.grant.region == terminal.admission.region ? 2 : 1;
+}
+
+/// Returns the oldest link of the lowest rank. The terminal holds at least one link.
 Link& select_link_to_evict(Terminal& terminal) {
-  return *std::ranges::min_element(terminal.links, {}, [](const Link& link) {
-    return std::tuple(!link.held, link.has_units(), link.start);
+  return *std::ranges::min_element(terminal.links, {}, [&](const Link& link) {
+    return std::tuple(!link.held, get_retention_rank(terminal, link), link.start);
   });
 }
 
-/// Only new units evict a link that has units; otherwise two such links would evict each other.
+/// Only new units evict a link of the same rank; otherwise two such links would evict each other.
 bool can_adopt(Terminal& terminal, const Link& link, bool has_new_units) {
-  return has_new_units || has_free_slot(terminal) ||
-         (link.has_units() && !select_link_to_evict(terminal).has_units());
+  if (has_free_slot(terminal)) return true;
+  const int rank = get_retention_rank(terminal, link);
+  const int evicted_rank = get_retention_rank(terminal, select_link_to_evict(terminal));
+  return rank > evicted_rank || (has_new_units && rank == evicted_rank);
 }
 
 void try_adopt(GroupState& state, Terminal& terminal, Link& link, bool has_new_units) {

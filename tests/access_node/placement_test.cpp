@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <set>
 
 #include "access_node/grant_audit.hpp"
 #include "core/random.hpp"
@@ -226,6 +227,37 @@ TEST_F(PlacementTest, LeasesTakeTurnsWhenTheyOutnumberUnits) {
     }
     ASSERT_LE(std::ranges::max(wait_epochs), 3);
   }
+}
+
+TEST_F(PlacementTest, FloorLendsFirstUnitsOnceWhenFloorsFillTheBeam) {
+  updates = {{0, make_share(4000, 4000)}, {1, make_share(6000, 6000)}};
+  run_epochs();
+  set_shares(2, 30, make_share(0, 50));
+  std::set<int> served_users;
+  int gap_epochs = 0;
+  for (int count = 0; count < 30; ++count) {
+    run_epochs();
+    ASSERT_EQ(get_units(0), 4000);
+    ASSERT_GE(get_units(1), 6000 - 30);
+    gap_epochs += get_units(1) < 6000;
+    for (int user = 2; user < 32; ++user) {
+      if (count < 5 && get_units(user) > 0) served_users.insert(user);
+    }
+  }
+  EXPECT_EQ(served_users.size(), 30);
+  EXPECT_EQ(gap_epochs, 3);
+}
+
+TEST_F(PlacementTest, RestoreWithoutRoomForItsFloorChangesModulationAtOnce) {
+  updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}};
+  run_epochs();
+  LinkShare restore = make_share(900, 900);
+  restore.floor_units = 500;
+  restore.cqi = 6;
+  restore.origin = GrantOrigin::restore;
+  updates[0] = restore;
+  run_epochs();
+  EXPECT_EQ(get_grant(0).cqi, 6);
 }
 
 TEST(PlacementRenewalTest, BestEffortGrantsLastOneEpochWhileFloorsHoldMostOfTheBeam) {

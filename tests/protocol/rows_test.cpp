@@ -37,6 +37,15 @@ TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
   EXPECT_FALSE(decoded.report.moving);
 }
 
+TEST(Rows, ReportWithALostNodeHasTheExactLoss) {
+  PackedValues packed;
+  append_row(packed, TerminalReport{.satellite_loss_db = 1.125F});
+  append_row(packed, TerminalReport{.satellite_loss_db = 1.125F, .lost_nodes = {AccessNodeId{0}}});
+  const std::vector<TerminalReport> reports = decode_rows<TerminalReport>(packed).value();
+  EXPECT_EQ(reports.at(0).satellite_loss_db, 1.25F);
+  EXPECT_EQ(reports.at(1).satellite_loss_db, 1.125F);
+}
+
 TEST(Rows, RejectsIncompleteAndOutOfRangeLeases) {
   EXPECT_TRUE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 7}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10, 20, 0, 0}));

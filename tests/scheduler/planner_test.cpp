@@ -210,6 +210,18 @@ TEST_P(PlannerTest, SuspendsWhatDoesNotFitAndResumesItBeforeANewcomer) {
   EXPECT_THAT(events, testing::Contains(UserEvent{UserId{500}, Kind::reservation_failed}));
 }
 
+TEST_P(PlannerTest, MovesANewFloorThatItsAccessNodeNeverConfirms) {
+  add_user(0, 256'000, 0, UserPhase::reserving);
+  for (int count = 0; count < 2; ++count) run_epoch();
+  ASSERT_EQ(planner->find_user(UserId{0})->phase, UserPhase::reserved);
+  planner->admit_user(UserId{0});
+  run_epoch(false);
+  const AccessNodeId failed_node = *find_nodes(0, 1).begin();
+  planner->set_responsive(failed_node, false);
+  for (int count = 0; count < 4; ++count) run_epoch(false);
+  EXPECT_THAT(find_nodes(0, 1), testing::Contains(testing::Ne(failed_node)));
+}
+
 TEST_P(PlannerTest, ReservesOnlyAfterBothAccessNodesConfirm) {
   add_user(0, 256'000, 0, UserPhase::reserving);
   for (int count = 0; count < 3; ++count) EXPECT_TRUE(run_epoch(false).events.empty());

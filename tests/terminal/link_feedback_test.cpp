@@ -57,6 +57,13 @@ TEST_F(LinkFeedback, NamesADedicatedCopyOnlyWhileThePlannedGrantWorks) {
   EXPECT_EQ(unused_links[1].node, AccessNodeId{0});
 }
 
+TEST_F(LinkFeedback, NamesTheLinkOfAReleasedUser) {
+  group.release_admission(user);
+  run_epochs(2, true);
+  ASSERT_EQ(unused_links.size(), 1);
+  EXPECT_EQ(unused_links[0].node, AccessNodeId{0});
+}
+
 TEST_F(LinkFeedback, LowerLossIsReportedWithoutDelayInAShortage) {
   run_epochs(1, false);
   radio.observation.satellite_loss_db = 0;

@@ -294,6 +294,19 @@ TEST_F(Maps, StandbyBeyondTheLimitWaitsForASlot) {
   EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{1});
 }
 
+TEST_F(Maps, UnitsFromAnotherRegionDoNotEvictThoseOfTheOwnRegion) {
+  admit_user({.max_links = 1});
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  Grant foreign_grant = make_grant({0, 10}, 3);
+  foreign_grant.region = RegionId{1};
+  send_map(1, 1, {{foreign_grant}});
+  renew_links({0, 1}, 2, 3);
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{0});
+  send_map(0, 4, {.removed_users = {user}});
+  renew_links({1}, 4, 5);
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{1});
+}
+
 TEST_F(Maps, SingleLinkHandsOverWithoutAGapAndDoesNotReturn) {
   admit_user({.max_links = 1});
   send_map(0, 1, {{make_grant({0, 10}, 3)}});
