@@ -2,6 +2,7 @@
 
 #include "controller/block_deque.hpp"
 #include "core/errors.hpp"
+#include "core/prefetch.hpp"
 #include "core/user_index_map.hpp"
 
 namespace skylease::controller {
@@ -21,11 +22,7 @@ class UserTable {
   void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
 
   void prefetch_value(UserId user) const {
-    if (const auto index = indexes_.find_index(user)) {
-      const auto* bytes = reinterpret_cast<const char*>(&values_[*index]);
-      for (const std::size_t offset : {std::size_t{0}, sizeof(Value) / 2, sizeof(Value) - 1})
-        __builtin_prefetch(bytes + offset);
-    }
+    if (const auto index = indexes_.find_index(user)) prefetch_object(values_[*index]);
   }
 
   /// `user` must have no value.

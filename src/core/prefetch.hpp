@@ -13,6 +13,8 @@ template <typename Object>
     __builtin_prefetch(bytes + offset);
   }
   __builtin_prefetch(bytes + sizeof(Object) - 1);
+  // Without a side effect, GCC removes the calls of a function that only prefetches.
+  asm volatile("");
 }
 
 }  // namespace skylease
