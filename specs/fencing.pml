@@ -24,6 +24,7 @@ byte quorum_term = 1;
 /* The access node. */
 byte incarnation = 1;
 byte node_term;
+byte session_term; /* Above `node_term` while the session is provisional. */
 byte lease_term; /* 0 without a lease. */
 
 byte highest_accepted_term; /* A history variable. */
@@ -31,7 +32,17 @@ byte highest_accepted_term; /* A history variable. */
 inline accept_term(accepted_term) {
   assert(accepted_term >= highest_accepted_term);
   highest_accepted_term = accepted_term;
-  node_term = accepted_term
+#ifndef WEAKEN_NO_RESTAMP
+  lease_term = (lease_term > 0 -> accepted_term : 0);
+#endif
+  node_term = accepted_term;
+  session_term = accepted_term
+}
+
+/* A candidate sends it before it has won, and it can arrive at any later time. */
+inline receive_provisional_fence() {
+  term > node_term && node_term > 0 ->
+  session_term = term
 }
 
 active [MAX_TERM] proctype run_leader() {
@@ -41,8 +52,12 @@ active [MAX_TERM] proctype run_leader() {
   bool round_confirmed;
   byte confirmed_incarnation; /* In the newest fence. Older fences name dead incarnations. */
 
-  end_unelected: quorum_term >= term;
+  end_unelected: do
+  :: d_step { receive_provisional_fence() }
+  :: quorum_term >= term -> break
+  od;
   end: do
+  :: d_step { receive_provisional_fence() }
   :: d_step { seen_incarnation < incarnation -> seen_incarnation++ }
   :: d_step { round_incarnation = seen_incarnation; round_confirmed = false }
   :: d_step { quorum_term == term -> round_confirmed = true }
@@ -53,19 +68,19 @@ active [MAX_TERM] proctype run_leader() {
 #endif
   :: d_step { /* The node receives a fence. */
        !IS_STALE && (node_term > 0 || IS_CONFIRMED) ->
-#ifndef WEAKEN_NO_RESTAMP
-       lease_term = (lease_term > 0 -> term : 0);
-#endif
        accept_term(term)
      }
-  :: d_step { term == node_term -> accept_term(term); lease_term = term } /* It receives a plan. */
+  :: d_step { term == session_term -> accept_term(term); lease_term = term } /* A plan. */
   od
 }
 
 active proctype run_environment() {
   end: do
   :: d_step { quorum_term < MAX_TERM -> quorum_term++ }
-  :: d_step { incarnation < MAX_INCARNATION -> incarnation++; node_term = 0; lease_term = 0 }
+  :: d_step {
+       incarnation < MAX_INCARNATION ->
+       incarnation++; node_term = 0; session_term = 0; lease_term = 0
+     }
   :: d_step { lease_term > 0 -> assert(lease_term >= highest_accepted_term) } /* A grant. */
   od
 }

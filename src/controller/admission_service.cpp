@@ -8,6 +8,8 @@ using scheduler::UserPhase;
 
 /// A minimum is acknowledged this long after its commit, when its first grant has arrived.
 constexpr Epoch min_rate_answer_delay_epochs = 4;
+/// The answer to an older request is not delayed, because it is owed within 5 s.
+constexpr Epoch overdue_request_epochs = 25;
 /// A transferred user keeps its leases this long, so that the new region's begin before they end.
 constexpr Epoch departure_epochs = 30;
 constexpr std::size_t prefetch_distance = 3;
@@ -79,6 +81,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
 
   Proposal proposal{committed ? *committed : LedgerEntry{user}, node, request.report, version};
   proposal.entry.sequence = request.sequence;
+  proposal.request_epoch = epoch_;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
   } else if (request.release) {
@@ -154,6 +157,9 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const scheduler::UserState* user = planner_.find_user(entry.user);
   if (entry.state == LedgerState::admitted && user && user->phase == UserPhase::reserved) {
     planner_.admit_user(entry.user);
+    if (epoch_ > proposal.request_epoch + overdue_request_epochs) {
+      return downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
+    }
     delayed_answers_.push_back(
         {epoch_ + min_rate_answer_delay_epochs, *proposal.uplink_node, make_answer(entry)});
     return;

@@ -31,6 +31,8 @@ struct Environment {
   Counters counters;
 
   Time get_time() const { return context.get_time(); }
+  /// Timeouts use this time, up to which all datagrams that arrived have been handled.
+  Time get_input_time() const { return get_time() - context.get_input_delay(); }
 
   void send_to_node(AccessNodeId node, GatewayId gateway, const wire::Message& message) const {
     context.send_message({options.address, to_address(node), gateway}, message.SerializeAsString());

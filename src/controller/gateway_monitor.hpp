@@ -23,7 +23,7 @@ class GatewayMonitor {
   bool has_stable_contact() const;
 
  private:
-  Duration get_silence() const { return environment_.get_time() - last_reply_time_; }
+  Duration get_silence() const { return environment_.get_input_time() - last_reply_time_; }
   void send_probe(GatewayId gateway) const;
 
   const Environment& environment_;

@@ -143,7 +143,7 @@ void NodeSession::confirm_passes() {
     }
     passes.pop_front();
   }
-  planner_.set_responsive(node_, is_responsive(environment_.get_time()));
+  planner_.set_responsive(node_, is_responsive(environment_.get_input_time()));
 }
 
 bool NodeSession::is_responsive(Time now) const {
@@ -266,7 +266,7 @@ void NodeSession::send_segments(bool acknowledge) {
   segment.set_term(environment_.replica.get_term());
   segment.set_session(state_.number);
   segment.set_incarnation(*state_.incarnation);
-  const bool path_in_doubt = state_.connected && !is_responsive(environment_.get_time());
+  const bool path_in_doubt = state_.connected && !is_responsive(environment_.get_input_time());
   segment.set_reply_overdue(path_in_doubt);
   segment.set_shortage(planner_.has_own_shortage(node_));
   for (bool uses_two_paths = path_in_doubt; next;

@@ -20,7 +20,7 @@ class NodeSession {
   void handle_segment(const wire::SessionSegment& message, GatewayId gateway);
   void set_gateway(GatewayId gateway) { gateway_ = gateway; }
 
-  /// Repeats the fence and applies timeouts.
+  /// Repeats the fence and applies timeouts. `now` is the time of `Environment::get_input_time`.
   void handle_timer(Time now);
   /// True from the end of the lease read-back until `connect_node`.
   bool can_connect() const { return state_.leases_complete && !state_.connected; }

@@ -13,6 +13,7 @@ struct Proposal {
   std::optional<AccessNodeId> uplink_node;
   TerminalReport report;
   std::uint64_t report_version = 0;
+  Epoch request_epoch = 0;
 };
 
 class ProposalQueue {

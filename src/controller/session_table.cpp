@@ -57,10 +57,10 @@ void SessionTable::begin_epoch(Epoch epoch) {
 
 void SessionTable::update_sessions(Time connect_deadline) {
   const std::size_t previous_count = std::exchange(responsive_count_, 0);
-  const Time started = environment_.get_time();
+  const Time input_time = environment_.get_input_time();
   bool has_unread_leases = false;
   for (auto& [node, entry] : sessions_) {
-    entry.session.handle_timer(started);
+    entry.session.handle_timer(input_time);
     if (entry.session.can_connect() && environment_.get_time() < connect_deadline)
       entry.session.connect_node();
     has_unread_leases |= entry.session.can_connect();

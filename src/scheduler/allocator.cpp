@@ -57,6 +57,8 @@ class Allocator {
     }
     keep_existing_links();
     add_required_standbys();
+    if (needs_redundant_units(user_, tunables_, epoch) && result_.minimum_met)
+      add_redundant_units();
     for (PlannedLink& link : result_.links) {
       link.lease.tentative = tentative_;
       // A restore takes a floor that no plan accounts for, and hides the planned grant.
@@ -327,6 +329,19 @@ class Allocator {
       } else {
         add_link(*best, Lease{});
       }
+    }
+  }
+
+  /// Gives each standby best-effort units: enough for the minimum that it reserves, or else one.
+  void add_redundant_units() {
+    for (const Candidate& candidate : candidates_) {
+      PlannedLink* link = find_link(result_.links, candidate.node);
+      if (!link || link->lease.cap_units > 0 || link->lease.protection || candidate.shortage ||
+          !candidate.is_available() || !candidate.is_durable()) {
+        continue;
+      }
+      if (link->lease.cqi == 0) link->lease = {candidate.beam, candidate.margin_cqi};
+      link->lease.cap_units = std::max<std::uint16_t>(link->lease.reserve_units, 1);
     }
   }
 

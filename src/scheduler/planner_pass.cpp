@@ -98,7 +98,8 @@ int Planner::plan_user(UserIndex index) {
   if (user.phase == UserPhase::reserved) return 0;
   if (user.moving && user.report_version == 0) return plan_unreported_user(user);
   user.tile_table->update_view(coverage_, epoch_);
-  if (!fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
+  if (needs_redundant_units(user, tunables_, epoch_) ||
+      !fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
     return plan_with_allocator(user);
   }
   user.inherited = false;

@@ -65,6 +65,8 @@ struct AdmissionState {
   Phase phase = Phase::inactive;
   AdmissionReason reason = AdmissionReason::none;  ///< Of the last acknowledgement or refusal.
   bool awaits_answer = false;                      ///< The current request has been transmitted.
+  std::uint8_t transmission_count = 0;             ///< Of the current request. It saturates.
+  bool repeats_early = false;  ///< A receipt does not postpone `next_transmission`.
   bool last_answer_refused = false;
   bool suspended = false;
 };

@@ -278,15 +278,18 @@ void start_recovery(GroupState& state, Terminal& terminal) {
   terminal.mark_changed(Priority::routine);
 }
 
-bool has_only_silent_links(GroupState& state, const Terminal& terminal) {
-  return std::ranges::none_of(terminal.links, [&](const Link& link) {
-    return link.held && state.get_node(link.node).is_announcing();
-  });
+bool has_restorable_link(GroupState& state, const Terminal& terminal) {
+  return state.tunables.restore_leases &&
+         std::ranges::any_of(terminal.links, [&](const Link& link) {
+           return link.held && state.get_node(link.node).is_announcing();
+         });
 }
 
-void report_links_as_lost(GroupState& state, Terminal& terminal) {
+void report_silent_links(GroupState& state, Terminal& terminal) {
   for (const Link& link : terminal.links) {
-    if (link.held) add_lost_node(state, terminal, link.node);
+    if (link.held && !state.get_node(link.node).is_announcing()) {
+      add_lost_node(state, terminal, link.node);
+    }
   }
   terminal.reports_recovery = true;
 }

@@ -31,10 +31,10 @@ void adopt_waiting_link(GroupState& state, Terminal& terminal, const MapHeader& 
 void drop_unusable_links(GroupState& state, Terminal& terminal);
 /// Makes the terminal ask for a grant, even if it is idle, until it has had one that works.
 void start_recovery(GroupState& state, Terminal& terminal);
-/// True if no held link's node sends maps.
-bool has_only_silent_links(GroupState& state, const Terminal& terminal);
-/// Makes the next report ask the leader for other links, but keeps the held ones.
-void report_links_as_lost(GroupState& state, Terminal& terminal);
+/// True if restores are enabled and the node of a held link sends maps.
+bool has_restorable_link(GroupState& state, const Terminal& terminal);
+/// Makes the next report name the held links whose nodes send no maps as lost, but keeps them.
+void report_silent_links(GroupState& state, Terminal& terminal);
 /// Starts a recovery if a held link's node stopped serving and returned since the last call.
 void recover_interrupted_links(GroupState& state, Terminal& terminal);
 /// Starts a recovery for each user whose link `node` may have removed after it lost its gateways.

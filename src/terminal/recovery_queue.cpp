@@ -27,8 +27,8 @@ void RecoveryQueue::release_slots() {
 
 void RecoveryQueue::recover_terminal(Terminal& terminal) {
   start_recovery(state_, terminal);
-  if (has_only_silent_links(state_, terminal) && loss_reports_.take_tokens(state_.now, 1)) {
-    report_links_as_lost(state_, terminal);
+  if (!has_restorable_link(state_, terminal) && loss_reports_.take_tokens(state_.now, 1)) {
+    report_silent_links(state_, terminal);
   }
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {

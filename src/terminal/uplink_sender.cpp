@@ -32,6 +32,9 @@ constexpr std::size_t max_early_repeat_rows = 1024;
 /// A longer recovery with receipts waits for capacity, not for a path.
 constexpr Epoch early_repeat_epochs = 20;
 constexpr Duration repeat_backoff = 500ms;
+/// This transmission of a request is over 2 s after the first, unless the leader has changed.
+constexpr int overdue_transmission_count = 4;
+constexpr Duration overdue_repeat_interval = 320ms;
 
 }  // namespace
 
@@ -147,11 +150,16 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   if (terminal.report.repeats_on_other_node) node = router_.select_other_node(terminal, *node);
 
   const TerminalReport report = transmit_report(state_, terminal);
+  if (!terminal.admission.awaits_answer) terminal.admission.transmission_count = 0;
   std::optional<AdmissionRequest> request;
   if (is_request) request = transmit_request(state_, terminal, report);
   ++(is_request ? state_.counters.request_count : state_.counters.report_count);
 
-  if (!is_request) schedule_early_repeat(terminal);
+  if (is_request) {
+    schedule_overdue_repeat(terminal);
+  } else {
+    schedule_early_repeat(terminal);
+  }
 
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
@@ -161,6 +169,19 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   if (batch.byte_count < row_budget_bytes) return;
   send_batch(destination, batch);
   open_batches_.erase(destination);
+}
+
+// Near the 5 s limit, one lost datagram or failover must not cost a whole retransmission timeout.
+void UplinkSender::schedule_overdue_repeat(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  admission.transmission_count += admission.transmission_count < overdue_transmission_count;
+  admission.repeats_early =
+      admission.transmission_count == overdue_transmission_count &&
+      state_.leader_backlogs[to_index(admission.region)] < overdue_repeat_interval &&
+      overdue_repeats_.take_tokens(state_.now, 1);
+  if (!admission.repeats_early) return;
+  admission.next_transmission = state_.now + overdue_repeat_interval;
+  state_.schedule_review(terminal.user, admission.next_transmission);
 }
 
 // A user without service must not wait out a timeout for each dead node or leader. Every second
@@ -220,7 +241,9 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
     Terminal& terminal = state_.get_terminal(user);
     if (state_.has_signal(user, node)) {
       handle_report_receipt(state_, terminal);
-      handle_request_receipt(state_, terminal, entry.mapped().sent);
+      if (!terminal.admission.repeats_early) {
+        handle_request_receipt(state_, terminal, entry.mapped().sent);
+      }
     } else if (terminal.report.batch_id == batch_id && !is_late) {
       repeat_report(terminal);
     }

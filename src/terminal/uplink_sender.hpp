@@ -82,6 +82,7 @@ class UplinkSender {
   bool flush_queues(RowClass row_class);
   void send_slice();
   void append_terminal(Terminal& terminal);
+  void schedule_overdue_repeat(Terminal& terminal);
   void schedule_early_repeat(Terminal& terminal);
   void send_batch(Destination destination, Batch& batch);
   Duration get_receipt_timeout(RegionId region);
@@ -90,6 +91,7 @@ class UplinkSender {
 
   GroupState& state_;
   UplinkRouter router_;
+  TokenBucket overdue_repeats_{1000, 2ms};
   std::map<RegionId, RegionQueues> regions_;
   bool may_have_due_rows_ = false;
   Time next_request_flush_ = initial_time;

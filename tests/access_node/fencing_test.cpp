@@ -65,6 +65,52 @@ TEST_F(FencingTest, FailoverReportsAllLeasesAndMovesNoUser) {
   EXPECT_EQ(hosts[0].maps[0].terms(0).term(), 2);
 }
 
+class ProvisionalFenceTest : public AccessNodeTest {
+ protected:
+  ProvisionalFenceTest() {
+    open_session(leader);
+    send_plan(leader, {make_lease(0, 10, 10)});
+    successor.term = 5;
+    send_fence(successor, /*provisional=*/true);
+  }
+
+  Term get_next_map_term() {
+    run_for(epoch_duration);
+    return hosts[0].maps.back().terms(0).term();
+  }
+};
+
+TEST_F(ProvisionalFenceTest, ReportsTheLeasesButAcceptsTheTermOnlyWithTheFirstPlan) {
+  EXPECT_EQ(successor.leases, leader.leases);
+  EXPECT_EQ(get_next_map_term(), 1);
+  send_plan(successor, {make_lease(0, 20, 20)});
+  EXPECT_EQ(get_next_map_term(), 5);
+  EXPECT_EQ(get_units(0), 20);
+  send_plan(leader, {});
+  EXPECT_EQ(context.plans.back().result, PlanResult::stale_term);
+}
+
+TEST_F(ProvisionalFenceTest, LosingCandidateDoesNotExcludeALeaderOfALowerTerm) {
+  leader.term = 4;
+  open_session(leader);
+  EXPECT_EQ(get_next_map_term(), 4);
+  send_plan(successor, {});
+  EXPECT_EQ(context.plans.back().result, PlanResult::stale_session);
+}
+
+TEST_F(ProvisionalFenceTest, DelayedCopyDoesNotReplaceASessionOfTheSameTerm) {
+  send_plan(successor, {});
+  ++successor.session;
+  send_fence(successor, /*provisional=*/true);
+  EXPECT_EQ(context.plans.back().result, PlanResult::stale_session);
+}
+
+TEST_F(ProvisionalFenceTest, RestartedNodeRejectsIt) {
+  restart_node();
+  send_fence(successor, /*provisional=*/true);
+  EXPECT_EQ(context.plans.back().result, PlanResult::wrong_incarnation);
+}
+
 TEST_F(FencingTest, RepeatsTheReplyToARepeatedFenceAndRejectsAnOlderSession) {
   open_session(leader);
   send_fence(leader);

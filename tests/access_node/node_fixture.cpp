@@ -137,12 +137,13 @@ NodeAddress AccessNodeTest::get_address(const ScriptedLeader& sender) const {
   return to_address(network.get_region(sender.region).replicas.at(sender.replica_rank));
 }
 
-void AccessNodeTest::send_fence(ScriptedLeader& sender) {
+void AccessNodeTest::send_fence(ScriptedLeader& sender, bool provisional) {
   wire::Message message;
   wire::Fence& fence = *message.mutable_fence();
   fence.set_region(to_index(sender.region));
   fence.set_term(sender.term);
   fence.set_session(sender.session);
+  fence.set_provisional(provisional);
   fence.set_confirmed_incarnation(sender.incarnation);
   deliver_message(get_address(sender), message);
 }

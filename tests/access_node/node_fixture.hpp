@@ -58,7 +58,7 @@ class AccessNodeTest : public testing::Test {
   void deliver_message(NodeAddress source, const wire::Message& message);
 
   NodeAddress get_address(const ScriptedLeader& sender) const;
-  void send_fence(ScriptedLeader& sender);
+  void send_fence(ScriptedLeader& sender, bool provisional = false);
   /// Fences, and again with the incarnation from the reply if the node requires that.
   void open_session(ScriptedLeader& sender);
   wire::Message make_plan(ScriptedLeader& sender, const std::vector<UserLease>& leases,

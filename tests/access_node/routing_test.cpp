@@ -65,6 +65,40 @@ TEST_F(GatewayPathTest, SendsHelloThroughSeveralGatewaysWhenTheLeaderIsSilent) {
   EXPECT_EQ(gateways.size(), 3);
 }
 
+TEST_F(GatewayPathTest, HelloShowsWhichReplicaReachesTheNode) {
+  run_for(500ms);
+  wire::Message offer;
+  offer.mutable_successor_offer();
+  deliver_message(get_address(successor), offer);
+  messages.clear();
+  run_for(200ms);
+  const std::vector<ObservedMessage> hellos = select_messages(wire::Message::kHello);
+  ASSERT_EQ(hellos.size(), network.regions[0].replicas.size());
+  for (const ObservedMessage& hello : hellos) {
+    EXPECT_EQ(hello.message.hello().awaits_offer(),
+              hello.envelope.destination != get_address(successor));
+  }
+}
+
+TEST_F(GatewayPathTest, CopiesFewUplinksWithoutAReceiptToOtherGatewaysAndToANewLeader) {
+  constexpr int uplink_count = 1000;
+  wire::Message message;
+  message.mutable_uplink()->set_batch("batch");
+  for (int count = 0; count < uplink_count; ++count) {
+    deliver_message({Role::terminal_host, 0}, message);
+    run_with_leader(1ms);
+  }
+  std::set<GatewayId> gateways;
+  const std::vector<ObservedMessage> uplinks = select_messages(wire::Message::kUplink);
+  for (const ObservedMessage& uplink : uplinks) gateways.insert(*uplink.envelope.gateway);
+  EXPECT_GE(gateways.size(), 3);
+  EXPECT_LE(uplinks.size(), uplink_count + 20);
+
+  messages.clear();
+  open_session(successor);
+  EXPECT_EQ(select_messages(wire::Message::kUplink).size(), 8);
+}
+
 TEST_F(GatewayPathTest, KeepsTheGatewayThatReachedTheLeader) {
   run_for(700ms);
   leader_gateway = *select_messages(wire::Message::kHello).back().envelope.gateway;

@@ -65,6 +65,37 @@ TEST_F(ElectionTest, LeaderThatCannotReceiveStepsDown) {
   EXPECT_TRUE(run_until_leader(1, 500ms));
 }
 
+TEST(ElectionTimingTest, PreVoteAddsNothingToTheTimeout) {
+  TestGroup group({.min_delay = 70ms, .max_delay = 70ms});
+  ASSERT_TRUE(group.commit_entries(1) && group.run_until_converged());
+  group.get_member(0).kill_process();
+  const Replica& successor = group.get_replica(1);
+  ASSERT_TRUE(group.run_until([&] { return successor.is_candidate(); }, 70ms + 291ms));
+  ASSERT_TRUE(group.run_until([&] { return successor.is_leader(); }, 150ms));
+  EXPECT_FALSE(successor.is_ready());
+  EXPECT_TRUE(successor.has_applied_earlier_terms());
+}
+
+TEST(ElectionTimingTest, LeaderWithAnUncommittedEntryHasNotAppliedEarlierTerms) {
+  TestGroup group({.min_delay = 70ms, .max_delay = 70ms});
+  ASSERT_TRUE(group.commit_entries(1));
+  group.get_member(0).kill_process();  // Before any follower learns of the commit.
+  const Replica& successor = group.get_replica(1);
+  ASSERT_TRUE(group.run_until([&] { return successor.is_leader(); }, 1s));
+  EXPECT_FALSE(successor.has_applied_earlier_terms());
+  ASSERT_TRUE(group.run_until([&] { return successor.is_ready(); }, 1s));
+  EXPECT_TRUE(successor.has_applied_earlier_terms());
+}
+
+TEST(ElectionTimingTest, RestartedLeaderLeavesTheElectionToAVotingMajority) {
+  TestGroup group({.min_delay = 70ms, .max_delay = 70ms});
+  ASSERT_TRUE(group.run_until_converged());
+  group.get_member(0).restart_process();
+  ASSERT_TRUE(group.run_until_converged());
+  EXPECT_EQ(group.find_leader(), 1);
+  EXPECT_EQ(group.get_election_count(), 1);
+}
+
 TEST_F(ElectionTest, MemberWithCandidacyDelayRanksLast) {
   get_member(1).set_candidacy_delay(400ms);
   get_member(0).kill_process();

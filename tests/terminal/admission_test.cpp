@@ -57,6 +57,11 @@ TEST_F(Admission, WaitsForTheLeadersBacklogUpToALimit) {
   EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2900ms, 6100ms));
 }
 
+TEST_F(Admission, RepeatsFasterNearTheAnswerLimit) {
+  run_until(4300ms);
+  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2400ms, 3600ms, 3920ms, 4240ms));
+}
+
 TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
   send_answer({.user = user, .sequence = 1});
   returns_receipts = false;
@@ -65,7 +70,7 @@ TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
   group.repeat_request(user);
   run_until(10ms);
   run_until(3s);
-  EXPECT_THAT(get_request_times(), ElementsAre(10ms, 460ms, 1360ms, 2260ms));
+  EXPECT_THAT(get_request_times(), ElementsAre(10ms, 460ms, 1360ms, 2260ms, 2580ms, 2900ms));
   EXPECT_NE(requests[0].node, requests[1].node);
   EXPECT_EQ(requests.back().row.sequence, 1);
 }
