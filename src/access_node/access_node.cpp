@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration min_map_lead = 30ms;
 constexpr Duration max_map_lead = 45ms;
+/// Covers the flight of a beacon, its timeout and the flight of a restore before the first maps.
+constexpr Duration beacon_lead = max_map_lead + 40ms;
 /// From the reply to a fence until the first plan arrives.
 constexpr Duration first_plan_lead = 350ms;
 /// A restarted node waits this long for a calibrated gateway before it asks terminals for the time.
@@ -40,6 +42,8 @@ class AccessNode final : public Node, public BeamInspector {
       : self_{network, context, to_id<AccessNodeId>(options.address.index),
               context.draw_random() | 1},
         map_lead_(get_map_lead(self_.id)),
+        beacon_link_count_(options.tunables.restore_leases ? options.tunables.beacon_link_count
+                                                           : SIZE_MAX),
         startup_silence_(get_startup_silence(options.tunables)),
         silence_end_(context.get_time() + startup_silence_),
         next_host_request_time_(context.get_time() + terminal_time_delay),
@@ -62,6 +66,7 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   void handle_timer() override {
+    if (self_.context.get_time() >= next_beacon_time_) send_beacons();
     if (next_epoch_ && get_due_epoch() >= *next_epoch_) run_epoch(get_due_epoch());
     for (auto& [region, session] : sessions_) {
       if (session.get_hello_time() <= self_.context.get_time()) session.send_hello();
@@ -72,7 +77,7 @@ class AccessNode final : public Node, public BeamInspector {
     Time next = next_epoch_ ? clock_.to_local_time(get_epoch_start(*next_epoch_) - map_lead_)
                             : infinite_time;
     for (const auto& [region, session] : sessions_) next = std::min(next, session.get_hello_time());
-    return next;
+    return std::min(next, next_beacon_time_);
   }
 
   void set_draining(bool is_draining) override {
@@ -138,10 +143,19 @@ class AccessNode final : public Node, public BeamInspector {
     for (auto& [region, session] : sessions_) session.handle_epoch();
 
     next_epoch_ = epoch + 1;
+    if (has_promised_beacon_ || get_link_count() >= beacon_link_count_) {
+      next_beacon_time_ = clock_.to_local_time(get_epoch_start(epoch + 1) - beacon_lead);
+    }
     if (has_work()) return;
     next_epoch_.reset();
     paths_.suspend_probing();
     update_mode();
+  }
+
+  void send_beacons() {
+    has_promised_beacon_ = get_link_count() >= beacon_link_count_;
+    announcer_.send_beacons(has_promised_beacon_);
+    next_beacon_time_ = infinite_time;
   }
 
   void update_mode() {
@@ -287,6 +301,7 @@ class AccessNode final : public Node, public BeamInspector {
 
   Identity self_;
   Duration map_lead_;
+  std::size_t beacon_link_count_;
   Duration startup_silence_;
   Time silence_end_;
   Time next_host_request_time_;
@@ -298,6 +313,8 @@ class AccessNode final : public Node, public BeamInspector {
   /// The epoch of the next maps. Absent while the node sleeps.
   std::optional<Epoch> next_epoch_;
   Announcer::Mode mode_ = Announcer::Mode::silent;
+  Time next_beacon_time_ = infinite_time;
+  bool has_promised_beacon_ = false;
   bool has_announced_ = false;
 };
 

@@ -167,6 +167,16 @@ void Announcer::send_segments(TerminalHostId host, HostSession& session) {
   }
 }
 
+void Announcer::send_beacons(bool continues) {
+  for (const auto& [host, session] : hosts_) {
+    if (session.mode == Mode::silent) continue;
+    wire::Message message;
+    message.mutable_beacon()->set_last(!continues || session.link_counts.empty());
+    self_.context.send_message({to_address(self_.id), to_address(host)},
+                               message.SerializeAsString());
+  }
+}
+
 void Announcer::handle_segment(TerminalHostId host, const wire::MapSegment& segment) {
   const auto entry = hosts_.find(host);
   if (entry == hosts_.end() || segment.incarnation() != self_.incarnation) return;

@@ -29,6 +29,9 @@ class Announcer {
   void announce_epoch(Epoch epoch, Mode mode, std::span<const GrantChange> changes);
   /// Sets the flag of the following maps.
   void set_shortage(bool shortage) { shortage_ = shortage; }
+  /// Sends a beacon to each host that has an open session. `continues` promises the next one to
+  /// the hosts that have links.
+  void send_beacons(bool continues);
   void handle_segment(TerminalHostId host, const wire::MapSegment& segment);
 
   bool is_idle() const { return hosts_.empty(); }

@@ -17,7 +17,7 @@ namespace skylease::access_node {
 /// as announced in every epoch, for its claim's `renewal_epochs`.
 class BeamAllocator {
  public:
-  explicit BeamAllocator(double share_tolerance) : balancer_(share_tolerance) {}
+  explicit BeamAllocator(const Tunables& tunables) : balancer_(tunables) {}
 
   void begin_epoch(Epoch epoch);
   ClaimIndex add_claim(UserId user, const Claim& claim);

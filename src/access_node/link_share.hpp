@@ -19,7 +19,7 @@ struct LinkShare {
   std::uint16_t requested_floor_units = 0;
   std::uint16_t cap_units = 0;  ///< 0 for a standby.
   GrantOrigin origin = GrantOrigin::plan;
-  /// The link gets `cap_units` while no other link can use them, and otherwise nothing.
+  /// The link gets `cap_units` while its beam has spare units, and otherwise nothing.
   bool is_copy = false;
 };
 

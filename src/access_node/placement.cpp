@@ -55,7 +55,7 @@ std::vector<GrantChange> Placement::place_epoch(const std::vector<LinkUpdate>& u
 
 BeamAllocator& Placement::modify_beam(BeamIndex beam) {
   if (!beams_[beam]) {
-    beams_[beam] = std::make_unique<Beam>(Beam{BeamAllocator(tunables_.share_tolerance)});
+    beams_[beam] = std::make_unique<Beam>(Beam{BeamAllocator(tunables_)});
     beams_[beam]->allocator.begin_epoch(epoch_);
   }
   beams_[beam]->loads_changed = true;

@@ -53,12 +53,13 @@ void ShareBalancer::remove_claim(ClaimIndex index) {
 
 void ShareBalancer::count_entry(const Entry& entry, int sign) {
   const Claim& claim = entry.claim;
+  target_sum_ += sign * entry.target_units;
   if (!entry.shares_level()) {
     copy_target_sum_ += sign * entry.target_units;
     return;
   }
-  target_sum_ += sign * entry.target_units;
   cap_sum_ += sign * claim.cap_units;
+  copy_level_share_sum_ += sign * clamp_units(copy_level_units_, claim);
   if (claim.floor_units == 0) best_effort_count_ += sign;
   if (sign > 0) {
     water_level_.add_lease(claim.floor_units, claim.cap_units);
@@ -74,11 +75,8 @@ void ShareBalancer::mark_changed(Entry& entry) {
 void ShareBalancer::set_target(Entry& entry, int target_units) {
   const int difference = target_units - entry.target_units;
   if (difference == 0) return;
-  if (entry.claim.is_copy) {
-    copy_target_sum_ += difference;
-  } else {
-    target_sum_ += difference;
-  }
+  if (entry.claim.is_copy) copy_target_sum_ += difference;
+  target_sum_ += difference;
   entry.target_units = target_units;
   entry.turn_age = 0;
   entry.had_turn = true;
@@ -92,6 +90,8 @@ float ShareBalancer::get_share(const Entry& entry) const {
 }
 
 std::vector<ClaimIndex> ShareBalancer::update_targets(const PlanLevelGetter& get_plan_level) {
+  update_copies();
+  water_level_.set_external_load(copy_target_sum_, 0);
   const bool review_all = update_levels(get_plan_level) || taking_turns_;
   if (!review_all && changed_indexes_.empty()) return {};
   taking_turns_ = get_excess_claim_count() > 0;
@@ -100,7 +100,6 @@ std::vector<ClaimIndex> ShareBalancer::update_targets(const PlanLevelGetter& get
   } else {
     follow_levels(review_all);
   }
-  update_copies();
   for (const ClaimIndex index : changed_indexes_) entries_[index].changed = false;
   return std::exchange(changed_indexes_, {});
 }
@@ -129,7 +128,8 @@ void ShareBalancer::follow_levels(bool review_all) {
   for (float fraction = 1 - tolerance_ / 2; target_sum_ > units_per_beam; fraction *= 0.97F) {
     shrink_targets(fraction);
   }
-  if (target_sum_ < std::min<std::int64_t>(cap_sum_, units_per_beam - max_unused_units)) {
+  if (target_sum_ <
+      std::min<std::int64_t>(cap_sum_ + copy_target_sum_, units_per_beam - max_unused_units)) {
     grow_targets();
   }
 }
@@ -230,7 +230,7 @@ void ShareBalancer::rotate_turns() {
 
 void ShareBalancer::update_copies() {
   const auto get_spare_units = [&] {
-    return std::max<std::int64_t>(units_per_beam - cap_sum_, 0) - copy_target_sum_;
+    return std::max<std::int64_t>(units_per_beam - copy_level_share_sum_, 0) - copy_target_sum_;
   };
   const auto update_copy = [&](Entry& entry, int margin_units) {
     if (!entry.claim.is_copy) return;

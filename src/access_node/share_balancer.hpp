@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/lease.hpp"
+#include "core/tunables.hpp"
 #include "scheduler/water_level.hpp"
 
 namespace skylease::access_node {
@@ -16,7 +17,7 @@ struct Claim {
   std::uint16_t floor_units = 0;
   std::uint16_t cap_units = 0;
   std::uint8_t renewal_epochs = 1;
-  /// A shared protection copy: it gets `cap_units` if no other claim can use them, or else nothing.
+  /// A shared protection copy: it gets `cap_units` if that many are spare, or else nothing.
   bool is_copy = false;
 
   bool operator==(const Claim&) const = default;
@@ -42,7 +43,9 @@ class ShareBalancer {
  public:
   using PlanLevelGetter = std::function<int(RegionId)>;
 
-  explicit ShareBalancer(double tolerance) : tolerance_(static_cast<float>(tolerance)) {}
+  explicit ShareBalancer(const Tunables& tunables)
+      : tolerance_(static_cast<float>(tunables.share_tolerance)),
+        copy_level_units_(static_cast<float>(tunables.copy_level_units)) {}
 
   /// `claim.cap_units` is positive.
   ClaimIndex add_claim(const Claim& claim);
@@ -101,15 +104,18 @@ class ShareBalancer {
   void update_copies();
 
   float tolerance_;
+  float copy_level_units_;
   WaterLevel water_level_;
   boost::container::flat_map<RegionId, RegionLevel> levels_;
   std::vector<Entry> entries_;
   std::vector<ClaimIndex> unused_indexes_;
   std::vector<ClaimIndex> changed_indexes_;
 
-  // Sums over the claims that share the level.
   std::int64_t target_sum_ = 0;
+
+  // Sums over the claims that share the level.
   std::int64_t cap_sum_ = 0;
+  std::int64_t copy_level_share_sum_ = 0;  ///< Of their shares at `copy_level_units_`.
   int best_effort_count_ = 0;
 
   int copy_target_sum_ = 0;

@@ -20,7 +20,7 @@ struct Lease {
   /// A reservation for an admission that is not committed yet. It is never announced.
   bool tentative : 1 = false;
   /// The link carries a copy of the minimum: its floor if it has one, else `reserve_units` taken
-  /// from units that no other lease can use.
+  /// from the units that other leases leave at `Tunables::copy_level_units`.
   bool protection : 1 = false;
   /// The access node may serve a restore request on this link.
   bool restorable : 1 = false;

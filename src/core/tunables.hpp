@@ -29,9 +29,15 @@ struct Tunables {
   /// A terminal that loses a link asks another access node for units, without the leader.
   /// See journal/restore-mechanisms.md.
   bool restore_leases = true;
-  /// A standby link carries a copy of each minimum: in idle units, or reserved ones if dedicated.
+  /// A standby link carries a copy of each minimum: in spare units, or reserved ones if dedicated.
   /// See journal/restore-mechanisms.md.
   bool protection_grants = true;
+  /// Shared copies get the units that other leases leave at this water level. At 10,000 they get
+  /// only idle units. See journal/shared-copies.md.
+  std::int64_t copy_level_units = 100;
+  /// An access node with at least this many links sends a beacon between two maps, so that
+  /// terminals detect its failure earlier. See journal/beacons.md.
+  std::int64_t beacon_link_count = 4000;
 
   bool operator==(const Tunables&) const = default;
 };
@@ -52,6 +58,8 @@ void visit_tunables(TunablesType& tunables, Visitor&& visit) {
   visit("snapshot_threshold_kib", tunables.snapshot_threshold_kib, 1.0, 1e6);
   visit("restore_leases", tunables.restore_leases, 0.0, 1.0);
   visit("protection_grants", tunables.protection_grants, 0.0, 1.0);
+  visit("copy_level_units", tunables.copy_level_units, 1.0, 10000.0);
+  visit("beacon_link_count", tunables.beacon_link_count, 1.0, 1e9);
 }
 
 }  // namespace skylease

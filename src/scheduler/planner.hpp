@@ -122,7 +122,8 @@ class Planner {
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
   void plan_reservation(UserState& user);
   /// Returns true if it kept an old link, which a later pass must remove.
-  bool keep_links_until_confirmed(std::span<const Candidate> candidates, PlannedLinks& links) const;
+  bool keep_links_until_confirmed(const UserState& user, std::span<const Candidate> candidates,
+                                  PlannedLinks& links) const;
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
   int plan_unreported_user(UserState& user);
   void replace_links(UserState& user, const PlannedLinks& links);

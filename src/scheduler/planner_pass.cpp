@@ -162,7 +162,7 @@ int Planner::plan_with_allocator(UserState& user) {
   mark_unconfirmed_links(user, allocation.links);
   // The best-effort links of a suspended minimum must not take the slots of its new floors.
   const bool in_handover = !(was_suspended && allocation.minimum_met) &&
-                           keep_links_until_confirmed(candidates, allocation.links);
+                           keep_links_until_confirmed(user, candidates, allocation.links);
   replace_links(user, allocation.links);
   if (lacks_minimum && candidates.empty()) return 1;  // A session can open at any time.
   return in_handover || lacks_minimum || user.marginal
@@ -230,18 +230,25 @@ void Planner::mark_unconfirmed_links(UserState& user, PlannedLinks& links) const
 }
 
 // Plans to two access nodes can take effect in different epochs, so the old link keeps its units
-// until the new one's access node has acknowledged.
-bool Planner::keep_links_until_confirmed(std::span<const Candidate> candidates,
+// until the new one's access node has acknowledged. So does a standby that replaces a lost link.
+bool Planner::keep_links_until_confirmed(const UserState& user,
+                                         std::span<const Candidate> candidates,
                                          PlannedLinks& links) const {
   if (std::ranges::none_of(links, [](const PlannedLink& link) {
         return link.unconfirmed && link.carries_traffic();
       })) {
     return false;
   }
+  const auto is_serving = [&](const PlannedLink& link) {
+    const AccessNodeId node = link.lease.protected_node;
+    return link.carries_traffic() ||
+           (link.lease.reserve_units > 0 &&
+            (!find_link(user.links, node) || user.avoids_node(node, epoch_)));
+  };
   bool kept = false;
   for (const Candidate& candidate : candidates) {
     const PlannedLink* before = candidate.link;
-    if (!before || !before->carries_traffic() || before->lease.tentative || candidate.avoided) {
+    if (!before || !is_serving(*before) || before->lease.tentative || candidate.avoided) {
       continue;
     }
     const bool has_failed =

@@ -40,7 +40,7 @@ Epoch assess_grant(GroupState& state, const Link& link, Assessment& assessment) 
   };
   const bool is_working = works_in(epoch + 1);
   const Epoch horizon = is_working ? find_horizon(state, link, beam, grant.cqi) : 1;
-  const bool is_durable = is_working && !node.map_overdue &&
+  const bool is_durable = is_working && !node.is_suspected() &&
                           !(node.probe_missed && state.has_floor(grant)) &&
                           (horizon > durable_epochs || works_in(epoch + durable_epochs));
   const std::uint64_t rate_bps = is_working ? get_rate_bps(grant) : 0;
@@ -79,6 +79,7 @@ Assessment assess_links(GroupState& state, const Terminal& terminal) {
   Epoch horizon = horizon_epochs.front();
   for (const Link& link : terminal.links) {
     assessment.has_link |= link.held;
+    assessment.has_suspected_link |= link.held && state.get_node(link.node).is_suspected();
     const bool has_grant = link.held && link.has_units() && link.grant.cqi > 0;
     horizon = std::min(horizon, has_grant ? assess_grant(state, link, assessment)
                                           : find_signal_horizon(state, link));

@@ -18,6 +18,7 @@ struct Assessment {
   std::uint64_t durable_restored_rate_bps = 0;
   std::uint64_t durable_dedicated_rate_bps = 0;  ///< Of protection copies with a floor.
   bool has_link = false;
+  bool has_suspected_link = false;
   bool has_planned_units = false;
   bool has_failing_planned_units = false;
   bool has_failed_grant = false;   ///< A planned or restored grant has already stopped working.

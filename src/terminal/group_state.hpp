@@ -111,6 +111,7 @@ struct ActiveRestore {
 struct Terminal {
   UserId user{};
   std::uint32_t demand_bps = 0;
+  Time demand_change_time = initial_time;
   std::vector<Link> links;
   /// A link with units keeps its slot until they expire, so a new link starts no earlier.
   Time last_link_end = initial_time;
@@ -153,6 +154,7 @@ struct NodeState {
   Time failure_time = initial_time;
   bool probe_missed = false;
   Time alert_time = initial_time;  ///< Since when `map_overdue` or `probe_missed` holds.
+  bool beacon_missed = false;      ///< No message has arrived since a beacon was due.
   bool shortage = false;
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   boost::unordered_flat_set<UserId> users;
@@ -164,6 +166,8 @@ struct NodeState {
   boost::unordered_flat_map<UserId, UnusedLink> unused_links;  ///< Empty unless `shortage`.
 
   bool is_serving() const { return end_reason == LinkEndReason::none; }
+  /// The node has probably failed, so its terminals restore elsewhere.
+  bool is_suspected() const { return map_overdue || beacon_missed; }
   bool is_announcing() const { return is_serving() && !map_overdue && !users.empty(); }
 };
 
@@ -176,6 +180,7 @@ struct Counters {
   std::uint64_t receipt_timeout_count = 0;
   std::uint64_t lost_link_count = 0;
   std::uint64_t late_map_count = 0;
+  std::uint64_t missed_beacon_count = 0;
   std::uint64_t rejected_message_count = 0;
 };
 

@@ -12,6 +12,8 @@ namespace {
 
 /// An access node announces `no_gateway` within this time of a cut.
 constexpr Duration cut_detection_time = 800ms;
+/// A user can hold units for this long after its demand has ended.
+constexpr Duration recent_demand_duration = 1s;
 
 void expire_removals(NodeState& node, Time now) {
   const auto is_recent = [&](const auto& removal) {
@@ -327,6 +329,24 @@ void record_open_links(GroupState& state, Terminal& terminal) {
     close_grant(state, link, std::numeric_limits<Epoch>::max());
     state.context.get_history().add_record(
         LinkRecord{.start = link.start, .user = terminal.user, .access_node = link.node});
+  }
+}
+
+void review_active_users(GroupState& state, const NodeState& node) {
+  for (const UserId user : node.users_with_units) {
+    const Terminal& terminal = state.get_terminal(user);
+    if (terminal.admission.terms.min_rate_bps > 0 ||
+        (state.is_congested() && terminal.last_review >= node.alert_time)) {
+      state.request_review(user, Priority::urgent);
+    }
+  }
+  if (state.is_congested()) return;
+  for (const UserId user : node.users) {
+    const Terminal& terminal = state.get_terminal(user);
+    if (terminal.demand_bps > 0 || node.users_with_units.contains(user) ||
+        state.now < terminal.demand_change_time + recent_demand_duration) {
+      state.request_review(user, Priority::urgent);
+    }
   }
 }
 

@@ -156,6 +156,7 @@ void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
   if (reason == LinkEndReason::no_gateway) recover_removed_links(state_, node);
   node.failure_time = state_.now;
   for (const UserId user : node.users_with_units) state_.request_review(user, Priority::urgent);
+  review_active_users(state_, node);
   start_recoveries(node);
 }
 
@@ -263,7 +264,6 @@ void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_
   alerted_nodes_.push_back(node_id);
 }
 
-/// A congested host reviews only minimums, and the terminals that have reacted to the alert.
 void MapReceiver::review_alerted_nodes() {
   const auto is_overdue = [](const NodeState& node) {
     return node.is_serving() && node.map_overdue;
@@ -273,15 +273,7 @@ void MapReceiver::review_alerted_nodes() {
     state_.note_congestion();
   }
   for (const AccessNodeId node_id : std::exchange(alerted_nodes_, {})) {
-    if (!state_.tunables.restore_leases) return;
-    const NodeState& node = get_node(node_id);
-    for (const UserId user : node.users_with_units) {
-      const Terminal& terminal = state_.get_terminal(user);
-      if (!state_.is_congested() || terminal.admission.terms.min_rate_bps > 0 ||
-          terminal.last_review >= node.alert_time) {
-        state_.request_review(user, Priority::urgent);
-      }
-    }
+    if (state_.tunables.restore_leases) review_active_users(state_, get_node(node_id));
   }
 }
 

@@ -27,6 +27,7 @@ class MapReceiver {
   bool handle_segment(AccessNodeId node, const wire::MapSegment& segment);
   void handle_timer();
   Time get_next_timer() const;
+  Time get_detection_start() const { return detection_start_; }
   /// Treats no map as missing before `time`.
   void postpone_detection(Time time) { detection_start_ = std::max(detection_start_, time); }
 

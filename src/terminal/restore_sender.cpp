@@ -58,7 +58,11 @@ bool RestoreSender::needs_restore(const Terminal& terminal, const Assessment& as
     return true;
   }
   const bool may_anticipate = terminal.admission.terms.min_rate_bps > 0 || !state_.is_congested();
-  return (assessment.has_failing_planned_units && may_anticipate) || terminal.recovery_epoch;
+  // The plan for new demand can have gone to the suspected node.
+  const bool is_failing = assessment.has_failing_planned_units ||
+                          (assessment.has_suspected_link && !assessment.has_planned_units &&
+                           !terminal.admission.suspended);
+  return (is_failing && may_anticipate) || terminal.recovery_epoch;
 }
 
 std::optional<Restore> RestoreSender::make_request(const Terminal& terminal, const Link& link) {
@@ -92,7 +96,7 @@ std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& termi
   std::tuple<bool, bool, bool, Cqi> best_rank;
   for (const Link& link : terminal.links) {
     const NodeState& node = state_.get_node(link.node);
-    if (!link.held || !node.is_announcing() || node.probe_missed) continue;
+    if (!link.held || !node.is_announcing() || node.probe_missed || node.beacon_missed) continue;
     const std::optional<Restore> request = make_request(terminal, link);
     if (!request) continue;
     const bool is_current = terminal.restore && terminal.restore->node == link.node;
@@ -154,6 +158,7 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
     const bool is_outdated =
         (!is_served && restore.attempt_count == 0) ||
         !state_.get_node(restore.node).is_announcing() ||
+        state_.get_node(restore.node).beacon_missed ||
         restore.request.cap_units != get_cap_units(terminal, restore.request.cqi);
     if (!is_outdated && state_.now < get_repeat_time(restore)) {
       return state_.schedule_review(terminal.user, get_repeat_time(restore));

@@ -124,6 +124,7 @@ void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps) {
   Terminal& terminal = begin_update(user);
   if (std::exchange(terminal.demand_bps, demand_bps) == demand_bps) return;
   state_.context.get_history().add_record(DemandRecord{state_.now, user, demand_bps});
+  terminal.demand_change_time = state_.now;
   terminal.report.underserved_count = 0;
   terminal.mark_changed(Priority::routine);
 }
@@ -148,6 +149,11 @@ bool TerminalGroup::dispatch_message(const Envelope& envelope, std::string_view 
     return false;
   }
   const auto node = to_id<AccessNodeId>(envelope.source.index);
+  beacons_.note_message(node);
+  if (message.has_beacon()) {
+    beacons_.handle_beacon(node, message.beacon());
+    return true;
+  }
   if (message.has_map_segment()) return maps_.handle_segment(node, message.map_segment());
   if (message.has_time_request()) {
     state_.send_message(node, make_time_response(message.time_request(), state_.now));
@@ -252,6 +258,7 @@ void TerminalGroup::handle_timer() {
   read_clock();
   next_tick_ = get_next_multiple(state_.now, TimerWheel::tick_duration);
   maps_.handle_timer();
+  if (state_.now >= maps_.get_detection_start()) beacons_.handle_timer();
   if (state_.now >= next_review_slice_) review_terminals();
   uplink_.handle_timer();
 }
@@ -260,7 +267,8 @@ Time TerminalGroup::get_next_timer() const {
   const TimerWheel& timers = state_.review_timers;
   const Time next_review =
       std::max(next_review_slice_, timers.has_backlog() ? state_.now : timers.get_next_tick());
-  return std::min({next_review, maps_.get_next_timer(), uplink_.get_next_timer()});
+  const Time beacon_deadline = std::max(beacons_.get_next_timer(), maps_.get_detection_start());
+  return std::min({next_review, maps_.get_next_timer(), beacon_deadline, uplink_.get_next_timer()});
 }
 
 void TerminalGroup::handle_stop() {
@@ -320,6 +328,7 @@ Metrics TerminalGroup::get_metrics() const {
           {"lost_links_total", counters.lost_link_count},
           {"stall_seconds_total", to_seconds(state_.stall_duration)},
           {"late_maps_total", counters.late_map_count},
+          {"missed_beacons_total", counters.missed_beacon_count},
           {"rejected_messages_total", counters.rejected_message_count}};
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/node.hpp"
+#include "terminal/beacon_monitor.hpp"
 #include "terminal/group_state.hpp"
 #include "terminal/map_receiver.hpp"
 #include "terminal/radio.hpp"
@@ -82,6 +83,7 @@ class TerminalGroup : public Node {
   bool is_stopped_ = false;
   GroupState state_;
   MapReceiver maps_;
+  BeaconMonitor beacons_{state_};
   UplinkSender uplink_;
   RestoreSender restores_;
   ServiceMeter service_meter_;

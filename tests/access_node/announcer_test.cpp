@@ -22,6 +22,27 @@ TEST_F(AnnouncerTest, SendsEachHostItsOwnLinksShortlyBeforeEveryEpoch) {
   }
 }
 
+TEST_F(AnnouncerTest, SendsBeaconsOnlyWithManyLinksAndMarksTheLastOne) {
+  open_session(leader);
+  std::vector<UserLease> leases;
+  for (int user = 1; user < Tunables().beacon_link_count; ++user) {
+    leases.push_back(make_lease(user, 0, 0));
+  }
+  send_plan(leader, leases);
+  run_for(500ms);
+  EXPECT_THAT(select_messages(wire::Message::kBeacon), testing::IsEmpty());
+  send_plan(leader, {make_lease(0, 0, 0)});
+  run_for(500ms);
+  send_plan(leader, {}, {0});
+  run_for(500ms);
+  const std::vector<ObservedMessage> beacons = select_messages(wire::Message::kBeacon);
+  EXPECT_EQ(beacons.size(), 6);
+  for (const ObservedMessage& beacon : beacons) {
+    EXPECT_EQ(beacon.time % epoch_duration, 15ms);
+    EXPECT_EQ(beacon.message.beacon().last(), &beacon == &beacons.back());
+  }
+}
+
 TEST_F(AnnouncerTest, RestartsASessionWithTheFullState) {
   open_session(leader);
   for (int user = 0; user < 600; ++user) send_plan(leader, {make_lease(user, 0, 10)});

@@ -125,7 +125,7 @@ TEST_F(LeaseTest, DedicatedCopyIsServedInAFullBeamAndASharedOneIsNot) {
   run_for(100ms);
   EXPECT_EQ(get_units(1), 30);
   EXPECT_EQ(get_grant(1).origin, GrantOrigin::protection);
-  send_plan(leader, {make_lease(2, 0, 10'000)});
+  for (int user = 2; user < 102; ++user) send_plan(leader, {make_lease(user, 0, 100)});
   run_for(100ms);
   EXPECT_EQ(get_units(0), 40);
   EXPECT_EQ(get_grant(0).origin, GrantOrigin::protection);

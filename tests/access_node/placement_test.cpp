@@ -270,15 +270,31 @@ TEST(PlacementRenewalTest, BestEffortGrantsLastOneEpochWhileFloorsHoldMostOfTheB
   }
 }
 
-TEST_F(PlacementTest, CopyUsesOnlyUnitsThatNoOtherLeaseCanUse) {
-  updates = {{0, make_copy(300)}, {1, make_share(0, 9000)}};
+TEST(PlacementCopyTest, HighestCopyLevelLeavesCopiesOnlyIdleUnits) {
+  PlacementHarness harness({.copy_level_units = units_per_beam});
+  harness.updates = {{0, make_copy(300)}, {1, make_share(0, 9000)}};
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 300);
+  harness.updates[2] = make_share(0, 800);
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 0);
+  EXPECT_EQ(harness.get_units(2), 800);
+  harness.updates[2] = std::nullopt;
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_units(0), 300);
+}
+
+TEST_F(PlacementTest, CopyTakesUnitsOnlyFromSharesAboveTheCopyLevel) {
+  updates[0] = make_copy(300);
+  set_shares(1, 90, make_share(0, 500));
   run_epochs();
   EXPECT_EQ(get_units(0), 300);
-  updates[2] = make_share(0, 800);
+  EXPECT_GE(get_total_units(), 9750);
+  set_shares(91, 8, make_share(0, 500));
   run_epochs();
   EXPECT_EQ(get_units(0), 0);
-  EXPECT_EQ(get_units(2), 800);
-  updates[2] = std::nullopt;
+  EXPECT_GE(get_total_units(), 9750);
+  set_shares(91, 8, std::nullopt);
   run_epochs();
   EXPECT_EQ(get_units(0), 300);
 }

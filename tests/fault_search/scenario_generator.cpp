@@ -198,6 +198,9 @@ class ScenarioGenerator {
     add_number_choice("snapshot_threshold_kib", {1, 4, 16'384});
     add_line("restore_leases = {}", random_.draw_bernoulli(0.5));
     add_line("protection_grants = {}", random_.draw_bernoulli(0.5));
+    // A draw here would change the scenario of every recorded seed.
+    add_line("beacon_link_count = {}", 1 + user_count_ % 3 * 50);
+    add_line("copy_level_units = {}", user_count_ % 4 == 0 ? 10'000 : 100);
     if (random_.draw_bernoulli(0.5)) {
       return;
     }

@@ -1,0 +1,55 @@
+#include "terminal/beacon_monitor.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "terminal/links.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+/// A restore that is sent this long after a beacon was due still precedes every node's next map.
+constexpr Duration arrival_tolerance = 15ms;
+/// After fewer punctual beacons in a row, loss or jitter explains a missing one.
+constexpr int min_beacon_count = 10;
+
+}  // namespace
+
+void BeaconMonitor::handle_beacon(AccessNodeId node, const wire::Beacon& beacon) {
+  if (beacon.last()) {
+    series_.erase(node);
+    return;
+  }
+  Series& series = series_[node];
+  series.beacon_count = std::min(series.beacon_count + 1, min_beacon_count);
+  series.deadline = state_.now + epoch_duration + arrival_tolerance;
+  next_deadline_ = std::min(next_deadline_, series.deadline);
+}
+
+void BeaconMonitor::set_beacon_missed(AccessNodeId node, bool missed) {
+  NodeState& node_state = state_.get_node(node);
+  if (std::exchange(node_state.beacon_missed, missed) != missed) {
+    review_active_users(state_, node_state);
+  }
+}
+
+void BeaconMonitor::handle_timer() {
+  if (state_.now < next_deadline_) return;
+  next_deadline_ = infinite_time;
+  for (auto entry = series_.begin(); entry != series_.end();) {
+    const auto& [node, series] = *entry;
+    if (state_.now < series.deadline) {
+      next_deadline_ = std::min(next_deadline_, series.deadline);
+      ++entry;
+      continue;
+    }
+    if (series.beacon_count == min_beacon_count && !state_.is_congested() &&
+        alarms_.take_tokens(state_.now, 1)) {
+      ++state_.counters.missed_beacon_count;
+      set_beacon_missed(node, true);
+    }
+    entry = series_.erase(entry);
+  }
+}
+
+}  // namespace skylease::terminal

@@ -1,0 +1,76 @@
+#include "terminal/group_fixture.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+using testing::IsEmpty;
+
+class Beacons : public GroupFixture {
+ protected:
+  Beacons() : GroupFixture({.restore_leases = true}) {}
+
+  /// Node 0 offers `grant` and sends beacons. Node 1 has a standby.
+  void start_user(const Grant& grant = make_grant()) {
+    admit_user({}, 1'000'000);
+    send_map(0, 1, {{grant}});
+    send_map(1, 1, {{make_standby()}});
+  }
+
+  void send_beacon(Time time, bool is_last = false) {
+    run_until(time);
+    wire::Message message;
+    message.mutable_beacon()->set_last(is_last);
+    group.handle_message({to_address(AccessNodeId{0}), to_address(TerminalHostId{0})},
+                         message.SerializeAsString());
+  }
+
+  void run_epochs(Epoch first_epoch, Epoch last_epoch) {
+    for (Epoch epoch = first_epoch; epoch <= last_epoch; ++epoch) {
+      renew_links({0, 1}, epoch, epoch);
+      send_beacon(get_epoch_start(epoch) + 20ms);
+    }
+  }
+};
+
+TEST_F(Beacons, MissingBeaconStartsARestoreBeforeTheNextMaps) {
+  start_user();
+  run_epochs(2, 11);
+  renew_links({0, 1}, 12, 12);
+  run_until(1250ms);
+  ASSERT_EQ(restores.size(), 1);
+  EXPECT_EQ(restores[0].time, 1235ms);
+  EXPECT_EQ(restores[0].node, AccessNodeId{1});
+}
+
+TEST_F(Beacons, UserWithDemandRestoresAlthoughTheFailedNodeGaveItNoUnits) {
+  start_user(make_standby());
+  run_epochs(2, 11);
+  renew_links({0, 1}, 12, 12);
+  run_until(1250ms);
+  EXPECT_EQ(restores.size(), 1);
+}
+
+TEST_F(Beacons, LateBeaconUndoesTheRestoreAndTheNextMissingOneIsIgnored) {
+  start_user();
+  run_epochs(2, 11);
+  renew_links({0, 1}, 12, 12);
+  send_beacon(1240ms);
+  run_epochs(13, 15);
+  renew_links({0, 1}, 16, 18);
+  ASSERT_EQ(restores.size(), 2);
+  EXPECT_EQ(restores[1].row.cap_units, 0);
+  EXPECT_LT(restores[1].time, 1245ms);
+  EXPECT_THAT(context.links, IsEmpty());
+}
+
+TEST_F(Beacons, NoBeaconIsExpectedAfterTheLastOne) {
+  start_user();
+  run_epochs(2, 11);
+  renew_links({0, 1}, 12, 12);
+  send_beacon(1220ms, true);
+  renew_links({0, 1}, 13, 15);
+  EXPECT_THAT(restores, IsEmpty());
+}
+
+}  // namespace
+}  // namespace skylease::terminal
