@@ -79,6 +79,20 @@ The stricter checks cause 4 of the 9 failures in seeds 50,001 to 100,000: two ea
 `new_demand_on_a_node_without_a_leader` and `answer_waits_for_a_slow_disk`. A restore for new demand after
 report timeouts should fix the first; it is not built.
 
+### The answer clock under a slow disk
+
+Correction 2 was tightened because a plan needs no sync. An answer does need one. In
+`failover_precedes_two_slow_syncs`, one of three replicas is cut off, and 0.8 s later the syncs of another
+start to take 2 s. The request has spent 1.3 s on two reservations and a failover when its entry is appended,
+just after a sync began that nobody can yet know to be slow. It is durable 4 s later, and the answer took 5.25 s.
+
+| Option | Result |
+|---|---|
+| Faster failover, uplinks sent again to the new leader, no delay for the answer to an old request | `answer_waits_for_a_slow_disk` passes 40 of 40 values of `run.seed` at a 4.5 s limit, with the unchanged checker; 9 passed before. It does not help here |
+| Refuse without a ledger entry while commits stall | Not built. The appended entry can still commit, which gives one sequence number two answers |
+| Restart the clock when the disk recovers, as for a lost quorum | Not built. It would excuse more than the disk explains |
+| Pause the clock for at most one sync (chosen) | It loosens `unanswered_request`, only while several failures make every quorum need that disk. `slow_commit_answers` in the report counts its uses |
+
 ## Failovers, silent satellites and clocks
 
 Nine scenarios without full beams were each replayed with 40 values of `run.seed`. 283 of those 360 runs
