@@ -133,7 +133,7 @@ class CapacityForecast::Implementation {
     surveyor_.survey_tile(account, epoch_);
     return forecast::reference_unit_rate_kbps *
            (account.quotas[to_index(Constraint::minimums)].limit -
-            account.get_required(Constraint::minimums, account.demand.get_satellite_load()));
+            account.get_required(Constraint::minimums));
   }
 
  private:
@@ -252,7 +252,7 @@ class CapacityForecast::Implementation {
   bool sample_contended_instants(const TileAccount& account) {
     if (has_dense_sky_ || !local_sampler_.needs_samples(account)) return false;
     request_work_ +=
-        local_sampler_.continue_sampling(account.centre, epoch_, max_request_work - request_work_);
+        local_sampler_.continue_sampling(account, epoch_, max_request_work - request_work_);
     handle_sample_change();
     return true;
   }
@@ -286,7 +286,7 @@ class CapacityForecast::Implementation {
     const Quota& quota = accounts_[index].quotas[to_index(Constraint::minimums)];
     const double previous_reserved = quota.reserved;
     surveyor_.grow_quotas(accounts_[index]);
-    local_sampler_.record_growth(accounts_[index].centre, quota.reserved - previous_reserved);
+    local_sampler_.record_growth(accounts_[index], quota.reserved - previous_reserved);
     handle_demand_change(index);
     if (rebuilder_) {
       rebuilder_->update_account(accounts_, index);

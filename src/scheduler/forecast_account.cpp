@@ -198,8 +198,7 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
                          ? get_efficiency(profile, surviving / sampled)
                          : efficiency;
   const double free_capacity = find_free_capacity(Constraint::minimums, quota);
-  const double required =
-      account.get_required(Constraint::minimums, account.demand.get_satellite_load());
+  const double required = account.get_required(Constraint::minimums);
   const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
   outlook.is_contended =
       used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;

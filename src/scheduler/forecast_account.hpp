@@ -32,8 +32,12 @@ struct Outlook {
 };
 
 struct TileAccount {
+  const Quota& get_quota(Constraint constraint) const { return quotas[to_index(constraint)]; }
   /// Returns the reference units that `load` needs under `constraint`.
   double get_required(Constraint constraint, const SatelliteLoad& load) const;
+  double get_required(Constraint constraint) const {
+    return get_required(constraint, demand.get_satellite_load());
+  }
   /// Returns the most by which `demand` may exceed a quota, or 0.
   double get_shortfall() const;
   /// Gives up unused quota. The ledgers regain it when they are rebuilt.

@@ -3,25 +3,22 @@
 namespace skylease::forecast {
 namespace {
 
-/// Includes the tiles that share most beams with the edge of the scanned area.
-constexpr double competitor_radius_km = 2 * scanned_area_radius_km;
 /// Clusters are split until they move the load by no more than this on average.
-constexpr double max_mean_displacement_km = 10;
+constexpr double max_mean_displacement_km = 0.5;
 /// Limits on the product of the satellites in view and the clusters or the resulting samples. With
 /// few satellites capacity varies most, and a scan can afford the most detail.
 constexpr std::size_t max_cluster_link_count = 400;
 constexpr std::size_t max_sample_link_count = 500;
 constexpr std::size_t samples_per_cluster = 8;
 
-/// Shorter than the overlap of two beams, so that a scan misses no combination of beams.
-constexpr Epoch coarse_step_epochs = 50;
-constexpr Epoch fine_step_epochs = 7;
+/// Beams extend 3.1 s beyond their cells, so a shortage that starts or ends at the edge of a beam
+/// shows in the primary beams for longer than this.
+constexpr Epoch coarse_step_epochs = 30;
+constexpr Epoch fine_step_epochs = 8;
+constexpr std::size_t max_short_period_count = 1000;
+constexpr int sharing_iteration_count = 4;
 /// Computing a frame costs about as much as this many links.
 constexpr std::size_t frame_work = 2;
-
-const Quota& get_quota(const TileAccount& account) {
-  return account.quotas[to_index(Constraint::minimums)];
-}
 
 std::vector<Pass> merge_passes(std::vector<Pass> passes) {
   std::ranges::sort(passes, {},
@@ -58,8 +55,11 @@ ContentionScan::ContentionScan(const Network& network, const ForecastWindow& win
     const PassSchedule schedule = window.find_passes(cluster.account->centre, epoch);
     passes_.insert(passes_.end(), schedule.passes.begin(), schedule.passes.end());
     // The grid can miss a short period between one satellite's set and another's rise.
-    for (const Period& period : schedule.get_sparsest_periods()) {
-      if (period.end_epoch - period.start_epoch < 2 * coarse_step_epochs) {
+    std::size_t remaining_count = max_short_period_count / clusters_.size();
+    for (const Period& period : schedule.periods) {
+      if (period.is_local_minimum && remaining_count > 0 &&
+          period.end_epoch - period.start_epoch < 2 * coarse_step_epochs) {
+        --remaining_count;
         pending_epochs_.push_back((period.start_epoch + period.end_epoch) / 2);
       }
     }
@@ -80,9 +80,8 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(
   };
   std::vector<Member> members;
   for (const TileAccount& account : accounts) {
-    if (get_length(account.centre - centre) > competitor_radius_km) continue;
-    const double load =
-        account.get_required(Constraint::minimums, account.demand.get_satellite_load());
+    if (!competes_with_area(centre, account.centre)) continue;
+    const double load = account.get_required(Constraint::minimums);
     if (load > 0 && account.outlook.surviving_capacity > 0) members.push_back({&account, load});
   }
   std::vector<Cluster> clusters;
@@ -118,32 +117,42 @@ std::vector<SatelliteFrame> ContentionScan::compute_frames(Epoch epoch) const {
   return frames;
 }
 
-/// Each cluster claims the fraction of its beams that it would need alone, and each beam is divided
-/// in proportion to the claims.
 std::size_t ContentionScan::scan_next_instant() {
   const Epoch epoch = pending_epochs_.back();
   pending_epochs_.pop_back();
   const std::vector<SatelliteFrame> frames = compute_frames(epoch);
   std::size_t work = clusters_.size() + frame_work * frames.size();
-  std::vector<float> claims(frames.size() * beams_per_satellite);
-  for (auto& [account, load, capacity_ratios, links] : clusters_) {
-    links.clear();
-    append_links(frames, account->centre, links);
-    const double capacity =
-        get_empty_capacity(links, get_quota(*account).efficiency, Constraint::minimums);
-    for (const TileLink& link : links)
-      claims[link.beam_index] += static_cast<float>(load / capacity);
-    if (!links.empty()) capacity_ratios.emplace_back(1 / capacity, epoch);
-    work += links.size();
+  for (Cluster& cluster : clusters_) {
+    cluster.links.clear();
+    append_links(frames, cluster.account->centre, cluster.links);
+    work += cluster.links.size();
+    if (!cluster.links.empty()) cluster.capacity_ratios.emplace_back(0, epoch);
+    cluster.weight = static_cast<float>(cluster.load);
   }
-  for (auto& [account, load, capacity_ratios, links] : clusters_) {
-    if (links.empty()) continue;
-    capacity_ratios.back().first *= static_cast<float>(sum_capacity(
-        links, get_quota(*account).efficiency, Constraint::minimums,
-        [&](const TileLink& link) { return units_per_beam / claims[link.beam_index]; }));
-  }
+  for (int iteration = 0; iteration < sharing_iteration_count; ++iteration)
+    share_beams(frames.size());
   if (pending_epochs_.empty()) finish_round();
   return work;
+}
+
+/// Divides each beam in proportion to the clusters' weights, and raises the weights of the clusters
+/// that get the least for their load.
+void ContentionScan::share_beams(std::size_t satellite_count) {
+  std::vector<float> beam_weights(satellite_count * beams_per_satellite);
+  for (const Cluster& cluster : clusters_) {
+    for (const TileLink& link : cluster.links) beam_weights[link.beam_index] += cluster.weight;
+  }
+  for (Cluster& cluster : clusters_) {
+    if (cluster.links.empty()) continue;
+    const double capacity =
+        sum_capacity(cluster.links, cluster.account->get_quota(Constraint::minimums).efficiency,
+                     Constraint::minimums, [&](const TileLink& link) {
+                       return units_per_beam * cluster.weight / beam_weights[link.beam_index];
+                     });
+    const auto capacity_ratio = static_cast<float>(capacity / cluster.load);
+    cluster.capacity_ratios.back().first = capacity_ratio;
+    cluster.weight /= capacity_ratio;
+  }
 }
 
 void ContentionScan::finish_round() {

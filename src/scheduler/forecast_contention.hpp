@@ -8,9 +8,15 @@ namespace skylease::forecast {
 
 /// A scan finds the tightest instants of all tiles within this distance of its centre.
 inline constexpr double scanned_area_radius_km = 600;
+/// Includes the tiles that share most beams with the edge of that area.
+inline constexpr double competitor_radius_km = 2 * scanned_area_radius_km;
 
 inline bool is_in_area(const Vec3& centre, const Vec3& position) {
   return get_length(position - centre) <= scanned_area_radius_km;
+}
+
+inline bool competes_with_area(const Vec3& centre, const Vec3& position) {
+  return get_length(position - centre) <= competitor_radius_km;
 }
 
 /// A resumable search of the orbit for the instants at which an area's minimums fit worst.
@@ -34,11 +40,13 @@ class ContentionScan {
     /// For each scanned instant, the cluster's share of its beams' capacity over its load.
     std::vector<std::pair<float, Epoch>> capacity_ratios;
     std::vector<TileLink> links;  ///< At the instant being scanned.
+    float weight = 0;
   };
 
   static std::vector<Cluster> make_clusters(const std::deque<TileAccount>& accounts,
                                             const Vec3& centre, std::size_t max_count);
   std::vector<SatelliteFrame> compute_frames(Epoch epoch) const;
+  void share_beams(std::size_t satellite_count);
   std::vector<Epoch> select_tightest_epochs();
   void finish_round();
 

@@ -61,7 +61,10 @@ double get_empty_capacity(TileLinks links, const Efficiency& efficiency, Constra
 }
 
 BeamLedger::BeamLedger(std::size_t satellite_count, Constraint constraint)
-    : constraint_(constraint), free_units_(satellite_count * beams_per_satellite, units_per_beam) {}
+    : constraint_(constraint),
+      free_units_(satellite_count * beams_per_satellite,
+                  units_per_beam * (constraint == Constraint::minimums ? 1 - sampling_margin : 1)) {
+}
 
 double BeamLedger::get_free_capacity(TileLinks links, const Efficiency& efficiency) const {
   return sum_capacity(links, efficiency, constraint_,

@@ -17,6 +17,9 @@ inline constexpr std::array all_constraints = {Constraint::minimums, Constraint:
 template <typename Value>
 using PerConstraint = std::array<Value, all_constraints.size()>;
 
+/// Minimums leave this fraction of each beam free, for the error of sampling.
+inline constexpr float sampling_margin = 0.005F;
+
 /// A tile's link to one satellite.
 struct TileLink {
   std::uint32_t beam_index = 0;  ///< `satellite * beams_per_satellite + beam`

@@ -5,29 +5,34 @@
 namespace skylease::forecast {
 namespace {
 
-constexpr double max_area_growth = 1.0 / 3;
-
-double sum_quotas_in_area(const std::deque<TileAccount>& accounts, const Vec3& centre) {
-  double total = 0;
-  for (const TileAccount& account : accounts) {
-    if (is_in_area(centre, account.centre)) {
-      total += account.quotas[to_index(Constraint::minimums)].reserved;
-    }
-  }
-  return total;
-}
+constexpr double tolerated_growth_factor = 1.5;
+/// Excess load outdates an area once it is above this fraction and the sampling margin.
+constexpr double max_excess_per_spare_capacity = 0.25;
 
 }  // namespace
 
-bool LocalSampler::needs_samples(const TileAccount& account) const {
-  return account.outlook.is_contended && std::ranges::none_of(areas_, [&](const Area& area) {
-           return area.remaining_growth >= 0 && is_in_area(area.centre, account.centre);
-         });
+bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
+  if (!competes_with_area(centre, account.centre)) return false;
+  const auto tolerated = tolerated_loads.find(account.tile);
+  const double counted_load = std::max(account.get_quota(Constraint::minimums).reserved,
+                                       tolerated != tolerated_loads.end() ? tolerated->second : 0);
+  return excess_load + std::max(0.0, account.get_required(Constraint::minimums) - counted_load) >
+         std::max(max_excess_per_spare_capacity * min_spare_capacity,
+                  sampling_margin * scanned_load);
 }
 
-std::size_t LocalSampler::continue_sampling(const Vec3& position, Epoch epoch,
+bool LocalSampler::needs_samples(const TileAccount& account) const {
+  bool is_scanned = false;
+  for (const Area& area : areas_) {
+    if (area.is_outdated_for(account)) return true;
+    is_scanned = is_scanned || is_in_area(area.centre, account.centre);
+  }
+  return !is_scanned && account.outlook.is_contended;
+}
+
+std::size_t LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
                                             std::size_t max_work) {
-  if (!scan_) start_scan(position, epoch);
+  if (!scan_) start_scan(account, epoch);
   std::size_t work = 0;
   while (scan_ && work < max_work) {
     if (!scan_->is_finished()) {
@@ -38,8 +43,7 @@ std::size_t LocalSampler::continue_sampling(const Vec3& position, Epoch epoch,
       work += network_.satellites.size() + LedgerRebuilder(sample).continue_rebuild(
                                                accounts_, std::numeric_limits<std::size_t>::max());
     } else {
-      const Vec3& centre = scan_->get_centre();
-      areas_.push_back({centre, max_area_growth * sum_quotas_in_area(accounts_, centre)});
+      add_area(scan_->get_centre());
       scan_.reset();
     }
   }
@@ -47,10 +51,10 @@ std::size_t LocalSampler::continue_sampling(const Vec3& position, Epoch epoch,
 }
 
 /// An outdated area keeps its centre, so that the spacing of areas bounds the number of samples.
-void LocalSampler::start_scan(const Vec3& position, Epoch epoch) {
-  Vec3 centre = position;
-  const auto outdated = std::ranges::find_if(
-      areas_, [&](const Area& area) { return is_in_area(area.centre, position); });
+void LocalSampler::start_scan(const TileAccount& account, Epoch epoch) {
+  Vec3 centre = account.centre;
+  const auto outdated =
+      std::ranges::find_if(areas_, [&](const Area& area) { return area.is_outdated_for(account); });
   if (outdated != areas_.end()) {
     centre = outdated->centre;
     areas_.erase(outdated);
@@ -61,9 +65,28 @@ void LocalSampler::start_scan(const Vec3& position, Epoch epoch) {
   scan_.emplace(network_, window_, accounts_, centre, epoch);
 }
 
-void LocalSampler::record_growth(const Vec3& position, double added_load) {
+void LocalSampler::add_area(const Vec3& centre) {
+  Area& area = areas_.emplace_back(Area{centre});
+  for (const TileAccount& account : accounts_) {
+    const Quota& quota = account.get_quota(Constraint::minimums);
+    if (!competes_with_area(centre, account.centre)) continue;
+    const double load = std::max(quota.reserved, account.get_required(Constraint::minimums));
+    if (load == 0) continue;
+    area.tolerated_loads[account.tile] = tolerated_growth_factor * load;
+    if (quota.reserved == 0 || !is_in_area(centre, account.centre)) continue;
+    area.scanned_load += quota.reserved;
+    area.min_spare_capacity = std::min(area.min_spare_capacity, quota.limit - quota.reserved);
+  }
+}
+
+void LocalSampler::record_growth(const TileAccount& account, double added_load) {
+  if (added_load <= 0) return;
+  const Quota& quota = account.get_quota(Constraint::minimums);
   for (Area& area : areas_) {
-    if (is_in_area(area.centre, position)) area.remaining_growth -= added_load;
+    if (!competes_with_area(area.centre, account.centre)) continue;
+    area.excess_load +=
+        std::clamp(quota.reserved - area.tolerated_loads[account.tile], 0.0, added_load);
+    area.min_spare_capacity = std::min(area.min_spare_capacity, quota.limit - quota.reserved);
   }
 }
 

@@ -11,24 +11,33 @@ class LocalSampler {
                const std::deque<TileAccount>& accounts)
       : network_(network), window_(window), accounts_(accounts) {}
 
-  /// Returns true if the surveyed tile is contended and lacks current local samples.
+  /// Returns true if the surveyed tile needs local samples and has no current ones.
   bool needs_samples(const TileAccount& account) const;
-  /// Works on the samples around `position`, or on an unfinished area, for about `max_work` links.
+  /// Works on the samples around `account`, or on an unfinished area, for about `max_work` links.
   /// Returns the work done. It can invalidate all references to the window's samples.
-  std::size_t continue_sampling(const Vec3& position, Epoch epoch, std::size_t max_work);
-  /// Call when the quota of minimums at `position` has grown by `added_load` reference units.
-  void record_growth(const Vec3& position, double added_load);
+  std::size_t continue_sampling(const TileAccount& account, Epoch epoch, std::size_t max_work);
+  /// Call when the quota of minimums of `account` has grown by `added_load` reference units.
+  void record_growth(const TileAccount& account, double added_load);
   /// Call when the window has dropped its local samples.
   void clear();
 
  private:
+  /// Loads are in reference units.
   struct Area {
+    /// Also counts the load that `account` has requested but not reserved.
+    bool is_outdated_for(const TileAccount& account) const;
+
     Vec3 centre;
-    /// Once this is used up, other instants may be the tightest. In reference units.
-    double remaining_growth = 0;
+    double scanned_load = 0;
+    /// While the competing tiles stay below these loads, about the same instants are the area's
+    /// tightest.
+    boost::unordered_flat_map<TileId, double> tolerated_loads;
+    double excess_load = 0;  ///< Above `tolerated_loads`.
+    double min_spare_capacity = std::numeric_limits<double>::max();
   };
 
-  void start_scan(const Vec3& position, Epoch epoch);
+  void add_area(const Vec3& centre);
+  void start_scan(const TileAccount& account, Epoch epoch);
 
   const Network& network_;
   ForecastWindow& window_;

@@ -82,12 +82,14 @@ std::vector<Period> split_into_periods(const std::vector<Pass>& passes, Epoch st
   std::ranges::sort(events);
   std::vector<Period> periods;
   int satellite_count = 0;
+  int previous_change = 0;
   for (const auto& [epoch, change] : events) {
     if (epoch > start_epoch) {
-      periods.push_back({start_epoch, epoch, satellite_count});
+      periods.push_back({start_epoch, epoch, satellite_count, previous_change < 0 && change > 0});
       start_epoch = epoch;
     }
     satellite_count += change;
+    previous_change = change;
   }
   return periods;
 }
@@ -130,10 +132,6 @@ Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor
           .satellite_count = frames.size(),
           .anchor = anchor,
           .local_frames = std::move(frames)};
-}
-
-std::span<const Period> PassSchedule::get_sparsest_periods() const {
-  return std::span(periods).first(std::min(periods.size(), max_tight_period_count));
 }
 
 ForecastWindow::ForecastWindow(const Network& network)
@@ -183,12 +181,13 @@ PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const 
 }
 
 TightInstants ForecastWindow::find_tight_instants(const Vec3& centre, Epoch epoch) const {
-  const PassSchedule schedule = find_passes(centre, epoch);
-  TightInstants instants{schedule.has_gap};
-  for (const Period& period : schedule.get_sparsest_periods()) {
+  auto [passes, periods, has_gap] = find_passes(centre, epoch);
+  TightInstants instants{has_gap};
+  periods.resize(std::min(periods.size(), max_tight_period_count));
+  for (const Period& period : periods) {
     for (const Epoch instant : {period.start_epoch, period.end_epoch - 1}) {
       std::vector<TileLink> links;
-      for (const auto& [satellite, rise_epoch, set_epoch] : schedule.passes) {
+      for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
         if (instant < rise_epoch || instant >= set_epoch) continue;
         const auto frame = compute_satellite_frame(network_, satellite, get_epoch_start(instant));
         if (frame) append_link(satellite, *frame, centre, links);

@@ -48,12 +48,10 @@ struct Period {
   Epoch start_epoch = 0;
   Epoch end_epoch = 0;
   int satellite_count = 0;
+  bool is_local_minimum = false;  ///< It starts with a set and ends with a rise.
 };
 
 struct PassSchedule {
-  /// Returns the first few of `periods`.
-  std::span<const Period> get_sparsest_periods() const;
-
   std::vector<Pass> passes;     ///< By satellite.
   std::vector<Period> periods;  ///< Those with coverage, the fewest satellites first.
   bool has_gap = false;

@@ -18,6 +18,8 @@ struct Overload {
   double radius_km = 0;
   std::uint32_t min_rate_bps = 256'000;
   WalkerShell shell = TestNetworkOptions{}.shell;
+  /// The tiles request one after another, so that later ones find their neighbours full.
+  bool is_sequential = false;
 };
 
 std::ostream& operator<<(std::ostream& stream, const Overload& overload) {
@@ -41,17 +43,18 @@ std::vector<TileId> select_tiles(const Overload& overload) {
   return {tiles.begin(), tiles.end()};
 }
 
-/// Sends requests to random tiles for 10 s, and returns the number admitted per tile.
+/// Sends requests to the tiles for 10 s, and returns the number admitted per tile.
 std::vector<double> admit_users(const Network& network, const std::vector<TileId>& tiles,
-                                std::uint32_t rate_bps) {
+                                const Overload& overload) {
   CapacityForecast forecast(network, {}, RegionId{});
   Random random(1);
   std::vector<double> user_counts(tiles.size());
   for (Epoch epoch = 0; epoch < 100; ++epoch) {
     forecast.advance_epoch(epoch);
     for (int request = 0; request < 5000; ++request) {
-      const std::size_t index = random.draw_index(tiles.size());
-      const AdmissionLoad load{tiles[index], {rate_bps}, user_loss_db};
+      const std::size_t index =
+          overload.is_sequential ? epoch * tiles.size() / 100 : random.draw_index(tiles.size());
+      const AdmissionLoad load{tiles[index], {overload.min_rate_bps}, user_loss_db};
       if (forecast.evaluate_request(load, epoch).admitted) {
         forecast.add_load(load);
         ++user_counts[index];
@@ -66,7 +69,7 @@ class AdmissionUnderOverload : public testing::TestWithParam<Overload> {};
 TEST_P(AdmissionUnderOverload, SurvivesAnyFailureAndApproachesTheOptimum) {
   const Network network = make_test_network({.shell = GetParam().shell, .cell_count = 0});
   const std::vector<TileId> tiles = select_tiles(GetParam());
-  const std::vector<double> user_counts = admit_users(network, tiles, GetParam().min_rate_bps);
+  const std::vector<double> user_counts = admit_users(network, tiles, GetParam());
   const double admitted_count = std::accumulate(user_counts.begin(), user_counts.end(), 0.0);
 
   std::vector<bounds::MinimumClass> classes;
@@ -97,11 +100,13 @@ INSTANTIATE_TEST_SUITE_P(Areas, AdmissionUnderOverload,
                          testing::PrintToStringParamName());
 
 /// Returns overloads of one to four areas under shells of 300 to 1,600 satellites.
-std::vector<Overload> draw_overloads(const std::vector<int>& seeds) {
+std::vector<Overload> draw_overloads(const std::vector<int>& seeds, bool is_sequential = false) {
   std::vector<Overload> overloads;
   for (const int seed : seeds) {
     Random random(seed);
-    Overload overload{.name = fmt::format("seed_{}", seed), .min_rate_bps = 1'000'000};
+    Overload overload{.name = fmt::format("seed_{}", seed),
+                      .min_rate_bps = 1'000'000,
+                      .is_sequential = is_sequential};
     const LatLon centre{random.draw_uniform(0, 55), random.draw_uniform(-170, 170)};
     const double spread_deg = random.draw_uniform(0.5, 6);
     overload.centres.resize(1 + random.draw_index(4));
@@ -123,6 +128,11 @@ std::vector<Overload> draw_overloads(const std::vector<int>& seeds) {
 INSTANTIATE_TEST_SUITE_P(RandomAreas, AdmissionUnderOverload,
                          testing::ValuesIn(draw_overloads({9, 13, 36, 38, 41, 48, 56, 65, 128,
                                                            137})),
+                         testing::PrintToStringParamName());
+
+// These exceed the optimum unless an area is scanned again when a new tile loads it.
+INSTANTIATE_TEST_SUITE_P(SequentialAreas, AdmissionUnderOverload,
+                         testing::ValuesIn(draw_overloads({613, 662}, /*is_sequential=*/true)),
                          testing::PrintToStringParamName());
 
 }  // namespace
