@@ -44,6 +44,9 @@ void AdmissionService::process_queues(Time deadline) {
 
 void AdmissionService::process_next_user() {
   if (!unregistered_users_.empty()) {
+    if (unregistered_users_.size() > prefetch_distance) {
+      environment_.ledger.prefetch_entry(unregistered_users_[prefetch_distance]);
+    }
     register_load(unregistered_users_.front());
     return unregistered_users_.pop_front();
   }

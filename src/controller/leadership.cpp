@@ -9,6 +9,7 @@ namespace {
 constexpr Duration tick_interval = 10ms;
 /// The longest that a new leader loads users or leases before it handles messages again.
 constexpr Duration slice_duration = 16ms;
+constexpr std::size_t prefetch_distance = 16;
 constexpr std::size_t entries_per_deadline_check = 1024;
 /// Raft sends one burst of entries per timer call, so a slice must not decide more than fit in it.
 constexpr Duration admission_slice_duration = 4ms;
@@ -33,6 +34,7 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock)
       borders_(environment, loads_.get_forecast()),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
       sessions_(environment, planner_),
+      inherited_users_(environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
   begin_epoch(epoch_);
 }
@@ -93,9 +95,11 @@ void Leadership::handle_commit(const LedgerEntry& entry) {
 
 // Loading overlaps the vote and the fences, and yields so that heartbeats go on.
 void Leadership::load_users(Time deadline) {
-  const auto& entries = environment_.ledger.get_entries();
-  while (loaded_entry_count_ < entries.size()) {
-    handle_commit(entries[loaded_entry_count_++]);
+  const Ledger& ledger = environment_.ledger;
+  while (loaded_entry_count_ < inherited_users_.size()) {
+    const std::size_t later_index = loaded_entry_count_ + prefetch_distance;
+    if (later_index < inherited_users_.size()) ledger.prefetch_entry(inherited_users_[later_index]);
+    handle_commit(*ledger.find_entry(inherited_users_[loaded_entry_count_++]));
     if (loaded_entry_count_ % entries_per_deadline_check == 0 &&
         environment_.get_time() >= deadline)
       return;
@@ -123,11 +127,7 @@ void Leadership::handle_timer() {
   if (users_loaded_) uplinks_.process_queue(environment_.get_time() + admission_slice_duration);
   if (can_admit()) admissions_.process_queues(environment_.get_time() + admission_slice_duration);
   proposals_.flush_proposals();
-  downlinks_.flush_messages(estimate_backlog(),
-                            [&](AccessNodeId node, const wire::Message& message) {
-                              if (const NodeSession* session = sessions_.find_session(node))
-                                session->send_message(message);
-                            });
+  flush_downlinks();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   if (users_loaded_) advance_forecast(periodic);
   next_timer_ = std::min(std::max(started + get_tick_interval(), environment_.get_time()),
@@ -135,16 +135,19 @@ void Leadership::handle_timer() {
 }
 
 Duration Leadership::get_tick_interval() const {
-  const bool is_loading = users_loaded_
-                              ? uplinks_.has_queued_batches()
-                              : loaded_entry_count_ < environment_.ledger.get_entries().size();
+  const bool is_loading =
+      users_loaded_ ? uplinks_.has_queued_batches() : loaded_entry_count_ < inherited_users_.size();
   if (is_loading) return 0ms;
   return can_admit() && admissions_.has_queued_users() ? admission_slice_duration : tick_interval;
 }
 
-Duration Leadership::estimate_backlog() const {
-  return time_per_queued_user * (uplinks_.estimate_queued_row_count() + proposals_.size() +
-                                 planner_.get_queued_review_count());
+void Leadership::flush_downlinks() {
+  const Duration backlog =
+      time_per_queued_user * (uplinks_.estimate_queued_row_count() + proposals_.size() +
+                              planner_.get_queued_review_count());
+  downlinks_.flush_messages(backlog, [&](AccessNodeId node, const wire::Message& message) {
+    if (const NodeSession* session = sessions_.find_session(node)) session->send_message(message);
+  });
 }
 
 bool Leadership::can_admit() const {

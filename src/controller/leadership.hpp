@@ -37,7 +37,7 @@ class Leadership {
  private:
   void load_users(Time deadline);
   Duration get_tick_interval() const;
-  Duration estimate_backlog() const;
+  void flush_downlinks();
   bool can_admit() const;
   void advance_forecast(bool periodic);
   void begin_epoch(Epoch epoch);
@@ -59,6 +59,8 @@ class Leadership {
   SessionTable sessions_;
   PassSchedule schedule_;
 
+  /// The ledger's users when the term began. Their order keeps those of a tile together in memory.
+  std::vector<UserId> inherited_users_;
   std::size_t loaded_entry_count_ = 0;
   bool users_loaded_ = false;
   scheduler::PassNumber pass_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "controller/ledger.pb.h"
+#include "core/prefetch.hpp"
 #include "raft/host.hpp"
 
 namespace skylease {
@@ -97,6 +98,10 @@ void Ledger::store_entry(const LedgerEntry& entry) {
 const LedgerEntry* Ledger::find_entry(UserId user) const {
   const auto found = indexes_.find_index(user);
   return found ? &entries_[*found] : nullptr;
+}
+
+void Ledger::prefetch_entry(UserId user) const {
+  if (const LedgerEntry* entry = find_entry(user)) prefetch_object(*entry);
 }
 
 std::string Ledger::encode_snapshot() const {

@@ -54,6 +54,8 @@ class Ledger {
   const LedgerEntry* find_entry(UserId user) const;
   void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
   const BlockDeque<LedgerEntry>& get_entries() const { return entries_; }
+  void prefetch_entry(UserId user) const;
+  std::vector<UserId> list_users() const { return indexes_.list_users(); }
   std::string encode_snapshot() const;
 
  private:

@@ -19,6 +19,17 @@ class UserIndexMap {
   }
   void prefetch_index(UserId user) const { __builtin_prefetch(find_slot(user)); }
 
+  /// Returns the users that have an index, in ascending order.
+  std::vector<UserId> list_users() const {
+    std::vector<UserId> users;
+    for (std::size_t page = 0; page < pages_.size(); ++page) {
+      for (std::size_t offset = 0; pages_[page] && offset < page_size; ++offset) {
+        if ((*pages_[page])[offset] != 0) users.push_back(to_id<UserId>(page * page_size + offset));
+      }
+    }
+    return users;
+  }
+
   void set_index(UserId user, std::uint32_t index) { get_slot(user) = index + 1; }
   void erase_index(UserId user) { get_slot(user) = 0; }
 

@@ -123,6 +123,16 @@ TEST_F(ControllerTest, HostCannotSendRowsForTheUserOfAnotherHost) {
   EXPECT_EQ(request_answer(make_request(users_per_host - 1, 1)).kind, AnswerKind::admitted);
 }
 
+TEST_F(ControllerTest, AnswersABurstWithoutRepetitionsAndRejectsItsMalformedBatch) {
+  constexpr std::uint32_t user_count = 20'000;
+  request_admissions(0, user_count, 1);
+  send_requests({make_request(user_count, 1), make_request(users_per_host, 1)});
+  run_for(2s);
+  EXPECT_EQ(host->take_answers().size(), user_count);
+  EXPECT_EQ(get_metric(find_leader(), "malformed_messages_total"), 1);
+  EXPECT_EQ(get_metric(find_leader(), "ledger_entries"), user_count);
+}
+
 TEST_F(ControllerTest, ReplicaWithAnEmptyDiskInstallsALedgerOf200000UsersUnderLoad) {
   // The log is compacted each time it has doubled, so repeated requests put all users in a
   // snapshot.
