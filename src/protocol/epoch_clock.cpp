@@ -126,6 +126,9 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
   std::erase_if(requests_,
                 [&](const Request& request) { return request.nonce == response.nonce(); });
 
+  // A wait in this node's queue lengthens only one direction, which would shift the midpoint.
+  if (context_.get_input_delay() > max_midpoint_error && !needs_samples()) return;
+
   Source& source = touch_source(peer, now);
   source.quality = !response.synchronized() ? Quality::unsynchronized
                    : response.calibrating() ? Quality::calibrating

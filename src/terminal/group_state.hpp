@@ -142,9 +142,18 @@ struct Terminal {
   void mark_changed(Priority priority) { report.pending = std::max(report.pending, priority); }
 };
 
+/// A map renewed the node's links in `renewed_epoch`, and the next usable one from `start_epoch`.
+struct Lapse {
+  Epoch renewed_epoch = 0;
+  Epoch start_epoch = 0;
+};
+
 /// What the maps of one access node say about all of its links.
 struct NodeState {
   Epoch renewed_epoch = initial_epoch;  ///< Of the last complete map.
+  /// Oldest first. A link applies them when it is next visited, so a late map costs no more than
+  /// a punctual one.
+  std::vector<Lapse> lapses;
   /// `none` while the node serves. Otherwise each held link ends at its terminal's next review.
   LinkEndReason end_reason = LinkEndReason::map_timeout;
   /// A session outlasts an interruption, so that the node's return needs no resynchronisation.

@@ -54,15 +54,31 @@ void record_discarded_version(GroupState& state, Link& link) {
   record_version(state, link, link.version, link.version + link.grant.renewal_epochs, false);
 }
 
-/// Ends the open grant rows of a held link at `limit_epoch`, or at their expiry if it is earlier.
-void close_grant(GroupState& state, Link& link, Epoch limit_epoch) {
-  if (!link.has_units()) return;
-  const Epoch end_epoch = std::min(limit_epoch, state.get_expiry_epoch(link));
+void close_rows(GroupState& state, Link& link, Epoch end_epoch) {
   if (link.start_epoch < end_epoch) {
     record_version(state, link, link.start_epoch, end_epoch, true);
   } else if (!link.version_recorded) {
     record_discarded_version(state, link);
   }
+}
+
+void apply_lapses(GroupState& state, Link& link) {
+  const std::vector<Lapse>& lapses = state.get_node(link.node).lapses;
+  for (auto lapse = std::ranges::upper_bound(lapses, link.start_epoch, {}, &Lapse::start_epoch);
+       lapse != lapses.end(); ++lapse) {
+    const Epoch expiry_epoch =
+        std::max(link.version, lapse->renewed_epoch) + link.grant.renewal_epochs;
+    if (expiry_epoch >= lapse->start_epoch) continue;
+    close_rows(state, link, expiry_epoch);
+    link.start_epoch = lapse->start_epoch;
+  }
+}
+
+/// Ends the open grant rows of a held link at `limit_epoch`, or at their expiry if it is earlier.
+void close_grant(GroupState& state, Link& link, Epoch limit_epoch) {
+  if (!link.has_units()) return;
+  apply_lapses(state, link);
+  close_rows(state, link, std::min(limit_epoch, state.get_expiry_epoch(link)));
 }
 
 void add_lost_node(GroupState& state, Terminal& terminal, AccessNodeId node) {
@@ -168,7 +184,8 @@ Link& find_or_add_link(GroupState& state, Terminal& terminal, AccessNodeId node)
   const auto link = find_link(terminal, node);
   if (link != terminal.links.end()) return *link;
   state.get_node(node).users.insert(terminal.user);
-  terminal.links.reserve(terminal.links.size() + 1);  // Doubling would waste a third of the memory.
+  // Most users have two links, and doubling for a third would waste a quarter of the memory.
+  terminal.links.reserve(std::max<std::size_t>(terminal.links.size() + 1, 2));
   return terminal.links.emplace_back(Link{.node = node});
 }
 
@@ -246,12 +263,10 @@ void remove_link(GroupState& state, Terminal& terminal, const MapHeader& map) {
   state.request_review(terminal.user, Priority::routine);
 }
 
-void record_lapse(GroupState& state, Terminal& terminal, const MapHeader& map) {
-  Link& link = *find_link(terminal, map.node);
-  const Epoch start_epoch = get_first_usable_epoch(map.epoch, state.now);
-  if (!link.held || state.get_expiry_epoch(link) >= start_epoch) return;
-  close_grant(state, link, start_epoch);
-  link.start_epoch = start_epoch;
+void record_lapses(GroupState& state, Terminal& terminal) {
+  for (Link& link : terminal.links) {
+    if (link.held && link.has_units()) apply_lapses(state, link);
+  }
 }
 
 void adopt_waiting_link(GroupState& state, Terminal& terminal, const MapHeader& map) {

@@ -22,8 +22,8 @@ void apply_grant(GroupState& state, const MapHeader& map, Grant grant, Term term
 /// Records `grant` as discarded, without a change to the link.
 void discard_grant(GroupState& state, const MapHeader& map, Grant grant, Term term);
 void remove_link(GroupState& state, Terminal& terminal, const MapHeader& map);
-/// Starts a new row if the right ended before that of `map` begins. Call it before the renewal.
-void record_lapse(GroupState& state, Terminal& terminal, const MapHeader& map);
+/// Ends a grant row at each lapse that interrupted a right of the terminal.
+void record_lapses(GroupState& state, Terminal& terminal);
 /// Adopts the link that `map` renews, if the terminal has a signal and a slot for it.
 void adopt_waiting_link(GroupState& state, Terminal& terminal, const MapHeader& map);
 

@@ -31,6 +31,7 @@ constexpr Duration congested_map_timeout = 1200ms;
 constexpr Duration repeat_interval = 50ms;
 /// The links of a node that is silent for this long are forgotten.
 constexpr Epoch session_timeout_epochs = 30;
+constexpr std::size_t max_lapse_count = 256;
 /// After an interruption, the reviews of the node's terminals are paced.
 constexpr Duration recovery_interval = 10us;
 constexpr Duration max_recovery_delay = 500ms;
@@ -222,6 +223,16 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   }
 }
 
+void MapReceiver::add_lapse(NodeState& node, Epoch start_epoch) {
+  if (!node.lapses.empty() && node.lapses.back().start_epoch == start_epoch) return;
+  if (node.lapses.size() == max_lapse_count) {
+    for (const UserId user : node.users_with_units)
+      record_lapses(state_, state_.get_terminal(user));
+    node.lapses.clear();
+  }
+  node.lapses.push_back({node.renewed_epoch, start_epoch});
+}
+
 void MapReceiver::renew_links(Session& session, const MapHeader& header) {
   NodeState& node = state_.get_node(session.node);
   const Epoch start_epoch = get_first_usable_epoch(header.epoch, state_.now);
@@ -229,12 +240,7 @@ void MapReceiver::renew_links(Session& session, const MapHeader& header) {
     ++state_.counters.late_map_count;
     state_.note_lateness();
   }
-  if (start_epoch > node.renewed_epoch + 1 &&
-      std::exchange(session.lapse_epoch, start_epoch) != start_epoch) {
-    for (const UserId user : node.users_with_units) {
-      record_lapse(state_, state_.get_terminal(user), header);
-    }
-  }
+  if (start_epoch > node.renewed_epoch + 1) add_lapse(node, start_epoch);
   node.renewed_epoch = header.epoch;
 }
 

@@ -40,8 +40,7 @@ class MapReceiver {
     Epoch last_epoch = initial_epoch;
     Epoch received_epoch = initial_epoch;  ///< The highest of any part, applied or buffered.
     ReliableStream stream{radio_stream_timeouts};
-    Epoch lapse_epoch = initial_epoch;  ///< Lapses that end at this epoch have been recorded.
-    Time last_map_time{};               ///< In running time.
+    Time last_map_time{};  ///< In running time.
     bool timeout_extended = false;
     Time last_repeat_request = initial_time;
     Time acknowledgement_time = infinite_time;  ///< In input time.
@@ -65,6 +64,7 @@ class MapReceiver {
   void interrupt_service(NodeState& node, LinkEndReason reason);
   void close_session(NodeState& node);
   void apply_part(Session& session, MapPart part);
+  void add_lapse(NodeState& node, Epoch start_epoch);
   void renew_links(Session& session, const MapHeader& header);
   void resume_service(Session& session, const MapHeader& header);
   void set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_missed);

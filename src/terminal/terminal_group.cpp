@@ -181,6 +181,7 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
       uplink_.handle_receipt(node, batch_id);
     }
   }
+  prefetch_terminals(state_, *answers, &Answer::user);
   for (const Answer& answer : *answers) {
     if (state_.has_signal(answer.user, node)) {
       handle_answer(state_, state_.get_terminal(answer.user), region, answer);
@@ -212,6 +213,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
   drop_unusable_links(state_, terminal);
   Assessment assessment;
   if (terminal.is_active()) {
+    record_lapses(state_, terminal);
     recover_interrupted_links(state_, terminal);
     register_waiting_links(state_, terminal);
     const Observation observation = state_.radio.get_observation(terminal.user);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/prefetch.hpp"
 #include "core/time.hpp"
 
 namespace skylease::terminal {
@@ -29,6 +30,7 @@ class TimerWheel {
   /// Clears and returns the timer that expired first.
   std::optional<std::uint32_t> pop_expired(Time now);
 
+  void prefetch_timer(std::uint32_t index) const { prefetch_object(deadline_ticks_[index]); }
   bool has_backlog() const { return !expired_.empty(); }
   Time get_next_tick() const { return (tick_ + 1) * tick_duration; }
 

@@ -1,6 +1,7 @@
 #include "terminal/uplink_sender.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "terminal/admission.hpp"
 #include "terminal/prefetch.hpp"
@@ -18,7 +19,7 @@ constexpr Duration recovery_flush_delay = 10ms;
 /// 50,000 requests take 90 ms, at 14 datagrams per millisecond.
 constexpr Duration slice_interval = 1ms;
 constexpr int rows_per_slice = 560;
-constexpr int rows_per_clock_reading = 16;
+constexpr std::size_t rows_per_prefetch = 16;
 constexpr Duration min_receipt_timeout = 300ms;
 constexpr Duration max_receipt_timeout = 1500ms;
 constexpr Duration max_timeout_per_row = 4ms;
@@ -119,17 +120,9 @@ void UplinkSender::send_slice() {
   bool is_slice_full = false;
   for (const RowClass row_class : {minimum_report, admission_request, active_report, idle_report}) {
     for (auto& [id, region] : regions_) {
-      RowQueue& queue = region.queues[row_class];
       while (!is_slice_full && region.can_send(row_class)) {
-        Terminal& terminal = state_.get_terminal(queue.users.front());
-        queue.users.pop_front();
-        --queue.due_count;
-        terminal.report.queue_mask &= ~(1U << row_class);
-        if (std::exchange(terminal.report.queued, Priority::none) != Priority::none) {
-          append_terminal(terminal);
-        }
-        is_slice_full = ++row_count == rows_per_slice || (row_count % rows_per_clock_reading == 0 &&
-                                                          state_.context.get_time() >= slice_end);
+        row_count += append_row_group(region, row_class);
+        is_slice_full = row_count >= rows_per_slice || state_.context.get_time() >= slice_end;
       }
     }
   }
@@ -137,6 +130,24 @@ void UplinkSender::send_slice() {
   for (const Destination& probe : router_.take_probes()) open_batches_.try_emplace(probe);
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
   open_batches_.clear();
+}
+
+/// Returns the number of rows that it took from the queue.
+int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
+  RowQueue& queue = region.queues[row_class];
+  const auto group_size = static_cast<int>(std::min(queue.due_count, rows_per_prefetch));
+  prefetch_terminals(state_, std::views::take(queue.users, group_size));
+  int row_count = 0;
+  for (; row_count < group_size && region.can_send(row_class); ++row_count) {
+    Terminal& terminal = state_.get_terminal(queue.users.front());
+    queue.users.pop_front();
+    --queue.due_count;
+    terminal.report.queue_mask &= ~(1U << row_class);
+    if (std::exchange(terminal.report.queued, Priority::none) != Priority::none) {
+      append_terminal(terminal);
+    }
+  }
+  return row_count;
 }
 
 void UplinkSender::append_terminal(Terminal& terminal) {

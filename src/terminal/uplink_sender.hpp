@@ -81,6 +81,7 @@ class UplinkSender {
   static RowClass classify_row(const Terminal& terminal, bool is_request);
   bool flush_queues(RowClass row_class);
   void send_slice();
+  int append_row_group(RegionQueues& region, RowClass row_class);
   void append_terminal(Terminal& terminal);
   void schedule_overdue_repeat(Terminal& terminal);
   void schedule_early_repeat(Terminal& terminal);
