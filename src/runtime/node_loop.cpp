@@ -25,6 +25,10 @@ constexpr Duration min_stall = 2ms;
 constexpr Duration late_timer_threshold = 20ms;
 /// The load generator must not wait for a burst of maps. A host corrects its timeouts for lateness.
 constexpr Duration host_timer_deferral = 4ms;
+/// Wake-ups are most of an access node's CPU time. One that waits this long for a CPU therefore
+/// reads its socket only twice per epoch, until `shortage_duration` has passed without such a wait.
+constexpr Duration shortage_wake_up_latency = 10ms;
+constexpr Duration shortage_duration = 500ms;
 constexpr Duration shortage_poll_interval = epoch_duration / 2;
 constexpr Duration max_sleep = 1h;
 constexpr Duration trim_interval = 20s;
@@ -117,11 +121,11 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   Duration timeout =
       std::clamp(node.get_next_timer(), node_time, node_time + max_sleep) - node_time;
   timeout = std::clamp(transport_time, now, now + timeout) - now;
-  const bool polls_socket = resources_.role == Role::access_node && cpu_shortage_.has_shortage() &&
-                            timeout <= epoch_duration;
+  const bool polls_socket =
+      resources_.role == Role::access_node && now < cpu_shortage_end_ && timeout <= epoch_duration;
   if (polls_socket) {
     if (timeout > shortage_poll_interval) timeout /= 2;
-    ++poll_count_;
+    ++shortage_poll_count_;
   } else if (is_receiving_burst_) {
     timeout = std::min(timeout, batch_interval);
   }
@@ -141,7 +145,8 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   ++iteration_count_;
 
   const Duration elapsed = get_record_time() - now;
-  if (result == 0 && timeout > 0us) cpu_shortage_.add_wake_up(elapsed - timeout);
+  if (elapsed > timeout + shortage_wake_up_latency)
+    cpu_shortage_end_ = now + elapsed + shortage_duration;
   is_receiving_burst_ = descriptors[0].revents != 0 && elapsed < batch_interval / 4;
   // After a stall, the result of ppoll can be older than datagrams in the socket.
   const bool is_outdated = elapsed >= timeout + min_stall;
@@ -275,7 +280,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));
   metrics["draining"] = is_draining_;
   metrics["loop_iterations_total"] = iteration_count_;
-  metrics["loop_shortage_polls_total"] = poll_count_;
+  metrics["loop_shortage_polls_total"] = shortage_poll_count_;
   metrics["loop_late_timers_total"] = late_timer_count_;
   answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
   return answer;

@@ -7,7 +7,6 @@
 #include "core/node.hpp"
 #include "core/random.hpp"
 #include "history/history_writer.hpp"
-#include "runtime/cpu_shortage_detector.hpp"
 #include "runtime/disk_writer.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/run_clock.hpp"
@@ -72,13 +71,13 @@ class NodeLoop final : public NodeContext {
       from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
   Time socket_empty_time_ = get_record_time();
   Time input_time_ = socket_empty_time_;  ///< All datagrams that arrived earlier are handled.
-  CpuShortageDetector cpu_shortage_;
+  Time cpu_shortage_end_ = Time::min();
   bool is_stopping_ = false;
   bool is_draining_ = false;
   bool is_receiving_burst_ = false;
   std::uint64_t iteration_count_ = 0;
   std::uint64_t late_timer_count_ = 0;
-  std::uint64_t poll_count_ = 0;
+  std::uint64_t shortage_poll_count_ = 0;
 };
 
 }  // namespace skylease::runtime

@@ -33,6 +33,14 @@ inline constexpr Duration max_slice_duration = 2ms;
 /// Reviews and uplinks cause more input, so they get a small share of a host that is behind.
 inline constexpr Duration backlog_slice_pause = 10 * max_slice_duration;
 
+/// All hosts send routine messages this long into an epoch, so that one wake-up of an access node
+/// serves them all. They then precede its maps, and most reports the leader's next pass.
+inline constexpr Duration uplink_offset = 40ms;
+
+constexpr Time get_next_uplink_instant(Time time) {
+  return get_next_multiple(time - uplink_offset, epoch_duration) + uplink_offset;
+}
+
 /// A link that an access node offers, with its latest version.
 struct Link {
   Grant grant;
@@ -165,6 +173,7 @@ struct NodeState {
   Time alert_time = initial_time;  ///< Since when `map_overdue` or `probe_missed` holds.
   bool beacon_missed = false;      ///< No message has arrived since a beacon was due.
   bool shortage = false;
+  bool has_caused_recoveries = false;     ///< Since its last usable map.
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;

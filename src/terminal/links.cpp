@@ -120,6 +120,7 @@ void end_link(GroupState& state, Terminal& terminal, Link& link, LinkEndReason r
                        reason == LinkEndReason::no_gateway;
   if (!is_lost) return;
   add_lost_node(state, terminal, link.node);
+  if (reason == LinkEndReason::no_signal) start_recovery(state, terminal);
   if (request_recovery(state, terminal)) terminal.mark_changed(Priority::urgent);
   ++state.counters.lost_link_count;
 }

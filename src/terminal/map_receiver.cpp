@@ -12,10 +12,7 @@ namespace {
 /// The clock error of an access node is at most 250 ms, so its maps stay within these bounds.
 constexpr Epoch max_lead_epochs = 4;
 constexpr Epoch max_lag_epochs = 3;
-/// All hosts acknowledge at the same instants, which are also those of reports, so that one wake-up
-/// of an access node serves them all.
 constexpr Duration acknowledgement_interval = 500ms;
-constexpr Duration acknowledgement_offset = 40ms;
 /// How long after a map's usual arrival time the host asks for its retransmission.
 constexpr Duration arrival_tolerance = 14ms;
 /// A restore that is sent this long into an epoch still precedes every map for the next one.
@@ -148,6 +145,7 @@ void MapReceiver::handle_timeout(Session& session) {
 void MapReceiver::handle_silence(NodeState& node, LinkEndReason reason) {
   if (!state_.is_congested()) return interrupt_service(node, reason);
   if (!node.is_serving()) return;
+  node.has_caused_recoveries = true;
   for (const UserId user : node.users) state_.defer_recovery(user);
 }
 
@@ -163,6 +161,7 @@ void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
 
 void MapReceiver::start_recoveries(NodeState& node) {
   node.interruption_time = state_.now;
+  node.has_caused_recoveries = true;
   next_recovery_ = std::max(next_recovery_, state_.now);
   for (const UserId user : node.users) {
     state_.schedule_review(user, next_recovery_);
@@ -247,6 +246,8 @@ void MapReceiver::renew_links(Session& session, const MapHeader& header) {
 void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   NodeState& node = state_.get_node(session.node);
   if (!node.is_serving()) node.waiting_users = node.users;
+  const bool was_silent = std::exchange(node.has_caused_recoveries, false);
+  if (was_silent && !short_silences_.take_tokens(state_.now, 1)) state_.note_congestion();
   node.end_reason = LinkEndReason::none;
   for (const UserId user : std::exchange(node.waiting_users, {})) {
     adopt_waiting_link(state_, state_.get_terminal(user), header);
@@ -286,7 +287,7 @@ void MapReceiver::review_alerted_nodes() {
 /// Behind a backlog even an urgent acknowledgement waits, because later segments can be queued.
 void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
   if (is_urgent && !state_.has_input_backlog()) return send_acknowledgement(session, false);
-  const Duration offset = acknowledgement_offset + to_index(session.node) * epoch_duration;
+  const Duration offset = uplink_offset + to_index(session.node) * epoch_duration;
   const Time time = is_urgent
                         ? state_.now
                         : get_next_multiple(state_.now - offset, acknowledgement_interval) + offset;

@@ -91,6 +91,8 @@ class MapReceiver {
   RecoveryQueue recovery_queue_{state_};
   /// More missing maps than this are late, not lost, and repeating them would delay them further.
   TokenBucket repeat_requests_{100, 5ms};
+  /// Nodes that return from a silence more often than this were late, and have not failed.
+  TokenBucket short_silences_{8, 500ms};
   Time detection_start_ = initial_time;
 };
 

@@ -83,11 +83,12 @@ void update_recovery(GroupState& state, Terminal& terminal, const Assessment& as
   }
 }
 
-bool has_mismatch(const Terminal& terminal, const Assessment& assessment) {
+bool has_mismatch(const GroupState& state, const Terminal& terminal, const Assessment& assessment) {
   const std::uint32_t required_rate_bps = terminal.get_required_rate_bps();
-  // An idle terminal's recovery needs no plan once it has a grant.
-  if (terminal.recovery_epoch && terminal.had_recovery_grant && assessment.working_rate_bps > 0 &&
-      terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0) {
+  // An idle terminal's recovery needs no plan once it has a grant, or only late maps delay that.
+  if (terminal.recovery_epoch && (terminal.had_recovery_grant || state.is_congested()) &&
+      assessment.working_rate_bps > 0 && terminal.demand_bps == 0 &&
+      terminal.admission.terms.min_rate_bps == 0) {
     return false;
   }
   // A suspended terminal whose minimum is carried has missed the `resumed` notice.
@@ -107,7 +108,7 @@ Duration get_underserved_interval(const GroupState& state, const Terminal& termi
 
 void update_underserved(GroupState& state, Terminal& terminal, const Assessment& assessment) {
   ReportState& report = terminal.report;
-  if (!terminal.is_admitted() || !has_mismatch(terminal, assessment)) {
+  if (!terminal.is_admitted() || !has_mismatch(state, terminal, assessment)) {
     report.underserved = false;
     report.underserved_time = infinite_time;
     return;

@@ -175,6 +175,7 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
   // A restore on another link remains until `repeat_undo` ends it, so the two overlap.
   terminal.restore = restore;
   pending_rows_[restore->node].push_back(restore->request);
+  if (restore->request.floor_units > 0) next_flush_ = state_.now;
   ++state_.counters.restore_count;
   state_.schedule_review(terminal.user, get_repeat_time(*restore));
 }
@@ -189,6 +190,8 @@ void RestoreSender::update_restore(Terminal& terminal, const Assessment& assessm
 }
 
 void RestoreSender::flush_requests() {
+  if (state_.is_congested() && state_.now < next_flush_) return;
+  next_flush_ = get_next_uplink_instant(state_.now);
   for (const auto& entry : pending_rows_) {
     wire::Message message;
     split_rows(entry.second, *message.mutable_restore_request()->mutable_restores(),

@@ -17,7 +17,8 @@ class RestoreSender {
 
   /// Starts, repeats, moves or undoes the terminal's restore.
   void update_restore(Terminal& terminal, const Assessment& assessment);
-  /// Sends the rows that `update_restore` has produced.
+  /// Sends the rows that `update_restore` has produced. A congested host sends them once per epoch,
+  /// unless a minimum needs a restore.
   void flush_requests();
 
  private:
@@ -34,6 +35,7 @@ class RestoreSender {
   /// Suffices for the loss of one node that all terminals of a host have a link to.
   TokenBucket best_effort_requests_{60'000, 200us};
   std::map<AccessNodeId, std::vector<Restore>> pending_rows_;
+  Time next_flush_ = initial_time;
 };
 
 }  // namespace skylease::terminal

@@ -10,11 +10,6 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr Duration request_flush_interval = 35ms;  ///< Every fourth tick.
-/// All hosts report at the same instants, so that one wake-up of an access node serves them all.
-constexpr Duration flush_interval = epoch_duration;
-/// Most reports then reach the leader before its next pass, and the access node before its maps.
-constexpr Duration flush_offset = 40ms;
 constexpr Duration recovery_flush_delay = 10ms;
 /// 50,000 requests take 90 ms, at 14 datagrams per millisecond.
 constexpr Duration slice_interval = 1ms;
@@ -90,10 +85,11 @@ Time UplinkSender::get_next_timer() const {
 void UplinkSender::handle_timer() {
   expire_batches();
   if (state_.now >= next_request_flush_ && flush_queues(admission_request)) {
-    next_request_flush_ = state_.now + request_flush_interval;
+    // A single request leaves at once, and a stream of them with the reports.
+    next_request_flush_ = get_next_uplink_instant(state_.now);
   }
   if (state_.now >= next_flush_) {
-    next_flush_ = get_next_multiple(state_.now - flush_offset, flush_interval) + flush_offset;
+    next_flush_ = get_next_uplink_instant(state_.now);
     for (const RowClass row_class : {minimum_report, active_report, idle_report}) {
       flush_queues(row_class);
     }

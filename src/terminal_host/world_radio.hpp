@@ -65,7 +65,7 @@ class WorldRadio : public terminal::Radio {
   std::vector<Antenna> antennas_;
   std::vector<Vehicle> vehicles_;
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
-  std::array<CachedSignal, 256> signals_;  ///< A direct-mapped cache.
+  std::array<CachedSignal, 4096> signals_;  ///< A direct-mapped cache.
 };
 
 }  // namespace skylease::terminal_host
