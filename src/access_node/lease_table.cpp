@@ -12,16 +12,17 @@ namespace {
 
 constexpr Duration restore_lifetime = 30s;
 
-bool ends_restore(const Lease& before, const Lease& after) {
-  return after.beam != before.beam || after.cqi < before.cqi ||
-         (after.floor_units > before.floor_units && !after.protection) ||
-         (before.cap_units == 0 && after.cap_units > 0) || !after.restorable || after.tentative;
+/// A leader that does not know of the restore yet can move the standby, which replaces nothing.
+bool ends_restore(const Restore& restore, const Lease& before, const Lease& after) {
+  if (!after.restorable || after.tentative) return true;
+  if ((restore.floor_units > 0 ? after.floor_units : after.cap_units) == 0) return false;
+  return after.beam != before.beam || after.cqi < before.cqi || before.cap_units == 0 ||
+         (after.floor_units > before.floor_units && !after.protection);
 }
 
-/// Returns the units that carry, at `cqi`, the rate that the leader set aside in `lease`.
-std::uint32_t get_restore_floor_limit(const Lease& lease, Cqi cqi) {
-  const std::uint32_t unit_count = std::max(lease.floor_units, lease.reserve_units);
-  return get_required_units(unit_count * get_unit_rate_bps(lease.cqi), cqi);
+/// Returns the rate that the leader set aside in `lease`.
+std::uint32_t get_reserved_rate_bps(const Lease& lease) {
+  return std::max(lease.floor_units, lease.reserve_units) * get_unit_rate_bps(lease.cqi);
 }
 
 }  // namespace
@@ -29,9 +30,10 @@ std::uint32_t get_restore_floor_limit(const Lease& lease, Cqi cqi) {
 Lease LeaseTable::RegionLeases::get_effective_lease(UserId user, const Entry& entry) const {
   Lease lease = entry.lease;
   if (entry.restored) {
-    const Restore& restore = restores.at(user).restore;
+    const auto& [restore, expiry, accepted_rate_bps] = restores.at(user);
+    const std::uint32_t rate_bps = std::max(accepted_rate_bps, get_reserved_rate_bps(lease));
     lease.floor_units =
-        std::min<std::uint32_t>(restore.floor_units, get_restore_floor_limit(lease, restore.cqi));
+        std::min<std::uint32_t>(restore.floor_units, get_required_units(rate_bps, restore.cqi));
     lease.cap_units = restore.cap_units;
     lease.beam = restore.beam;
     lease.cqi = restore.cqi;
@@ -121,7 +123,9 @@ void LeaseTable::write_lease(RegionLeases& table, const UserLease& row) {
     if (other != other_table.leases.end()) other->second.written_last = false;
   }
   Entry& entry = table.leases[user];
-  if (ends_restore(entry.lease, lease)) table.end_restore(user, entry);
+  if (entry.restored && ends_restore(table.restores.at(user).restore, entry.lease, lease)) {
+    table.end_restore(user, entry);
+  }
   if (lease.beam != entry.lease.beam || lease.cqi != entry.lease.cqi || lease.cap_units == 0 ||
       lease.floor_units > entry.lease.floor_units) {
     table.clear_feedback(user, entry);
@@ -158,7 +162,7 @@ bool LeaseTable::apply_restore(const Restore& restore, Time now) {
   RegionLeases& table = regions_.at(*region);
   Entry& entry = table.leases.at(user);
   if (!entry.lease.restorable) return false;
-  table.restores[user] = {restore, now + restore_lifetime};
+  table.restores[user] = {restore, now + restore_lifetime, get_reserved_rate_bps(entry.lease)};
   next_restore_expiry_ = std::min(next_restore_expiry_, now + restore_lifetime);
   entry.restored = true;
   table.clear_feedback(user, entry);

@@ -70,6 +70,7 @@ class LeaseTable {
   struct ActiveRestore {
     Restore restore;
     Time expiry{};
+    std::uint32_t accepted_rate_bps = 0;  ///< What the lease reserved when the request arrived.
   };
 
   struct UnusedLease {

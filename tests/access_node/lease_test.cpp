@@ -190,6 +190,16 @@ TEST_F(RestoreTest, SurvivesARewriteOfTheStandbyAndEndsWithPlannedUnits) {
   EXPECT_EQ(get_units(0), 35);
 }
 
+TEST_F(RestoreTest, KeepsItsFloorWhenAPlanMovesOrDropsTheReservation) {
+  send_restore(restore);
+  UserLease standby = make_standby(0, 0);
+  standby.lease.beam = 1;
+  send_plan(leader, {standby});
+  run_for(100ms);
+  EXPECT_EQ(get_units(0), 30);
+  EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
+}
+
 TEST_F(RestoreTest, ExpiresAfterThirtySeconds) {
   send_restore(restore);
   for (int count = 0; count < 3; ++count) {
