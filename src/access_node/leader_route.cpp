@@ -61,6 +61,7 @@ void LeaderRoute::note_message(const Envelope& envelope) {
   if (envelope.source != leader_) return;
   note_gateway(*envelope.gateway);
   hello_count_ = 0;
+  offer_expiries_.clear();
   unanswered_since_.reset();
   reply_overdue_ = false;
 }

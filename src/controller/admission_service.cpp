@@ -31,10 +31,15 @@ AdmissionService::AdmissionService(Environment& environment, scheduler::Planner&
       random_(environment.context.draw_random()) {}
 
 void AdmissionService::load_entry(const LedgerEntry& entry) {
-  if (planner_.find_user(entry.user)) stop_serving(entry.user);
   // The redirect can have been lost with the previous leader, so the departure starts again.
   const bool departs = entry.state == LedgerState::transferred;
-  if (entry.is_served() || departs) start_serving({entry, std::nullopt, entry.make_report()});
+  const bool needs_service = entry.is_served() || departs;
+  // An entry of an earlier term can commit after its user has been planned or has reported.
+  const scheduler::UserState* user = planner_.find_user(entry.user);
+  const bool keeps_state = user && needs_service && user->terms == entry.terms &&
+                           (!user->links.empty() || user->report_version > 0);
+  if (user && !keeps_state) stop_serving(entry.user);
+  if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }
 

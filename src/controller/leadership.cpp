@@ -75,7 +75,7 @@ bool Leadership::handle_region_message(RegionId source, const wire::Message& mes
       })) {
     return false;
   }
-  if (!users_loaded_) return true;
+  if (!users_loaded_ || !environment_.replica.has_applied_earlier_terms()) return true;
   if (message.has_transfer()) {
     transfers_.handle_transfer(source, *entries);
   } else {
@@ -85,7 +85,7 @@ bool Leadership::handle_region_message(RegionId source, const wire::Message& mes
 }
 
 void Leadership::handle_commit(const LedgerEntry& entry) {
-  if (users_loaded_) {
+  if (users_loaded_ && environment_.replica.is_ready()) {
     admissions_.handle_commit(entry);
   } else {
     admissions_.load_entry(entry);
@@ -104,7 +104,11 @@ void Leadership::load_users(Time deadline) {
         environment_.get_time() >= deadline)
       return;
   }
-  users_loaded_ = environment_.replica.has_applied_earlier_terms();
+  // Planning removes the leases of unknown users. A replica that did not restart lacks only the
+  // entries of the last round trip, whose users have hardly had a grant.
+  const raft::Replica& replica = environment_.replica;
+  users_loaded_ =
+      (replica.is_leader() && replica.is_voting()) || replica.has_applied_earlier_terms();
   if (users_loaded_)
     spdlog::info("leading term {} with {} users", term_, planner_.get_user_count());
 }

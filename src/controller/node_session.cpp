@@ -53,6 +53,11 @@ void NodeSession::update_confirmation() {
 
 void NodeSession::handle_hello(const wire::Hello& hello, GatewayId gateway) {
   gateway_ = gateway;
+  // The leader takes the same test as its followers, which a merely slow node passes for all.
+  if (!hello.awaits_offer()) last_offer_reply_time_ = environment_.get_time();
+  wire::Message offer;
+  offer.mutable_successor_offer();
+  send_message(offer);
   if (hello.term() == 0 && hello.incarnation() != state_.incarnation) {
     confirm_incarnation(hello.incarnation());
   }

@@ -36,7 +36,7 @@ class NodeSession {
   /// Returns when a plan was last acknowledged only after the node counted as unresponsive.
   Time get_late_reply_time() const { return late_reply_time_; }
   /// Returns when the access node last showed that it receives this leader's messages.
-  Time get_last_reply_time() const { return last_reply_time_; }
+  Time get_last_reply_time() const { return std::max(last_reply_time_, last_offer_reply_time_); }
 
  private:
   struct PendingPass {
@@ -89,6 +89,7 @@ class NodeSession {
   std::size_t alternative_gateway_index_ = 0;
   GatewayId gateway_;
   Time last_reply_time_ = Time::min() / 2;
+  Time last_offer_reply_time_ = Time::min();
 
   /// The incarnation that this leader saw before it requested `confirmation_round_`.
   std::uint64_t seen_incarnation_ = 0;

@@ -25,10 +25,11 @@ class ProposalQueue {
   void prefetch_index(UserId user) const { proposals_.prefetch_index(user); }
   void prefetch_proposal(UserId user) const { proposals_.prefetch_value(user); }
   /// False while Raft takes no entries, or too many wait for it. Entries can wait for the first
-  /// commit of a term.
+  /// commit of a term, if that will not change the ledger.
   bool has_room() const {
     const raft::Replica& replica = environment_.replica;
-    return (replica.can_propose() || !replica.is_ready()) && proposals_.size() < max_proposal_count;
+    return (replica.is_ready() ? replica.can_propose() : replica.has_applied_earlier_terms()) &&
+           proposals_.size() < max_proposal_count;
   }
 
   /// Blocks other decisions on the user until `release_proposal`.

@@ -7,6 +7,9 @@ namespace {
 constexpr Duration reply_timeout = 250ms;
 /// Spans two Hellos. The first went to the leader through two gateways.
 constexpr Duration min_unserved_duration = 180ms;
+/// A handover interrupts the plans of all other nodes, so each of them raises the required
+/// evidence.
+constexpr Duration duration_per_responsive_node = 15ms;
 constexpr Duration observation_lifetime = 600ms;
 
 }  // namespace
@@ -19,9 +22,11 @@ bool ReachabilityMonitor::add_unserved_node(const UnservedNodeEvidence& evidence
       observations_.try_emplace(evidence.node, Observation{now, now}).first->second;
   if (evidence.last_reply_time > observation.first - reply_timeout) observation.first = now;
   observation.last = now;
-  const Duration min_duration = evidence.has_late_replies && evidence.responsive_count > 0
-                                    ? 2 * reply_timeout
-                                    : min_unserved_duration;
+  const auto responsive_count = static_cast<int>(evidence.responsive_count);
+  const bool is_congested = evidence.has_late_replies && responsive_count > 0;
+  const Duration min_duration =
+      std::max(is_congested ? 2 * reply_timeout : min_unserved_duration,
+               responsive_count * backoff_factor_ * duration_per_responsive_node);
   // The previous leader may be cut off from other nodes, so it returns only for a majority.
   return evidence.follower_reaches_node && now - observation.first >= min_duration &&
          (!evidence.follower_just_led || observations_.size() > evidence.responsive_count);

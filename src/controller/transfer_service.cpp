@@ -10,7 +10,10 @@ constexpr Epoch offer_interval_epochs = 2;
 
 void TransferService::handle_report(const TerminalReport& report) {
   const RegionId region = environment_.network.get_tile_region(report.tile);
-  if (region == environment_.region || proposals_.contains(report.user)) return;
+  if (region == environment_.region || proposals_.contains(report.user) ||
+      !environment_.replica.has_applied_earlier_terms()) {
+    return;
+  }
   const LedgerEntry* committed = environment_.ledger.find_entry(report.user);
   if (!committed || committed->state != LedgerState::admitted) return;
   LedgerEntry entry = *committed;

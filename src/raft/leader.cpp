@@ -174,7 +174,8 @@ void Leader::advance_confirmed_round() {
   Tally tally(member_.options.member_count);
   tally.add_member(member_.get_status(), rounds_.requested);
   for (const Peer& peer : peers_) tally.add_member(peer.status, peer.round);
-  rounds_.confirmed = std::max(rounds_.confirmed, tally.get_majority_value());
+  rounds_.confirmed =
+      std::max({rounds_.confirmed, tally.get_majority_value(), tally.get_unanimous_value()});
 }
 
 void Leader::send_append(const Peer& peer, wire::Append append, Time now) {

@@ -55,7 +55,7 @@ class Replica {
 
   /// Requires `is_leader()`. Returns a round number, from 1, that never repeats in this replica.
   std::uint64_t request_confirmation(Time now);
-  /// Returns the highest round for which a voting quorum acknowledged this replica's leadership
+  /// Returns the highest round for which a quorum acknowledged this replica's leadership
   /// after the request. Callers discard their pending rounds when the term changes.
   std::uint64_t get_confirmed_round() const;
 

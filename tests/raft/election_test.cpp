@@ -180,6 +180,22 @@ TEST_F(ElectionTest, ReplayedAcknowledgementsDoNotConfirmLaterRound) {
   EXPECT_EQ(get_replica(0).get_confirmed_round(), first_round);
 }
 
+TEST_F(ElectionTest, AllMembersConfirmRoundBeforeTheyVote) {
+  for (std::size_t index = 0; index < get_options().member_count; ++index)
+    get_member(index).restart_process();
+  std::size_t leader_index = 0;
+  const auto has_leader = [&] {
+    for (leader_index = 0; leader_index < get_options().member_count; ++leader_index) {
+      if (get_replica(leader_index).is_leader()) return true;
+    }
+    return false;
+  };
+  ASSERT_TRUE(run_until(has_leader, 2s));
+  const std::uint64_t round = get_member(leader_index).request_confirmation();
+  run_for(170ms);
+  EXPECT_EQ(get_replica(leader_index).get_confirmed_round(), round);
+}
+
 TEST_F(ElectionTest, RestartedMembersDoNotConfirmRound) {
   set_filter(connect_members({0, 1, 2}));
   get_member(2).restart_process();
