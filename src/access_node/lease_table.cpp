@@ -11,6 +11,8 @@ namespace skylease::access_node {
 namespace {
 
 constexpr Duration restore_lifetime = 30s;
+/// A report with this many users of up to 5 bytes fits one segment.
+constexpr std::size_t max_inherited_unmet_count = 128;
 
 /// A leader that does not know of the restore yet can move the standby, which replaces nothing.
 bool ends_restore(const Restore& restore, const Lease& before, const Lease& after) {
@@ -71,11 +73,11 @@ std::uint64_t LeaseTable::compute_digest(RegionId region, const DecodedPlan& pla
 }
 
 std::optional<PlanOutcome> LeaseTable::apply_plan(RegionId region, const DecodedPlan& plan,
-                                                  bool resets_levels) {
+                                                  bool starts_session) {
   if (compute_digest(region, plan) != plan.digest) return std::nullopt;
   RegionLeases& table = regions_[region];
   table.digest = plan.digest;
-  if (resets_levels) table.levels.fill(units_per_beam);
+  if (starts_session) table.levels.fill(units_per_beam);
   for (const BeamLevel& level : plan.levels) table.levels[level.beam] = level.level_units;
   for (const UserId user : plan.removed_users) remove_lease(table, user);
   for (const UserLease& row : plan.leases) write_lease(table, row);
@@ -97,9 +99,22 @@ std::optional<PlanOutcome> LeaseTable::apply_plan(RegionId region, const Decoded
       return !entry.lease.tentative && !entry.waiting;
     });
   }
+  if (starts_session) add_waiting_users(region, outcome);
   shrink_sparse_table(table.leases);
   shrink_sparse_table(table.restores);
   return outcome;
+}
+
+/// A new leader reads the leases back, but not which of their floors are unmet.
+void LeaseTable::add_waiting_users(RegionId region, PlanOutcome& outcome) const {
+  for (const LeaseKey key : waiting_leases_) {
+    if (key.region != region || get_region(region).restores.contains(key.user)) continue;
+    outcome.needs_report = true;
+    if (outcome.unmet_users.size() < max_inherited_unmet_count &&
+        std::ranges::count(outcome.unmet_users, key.user) == 0) {
+      outcome.unmet_users.push_back(key.user);
+    }
+  }
 }
 
 void LeaseTable::remove_lease(RegionLeases& table, UserId user) {

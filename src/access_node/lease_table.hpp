@@ -24,7 +24,7 @@ class LeaseTable {
  public:
   /// Returns nothing, and changes nothing, if the leases would not have the digest of `plan`.
   std::optional<PlanOutcome> apply_plan(RegionId region, const DecodedPlan& plan,
-                                        bool resets_levels);
+                                        bool starts_session);
   void remove_region(RegionId region);
 
   /// Returns false if the user's lease in force is absent or not restorable.
@@ -110,6 +110,7 @@ class LeaseTable {
   std::optional<RegionId> find_region_in_force(UserId user) const;
   LinkShare get_share(RegionId region, UserId user) const;
 
+  void add_waiting_users(RegionId region, PlanOutcome& outcome) const;
   void remove_lease(RegionLeases& table, UserId user);
   void write_lease(RegionLeases& table, const UserLease& row);
   void undo_restore(LeaseKey key);

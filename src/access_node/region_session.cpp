@@ -151,7 +151,7 @@ PlanResult RegionSession::apply_plan(const std::string& payload, std::uint64_t s
   const std::optional<DecodedPlan> plan = decode_plan(self_, payload);
   if (!plan) return PlanResult::malformed;
   const std::optional<PlanOutcome> outcome =
-      shared_.leases.apply_plan(region_, *plan, /*resets_levels=*/sequence == 1);
+      shared_.leases.apply_plan(region_, *plan, /*starts_session=*/sequence == 1);
   if (!outcome) return PlanResult::digest_mismatch;
 
   ++shared_.counters.accepted_plans;

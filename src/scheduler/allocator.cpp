@@ -10,6 +10,8 @@ namespace {
 
 /// Fade margins and dedicated copies leave this much of a beam for minimums that must move there.
 constexpr int floor_slack_units = units_per_beam / 10;
+/// A fade margin needs room for this many equal floors, because taking it back costs a quarantine.
+constexpr int margin_floor_count = 3;
 /// Traffic is split onto a further link only for this relative gain in rate.
 constexpr double min_split_gain = 0.2;
 constexpr Epoch underserved_dwell_epochs = 10;
@@ -161,7 +163,11 @@ class Allocator {
   }
 
   Cqi choose_minimum_cqi(const Candidate& candidate) const {
-    return fits_minimum_with_margin(candidate) ? candidate.margin_cqi : candidate.cqi;
+    const bool has_room =
+        fits_minimum_with_margin(candidate) &&
+        candidate.free_floor_units >=
+            margin_floor_count * get_units(user_.terms.min_rate_bps, candidate.margin_cqi);
+    return has_room ? candidate.margin_cqi : candidate.cqi;
   }
 
   /// Moves a minimum from a full beam to one with ample room, which a suspended user may not see.

@@ -251,7 +251,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   candidate.margin_cqi =
       std::max<Cqi>(get_cqi(candidate.snr_db - finder_.tunables_.fade_margin_db), 1);
   candidate.responsive = node.status == NodeStatus::responsive;
-  candidate.shortage = epoch_ < node.shortage_until_epoch;
+  candidate.shortage = epoch_ < node.shortage_until_epoch || user_.suspended;
   candidate.avoided |= user_.avoids_node(candidate.node, epoch_);
 
   const BeamLoad& beam = node.get_beam(candidate.beam);

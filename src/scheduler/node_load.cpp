@@ -1,6 +1,7 @@
 #include "scheduler/node_load.hpp"
 
 #include <cmath>
+#include <utility>
 
 namespace skylease::scheduler {
 
@@ -9,7 +10,10 @@ void NodeLoad::connect(int beam_count) {
   beams_.resize(beam_count);
 }
 
-void NodeLoad::disconnect() { *this = NodeLoad(); }
+// The shortage outlasts a restart, so that fade margins do not take the returning capacity.
+void NodeLoad::disconnect() {
+  shortage_until_epoch = std::exchange(*this, NodeLoad()).shortage_until_epoch;
+}
 
 void NodeLoad::set_foreign_loads(std::span<const ForeignLoad> loads) {
   std::array<ForeignLoad, beams_per_satellite> loads_by_beam{};

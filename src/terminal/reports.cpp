@@ -155,7 +155,9 @@ void update_report(GroupState& state, Terminal& terminal, const Observation& obs
   if (std::exchange(terminal.report.term_changed, false) &&
       differs_from_default(terminal, observation, state.now)) {
     terminal.mark_changed(terminal.recovery_epoch ? Priority::urgent : Priority::routine);
+    // Timeouts under the previous leader must not delay the repeats to this one.
     terminal.report.backoff_end = initial_time;
+    if (terminal.report.timeout_count > 1) terminal.report.timeout_count = 1;
   }
 }
 

@@ -38,6 +38,14 @@ TEST_F(LeaseTest, OversubscribedFloorIsUnmetUntilRoomAppears) {
   EXPECT_EQ(get_grant(1).renewal_epochs, 3);
 }
 
+TEST_F(LeaseTest, NewLeaderLearnsOfUnmetFloorsFromItsFirstPlan) {
+  open_session(leader);
+  send_plan(leader, {make_lease(0, 6000, 6000), make_lease(1, 6000, 6000)});
+  open_session(successor);
+  send_plan(successor, {});
+  EXPECT_THAT(successor.last_report.unmet_users(), ElementsAre(1));
+}
+
 TEST_F(LeaseTest, UnmetIncreaseKeepsThePreviousFloor) {
   open_session(leader);
   send_plan(leader, {make_lease(0, 5000, 5000), make_lease(1, 4000, 4000), make_lease(2, 0, 9000)});

@@ -210,6 +210,17 @@ TEST_P(PlannerTest, SuspendsWhatDoesNotFitAndResumesItBeforeANewcomer) {
   EXPECT_THAT(events, testing::Contains(UserEvent{UserId{500}, Kind::reservation_failed}));
 }
 
+TEST_P(PlannerTest, ShortageOutlastsTheRestartOfAnAccessNode) {
+  add_user(0, 256'000);
+  run_epoch();
+  for (const auto& [node, stored] : std::exchange(leases, {})) {
+    planner->declare_shortage(node);
+    planner->disconnect_node(node);
+  }
+  run_epoch();
+  EXPECT_TRUE(planner->is_in_shortage(UserId{0}));
+}
+
 TEST_P(PlannerTest, MovesANewFloorThatItsAccessNodeNeverConfirms) {
   add_user(0, 256'000, 0, UserPhase::reserving);
   for (int count = 0; count < 2; ++count) run_epoch();
