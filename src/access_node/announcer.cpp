@@ -33,6 +33,7 @@ void Announcer::HostSession::close() {
   epochs_since_reply = 0;
   map_end_sequences.clear();
   withheld_changes.clear();
+  withheld_map_count = 0;
 }
 
 std::size_t Announcer::HostSession::count_unacknowledged_maps() {
@@ -105,6 +106,7 @@ void Announcer::continue_session(HostSession& session, Epoch epoch,
   }
   session.withheld_changes.assign(changes.begin(), changes.end());
   ++withheld_map_count_;
+  if (session.mode >= Mode::probe_missed) ++session.withheld_map_count;
   if (epoch % probe_interval_epochs == 0) session.stream.repeat_last_segment();
 }
 
@@ -116,6 +118,7 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
   const auto enqueue_part = [&] {
     part.set_epoch(epoch);
     part.set_sent_us(self_.context.get_record_time().count());
+    part.set_withheld_map_count(std::exchange(session.withheld_map_count, 0));
     part.set_no_gateway(no_gateway);
     part.set_probe_missed(session.mode == Mode::probe_missed);
     part.set_gateway_overdue(session.mode == Mode::gateway_overdue);

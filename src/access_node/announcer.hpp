@@ -50,6 +50,7 @@ class Announcer {
     Mode mode = Mode::silent;
     int epochs_since_reply = 0;
     int epochs_without_links = 0;
+    std::uint32_t withheld_map_count = 0;
     boost::container::flat_map<RegionId, int> link_counts;
     std::vector<std::uint64_t> map_end_sequences;  ///< Of recent maps, ascending.
     std::vector<GrantChange> withheld_changes;     ///< In ascending order of users.

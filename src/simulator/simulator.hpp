@@ -18,6 +18,7 @@ struct SimulationOptions {
   const OutputDirectory* output_directory = nullptr;
   /// If set, called at every whole virtual second and at the end, while no node runs.
   std::function<void(const simulator::VirtualCluster&)> inspect_cluster;
+  simulator::ProcessingModel get_processing_time;
 };
 
 struct SimulationResult {

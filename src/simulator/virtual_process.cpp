@@ -62,13 +62,19 @@ void VirtualProcess::call_node(Function&& function) {
 }
 
 Time VirtualProcess::get_next_event_time() const {
+  return std::max(get_next_due_time(), busy_end_);
+}
+
+Time VirtualProcess::get_next_due_time() const {
   return paused_ ? get_next_arrival()
                  : std::min({get_next_arrival(), disk_.get_next_completion(), timer_});
 }
 
 void VirtualProcess::run_until(Time end) {
-  for (Time time = get_next_event_time(); time < end; time = get_next_event_time()) {
-    now_ = std::max(now_, time);  // Events are overdue after a pause.
+  while (get_next_event_time() < end) {
+    const Time time = get_next_due_time();
+    const std::size_t sent_count = outbox_.size();
+    now_ = std::max({now_, time, busy_end_});  // Events are overdue after a pause.
     oldest_arrival_ = get_next_arrival();
     if (time == oldest_arrival_) {
       receive_datagram();
@@ -80,6 +86,10 @@ void VirtualProcess::run_until(Time end) {
     } else {
       fire_timer();
     }
+    if (!environment_.get_processing_time) continue;
+    const int datagram_count =
+        static_cast<int>(outbox_.size() - sent_count) + (time == oldest_arrival_ ? 1 : 0);
+    busy_end_ = now_ + environment_.get_processing_time(address_, now_, datagram_count);
   }
   oldest_arrival_ = infinite_time;
 }

@@ -32,6 +32,10 @@ struct Datagram {
 /// Starts a state machine. `options` has its address, disk and `first_start` set.
 using NodeFactory = std::function<std::unique_ptr<Node>(NodeOptions options, NodeContext&)>;
 
+/// Returns for how long one event keeps a node busy, from the number of datagrams that the node
+/// received and sent in it. It is called from several threads.
+using ProcessingModel = std::function<Duration(NodeAddress, Time now, int datagram_count)>;
+
 /// What all processes of one simulation share.
 struct Environment {
   const Network& network;
@@ -39,6 +43,7 @@ struct Environment {
   std::uint64_t seed = 0;
   /// Where record files go. If null, the history stays in memory.
   const OutputDirectory* output_directory = nullptr;
+  ProcessingModel get_processing_time;  ///< If empty, computing takes no virtual time.
 };
 
 /// One node with its socket, clock and disk, across all of its incarnations. It touches nothing
@@ -84,6 +89,7 @@ class VirtualProcess final : private NodeContext {
   RecordSink& get_history() override { return history_.get_sink(); }
 
   Time get_next_arrival() const { return inbox_.empty() ? infinite_time : inbox_.front().arrival; }
+  Time get_next_due_time() const;
   template <typename Function>
   void call_node(Function&& function);
   void start_node();
@@ -106,6 +112,7 @@ class VirtualProcess final : private NodeContext {
   bool first_start_ = true;
   Time now_;
   Time oldest_arrival_ = infinite_time;  ///< In the inbox, when the current event began.
+  Time busy_end_ = Time::min();
   Duration clock_offset_{};
   Time timer_;  ///< The true time of the node's timer, or of its start.
   int immediate_timer_count_ = 0;

@@ -232,8 +232,11 @@ struct GroupState {
   Time get_next_slice(Duration pause) const {
     return context.get_time() + (has_input_backlog() ? backlog_slice_pause : pause);
   }
-  void defer_recovery(UserId user) {
-    if (!is_recovery_deferred[get_index(user)]) deferred_recoveries.push_back(user);
+  void defer_recovery(UserId user, Priority priority) {
+    if (is_recovery_deferred[get_index(user)]) return;
+    deferred_recoveries.insert(
+        priority == Priority::urgent ? deferred_recoveries.begin() : deferred_recoveries.end(),
+        user);
     is_recovery_deferred[get_index(user)] = true;
   }
 

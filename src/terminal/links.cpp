@@ -94,7 +94,7 @@ bool request_recovery(GroupState& state, Terminal& terminal) {
   const bool is_deferred = terminal.get_required_rate_bps() == 0 &&
                            (state.is_congested() || !state.deferred_recoveries.empty());
   if (is_deferred) {
-    state.defer_recovery(terminal.user);
+    state.defer_recovery(terminal.user, Priority::routine);
   } else {
     start_recovery(state, terminal);
   }

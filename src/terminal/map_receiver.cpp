@@ -146,7 +146,8 @@ void MapReceiver::handle_silence(NodeState& node, LinkEndReason reason) {
   if (!state_.is_congested()) return interrupt_service(node, reason);
   if (!node.is_serving()) return;
   node.has_caused_recoveries = true;
-  for (const UserId user : node.users) state_.defer_recovery(user);
+  for (const UserId user : node.users_with_units) state_.defer_recovery(user, Priority::urgent);
+  for (const UserId user : node.users) state_.defer_recovery(user, Priority::routine);
 }
 
 void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
@@ -193,7 +194,8 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     interrupt_service(node, LinkEndReason::no_gateway);
   }
   // The stream loses no map, so a node that skips an epoch did not run.
-  if (!node.users.empty() && map.epoch() > session.last_epoch + 1 && !session.timeout_extended) {
+  const bool has_skipped_epoch = map.epoch() > session.last_epoch + 1 + map.withheld_map_count();
+  if (!node.users.empty() && has_skipped_epoch && !session.timeout_extended) {
     handle_silence(node, LinkEndReason::map_timeout);
   }
   // An access node sends no maps while it has no links, so the timeout starts with the first link.
@@ -246,7 +248,7 @@ void MapReceiver::renew_links(Session& session, const MapHeader& header) {
 void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   NodeState& node = state_.get_node(session.node);
   if (!node.is_serving()) node.waiting_users = node.users;
-  const bool was_silent = std::exchange(node.has_caused_recoveries, false);
+  const bool was_silent = std::exchange(node.has_caused_recoveries, false) || node.map_overdue;
   if (was_silent && !short_silences_.take_tokens(state_.now, 1)) state_.note_congestion();
   node.end_reason = LinkEndReason::none;
   for (const UserId user : std::exchange(node.waiting_users, {})) {

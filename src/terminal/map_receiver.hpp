@@ -92,7 +92,7 @@ class MapReceiver {
   /// More missing maps than this are late, not lost, and repeating them would delay them further.
   TokenBucket repeat_requests_{100, 5ms};
   /// Nodes that return from a silence more often than this were late, and have not failed.
-  TokenBucket short_silences_{8, 500ms};
+  TokenBucket short_silences_{8, 250ms};
   Time detection_start_ = initial_time;
 };
 

@@ -7,17 +7,22 @@
 namespace skylease::terminal {
 namespace {
 
-/// The 50,000 users of a host then take 11 epochs.
-constexpr std::size_t window_size = 4800;
+constexpr std::size_t spread_epoch_count = 8;
+constexpr std::size_t min_epoch_quota = 512;
+/// The 50,000 users of a host take 11 epochs.
+constexpr std::size_t slot_count = 4800;
 /// A user that no access node can serve must not keep its slot.
 constexpr Duration slot_timeout = 2s;
 /// By this time into an epoch its grants have been reviewed, and a restore precedes the next maps.
-constexpr Duration release_offset = 20ms;
+constexpr Duration epoch_offset = 20ms;
 
 }  // namespace
 
-void RecoveryQueue::release_slots() {
-  next_release_ = get_next_multiple(state_.now - release_offset, epoch_duration) + release_offset;
+void RecoveryQueue::begin_epoch() {
+  next_epoch_time_ = get_next_multiple(state_.now - epoch_offset, epoch_duration) + epoch_offset;
+  peak_length_ = std::max(peak_length_, state_.deferred_recoveries.size());
+  quota_ =
+      std::min(quota_ + std::max(min_epoch_quota, peak_length_ / spread_epoch_count), slot_count);
   if (!state_.has_recent_lateness()) slots_.clear();
   std::erase_if(slots_, [&](const Slot& slot) {
     const Terminal& terminal = state_.get_terminal(slot.user);
@@ -42,15 +47,19 @@ void RecoveryQueue::recover_terminal(Terminal& terminal) {
 }
 
 void RecoveryQueue::start_recoveries() {
-  if (state_.now >= next_release_) release_slots();
+  if (state_.now >= next_epoch_time_) begin_epoch();
   auto& users = state_.deferred_recoveries;
-  for (; !users.empty() && slots_.size() < window_size; users.pop_front()) {
+  for (; !users.empty() && quota_ > 0 && slots_.size() < slot_count; users.pop_front()) {
     Terminal& terminal = state_.get_terminal(users.front());
     state_.is_recovery_deferred[state_.get_index(terminal.user)] = false;
     if (!terminal.is_active()) continue;
     recover_terminal(terminal);
     slots_.push_back({terminal.user, state_.now + slot_timeout});
+    --quota_;
   }
+  if (!users.empty()) return;
+  peak_length_ = 0;
+  quota_ = std::min(quota_, min_epoch_quota);
 }
 
 }  // namespace skylease::terminal

@@ -8,8 +8,8 @@
 
 namespace skylease::terminal {
 
-/// Starts one window of recoveries per epoch. While anything is late, a recovery keeps its slot
-/// until it has had a grant, so the rate is the one that the network achieves.
+/// Spreads the recoveries over the time that their deadline allows. While anything is late, each
+/// also holds one of a limited number of slots until it has had a grant.
 class RecoveryQueue {
  public:
   explicit RecoveryQueue(GroupState& state) : state_(state) {}
@@ -22,12 +22,14 @@ class RecoveryQueue {
     Time expiry{};
   };
 
-  void release_slots();
+  void begin_epoch();
   void recover_terminal(Terminal& terminal);
 
   GroupState& state_;
   std::vector<Slot> slots_;
-  Time next_release_ = initial_time;
+  Time next_epoch_time_ = initial_time;
+  std::size_t peak_length_ = 0;  ///< Since the queue was last empty.
+  std::size_t quota_ = 0;
   /// Each report moves a user, needlessly if its access nodes were only late.
   TokenBucket loss_reports_{512, 2ms};
 };

@@ -87,6 +87,26 @@ TEST_F(AnnouncerTest, DiscardsTheBacklogOfASilentHost) {
   EXPECT_LE(hosts[0].maps.size(), 25);
 }
 
+TEST_F(AnnouncerTest, MergesTheChangesForASilentHostAndKeepsItsSession) {
+  open_session(leader);
+  send_plan(leader, {make_lease(0, 0, 10), make_lease(1, 0, 10), make_lease(2, 0, 10)});
+  run_for(300ms);
+  const Epoch session = hosts[0].session;
+  radio_loss = 1;
+  run_for(2s);
+  send_plan(leader, {}, {1});
+  for (int index = 0; index < 30; ++index) {
+    send_plan(leader, {make_lease(0, 0, index % 2 == 0 ? 20 : 40)});
+    run_for(100ms);
+  }
+  radio_loss = 0;
+  run_for(400ms);
+  EXPECT_EQ(hosts[0].session, session);
+  EXPECT_EQ(get_units(0), 40);
+  EXPECT_EQ(hosts[0].grants.size(), 2);
+  EXPECT_EQ(get_metric("announced_grants_total"), 4);
+}
+
 TEST_F(AnnouncerTest, SkipsTheEpochsOfAPause) {
   open_session(leader);
   send_plan(leader, {make_lease(0, 0, 10)});

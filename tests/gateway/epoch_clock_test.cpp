@@ -130,5 +130,19 @@ TEST(EpochClockTest, LeavesOtherBodiesToTheCaller) {
   EXPECT_FALSE(harness.clock.handle_message({{Role::gateway, 0}, self}, message));
 }
 
+TEST(EpochClockTest, ResponsesThatWaitedInTheInputQueueDoNotMoveTheClock) {
+  ClockHarness harness(0ms);
+  harness.run_round_trips(60, {0ms});
+  harness.context.input_delay = 50ms;
+  for (int index = 0; index < 100; ++index) {
+    const Time start = harness.context.now;
+    wire::Message response = harness.request_response(0, 0ms);
+    response.mutable_time_response()->set_time_us((start + 20ms).count());
+    harness.context.now = start + 40ms + harness.context.input_delay;
+    harness.deliver_response(0, response);
+  }
+  EXPECT_EQ(harness.get_error(), 0ms);
+}
+
 }  // namespace
 }  // namespace skylease

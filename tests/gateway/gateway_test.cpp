@@ -156,5 +156,19 @@ TEST(GatewayTest, ForwardsOnlyBetweenAccessNodesAndControllers) {
   EXPECT_EQ(gateway.node->get_metrics().at("malformed_messages_total"), 3);
 }
 
+TEST(GatewayTest, DropsAMessageThatExpiredInItsInputQueue) {
+  const Network network = make_test_network();
+  FakeContext context;
+  const auto gateway = make_gateway(network, {to_address(GatewayId{0})}, context);
+  const Envelope envelope{{Role::access_node, 0}, {Role::controller, 0}, GatewayId{0}};
+  context.input_delay = 500ms;
+  gateway->handle_message(envelope, "expired");
+  context.input_delay = 300ms;
+  gateway->handle_message(envelope, "late");
+  ASSERT_EQ(context.messages.size(), 1);
+  EXPECT_EQ(context.messages[0].payload, "late");
+  EXPECT_EQ(gateway->get_metrics().at("expired_messages_total"), 1);
+}
+
 }  // namespace
 }  // namespace skylease

@@ -10,6 +10,12 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+std::vector<std::uint64_t> poll_sequences(ReliableStream& stream, Time now) {
+  std::vector<std::uint64_t> sequences;
+  while (const auto segment = stream.poll_segment(now)) sequences.push_back(segment->sequence());
+  return sequences;
+}
+
 TEST(ReliableStream, WithholdsPayloadsBehindAGapAndRepeatsOnlyTheMissingSegment) {
   ReliableStream sender(relay_stream_timeouts);
   ReliableStream receiver(relay_stream_timeouts);
@@ -55,6 +61,28 @@ TEST(ReliableStream, BacksOffWhenOutdatedAcknowledgementsKeepShowingAGap) {
     while (sender.poll_segment(now)) ++repetition_count;
   }
   EXPECT_THAT(repetition_count, testing::AllOf(testing::Ge(5), testing::Le(12)));
+}
+
+TEST(ReliableStream, TimeoutRepeatsOnlyTheOldestSegmentsAndTheNewest) {
+  ReliableStream sender(relay_stream_timeouts);
+  for (int index = 0; index < 100; ++index) sender.enqueue_payload("payload");
+  EXPECT_EQ(poll_sequences(sender, 0ms).size(), 100);
+  EXPECT_THAT(poll_sequences(sender, 300ms), ElementsAre(1, 2, 100));
+}
+
+TEST(ReliableStream, StopsRepeatingToAPeerThatAcknowledgesLate) {
+  constexpr int delay_epochs = 7;
+  ReliableStream sender(relay_stream_timeouts);
+  for (int epoch = 1; epoch < 40; ++epoch) {
+    wire::StreamSegment acknowledgement;
+    acknowledgement.set_acknowledged(std::max(epoch - delay_epochs, 0));
+    sender.receive_segment(acknowledgement);
+    sender.enqueue_payload("payload");
+    const std::vector<std::uint64_t> sequences = poll_sequences(sender, get_epoch_start(epoch));
+    if (epoch > delay_epochs + 1) {
+      EXPECT_THAT(sequences, ElementsAre(epoch));
+    }
+  }
 }
 
 TEST(ReliableStream, DeliversInOrderDespiteLossDuplicationAndReordering) {

@@ -18,6 +18,7 @@ struct SentMessage {
 struct FakeContext : NodeContext, RecordSink {
   Time get_time() override { return now; }
   Time get_record_time() override { return now; }
+  Duration get_input_delay() override { return input_delay; }
   void send_message(const Envelope& envelope, std::string_view payload) override {
     SKYLEASE_ASSERT(payload.size() <= max_payload_bytes);
     messages.push_back({envelope, std::string(payload)});
@@ -36,6 +37,7 @@ struct FakeContext : NodeContext, RecordSink {
   void add_record(const ExternalRecord& /*record*/) override {}
 
   Time now{};
+  Duration input_delay{};
   Random random{1};
   std::vector<SentMessage> messages;
   std::vector<DiskWrite> writes;

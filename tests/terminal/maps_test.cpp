@@ -189,6 +189,44 @@ TEST_F(Maps, StalledHostReadsBufferedMapsBeforeItDropsALink) {
   EXPECT_THAT(context.links, IsEmpty());
 }
 
+TEST_F(Maps, MapsThatWaitedInTheInputQueueKeepTheLinkAndAreAcknowledged) {
+  admit_user();
+  send_map(0, 1, {{make_grant()}});
+  context.input_delay = 1s;
+  for (Epoch epoch = 2; epoch <= 50; ++epoch) {
+    context.now = get_map_time(epoch) + context.input_delay;
+    deliver_message(sessions[0].make_map(epoch));
+    group.handle_timer();
+  }
+  context.input_delay = 0s;
+  run_until(context.now);
+  EXPECT_THAT(context.links, IsEmpty());
+  EXPECT_GE(map_replies.size(), 3);
+}
+
+TEST_F(Maps, NodeThatKeepsReturningFromShortSilencesStopsLosingItsLinks) {
+  admit_user();
+  send_map(0, 1, {{make_standby()}});
+  send_map(1, 1, {{make_standby()}});
+  for (Epoch epoch = 4; epoch < 100; epoch += 3) renew_links({0, 1}, epoch, epoch);
+  EXPECT_LT(context.links.back().end, 4s);
+}
+
+TEST_F(Maps, RecordsEveryLapseOfALongSeriesOfLateMaps) {
+  constexpr Epoch lapse_count = 600;
+  admit_user();
+  send_map(0, 1, {{make_grant()}});
+  for (Epoch epoch = 2; epoch <= 2 * lapse_count; epoch += 2) {
+    run_until(get_epoch_start(epoch) + 1ms);
+    renew_links({0}, epoch, epoch + 1);
+  }
+  const auto rows = get_grant_rows();
+  ASSERT_EQ(rows.size(), lapse_count + 1);
+  for (Epoch index = 0; index <= lapse_count; ++index) {
+    ASSERT_THAT(rows[index], FieldsAre(1, 2 * index + 1, 2 * index + 2, 10));
+  }
+}
+
 TEST_F(Maps, SessionWithoutLinksDoesNotTimeOut) {
   admit_user();
   send_map(0, 1, {{make_standby()}});
