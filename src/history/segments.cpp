@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 using Segments = std::vector<Segment>;
 
-// The checker's memory grows with both. A single segment can exceed them.
+// The time that `explain` takes grows with both. A single segment can exceed them.
 constexpr Duration max_window_duration = 10min;
 constexpr std::uint64_t max_window_bytes = 512 << 20;
 

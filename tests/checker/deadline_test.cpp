@@ -31,6 +31,14 @@ TEST_F(DeadlineTest, RestoreMustComeWithinTwoSecondsOfThePhysicalDrop) {
   EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
 }
 
+TEST_F(DeadlineTest, ShortenedDeadlineFindsANearMiss) {
+  plant_cell_kill(0, 117);
+  deadline_percent = 85;
+  EXPECT_EQ(count_violations(), Counts{});
+  deadline_percent = 80;
+  EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
+}
+
 TEST_F(DeadlineTest, DroppedStandbyOfAnIdleUserNeedsAWorkingGrant) {
   admit_user(0, 0);
   add_fault("pause", Role::access_node, cell_a, 10s, 20s);

@@ -132,7 +132,8 @@ RecordedRun PlantedHistoryTest::record_run() const {
 
 Verdict PlantedHistoryTest::check_run(Threading threading) const {
   const RecordedRun run = record_run();
-  return check_history(run.scenario, run.network, run.world, run.history, threading, bounds_mode);
+  return check_history(run.scenario, run.network, run.world, run.history, threading, bounds_mode,
+                       deadline_percent);
 }
 
 Counts PlantedHistoryTest::count_violations() const {

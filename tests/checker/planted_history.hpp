@@ -58,6 +58,7 @@ class PlantedHistoryTest : public testing::Test {
 
   Scenario scenario;
   BoundsMode bounds_mode = BoundsMode::omitted;
+  int deadline_percent = 100;
   RunSummary summary{.end = 30s};
   std::deque<AdmissionRecord> admissions;
   std::deque<DemandRecord> demand;

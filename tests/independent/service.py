@@ -41,15 +41,17 @@ class ServiceChecker:
             history, self.epoch_count, parameters.replica_count
         )
         self.loads = BeamLoads(history, self.epoch_count)
-        self.checks = {
+        self.violations = defaultdict(list)
+        self.counts = Counter(users=0, link_drops=0)
+
+    def get_checks(self):
+        return {
             "lost_admission": self.find_forgotten_periods,
             "unserved_minimum": self.find_unserved_periods,
             "slow_restore": self.find_slow_restores,
             "unanswered_request": self.find_unanswered_requests,
             "overcommit": self.find_displacements,
         }
-        self.violations = defaultdict(list)
-        self.counts = Counter(users=0, link_drops=0)
 
     def check_users(self, users, coverage, job_count):
         """`coverage` must have all rows of the range `users`."""
@@ -74,7 +76,7 @@ class ServiceChecker:
 
     def check_user(self, user, timeline):
         has_quorum = self.get_quorum_epochs(timeline)
-        for counter, find_intervals in self.checks.items():
+        for counter, find_intervals in self.get_checks().items():
             for start, end in find_intervals(user, timeline, has_quorum):
                 self.violations[counter].append((user, start * EPOCH_MS, end * EPOCH_MS))
         self.counts["users"] += 1
@@ -88,7 +90,7 @@ class ServiceChecker:
     def get_violations(self):
         return {
             counter: pd.DataFrame(self.violations[counter], columns=["user", "start_ms", "end_ms"])
-            for counter in self.checks
+            for counter in self.get_checks()
         }
 
     def get_quorum_epochs(self, timeline):

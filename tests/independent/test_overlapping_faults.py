@@ -22,7 +22,8 @@ def test_all_promises_hold(program, tmp_path, command):
     report = read_report(directory)
     history = export_history(program, [directory])
     coverage = export_coverage(program, [directory], [range(len(history.users))])
-    result = check_history(history, coverage, Parameters(report["duration_s"], report["warmup_s"]))
+    parameters = Parameters(report["duration_s"], report["warmup_s"])
+    result = check_history(history, coverage, parameters, job_count=2)
 
     assert find_disagreements(result, report) == [], result.format_violations()
     assert not any(map(len, check_safety(history, Parameters.max_links).values()))
