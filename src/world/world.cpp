@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
+#include <future>
+#include <thread>
 #include <utility>
 
 #include "core/errors.hpp"
@@ -131,9 +133,26 @@ TileId World::get_user_tile(UserId user, Epoch epoch) const {
 }
 
 std::vector<TileSubscribers> World::count_subscribers() const {
-  boost::unordered_flat_map<TileId, std::uint32_t> counts;
-  for (std::uint32_t user = 0; user < user_count_; ++user) {
-    ++counts[get_user_tile(to_id<UserId>(user), 0)];
+  using TileCounts = boost::unordered_flat_map<TileId, std::uint32_t>;
+  // A launcher waits for this before it can rejoin a cluster.
+  constexpr std::uint32_t min_users_per_thread = 500'000;
+  const std::uint64_t part_count = std::max(
+      1U, std::min(user_count_ / min_users_per_thread, std::thread::hardware_concurrency()));
+  const auto count_part = [&](std::uint64_t part) {
+    TileCounts part_counts;
+    const std::uint64_t end_user = user_count_ * (part + 1) / part_count;
+    for (std::uint64_t user = user_count_ * part / part_count; user < end_user; ++user) {
+      ++part_counts[get_user_tile(to_id<UserId>(user), 0)];
+    }
+    return part_counts;
+  };
+  std::vector<std::future<TileCounts>> other_parts;
+  for (std::uint64_t part = 1; part < part_count; ++part) {
+    other_parts.push_back(std::async(std::launch::async, count_part, part));
+  }
+  TileCounts counts = count_part(0);
+  for (std::future<TileCounts>& part : other_parts) {
+    for (const auto& [tile, count] : part.get()) counts[tile] += count;
   }
   std::vector<TileSubscribers> subscribers;
   subscribers.reserve(counts.size());
