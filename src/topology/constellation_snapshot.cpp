@@ -8,22 +8,22 @@ constexpr double max_footprint_speed_km_per_s = 16;
 
 }  // namespace
 
-ConstellationSnapshot::ConstellationSnapshot(const Network& network, Time time, Duration validity) {
+ConstellationSnapshot::ConstellationSnapshot(const Network& network, Time time, Duration validity)
+    : network_(&network),
+      time_(time),
+      frames_(network.satellites.size()),
+      search_caps_(frames_.size()) {
   const double margin_km =
       max_tile_group_radius_km + max_footprint_speed_km_per_s * to_seconds(validity);
-  frames_.reserve(network.satellites.size());
-  search_caps_.reserve(network.satellites.size());
-  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
-    const auto satellite = to_id<AccessNodeId>(index);
-    if (const auto& frame =
-            frames_.emplace_back(compute_satellite_frame(network, satellite, time))) {
-      const double footprint_km = earth_radius_km * std::acos(frame->cos_footprint_angle);
-      search_caps_.push_back({frame->position * (earth_radius_km / frame->radius_km),
-                              get_min_dot_product(footprint_km + margin_km), satellite});
-    } else {
-      // Propagation can succeed at a nearby instant. A zero cap matches every tile group.
-      search_caps_.push_back({.satellite = satellite});
-    }
+  for (std::size_t index = 0; index < search_caps_.size(); ++index) {
+    const Frame frame = compute_satellite_frame(network, to_id<AccessNodeId>(index), time);
+    // Propagation can succeed at a nearby instant. A zero cap matches every tile group.
+    if (!frame) continue;
+    const double footprint_km = earth_radius_km * std::acos(frame->cos_footprint_angle);
+    const Vec3 nadir = frame->position * (earth_radius_km / frame->radius_km);
+    search_caps_[index] = {static_cast<float>(nadir.x), static_cast<float>(nadir.y),
+                           static_cast<float>(nadir.z),
+                           static_cast<float>(get_min_dot_product(footprint_km + margin_km))};
   }
 }
 
@@ -31,9 +31,10 @@ std::span<const AccessNodeId> ConstellationSnapshot::find_candidates(TileId tile
   const auto [entry, inserted] = candidates_by_group_.try_emplace(get_tile_group(tile));
   if (inserted) {
     const Vec3 centre = get_tile_group_centre(entry->first);
-    for (const SearchCap& cap : search_caps_) {
-      if (dot(cap.nadir, centre) >= cap.min_dot_product) {
-        entry->second.push_back(cap.satellite);
+    for (std::size_t index = 0; index < search_caps_.size(); ++index) {
+      const SearchCap& cap = search_caps_[index];
+      if (dot({cap.nadir_x, cap.nadir_y, cap.nadir_z}, centre) >= cap.min_dot_product) {
+        entry->second.push_back(to_id<AccessNodeId>(index));
       }
     }
   }

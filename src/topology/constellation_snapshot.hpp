@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -8,27 +9,38 @@
 
 namespace skylease {
 
-/// The frames of all satellites at one instant, with a spatial index that is filled on demand.
+/// The satellites at one instant. Frames and the spatial index are filled on demand, because most
+/// users of the class see a small part of the constellation. `network` must outlive it.
 class ConstellationSnapshot {
  public:
   /// The index is valid from `time - validity` to `time + validity`.
   ConstellationSnapshot(const Network& network, Time time, Duration validity);
 
   const std::optional<SatelliteFrame>& get_frame(AccessNodeId satellite) const {
-    return frames_[to_index(satellite)];
+    auto& frame = frames_[to_index(satellite)];
+    if (!frame)
+      frame = std::make_unique<Frame>(compute_satellite_frame(*network_, satellite, time_));
+    return *frame;
   }
   /// Returns an ascending superset of the satellites that cover `tile` while the index is valid.
   std::span<const AccessNodeId> find_candidates(TileId tile);
 
  private:
-  /// A tile group is a candidate if the dot product of its centre and `nadir` reaches the minimum.
+  using Frame = std::optional<SatelliteFrame>;
+
+  /// A tile group is a candidate if the dot product of its centre and the nadir reaches the
+  /// minimum.
   struct SearchCap {
-    Vec3 nadir;
-    double min_dot_product = 0;
-    AccessNodeId satellite{};
+    float nadir_x = 0;
+    float nadir_y = 0;
+    float nadir_z = 0;
+    float min_dot_product = 0;
   };
 
-  std::vector<std::optional<SatelliteFrame>> frames_;
+  const Network* network_;
+  Time time_;
+  // Both are indexed by satellite.
+  mutable std::vector<std::unique_ptr<Frame>> frames_;
   std::vector<SearchCap> search_caps_;
   boost::unordered_flat_map<std::uint32_t, std::vector<AccessNodeId>> candidates_by_group_;
 };
