@@ -130,6 +130,12 @@ Network ClusterDirectory::read_network() const {
   return parse_network(history::read_file(get_cluster_path() / network_name));
 }
 
+Network ClusterDirectory::read_network(NodeAddress reader) const {
+  if (reader.role != Role::access_node) return read_network();
+  return parse_network_excerpt(history::read_file(get_cluster_path() / network_name),
+                               to_id<AccessNodeId>(reader.index));
+}
+
 void ClusterDirectory::write_config(wire::ClusterConfig config) const {
   write_message(get_cluster_path() / config_name, config, 0644);
 }

@@ -40,6 +40,8 @@ class ClusterDirectory : public OutputDirectory {
 
   void write_network(const Network& network) const;
   Network read_network() const;
+  /// Returns an excerpt to an access node.
+  Network read_network(NodeAddress reader) const;
   void write_config(wire::ClusterConfig config) const;
   wire::ClusterConfig read_config() const;
   void write_credential(NodeAddress node, wire::Credential credential) const;

@@ -78,6 +78,8 @@ void discard_datagrams(UdpSocket& socket) {
 /// Leaves the other members alone, because nodes hold references into them.
 void adopt_updates(Network updated, Network& network) {
   std::ranges::move(updated.satellites, network.satellites.begin());
+  if (network.excerpt)
+    std::ranges::move(updated.excerpt->satellites, network.excerpt->satellites.begin());
   network.gateways = std::move(updated.gateways);
   network.zones = std::move(updated.zones);
 }
@@ -99,7 +101,7 @@ void run_node_process(const NodeProcessOptions& options) {
   wire::ClusterConfig config = directory.read_config();
   UdpSocket socket(open_node_socket(options, config));
   wire::Credential credential = directory.read_credential(address);
-  Network network = directory.read_network();
+  Network network = directory.read_network(address);
   const std::unique_ptr<World> world = load_world(directory, address.role);
 
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
@@ -126,7 +128,7 @@ void run_node_process(const NodeProcessOptions& options) {
                        directory.get_capture_path(address),
                        launcher.get()});
   const auto reload_network = [&] {
-    adopt_updates(directory.read_network(), network);
+    adopt_updates(directory.read_network(address), network);
     transport.update_peers(directory.read_config(), directory.read_credential(address));
     ::malloc_trim(0);
   };

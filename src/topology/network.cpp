@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/errors.hpp"
+
 namespace skylease {
 
 const Orbit& Satellite::get_orbit(Time time) const {
@@ -9,6 +11,12 @@ const Orbit& Satellite::get_orbit(Time time) const {
     if (time >= get_epoch_start(update->first_epoch)) return update->orbit;
   }
   return orbit;
+}
+
+const Satellite& NetworkExcerpt::get_satellite(AccessNodeId id) const {
+  const auto found = std::ranges::equal_range(satellite_ids, id);
+  SKYLEASE_ASSERT(!found.empty());
+  return satellites[found.begin() - satellite_ids.begin()];
 }
 
 std::uint32_t Network::get_node_count(Role role) const {

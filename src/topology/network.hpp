@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -92,6 +94,19 @@ struct TileSubscribers {
   bool operator==(const TileSubscribers&) const = default;
 };
 
+/// The only satellites and cells that one access node's process holds: itself, and the transit
+/// satellites of its relay paths.
+struct NetworkExcerpt {
+  std::uint32_t satellite_count = 0;  ///< Of the whole network, like `cell_count`.
+  std::uint32_t cell_count = 0;
+  std::vector<AccessNodeId> satellite_ids;  ///< Ascending, and parallel to `satellites`.
+  std::vector<Satellite> satellites;
+  std::map<AccessNodeId, GroundCell> cells;
+
+  const Satellite& get_satellite(AccessNodeId id) const;
+  bool operator==(const NetworkExcerpt&) const = default;
+};
+
 /// Plain data; `build_network` makes a consistent one. Vectors are indexed by identifier.
 struct Network {
   UtcTime start{};  ///< The instant of time 0.
@@ -106,16 +121,25 @@ struct Network {
   std::vector<TileSubscribers> subscribers;  ///< Populated tiles at time 0, ascending.
   std::uint32_t user_count = 0;
   std::uint32_t users_per_host = 1;
+  /// If set, `satellites`, `cells` and `subscribers` are empty. See `parse_network_excerpt`.
+  std::optional<NetworkExcerpt> excerpt;
 
-  std::uint32_t get_access_node_count() const { return satellites.size() + cells.size(); }
-  bool is_satellite(AccessNodeId id) const { return to_index(id) < satellites.size(); }
+  std::uint32_t get_satellite_count() const {
+    return excerpt ? excerpt->satellite_count : satellites.size();
+  }
+  std::uint32_t get_access_node_count() const {
+    return get_satellite_count() + (excerpt ? excerpt->cell_count : cells.size());
+  }
+  bool is_satellite(AccessNodeId id) const { return to_index(id) < get_satellite_count(); }
   int get_beam_count(AccessNodeId id) const { return is_satellite(id) ? beams_per_satellite : 1; }
-  const Satellite& get_satellite(AccessNodeId id) const { return satellites[to_index(id)]; }
+  const Satellite& get_satellite(AccessNodeId id) const {
+    return excerpt ? excerpt->get_satellite(id) : satellites[to_index(id)];
+  }
   const GroundCell& get_cell(AccessNodeId id) const {
-    return cells[to_index(id) - satellites.size()];
+    return excerpt ? excerpt->cells.at(id) : cells[to_index(id) - satellites.size()];
   }
   AccessNodeId get_cell_id(std::size_t cell_index) const {
-    return to_id<AccessNodeId>(satellites.size() + cell_index);
+    return to_id<AccessNodeId>(get_satellite_count() + cell_index);
   }
   const std::string& get_access_node_name(AccessNodeId id) const {
     return is_satellite(id) ? get_satellite(id).name : get_cell(id).name;
@@ -146,5 +170,7 @@ struct Network {
 std::string serialize_network(const Network& network);
 /// Throws `InputError` if `bytes` is truncated, corrupt or of another format version.
 Network parse_network(std::string_view bytes);
+/// Decodes only what `access_node` needs, so its memory does not grow with the constellation.
+Network parse_network_excerpt(std::string_view bytes, AccessNodeId access_node);
 
 }  // namespace skylease

@@ -1,9 +1,11 @@
 // Converts between `Network` and its stored form.
 #include <fmt/format.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include "core/errors.hpp"
 #include "topology/network.hpp"
 #include "topology/network.pb.h"
+#include "topology/satellite_mesh.hpp"
 
 namespace skylease {
 namespace {
@@ -185,6 +187,24 @@ void decode_control_plane(const stored::Network& message, Network& network) {
   network.region_runs = decode_tile_table<RegionRun>(message.region_runs(), decode_region);
 }
 
+/// Returns the top-level fields of the encoded message for which `keep_field(number)` is true.
+template <typename Predicate>
+std::string filter_fields(std::string_view bytes, Predicate keep_field) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(bytes.data()),
+                                               static_cast<int>(bytes.size()));
+  std::string kept;
+  for (std::size_t start = 0; start < bytes.size(); start = input.CurrentPosition()) {
+    const std::uint32_t tag = input.ReadTag();
+    // The parser reports a corrupt remainder.
+    if (!WireFormatLite::SkipField(&input, tag)) return kept.append(bytes.substr(start));
+    if (keep_field(WireFormatLite::GetTagFieldNumber(tag))) {
+      kept.append(bytes.substr(start, input.CurrentPosition() - start));
+    }
+  }
+  return kept;
+}
+
 }  // namespace
 
 std::string serialize_network(const Network& network) {
@@ -226,6 +246,34 @@ Network parse_network(std::string_view bytes) {
   if (network.region_runs.empty() || network.region_runs.front().first_tile != TileId{}) {
     throw InputError("stored network: region_runs does not start at tile 0");
   }
+  return network;
+}
+
+Network parse_network_excerpt(std::string_view bytes, AccessNodeId access_node) {
+  NetworkExcerpt excerpt;
+  filter_fields(bytes, [&](int number) {
+    excerpt.satellite_count += number == stored::Network::kSatellitesFieldNumber;
+    excerpt.cell_count += number == stored::Network::kCellsFieldNumber;
+    return false;
+  });
+  const bool is_satellite = to_index(access_node) < excerpt.satellite_count;
+  const auto keep_satellite = [&](std::uint32_t index) {
+    const bool is_needed =
+        is_satellite && (index == to_index(access_node) ||
+                         topology::is_transit_satellite(index, excerpt.satellite_count));
+    if (is_needed) excerpt.satellite_ids.push_back(to_id<AccessNodeId>(index));
+    return is_needed;
+  };
+  std::uint32_t satellite_index = 0;
+  std::uint32_t cell_index = excerpt.satellite_count;
+  Network network = parse_network(filter_fields(bytes, [&](int number) {
+    if (number == stored::Network::kSatellitesFieldNumber) return keep_satellite(satellite_index++);
+    if (number == stored::Network::kCellsFieldNumber) return cell_index++ == to_index(access_node);
+    return number != stored::Network::kSubscribersFieldNumber;
+  }));
+  excerpt.satellites = std::exchange(network.satellites, {});
+  for (const GroundCell& cell : std::exchange(network.cells, {})) excerpt.cells[access_node] = cell;
+  network.excerpt = std::move(excerpt);
   return network;
 }
 

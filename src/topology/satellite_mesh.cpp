@@ -56,6 +56,10 @@ NearestLinks find_nearest_links(std::span<const Vec3> positions, const Vec3& ori
 
 }  // namespace
 
+bool is_transit_satellite(std::size_t index, std::size_t satellite_count) {
+  return mix_bits(index) % satellite_count < max_transit_satellite_count;
+}
+
 double get_feeder_link_km(const Vec3& site, const Vec3& satellite) {
   const Vec3 path = satellite - site;
   if (dot(path, site) <= 0) return infinity;
@@ -64,11 +68,11 @@ double get_feeder_link_km(const Vec3& site, const Vec3& satellite) {
 }
 
 SatelliteMesh::SatelliteMesh(const Network& network, Time time) {
-  const std::size_t satellite_count = network.satellites.size();
+  const std::size_t satellite_count = network.get_satellite_count();
   for (std::size_t index = 0; index < satellite_count; ++index) {
-    if (mix_bits(index) % satellite_count >= max_transit_satellite_count) continue;
-    if (const auto state =
-            propagate_orbit(network.satellites[index].get_orbit(time), network.start, time)) {
+    if (!is_transit_satellite(index, satellite_count)) continue;
+    const Orbit& orbit = network.get_satellite(to_id<AccessNodeId>(index)).get_orbit(time);
+    if (const auto state = propagate_orbit(orbit, network.start, time)) {
       positions_.push_back(state->position_km);
     }
   }

@@ -12,6 +12,8 @@ namespace skylease::topology {
 /// traffic. That bounds the cost of a search. See journal/scaling.md.
 inline constexpr std::size_t max_transit_satellite_count = 1500;
 
+bool is_transit_satellite(std::size_t index, std::size_t satellite_count);
+
 /// Returns the length of the direct link, or infinity below 10 degrees of elevation.
 double get_feeder_link_km(const Vec3& site, const Vec3& satellite);
 

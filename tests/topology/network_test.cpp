@@ -139,6 +139,7 @@ TEST(NetworkFormat, RejectsTruncationOtherVersionsAndBadIndexes) {
   std::string bytes = serialize_network(network);
   for (std::size_t size = 0; size < bytes.size(); ++size) {
     ASSERT_THROW(parse_network(bytes.substr(0, size)), InputError) << size;
+    ASSERT_THROW(parse_network_excerpt(bytes.substr(0, size), AccessNodeId{}), InputError) << size;
   }
   bytes.back() = 2;
   EXPECT_THAT([&] { parse_network(bytes); },
@@ -149,6 +150,25 @@ TEST(NetworkFormat, RejectsTruncationOtherVersionsAndBadIndexes) {
 
 Duration compute_uplink_delay(const Network& network, AccessNodeId node, GatewayId gateway) {
   return AccessLegCache(network, Role::access_node, 0s).get_delay(node, gateway);
+}
+
+TEST(NetworkFormat, ExcerptHasBoundedSizeAndGivesTheSameRelayPaths) {
+  Network network = make_test_network({.shell = {.satellite_count = 6000, .plane_count = 60}});
+  network.cells = {{"first", to_position({10, 20})}, {"second", to_position({30, 40})}};
+  const std::string bytes = serialize_network(network);
+  for (const int index : {0, 1, 2, 3, 5999, 6000, 6001}) {
+    const auto node = to_id<AccessNodeId>(index);
+    const Network partial = parse_network_excerpt(bytes, node);
+    EXPECT_LE(partial.excerpt.value().satellites.size(), network.is_satellite(node) ? 1600 : 0);
+    EXPECT_EQ(partial.get_access_node_count(), 6002);
+    EXPECT_EQ(partial.get_access_node_name(node), network.get_access_node_name(node));
+    EXPECT_EQ(get_backoff_factor(partial), get_backoff_factor(network));
+    EXPECT_EQ(rank_gateways(partial, node, 0s), rank_gateways(network, node, 0s));
+    for (const GatewayId gateway : rank_gateways(network, node, 0s)) {
+      EXPECT_EQ(compute_uplink_delay(partial, node, gateway),
+                compute_uplink_delay(network, node, gateway));
+    }
+  }
 }
 
 /// Returns the delays from `gateway`, and compares a sample with those of the reverse direction.
