@@ -160,5 +160,11 @@ TEST(MobilityTest, CountsSubscribersPerTile) {
   EXPECT_EQ(world.count_subscribers(), expected);
 }
 
+TEST(MobilityTest, CountsEachSubscriberOnceOnSeveralThreads) {
+  const World world({{.count = 1'500'001, .area = {{50, 10}, 0}}}, {}, 1);
+  const std::vector<TileSubscribers> expected = {{get_tile(to_position({50, 10})), 1'500'001}};
+  EXPECT_EQ(world.count_subscribers(), expected);
+}
+
 }  // namespace
 }  // namespace skylease
