@@ -192,6 +192,7 @@ void add_restores(const ServiceMeasures& service, Report& report) {
   report["min_rate_handovers"] = {{"count", handover_count},
                                   {"with_gap", gap_count},
                                   {"gapless_share", 1 - divide_or_zero(gap_count, handover_count)}};
+  report["interrupted_min_rate_handovers"] = service.interrupted_handovers;
   report["drops_without_alternative"] = service.drops_without_alternative;
   report["best_effort_wait_ms"] = make_distribution(service.best_effort_waits);
 }

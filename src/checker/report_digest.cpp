@@ -89,8 +89,10 @@ Figures list_service_figures(const Report& report) {
       {"Refusals", format_counts(admissions["refused_by_reason"])},
       {"Answer time", format_distribution(admissions["answer_ms"])},
       {"Answer time, repeated requests", format_distribution(admissions["repeat_answer_ms"])},
-      {"Handovers of minimums", fmt::format("{}, {} with a gap", get_count(handovers["count"]),
-                                            get_count(handovers["with_gap"]))},
+      {"Handovers of minimums",
+       fmt::format("{}, {} with a gap ({} during an unplanned drop)", get_count(handovers["count"]),
+                   get_count(handovers["with_gap"]),
+                   get_count(report["interrupted_min_rate_handovers"]))},
   };
 }
 

@@ -116,6 +116,16 @@ DropCause find_drop_cause(const RunContext& context, const LinkDrop& drop) {
              : DropCause::kill_or_pause;
 }
 
+/// True if a link with units dropped, unplanned, during the `restore_time` that began at `start`.
+bool is_interrupted(const std::vector<LinkDrop>& drops, Time start, Duration restore_time) {
+  // The plan that ends the old link can have left before the leader knew of the drop.
+  constexpr Duration control_delay = 500ms;
+  return restore_time > 0us && std::ranges::any_of(drops, [&](const LinkDrop& drop) {
+           return !drop.planned && drop.carried_units && drop.time >= start - control_delay &&
+                  drop.time - start < restore_time;
+         });
+}
+
 void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                       ServiceMeasures& measures) {
   const TrafficClass traffic_class =
@@ -125,6 +135,9 @@ void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& dro
     const std::optional<Duration> time =
         find_time_to_service(user, start, user.has_minimum() ? stable_epochs : 1, end_epoch);
     if (time) measures.restore_times[{traffic_class, kind}].add_sample(*time);
+    if (time && kind == DropKind::planned && user.has_minimum()) {
+      measures.interrupted_handovers += is_interrupted(drops, start, *time);
+    }
     return time;
   };
   for (const LinkDrop& drop : drops) {
@@ -354,6 +367,7 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   for (const auto& [key, times] : other.unplanned_restore_times) {
     unplanned_restore_times[key].merge_histogram(times);
   }
+  interrupted_handovers += other.interrupted_handovers;
   drops_without_alternative += other.drops_without_alternative;
   best_effort_waits.merge_histogram(other.best_effort_waits);
   unserved_users_at_end += other.unserved_users_at_end;

@@ -28,11 +28,20 @@ std::uint16_t clamp_to_beam(int units) {
   return static_cast<std::uint16_t>(std::clamp(units, 0, units_per_beam));
 }
 
-/// Spreads minimums over beams, so that one failure hits few of them and leaves room for them.
+/// Spreads minimums over beams, so that each has room for those of a failed access node.
 float get_floor_weight(const Candidate& candidate) {
   const float free_fraction =
       static_cast<float>(std::max(candidate.free_floor_units, 100)) / units_per_beam;
   return free_fraction * free_fraction * free_fraction * free_fraction;
+}
+
+/// Spreads minimums over access nodes, so that one failure hits few of them.
+float get_node_weight(const Candidate& candidate) {
+  constexpr float reference_count = 200;
+  // The limit keeps the range of the weight far below `tier_factor`.
+  const float ratio = std::max(
+      reference_count / (reference_count + static_cast<float>(candidate.node_minimum_count)), 0.1F);
+  return ratio * ratio * ratio * ratio;
 }
 
 class Allocator {
@@ -90,7 +99,7 @@ class Allocator {
       const PlannedLink* link = candidate.link;
       const bool serving = link && link->carries_traffic() && link->lease.beam == candidate.beam;
       float score = policy.score_candidate(candidate);
-      if (user_.has_minimum()) score *= get_floor_weight(candidate);
+      if (user_.has_minimum()) score *= get_floor_weight(candidate) * get_node_weight(candidate);
       if (link) score *= hysteresis;
       if (!candidate.is_durable()) {
         score *= static_cast<float>(candidate.valid_epochs) / tier_factor;

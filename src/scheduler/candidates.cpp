@@ -259,6 +259,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   candidate.free_floor_units = beam.get_free_floor_units();
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
+  candidate.node_minimum_count = node.get_minimum_count();
   if (candidate.link && candidate.link->lease.beam == candidate.beam) {
     const Lease& lease = candidate.link->lease;
     candidate.free_floor_units += lease.floor_units;

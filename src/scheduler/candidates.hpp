@@ -40,6 +40,7 @@ struct Candidate {
   int free_floor_units = 0;
   int idle_units = 0;
   int free_copy_units = 0;
+  int node_minimum_count = 0;  ///< The region's minimums on all beams of the access node.
   /// For how long the beam and `cqi` are known to hold.
   int valid_epochs = 0;
   /// For how long the access node stays in view.

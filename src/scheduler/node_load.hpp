@@ -62,6 +62,8 @@ class NodeLoad {
 
   const BeamLoad& get_beam(BeamIndex beam) const { return beams_[beam]; }
   std::size_t get_beam_count() const { return beams_.size(); }
+  /// Returns the number of leases with a floor, without dedicated copies.
+  int get_minimum_count() const { return minimum_count_; }
   std::size_t get_lease_count() const { return lease_count_; }
 
   std::span<const LeaseChange> get_changes() const { return changes_; }
@@ -97,10 +99,12 @@ class NodeLoad {
       beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, sign);
     if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
     lease_count_ += sign;
+    if (lease.floor_units > 0 && !lease.protection) minimum_count_ += sign;
   }
 
   std::vector<BeamLoad> beams_;
   std::size_t lease_count_ = 0;
+  int minimum_count_ = 0;
   std::vector<LeaseChange> changes_;
 };
 

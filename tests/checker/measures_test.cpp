@@ -86,6 +86,20 @@ TEST_F(MeasuresTest, GapOfAHandoverIsAPlannedRestoreTime) {
   EXPECT_EQ(report["min_rate_handovers"],
             R"({"count": 2, "with_gap": 1, "gapless_share": 0.5})"_json);
   EXPECT_EQ(report["restore_ms"]["min_rate"]["planned"]["max"], 200);
+  EXPECT_EQ(report["interrupted_min_rate_handovers"], 0);
+}
+
+TEST_F(MeasuresTest, HandoverToANodeThatFailsWithinFiveEpochsIsInterrupted) {
+  admit_user(0, min_rate_bps);
+  add_grant(0, cell_a, {10, 100});
+  add_grant(0, cell_a, {100, 100}, 0, 0);
+  add_link(0, cell_b, 9s);
+  add_grant(0, cell_b, {98, 105});
+  add_fault("kill", Role::access_node, cell_b, 10'250ms);
+  add_grant(0, cell_c, {104, end_epoch});
+  const nlohmann::json report = get_report();
+  EXPECT_EQ(report["min_rate_handovers"]["with_gap"], 1);
+  EXPECT_EQ(report["interrupted_min_rate_handovers"], 1);
 }
 
 TEST_F(MeasuresTest, DeliveredTrafficIsLimitedByDemandAndByGrants) {

@@ -136,6 +136,31 @@ TEST_P(PlannerTest, PlansALostMinimumBeforeTheDeadlineStopsThePass) {
   EXPECT_THAT(find_nodes(0, 1), ElementsAre(testing::Ne(report.lost_nodes[0])));
 }
 
+TEST_P(PlannerTest, SpreadsMinimumsOverAccessNodesEvenIfOneBeamHasRoomForAll) {
+  constexpr int user_count = 1000;
+  for (int user = 0; user < user_count; ++user) add_user(user, 8000);
+  run_epoch();
+  std::map<AccessNodeId, int> minimum_counts;
+  for (int user = 0; user < user_count; ++user) ++minimum_counts[*find_nodes(user, 1).begin()];
+  for (const auto& [node, count] : minimum_counts) EXPECT_LT(count, user_count / 4);
+}
+
+TEST_P(PlannerTest, KeepsTheReservationOfALostLinkUntilItsReplacementIsConfirmed) {
+  add_user(0, 256'000);
+  run_epoch();
+  TerminalReport report = make_report(0);
+  const PlannedLink standby = *std::next(planner->find_user(report.user)->links.begin());
+  std::vector<ForeignLoad> loads(network.get_beam_count(standby.node), {.elastic_count = 5000});
+  for (BeamIndex beam = 0; ForeignLoad & load : loads) load.beam = beam++;
+  planner->set_foreign_loads(standby.node, loads);
+  report.lost_nodes = {standby.lease.protected_node};
+  planner->apply_report(report, 2, standby.node);
+  run_epoch(false);
+  EXPECT_EQ(leases[standby.node][report.user], standby.lease);
+  for (int count = 0; count < 4; ++count) run_epoch();
+  EXPECT_EQ(leases[standby.node][report.user].reserve_units, 0);
+}
+
 TEST_P(PlannerTest, SplitsAMinimumThatNoBeamHolds) {
   add_user(0, 900'000'000);
   run_epoch();
