@@ -124,6 +124,11 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.silent = false;
   user.shortfall = report.shortfall && user.has_minimum();
 
+  // After a further loss, a node that has returned must rank above the one that has just failed.
+  const auto is_new_loss = [&](AccessNodeId node) {
+    return find_link(user.links, node) && !user.avoids_node(node, epoch_);
+  };
+  if (std::ranges::any_of(report.lost_nodes, is_new_loss)) user.avoided_nodes.clear();
   for (const AccessNodeId node : report.lost_nodes) {
     avoid_node(user, node);
     lost_link = lost_link || find_link(user.links, node);

@@ -58,9 +58,13 @@ void update_loss(GroupState& state, Terminal& terminal, const Observation& obser
 /// The leader avoids a lost node for a fixed time, so the removal of an entry is not reported.
 void update_lost_nodes(GroupState& state, Terminal& terminal) {
   const auto obsolete = std::ranges::remove_if(terminal.lost_nodes, [&](const LostNode& lost) {
+    const NodeState& node = state.get_node(lost.node);
+    // The first map of a node that has returned can remove its last link.
+    const bool has_returned =
+        node.is_announcing() || (node.is_serving() && !node.map_overdue &&
+                                 get_epoch_start(node.renewed_epoch - 1) > lost.time);
     return state.now >= lost.time + lost_node_timeout ||
-           (state.get_node(lost.node).is_announcing() &&
-            state.has_signal(terminal.user, lost.node));
+           (has_returned && state.has_signal(terminal.user, lost.node));
   });
   terminal.lost_nodes.erase(obsolete.begin(), obsolete.end());
 }
