@@ -29,7 +29,8 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
   const Source source{node, to_id<TerminalHostId>(uplink.terminal_host())};
   const bool can_take_requests =
       queue_.empty() && proposals_.has_room() && recent_request_bytes_ < max_request_bytes_per_tick;
-  if (users_loaded_ && (outline.requests().empty() || can_take_requests)) {
+  const bool knows_all_users = users_loaded_ && environment_.replica.has_applied_earlier_terms();
+  if (knows_all_users && (outline.requests().empty() || can_take_requests)) {
     recent_request_bytes_ += outline.requests().size();
     return apply_batch(source, uplink.batch(), false);
   }
@@ -37,7 +38,9 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
   if (users_loaded_ && !outline.reports().empty()) {
     wire::UplinkBatchOutline reports;
     reports.set_batch_id(outline.batch_id());
-    reports.mutable_reports()->swap(*outline.mutable_reports());
+    reports.set_reports(outline.reports());
+    // The first commit can add users, whose reports are then applied from the queue.
+    if (knows_all_users) outline.clear_reports();
     if (!apply_batch(source, reports.SerializeAsString(), true)) return false;
   }
   if (queued_byte_count_ + queue_.size() * sizeof(QueuedBatch) >= max_queued_bytes) {
