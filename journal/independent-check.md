@@ -34,6 +34,19 @@ Disagreements:
 The product's checker later gained exceptions for disks too slow for a quorum, access nodes that reach no leader, and
 interruptions too short for an idle terminal to notice. The second checker has none of them.
 
+## Using several cores
+
+Each safety check compares only rows of one access node or of one user, so it runs unchanged on partitions, in forked
+processes. For 31.5 million grant rows and the deadlines of 30,001 users, on a saturated 32-core machine:
+
+| | Wall time | Core-seconds | Largest process |
+|---|---|---|---|
+| One process | 753 s | 485 | 8.6 GiB |
+| `--jobs 4` | 190 s | 424 | 5.3 GiB |
+| `--jobs 8` | 101 s | 411 | 5.8 GiB |
+
+Comparing the outputs showed that the first version lost the workers' count of link drops. The tests now use two jobs.
+
 ## Mutations
 
 All 11 are detected. Writing the list exposed a gap: no test looked at `fdatasync`, and killing a process cannot,

@@ -39,4 +39,4 @@ The simulator had 106.3 MiB at 1,710, 3,150, 4,600 and 5,540 s. No node needed a
 The checker did grow, because it kept the whole track of every satellite that ever rose on a user. It
 now computes a track in segments of 64 epochs, and only those near a user. On two cores, checking the
 orbit went from 4.5 GiB and 96 core-seconds to 1.8 GiB and 50, with an identical report. Its memory
-still grows with the length of the run.
+still grew with the length of the run; see [checker-memory.md](checker-memory.md).
