@@ -6,6 +6,7 @@
 
 #include "core/errors.hpp"
 #include "history/output_directory.hpp"
+#include "history/random_access_file.hpp"
 
 namespace skylease {
 namespace {
@@ -16,8 +17,7 @@ constexpr std::size_t scan_bytes = 1 << 15;
 
 HistoryReader::HistoryReader(const RecordFile& file)
     : name_(file.path.empty() ? get_file_stem(file.node) : file.path.string()) {
-  append_blocks(file.path.empty() ? sources_.emplace_back(std::nullopt, file.contents)
-                                  : open_source(file.path),
+  append_blocks(sources_.emplace_back(Source{file.path, file.contents}),
                 file.node.role == Role::terminal_host);
   for (const std::filesystem::path& path : file.continuation_paths) append_continuation(path);
 }
@@ -25,22 +25,17 @@ HistoryReader::HistoryReader(const RecordFile& file)
 /// Leaves the rows that the writer would have recorded without the rotation.
 void HistoryReader::append_continuation(const std::filesystem::path& path) {
   const auto find_marker = [this](std::size_t first_index, history::BlockType marker) {
-    const auto found = std::ranges::find(blocks_.begin() + first_index, blocks_.end(), marker,
-                                         &BlockEntry::type);
+    const auto found =
+        std::ranges::find(blocks_.begin() + first_index, blocks_.end(), marker, &BlockEntry::type);
     if (found == blocks_.end()) throw_input_error("expected a rotation marker");
     return found;
   };
   blocks_.erase(find_marker(0, history::BlockType::closing_marker), blocks_.end());
   const std::size_t first_index = blocks_.size();
   name_ = path.string();
-  append_blocks(open_source(path), /*must_be_closed=*/true);
+  append_blocks(sources_.emplace_back(Source{path}), /*must_be_closed=*/true);
   blocks_.erase(blocks_.begin() + first_index,
                 find_marker(first_index, history::BlockType::opening_marker));
-}
-
-const HistoryReader::Source& HistoryReader::open_source(const std::filesystem::path& path) {
-  sources_.emplace_back().file.emplace(path);
-  return sources_.back();
 }
 
 void HistoryReader::append_blocks(const Source& source, bool must_be_closed) {
@@ -81,9 +76,9 @@ std::size_t HistoryReader::count_rows() const {
 }
 
 std::string HistoryReader::Source::read_bytes(std::uint64_t offset, std::size_t max_size) const {
-  if (!file) return std::string(contents.substr(offset, max_size));
+  if (path.empty()) return std::string(contents.substr(offset, max_size));
   std::string bytes(max_size, '\0');
-  bytes.resize(file->read_at(offset, bytes));
+  bytes.resize(history::RandomAccessFile(path).read_at(offset, bytes));
   return bytes;
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "history/block_format.hpp"
-#include "history/random_access_file.hpp"
 #include "history/record_codec.hpp"
 #include "history/run_history.hpp"
 
@@ -52,9 +51,11 @@ class HistoryReader {
   [[noreturn]] void throw_input_error(std::string_view problem) const;
 
  private:
-  /// An open file or, without one, `contents`.
+  /// The file `path` or, if that is empty, `contents`. The file is open only during a read, because
+  /// a
+  /// window of short segments has more files than a process can open.
   struct Source {
-    std::optional<history::RandomAccessFile> file;
+    std::filesystem::path path;
     std::string_view contents;
 
     std::string read_bytes(std::uint64_t offset, std::size_t max_size) const;
@@ -71,7 +72,6 @@ class HistoryReader {
     std::string read_payload() const;
   };
 
-  const Source& open_source(const std::filesystem::path& path);
   void append_blocks(const Source& source, bool must_be_closed);
   void append_continuation(const std::filesystem::path& path);
 

@@ -147,5 +147,27 @@ TEST_F(OutputDirectoryTest, RefusesToRemoveADataDirectoryThatNoRunCreated) {
   EXPECT_EQ(read_file(root / "data/towns.csv"), "text");
 }
 
+TEST_F(RoundTripTest, ReaderKeepsNoContinuationOpen) {
+  RecordFile file{.node = {Role::terminal_host, 0}, .path = root / "first"};
+  HistoryWriter writer(file.path);
+  constexpr int rotation_count = 20;
+  for (int index = 0; index < rotation_count; ++index) {
+    writer.add_record(DemandRecord{});
+    writer.add_marker(history::BlockType::closing_marker);
+    writer.rotate_file(file.continuation_paths.emplace_back(root / std::to_string(index)));
+    writer.add_marker(history::BlockType::opening_marker);
+  }
+  writer.close();
+  const auto count_open_files = [] {
+    return std::distance(fs::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto expected_count = count_open_files();
+  const HistoryReader reader(file);
+  int row_count = 0;
+  reader.visit_rows<DemandRecord>([&](const DemandRecord&) { ++row_count; });
+  EXPECT_EQ(row_count, rotation_count);
+  EXPECT_EQ(count_open_files(), expected_count);
+}
+
 }  // namespace
 }  // namespace skylease::history
