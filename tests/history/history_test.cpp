@@ -147,7 +147,7 @@ TEST_F(OutputDirectoryTest, RefusesToRemoveADataDirectoryThatNoRunCreated) {
   EXPECT_EQ(read_file(root / "data/towns.csv"), "text");
 }
 
-TEST_F(RoundTripTest, ReaderKeepsNoContinuationOpen) {
+TEST_F(OutputDirectoryTest, ReaderKeepsNoContinuationOpen) {
   RecordFile file{.node = {Role::terminal_host, 0}, .path = root / "first"};
   HistoryWriter writer(file.path);
   constexpr int rotation_count = 20;
