@@ -89,6 +89,14 @@ void update_recovery(GroupState& state, Terminal& terminal, const Assessment& as
 
 bool has_mismatch(const GroupState& state, const Terminal& terminal, const Assessment& assessment) {
   const std::uint32_t required_rate_bps = terminal.get_required_rate_bps();
+  // A congested host keeps links that it has reported as lost. Their units are no service.
+  if (terminal.reports_recovery && !terminal.had_recovery_grant &&
+      assessment.renewed_rate_bps == 0 &&
+      std::ranges::any_of(terminal.links, [&](const Link& link) {
+        return link.held && std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) > 0;
+      })) {
+    return true;
+  }
   // An idle terminal's recovery needs no plan once it has a grant, or only late maps delay that.
   if (terminal.recovery_epoch && (terminal.had_recovery_grant || state.is_congested()) &&
       assessment.working_rate_bps > 0 && terminal.demand_bps == 0 &&
