@@ -82,7 +82,12 @@ void LeaderRoute::note_offer(ControllerId replica) {
       self_.context.get_time() + offer_lifetime * get_backoff_factor(self_.network);
 }
 
+bool LeaderRoute::has_input_backlog() const {
+  return self_.context.get_input_delay() > epoch_duration;
+}
+
 bool LeaderRoute::is_path_in_doubt() const {
+  if (has_input_backlog()) return false;
   return reply_overdue_ || hello_count_ > 0 ||
          (awaiting_receipt_since_ &&
           self_.context.get_time() - *awaiting_receipt_since_ >= receipt_timeout);
@@ -151,13 +156,15 @@ Time LeaderRoute::get_hello_time(bool has_leases) const {
 }
 
 void LeaderRoute::send_hello(Term term, std::uint64_t session) {
+  const Time now = self_.context.get_time();
+  next_hello_time_ = now + hello_interval;
+  if (has_input_backlog()) return;
   wire::Message message;
   wire::Hello& hello = *message.mutable_hello();
   hello.set_region(to_index(region_));
   hello.set_incarnation(self_.incarnation);
   hello.set_term(term);
   hello.set_session(session);
-  const Time now = self_.context.get_time();
   std::erase_if(offer_expiries_, [&](const auto& entry) { return entry.second <= now; });
   const GatewayId gateway = paths_.get_gateway_for_attempt(hello_count_++);
   for (const ControllerId replica : self_.network.get_region(region_).replicas) {

@@ -46,6 +46,8 @@ class LeaderRoute {
   };
 
   void note_gateway(GatewayId gateway);
+  /// True if unread datagrams can explain a missing reply, to which a search would only add.
+  bool has_input_backlog() const;
   bool is_path_in_doubt() const;
   GatewayId select_gateway() const;
   /// Sends to the leader through the gateways other than `used_gateway`, each in turn.
