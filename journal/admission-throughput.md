@@ -3,8 +3,8 @@
 ## Problem
 
 The target is 500,000 durable admissions per second in one region. **It is missed: one leader admits
-about 130,000 per second, and a burst of a million breaks the promise of an answer within 5 s.** A
-region has 200,000 subscribers by default, so it cannot receive such a burst unless
+about 200,000 per second.** At the first 130,000 per second, a burst of a million also broke the promise of
+an answer within 5 s. A region has 200,000 subscribers by default, so it cannot receive such a burst unless
 `region_user_count` is raised.
 
 ## Measurement
@@ -22,7 +22,7 @@ The leader's thread is saturated, at 8 µs per user. The first profile had no fu
 largest costs were the choice of two standbys for each idle user, cache misses in the hash tables of
 proposals and loads (13%), the forecast's surveys, and decoding: terminals sent each request 4.2 times.
 
-## Attempts
+## First attempts
 
 Real processes on an idle 32-core AMD EPYC virtual machine; ranges over seeds 101 to 103. Each row adds
 to the one before it.
@@ -46,8 +46,48 @@ In those runs, catching up began after 3 s even if newcomers still waited. It no
 waits. With 500,000 requests, that took the longest answer from 5.8 to 4.3 s and the violations from
 39,414 to 0. That is one run each on a shared machine; the table was not measured again.
 
+## Keeping a burst out of the message handler
+
+The deferral released all standbys together, and a large network collapsed when it ended. A quota per epoch
+replaced it. Each row below is one run of seed 101 on a machine that other jobs saturated, so only the counts
+and the collapses are significant. Each row adds to the one before it.
+
+| Change | Datagrams received | Reports | Admitted by the end | Leader CPU, s |
+|---|---|---|---|---|
+| None | 219,000 | 1,603,000 | all, after 8.7 s | 9.4 |
+| A quota instead of the deferral | 196,000 | 1,048,000 | all, after 8.4 s | 8.8 |
+| Newcomers decided tile by tile; a queue of 1,000,000 | 240,000 | 1,298,000 | 993,000 | 9.0 |
+| Receipts state the backlog | 327,000 | 14,000 | 540,000 | 9.0 |
+| A burst's requests wait undecoded | 113,000 | 446,000 | 999,900 | 9.3 |
+| At most 250,000 decoded; the planner's fast path; a cheaper forecast | 110,000 | 475,000 | all, after 7.5 s | 7.2 |
+| The user table is mapped before the burst (rejected) | 105,000 | 510,000 | all, after 7.8 s | 7.2 |
+
+The fourth row is a collapse. Decoding on arrival made the leader's input late. Terminals discarded the late
+receipts, backlog included, and access nodes looked unresponsive, which sent the planner into its most
+expensive search. The short queue had hidden this by dropping requests.
+
+GCC had removed the calls of a function that only prefetched. `prefetch_object` now has a side effect.
+
+Alternating runs on an idle machine, seeds 101 to 103:
+
+| Commit | Admissions/s | Longest answer, s | Violations | Leader CPU, s |
+|---|---|---|---|---|
+| `4d79b0a` | 123,000 to 145,000 | 5.9 to 7.2 | 92,000 to 394,000 | 8.5 to 9.1 |
+| `c1b2022` | 182,000 to 231,000 | 3.4 to 4.5 | 0 | 4.8 to 5.7 |
+
+## A flood after a failover
+
+A new leader dropped uplinks until it had loaded its users, and a host that had never heard the region
+waited out its request timeout. Both were changed. The region of `reconnect-flood.toml` ran alone, once per row:
+
+| Change, cumulative | Last repeated request, s | Last newcomer, s |
+|---|---|---|
+| Those two; the whole scenario had taken 1.21 and 2.12 s before | 1.16 | 2.22 |
+| A candidate reads leases during its vote; the planner's fast path | 0.85 | 1.88 |
+| Users are loaded in the order of their identifiers, with another seed and no profiler | 0.74 | 1.61 |
+
 ## What remains
 
-The target leaves 2 µs per user, and planning one user's links takes 0.8 µs of that in
-`scheduler_benchmark`. Reaching it probably takes decoding, replication and planning on separate
-threads, and a retry delay that the leader sets. Neither was tried.
+The target leaves 2 µs per user, and the leader takes 5. In the last profile, first touches of memory took 20%,
+which is slow on these virtual machines. Planning took 18%, the forecast 15% and sending 15%. Reaching the
+target probably takes replication and planning on separate threads, which was not tried.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 
 #include "controller/environment.hpp"
 #include "scheduler/capacity_forecast.hpp"
@@ -27,7 +26,7 @@ class ForeignTileLoads {
     std::pair<Term, std::uint64_t> version;
   };
 
-  std::map<TileId, Entry> entries_;
+  boost::unordered_flat_map<TileId, Entry> entries_;
 };
 
 class BorderPublisher {
