@@ -125,10 +125,11 @@ void RestoreSender::undo_restore(Terminal& terminal) {
   terminal.restore.reset();
 }
 
-/// An undo can be lost, so it is repeated while a map still shows the restore.
+/// An undo can be lost, so it is repeated while a map still shows the restore. One without units
+/// counts too, because it takes turns on a full beam.
 void RestoreSender::repeat_undo(Terminal& terminal) {
   const auto is_obsolete = [&](const Link& link) {
-    return link.held && link.has_units() && link.grant.origin == GrantOrigin::restore &&
+    return link.held && link.grant.origin == GrantOrigin::restore &&
            !(terminal.restore && terminal.restore->node == link.node);
   };
   const auto link = std::ranges::find_if(terminal.links, is_obsolete);

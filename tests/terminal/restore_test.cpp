@@ -52,6 +52,14 @@ TEST_F(Restores, MapThatIsLateByJitterStartsNoRestore) {
   EXPECT_THAT(restores, IsEmpty());
 }
 
+TEST_F(Restores, ObsoleteRestoreIsUndoneWhileItWaitsForATurn) {
+  admit_user();
+  send_map(0, 1, {{{.user = user, .cqi = granted_cqi, .origin = GrantOrigin::restore}}});
+  renew_links({0}, 2, 5);
+  ASSERT_EQ(restores.size(), 1);
+  EXPECT_EQ(restores[0].row.cap_units, 0);
+}
+
 TEST_F(Restores, OverdueGatewayStartsARestoreAndKeepsTheLink) {
   start_minimum();
   send_map(0, 6, {.gateway_overdue = true});
