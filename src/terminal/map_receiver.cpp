@@ -388,8 +388,7 @@ void MapReceiver::handle_timer() {
   if (state_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
   review_alerted_nodes();
   if (state_.deferred_recoveries.empty()) return;
-  if (is_widespread(std::not_fn(&NodeState::is_announcing))) state_.note_lateness();
-  recovery_queue_.start_recoveries();
+  recovery_queue_.start_recoveries(is_widespread(std::not_fn(&NodeState::is_announcing)));
 }
 
 }  // namespace skylease::terminal

@@ -10,7 +10,9 @@ namespace {
 constexpr std::size_t spread_epoch_count = 8;
 constexpr std::size_t min_epoch_quota = 512;
 /// The 50,000 users of a host take 11 epochs.
-constexpr std::size_t slot_count = 4800;
+constexpr std::size_t max_epoch_quota = 4800;
+/// A recovery on a busy network takes up to this long.
+constexpr std::size_t recovery_epoch_count = 3;
 /// A user that no access node can serve must not keep its slot.
 constexpr Duration slot_timeout = 2s;
 /// By this time into an epoch its grants have been reviewed, and a restore precedes the next maps.
@@ -21,8 +23,8 @@ constexpr Duration epoch_offset = 20ms;
 void RecoveryQueue::begin_epoch() {
   next_epoch_time_ = get_next_multiple(state_.now - epoch_offset, epoch_duration) + epoch_offset;
   peak_length_ = std::max(peak_length_, state_.deferred_recoveries.size());
-  quota_ =
-      std::min(quota_ + std::max(min_epoch_quota, peak_length_ / spread_epoch_count), slot_count);
+  quota_ = std::min(quota_ + std::max(min_epoch_quota, peak_length_ / spread_epoch_count),
+                    max_epoch_quota);
   if (!state_.has_recent_lateness()) slots_.clear();
   std::erase_if(slots_, [&](const Slot& slot) {
     const Terminal& terminal = state_.get_terminal(slot.user);
@@ -46,7 +48,10 @@ void RecoveryQueue::recover_terminal(Terminal& terminal) {
   state_.request_review(terminal.user, Priority::urgent);
 }
 
-void RecoveryQueue::start_recoveries() {
+void RecoveryQueue::start_recoveries(bool has_widespread_silence) {
+  if (has_widespread_silence) state_.note_lateness();
+  const std::size_t slot_count =
+      max_epoch_quota * (has_widespread_silence ? 1 : recovery_epoch_count);
   if (state_.now >= next_epoch_time_) begin_epoch();
   auto& users = state_.deferred_recoveries;
   for (; !users.empty() && quota_ > 0 && slots_.size() < slot_count; users.pop_front()) {

@@ -14,7 +14,7 @@ class RecoveryQueue {
  public:
   explicit RecoveryQueue(GroupState& state) : state_(state) {}
 
-  void start_recoveries();
+  void start_recoveries(bool has_widespread_silence);
 
  private:
   struct Slot {
