@@ -27,7 +27,7 @@ constexpr Duration late_timer_threshold = 20ms;
 constexpr Duration host_timer_deferral = 4ms;
 /// Wake-ups are most of an access node's CPU time. One that waits this long for a CPU therefore
 /// reads its socket only twice per epoch, until `shortage_duration` has passed without such a wait.
-constexpr Duration shortage_wake_up_latency = 10ms;
+constexpr Duration shortage_wake_up_latency = 3ms;
 constexpr Duration shortage_duration = 500ms;
 constexpr Duration shortage_poll_interval = epoch_duration / 2;
 constexpr Duration max_sleep = 1h;
