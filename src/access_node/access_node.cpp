@@ -28,12 +28,12 @@ Duration get_map_lead(AccessNodeId id) {
   return min_map_lead + Duration(mix_bits(to_index(id)) % (max_map_lead - min_map_lead).count());
 }
 
-/// Returns how long a starting node announces nothing. The previous incarnation can have sent a
-/// map just before, with its clock ahead of cluster time, while this one's is behind.
+/// Returns how long a starting node with an exact clock announces nothing. The previous incarnation
+/// can have sent a map just before, with a longer lead and its clock ahead of cluster time.
 Duration get_startup_silence(const Tunables& tunables) {
   const Epoch renewal_epochs =
       std::max(tunables.min_rate_grant_epochs, tunables.best_effort_grant_epochs);
-  return max_map_lead + renewal_epochs * epoch_duration + 2 * EpochClock::max_error;
+  return max_map_lead - min_map_lead + renewal_epochs * epoch_duration + EpochClock::max_error;
 }
 
 class AccessNode final : public Node, public BeamInspector {
@@ -45,7 +45,7 @@ class AccessNode final : public Node, public BeamInspector {
         beacon_link_count_(options.tunables.restore_leases ? options.tunables.beacon_link_count
                                                            : SIZE_MAX),
         startup_silence_(get_startup_silence(options.tunables)),
-        silence_end_(context.get_time() + startup_silence_),
+        silence_start_(context.get_time()),
         next_host_request_time_(context.get_time() + terminal_time_delay),
         clock_(context, options.address, options.first_start),
         paths_(self_, clock_),
@@ -118,7 +118,11 @@ class AccessNode final : public Node, public BeamInspector {
  private:
   /// Returns the last epoch whose maps are due.
   Epoch get_due_epoch() const { return get_epoch(clock_.get_time() + map_lead_); }
-  bool is_starting() const { return self_.context.get_time() < silence_end_; }
+  /// The silence is longer by as much as this clock can be behind cluster time.
+  Time get_silence_end() const {
+    return silence_start_ ? *silence_start_ + startup_silence_ + clock_.get_max_lag() : Time::min();
+  }
+  bool is_starting() const { return self_.context.get_time() < get_silence_end(); }
 
   bool has_work() const {
     return mode_ == Announcer::Mode::silent || shared_.leases.has_updates() ||
@@ -169,9 +173,10 @@ class AccessNode final : public Node, public BeamInspector {
                    self_.network.get_access_node_name(self_.id), to_seconds(EpochClock::max_error));
     }
     mode_ = mode;
+    if (mode != silent) silence_start_.reset();
     shared_.serving = mode >= gateway_overdue;
     shared_.about_to_serve = is_starting() && clock_.is_synchronized() && paths_.is_connected() &&
-                             self_.context.get_time() + first_plan_lead >= silence_end_;
+                             self_.context.get_time() + first_plan_lead >= get_silence_end();
   }
 
   RegionSession& get_session(std::uint32_t region_index) {
@@ -241,9 +246,10 @@ class AccessNode final : public Node, public BeamInspector {
   void handle_time_response(const Envelope& envelope, const wire::Message& message) {
     const std::uint64_t step_count = clock_.get_step_count();
     clock_.handle_message(envelope, message);
-    // After a step, the earlier grants must expire, as must those of an earlier incarnation.
+    // After a step, the earlier grants must expire, as must those of an earlier incarnation. The
+    // clock's bounds have just proved wrong, so the silence has a further `max_error`.
     if (has_announced_ && clock_.get_step_count() > step_count) {
-      silence_end_ = self_.context.get_time() + startup_silence_;
+      silence_start_ = self_.context.get_time() + EpochClock::max_error;
     }
     if (next_epoch_) next_epoch_ = std::min(*next_epoch_, get_due_epoch() + 1);
   }
@@ -303,7 +309,7 @@ class AccessNode final : public Node, public BeamInspector {
   Duration map_lead_;
   std::size_t beacon_link_count_;
   Duration startup_silence_;
-  Time silence_end_;
+  std::optional<Time> silence_start_;  ///< Absent once the silence has ended.
   Time next_host_request_time_;
   EpochClock clock_;
   GatewayPaths paths_;

@@ -77,6 +77,11 @@ bool EpochClock::is_synchronized() const {
   return consensus_ && consensus_->is_near(get_offset(context_.get_time()));
 }
 
+Duration EpochClock::get_max_lag() const {
+  if (!consensus_ || is_provisional_) return max_error;
+  return std::clamp(consensus_->high - get_offset(context_.get_time()), Duration{}, max_error);
+}
+
 Metrics EpochClock::get_metrics() const {
   return {{"clock_synchronized", is_synchronized()},
           {"clock_offset_seconds", to_seconds(get_offset(context_.get_time()))}};

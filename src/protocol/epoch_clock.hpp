@@ -32,6 +32,9 @@ class EpochClock {
   Time to_local_time(Time cluster_time) const;
   std::uint64_t get_step_count() const { return step_count_; }
   bool is_synchronized() const;
+  /// Returns how far a synchronized clock can be behind cluster time. It is below `max_error` only
+  /// after round trips to calibrated peers.
+  Duration get_max_lag() const;
   bool is_calibrating() const { return context_.get_time() < calibration_end_; }
   /// True while the clock is not synchronized, is calibrating, or any peer contradicts it.
   bool needs_samples() const { return !is_synchronized() || is_calibrating() || contradicted_; }

@@ -1,4 +1,5 @@
 #include "access_node/node_fixture.hpp"
+#include "protocol/epoch_clock.hpp"
 
 namespace skylease {
 namespace {
@@ -220,7 +221,10 @@ TEST_P(RestartTest, KeepsThePromisesOfThePreviousIncarnation) {
   EXPECT_NE(hosts[0].incarnation, old_incarnation);
   EXPECT_THAT(hosts[0].grants, testing::ElementsAre(testing::Key(UserId{1})));
   const ObservedMessage first_map = select_messages(wire::Message::kMapSegment).at(0);
-  EXPECT_GE(first_map.time - restart_time, 800ms);
+  // The last map of a previous incarnation whose clock was ahead by the whole error bound.
+  const Epoch last_epoch = get_epoch(restart_time + EpochClock::max_error + 45ms);
+  EXPECT_GE(first_map.message.map_segment().session(),
+            last_epoch + Tunables{}.min_rate_grant_epochs);
   const Duration lead = get_epoch_start(first_map.message.map_segment().session()) - first_map.time;
   EXPECT_GT(lead, 15ms);
   EXPECT_LT(lead, 60ms);
@@ -228,6 +232,17 @@ TEST_P(RestartTest, KeepsThePromisesOfThePreviousIncarnation) {
 
 INSTANTIATE_TEST_SUITE_P(WallClockErrorMs, RestartTest,
                          testing::Values(0, -550, 550, -3'600'000, 3'600'000));
+
+TEST_F(FencingTest, StartupSilenceCoversEveryEarlierGrantWhenTheClockLags) {
+  const Duration grant_lifetime =
+      EpochClock::max_error + Tunables{}.min_rate_grant_epochs * epoch_duration;
+  for (Duration lag = 0ms; lag <= 300ms; lag += 5ms) {
+    run_for(from_seconds(random.draw_uniform(0, 0.1)));
+    restart_node(-lag);
+    run_for(grant_lifetime);
+    ASSERT_EQ(get_metric("serving"), 0) << lag.count();
+  }
+}
 
 TEST_F(FencingTest, AnnouncesNothingUntilARoundTripBoundsTheClock) {
   for (int index = 0; index < 10; ++index) dead_gateways.insert(to_id<GatewayId>(index));

@@ -64,6 +64,19 @@ TEST(EpochClockTest, CorrectClockIgnoresJitterAndAMinorityOfWrongPeers) {
   }
 }
 
+TEST(EpochClockTest, MaxLagBoundsTheTrueLagWithinOneRoundTrip) {
+  for (Duration error = -300ms; error <= 300ms; error += 10ms) {
+    ClockHarness harness(error);
+    EXPECT_EQ(harness.clock.get_max_lag(), EpochClock::max_error);
+    for (int round = 0; round < 20; ++round) {
+      harness.run_round_trips(3, {0us, 0us, 0us});
+      if (!harness.clock.is_synchronized()) continue;
+      EXPECT_GE(harness.clock.get_max_lag(), harness.get_true_time() - harness.clock.get_time());
+    }
+    EXPECT_LE(harness.clock.get_max_lag(), 160ms);
+  }
+}
+
 TEST(EpochClockTest, CorrectsALargeErrorBeforeItIsSynchronized) {
   for (const Duration error : std::vector<Duration>{-550ms, 550ms, -1h, 1h}) {
     ClockHarness harness(error);
