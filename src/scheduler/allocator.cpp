@@ -100,7 +100,8 @@ class Allocator {
       const bool serving = link && link->carries_traffic() && link->lease.beam == candidate.beam;
       float score = policy.score_candidate(candidate);
       if (user_.has_minimum()) score *= get_floor_weight(candidate) * get_node_weight(candidate);
-      if (link) score *= hysteresis;
+      if (user_.has_minimum() && policy.follows_load) score *= get_margin_efficiency(candidate);
+      if (link) score *= get_link_preference(user_, tunables_);
       if (!candidate.is_durable()) {
         score *= static_cast<float>(candidate.valid_epochs) / tier_factor;
       } else if (serving && !candidate.avoided) {
@@ -177,6 +178,12 @@ class Allocator {
         candidate.free_floor_units >=
             margin_floor_count * get_units(user_.terms.min_rate_bps, candidate.margin_cqi);
     return has_room ? candidate.margin_cqi : candidate.cqi;
+  }
+
+  /// Returns the fraction of the candidate's rate that the fade margin leaves.
+  float get_margin_efficiency(const Candidate& candidate) const {
+    return static_cast<float>(get_unit_rate_bps(choose_minimum_cqi(candidate))) /
+           static_cast<float>(get_unit_rate_bps(candidate.cqi));
   }
 
   /// Moves a minimum from a full beam to one with ample room, which a suspended user may not see.

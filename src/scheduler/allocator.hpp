@@ -9,6 +9,15 @@
 
 namespace skylease::scheduler {
 
+/// Returns the factor on the score of a link that the user holds. That of a best-effort user is
+/// well below one step of modulation, so a burst starts on the beam that suits its signal best.
+/// See journal/association.md.
+inline float get_link_preference(const UserState& user, const Tunables& tunables) {
+  constexpr double best_effort_fraction = 1.0 / 6;
+  return static_cast<float>(1 + tunables.move_hysteresis *
+                                    (user.has_minimum() ? 1 : best_effort_fraction));
+}
+
 struct LeaseValidity {
   /// The leases hold for this long. A standby without a reservation does not limit it.
   int valid_epochs = std::numeric_limits<int>::max();

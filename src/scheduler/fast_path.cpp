@@ -178,8 +178,8 @@ class FastPath::Attempt {
       serving_ = score > best_score ? &option : serving_;
       best_score = std::max(best_score, score);
     }
-    const auto hysteresis = static_cast<float>(1 + path_.tunables_.move_hysteresis);
-    if (const Candidate* best = find_new_link(best_score * hysteresis)) {
+    if (const Candidate* best =
+            find_new_link(best_score * get_link_preference(user_, path_.tunables_))) {
       serving_ = find_option(best->node);
       if (!serving_) serving_ = &choose_option_slot();
       *serving_ = make_option(*best);
