@@ -24,10 +24,6 @@ int get_units(std::uint32_t rate_bps, Cqi cqi) {
       std::min<std::uint32_t>(get_required_units(rate_bps, cqi), units_per_beam + 1));
 }
 
-std::uint16_t clamp_to_beam(int units) {
-  return static_cast<std::uint16_t>(std::clamp(units, 0, units_per_beam));
-}
-
 /// Spreads minimums over beams, so that each has room for those of a failed access node.
 float get_floor_weight(const Candidate& candidate) {
   const float free_fraction =

@@ -9,6 +9,10 @@
 
 namespace skylease::scheduler {
 
+inline std::uint16_t clamp_to_beam(std::int64_t units) {
+  return static_cast<std::uint16_t>(std::clamp<std::int64_t>(units, 0, units_per_beam));
+}
+
 /// Returns the factor on the score of a link that the user holds. That of a best-effort user is
 /// well below one step of modulation, so a burst starts on the beam that suits its signal best.
 /// See journal/association.md.

@@ -19,7 +19,7 @@ struct LinkOption {
 };
 
 bool is_ordinary(const UserState& user) {
-  return user.terms.min_rate_bps == 0 && user.phase == UserPhase::admitted && !user.underserved &&
+  return user.phase == UserPhase::admitted && !user.shortfall && !user.underserved &&
          !user.suspended && !user.marginal && !user.silent && user.next_tile == user.tile &&
          user.links.size() <= user.terms.max_links;
 }
@@ -27,6 +27,12 @@ bool is_ordinary(const UserState& user) {
 /// True if a user on a full beam neither has to take turns nor gains from a split.
 bool is_ordinary_share(float share_units) {
   return share_units >= 1 && share_units <= max_unsplit_share_units;
+}
+
+/// True if the beam has idle units for a change of the cap of `lease` to `cap_units`.
+bool fits_idle_units(const WaterLevel& water, const Lease& lease, std::int64_t cap_units) {
+  return water.get_level() >= units_per_beam &&
+         water.get_idle_units() + lease.cap_units >= cap_units;
 }
 
 }  // namespace
@@ -66,10 +72,8 @@ class FastPath::Attempt {
     if (!path_.policy_.follows_load) return false;
     if (!serving_) return start_on_held_link() || start_on_best_beam();
     const WaterLevel& water = get_water(*serving_);
-    const bool fits_idle_units =
-        water.get_level() >= units_per_beam &&
-        water.get_idle_units() + serving_->link->lease.cap_units >= get_demand_units(serving_->cqi);
-    return fits_idle_units || (!may_move && is_ordinary_share(water.get_level()));
+    return fits_idle_units(water, serving_->link->lease, get_demand_units(serving_->cqi)) ||
+           (!may_move && is_ordinary_share(water.get_level()));
   }
 
   LeaseValidity commit_links(PassNumber pass) {
@@ -212,13 +216,11 @@ class FastPath::Attempt {
   void commit_link(const LinkOption& option, PassNumber pass) {
     const bool restorable = path_.tunables_.restore_leases;
     const bool is_serving = &option == serving_;
-    const Lease lease = is_serving
-                            ? Lease{.beam = option.beam,
-                                    .cqi = option.cqi,
-                                    .cap_units = static_cast<std::uint16_t>(std::min<std::int64_t>(
-                                        get_demand_units(option.cqi), units_per_beam)),
-                                    .restorable = restorable}
-                            : Lease{.restorable = restorable};
+    const Lease lease = is_serving ? Lease{.beam = option.beam,
+                                           .cqi = option.cqi,
+                                           .cap_units = clamp_to_beam(get_demand_units(option.cqi)),
+                                           .restorable = restorable}
+                                   : Lease{.restorable = restorable};
     NodeLoad& node = get_node(option.node);
     PlannedLink* link = option.link;
     const bool starts_traffic = is_serving && !(link && link->carries_traffic());
@@ -248,12 +250,37 @@ class FastPath::Attempt {
 
 [[gnu::flatten]] bool FastPath::try_plan_user(UserState& user, bool may_move, Epoch epoch,
                                               PassNumber pass) {
-  if (!is_ordinary(user)) return false;
+  if (user.terms.min_rate_bps > 0 || !is_ordinary(user)) return false;
   Attempt attempt(*this, user, epoch);
   if (!attempt.keep_links() || !attempt.draw_standbys() || !attempt.place_traffic(may_move)) {
     return false;
   }
   validity_ = attempt.commit_links(pass);
+  return true;
+}
+
+bool FastPath::try_change_cap(UserState& user, Epoch epoch) {
+  const auto is_elastic = [](const PlannedLink& link) {
+    return link.carries_traffic() || link.lease.cap_units > link.lease.floor_units;
+  };
+  if (!user.only_demand_changed || user.inherited || !is_ordinary(user) ||
+      std::ranges::count_if(user.links, is_elastic) != 1) {
+    return false;
+  }
+  PlannedLink& link = *std::ranges::find_if(user.links, is_elastic);
+  NodeLoad& node = nodes_[to_index(link.node)];
+  if (!link.carries_traffic() || link.unused || node.status != NodeStatus::responsive ||
+      epoch < node.shortage_until_epoch) {
+    return false;
+  }
+  const WaterLevel& water = node.get_beam(link.lease.beam).water;
+  const std::int64_t demand_units = get_required_units(user.get_offered_rate_bps(), link.lease.cqi);
+  if (!fits_idle_units(water, link.lease, demand_units) && !is_ordinary_share(water.get_level())) {
+    return false;
+  }
+  const Lease before = link.lease;
+  link.lease.cap_units = std::max(before.floor_units, clamp_to_beam(demand_units));
+  if (link.lease != before) node.replace_lease(user.id, before, link.lease);
   return true;
 }
 

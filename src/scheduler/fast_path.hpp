@@ -1,4 +1,5 @@
-// Plans the common case without the allocator: a best-effort user that is idle or needs one beam.
+// Plans the common cases without the allocator: a best-effort user that is idle or needs one beam,
+// and a change of the demand above a minimum.
 #pragma once
 
 #include "scheduler/allocator.hpp"
@@ -17,6 +18,9 @@ class FastPath {
   bool try_plan_user(UserState& user, bool may_move, Epoch epoch, PassNumber pass);
   /// Returns that of the user who was planned last.
   const LeaseValidity& get_validity() const { return validity_; }
+  /// Changes the cap of a minimum whose report changed only its demand; its review stays as
+  /// scheduled. Returns false, and changes nothing, if the user needs the allocator.
+  bool try_change_cap(UserState& user, Epoch epoch);
 
  private:
   class Attempt;

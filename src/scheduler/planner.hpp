@@ -114,7 +114,7 @@ class Planner {
   void declare_own_shortage(AccessNodeId id);
   void queue_users_of_changed_nodes();
 
-  /// Returns the number of epochs until the user's next review, or 0 for none.
+  /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
   int plan_user(UserIndex index);
   int plan_with_allocator(UserState& user);
   bool is_dwell_over(const UserState& user) const;

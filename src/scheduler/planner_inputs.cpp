@@ -25,6 +25,13 @@ constexpr Epoch needed_epochs = 4 * tile_sweep_epochs;
 constexpr int initial_tile_count = 1000;
 constexpr int prefetch_batch_size = 64;
 
+bool changes_only_demand(const UserState& user, const TerminalReport& report) {
+  return user.report_version > 0 && report.demand_bps != user.demand_bps && !report.moving &&
+         report.lost_nodes.empty() && report.tile == user.tile && report.lat_deg == user.lat_deg &&
+         report.lon_deg == user.lon_deg && report.satellite_loss_db == user.satellite_loss_db &&
+         report.cell_loss_db == user.cell_loss_db;
+}
+
 }  // namespace
 
 Planner::Planner(const Network& network, const Tunables& tunables, const Policy& policy,
@@ -100,8 +107,11 @@ void Planner::apply_report(const TerminalReport& report, std::uint64_t version,
 void Planner::store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                            AccessNodeId uplink_node) {
   UserState& user = users_[index];
+  const bool only_demand_changed = user.has_minimum() && user.queued_priority == Priority::none &&
+                                   changes_only_demand(user, report);
   // Only some reports have the exact loss, and a rounded one must not replace it.
-  const bool loss_changed = report.satellite_loss_db != round_up_loss(user.satellite_loss_db);
+  const bool loss_changed = report.satellite_loss_db != user.satellite_loss_db &&
+                            report.satellite_loss_db != round_up_loss(user.satellite_loss_db);
   const bool channel_worsened =
       user.report_version > 0 && (report.satellite_loss_db > user.satellite_loss_db ||
                                   report.next_tile || report.tile != user.tile);
@@ -145,6 +155,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   } else {
     const bool at_risk = user.has_minimum() && (channel_worsened || version == 0);
     queue_user(index, at_risk ? Priority::handover : Priority::changed);
+    user.only_demand_changed = only_demand_changed;
   }
 }
 
@@ -270,6 +281,7 @@ std::size_t Planner::get_urgent_user_count() const {
 }
 
 void Planner::queue_user(UserIndex index, Priority priority) {
+  users_[index].only_demand_changed = false;
   if (priority >= users_[index].queued_priority) return;
   users_[index].queued_priority = priority;
   queues_[to_index(priority)].push_back(index);

@@ -97,6 +97,7 @@ int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
   if (user.moving && user.report_version == 0) return plan_unreported_user(user);
+  if (fast_path_.try_change_cap(user, epoch_)) return 0;
   user.tile_table->update_view(coverage_, epoch_);
   if (needs_redundant_units(user, tunables_, epoch_) ||
       !fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {

@@ -61,6 +61,8 @@ struct alignas(64) UserState {
   bool marginal : 1 = false;
   /// No access node hears the user. It is planned as an idle one until it reports again.
   bool silent : 1 = false;
+  /// The user has a minimum, and is queued for no other reason than a report with another demand.
+  bool only_demand_changed : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;
