@@ -5,6 +5,7 @@ namespace {
 
 /// If this many draws yield too few usable access nodes, the allocator searches all.
 constexpr int max_standby_draw_count = 8;
+constexpr int min_trusted_visible_epochs = 100;
 /// Up to this share, moving whole users balances beams as well as splitting their traffic does.
 constexpr float max_unsplit_share_units = units_per_beam / 50.0F;
 
@@ -25,8 +26,9 @@ bool is_ordinary(const UserState& user) {
 }
 
 /// True if a user on a full beam neither has to take turns nor gains from a split.
-bool is_ordinary_share(float share_units) {
-  return share_units >= 1 && share_units <= max_unsplit_share_units;
+bool is_ordinary_share(float share_units, std::int64_t demand_units) {
+  return share_units >= 1 && (share_units <= max_unsplit_share_units ||
+                              share_units >= static_cast<float>(demand_units));
 }
 
 /// True if the beam has idle units for a change of the cap of `lease` to `cap_units`.
@@ -72,8 +74,9 @@ class FastPath::Attempt {
     if (!path_.policy_.follows_load) return false;
     if (!serving_) return start_on_held_link() || start_on_best_beam();
     const WaterLevel& water = get_water(*serving_);
-    return fits_idle_units(water, serving_->link->lease, get_demand_units(serving_->cqi)) ||
-           (!may_move && is_ordinary_share(water.get_level()));
+    const std::int64_t demand_units = get_demand_units(serving_->cqi);
+    return fits_idle_units(water, serving_->link->lease, demand_units) ||
+           (!may_move && is_ordinary_share(water.get_newcomer_share(), demand_units));
   }
 
   LeaseValidity commit_links(PassNumber pass) {
@@ -190,9 +193,8 @@ class FastPath::Attempt {
     }
     user_.last_search_epoch = epoch_;
     if (!serving_) return false;
-    const WaterLevel& water = get_water(*serving_);
-    return is_ordinary_share(water.get_newcomer_share()) ||
-           water.get_idle_units() >= get_demand_units(serving_->cqi);
+    return is_ordinary_share(get_water(*serving_).get_newcomer_share(),
+                             get_demand_units(serving_->cqi));
   }
 
   const Candidate* find_new_link(float min_score) const {
@@ -251,11 +253,26 @@ class FastPath::Attempt {
 [[gnu::flatten]] bool FastPath::try_plan_user(UserState& user, bool may_move, Epoch epoch,
                                               PassNumber pass) {
   if (user.terms.min_rate_bps > 0 || !is_ordinary(user)) return false;
+  if (user.demand_bps == 0 && try_stop_traffic(user, epoch)) return true;
   Attempt attempt(*this, user, epoch);
   if (!attempt.keep_links() || !attempt.draw_standbys() || !attempt.place_traffic(may_move)) {
     return false;
   }
   validity_ = attempt.commit_links(pass);
+  user.first_set_epoch = static_cast<std::uint32_t>(epoch + validity_.visible_epochs);
+  return true;
+}
+
+bool FastPath::try_stop_traffic(UserState& user, Epoch epoch) {
+  validity_ = {.visible_epochs = static_cast<std::int32_t>(user.first_set_epoch - epoch)};
+  if (!user.only_demand_changed || validity_.visible_epochs < min_trusted_visible_epochs)
+    return false;
+  const Lease standby{.restorable = tunables_.restore_leases};
+  for (PlannedLink& link : user.links) {
+    if (link.lease.cap_units == 0) continue;
+    nodes_[to_index(link.node)].replace_lease(user.id, link.lease, standby);
+    link = {link.node, standby};
+  }
   return true;
 }
 
@@ -275,7 +292,8 @@ bool FastPath::try_change_cap(UserState& user, Epoch epoch) {
   }
   const WaterLevel& water = node.get_beam(link.lease.beam).water;
   const std::int64_t demand_units = get_required_units(user.get_offered_rate_bps(), link.lease.cqi);
-  if (!fits_idle_units(water, link.lease, demand_units) && !is_ordinary_share(water.get_level())) {
+  if (!fits_idle_units(water, link.lease, demand_units) &&
+      !is_ordinary_share(water.get_newcomer_share(), demand_units)) {
     return false;
   }
   const Lease before = link.lease;

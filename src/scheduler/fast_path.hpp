@@ -25,6 +25,8 @@ class FastPath {
  private:
   class Attempt;
 
+  bool try_stop_traffic(UserState& user, Epoch epoch);
+
   const Tunables& tunables_;
   const Policy& policy_;
   CandidateFinder& finder_;

@@ -107,8 +107,8 @@ void Planner::apply_report(const TerminalReport& report, std::uint64_t version,
 void Planner::store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                            AccessNodeId uplink_node) {
   UserState& user = users_[index];
-  const bool only_demand_changed = user.has_minimum() && user.queued_priority == Priority::none &&
-                                   changes_only_demand(user, report);
+  const bool only_demand_changed =
+      user.queued_priority == Priority::none && changes_only_demand(user, report);
   // Only some reports have the exact loss, and a rounded one must not replace it.
   const bool loss_changed = report.satellite_loss_db != user.satellite_loss_db &&
                             report.satellite_loss_db != round_up_loss(user.satellite_loss_db);

@@ -108,6 +108,7 @@ int Planner::plan_user(UserIndex index) {
 }
 
 int Planner::plan_with_allocator(UserState& user) {
+  user.first_set_epoch = static_cast<std::uint32_t>(epoch_);
   for (PlannedLink& link : user.links) link.unconfirmed = !get_node(link.node).is_confirmed(link);
 
   if (user.phase == UserPhase::reserving) {
@@ -178,7 +179,8 @@ bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allo
 }
 
 bool Planner::is_dwell_over(const UserState& user) const {
-  return epoch_ >= std::max(user.last_search_epoch, user.last_move_epoch) + tunables_.dwell_epochs;
+  return std::min<Epoch>(static_cast<std::uint32_t>(epoch_ - user.last_search_epoch),
+                         epoch_ - user.last_move_epoch) >= tunables_.dwell_epochs;
 }
 
 void Planner::plan_reservation(UserState& user) {

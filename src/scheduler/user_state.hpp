@@ -61,7 +61,7 @@ struct alignas(64) UserState {
   bool marginal : 1 = false;
   /// No access node hears the user. It is planned as an idle one until it reports again.
   bool silent : 1 = false;
-  /// The user has a minimum, and is queued for no other reason than a report with another demand.
+  /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
@@ -82,8 +82,10 @@ struct alignas(64) UserState {
 
   /// When traffic last moved to another access node, or when the reservation began.
   Epoch last_move_epoch = 0;
-  /// When all access nodes in view were last compared.
-  Epoch last_search_epoch = 0;
+  /// When all access nodes in view were last compared, modulo 2^32.
+  std::uint32_t last_search_epoch = 0;
+  /// When the first link's access node sets, modulo 2^32. In the past unless `FastPath` knows it.
+  std::uint32_t first_set_epoch = 0;
   /// `avoided_nodes` are a last resort before this epoch.
   Epoch avoid_until_epoch = 0;
   InlineVector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
