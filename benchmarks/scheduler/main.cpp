@@ -98,11 +98,23 @@ class Benchmark {
   /// Runs the scenario's own demand in real time, and judges the last plan.
   void measure_steady_state() {
     PassStatistics statistics;
-    for (int second = 0; second < options_.steady_duration_s; ++second) run_second(statistics);
+    const int half_duration_s = options_.steady_duration_s / 2;
+    std::uint64_t first_half_link_count = 0;
+    for (int second = 0; second < options_.steady_duration_s; ++second) {
+      if (second == half_duration_s) first_half_link_count = statistics.added_link_count;
+      run_second(statistics);
+    }
     finish_phase("scenario's demand", statistics);
+    const auto get_link_rate = [&](std::uint64_t link_count, int duration_s) {
+      return link_count * 60.0 / duration_s / world_.get_user_count();
+    };
     fmt::print(
-        "link changes         {:.3f} links added per user-minute\n",
-        statistics.added_link_count * 60.0 / options_.steady_duration_s / world_.get_user_count());
+        "link changes         {:.3f} links added per user-minute, {:.3f} in the second half; at "
+        "most {} on one access node\n",
+        get_link_rate(statistics.added_link_count, options_.steady_duration_s),
+        get_link_rate(statistics.added_link_count - first_half_link_count,
+                      options_.steady_duration_s - half_duration_s),
+        rank_nodes_by_load().front().first);
     if (!options_.skips_bounds)
       print_plan_quality(
           sample_plan(*planner_, world_, network_, epoch_, tunables_.fade_margin_db));
@@ -222,17 +234,22 @@ class Benchmark {
     statistics.planned_count += result.planned_count;
   }
 
-  /// Returns reports of a lost link from the users of the access nodes with the most leases.
-  std::vector<TerminalReport> make_storm_reports() {
+  /// Returns the lease count and the index of each access node, the busiest first.
+  std::vector<std::pair<std::size_t, std::uint32_t>> rank_nodes_by_load() const {
     std::vector<std::pair<std::size_t, std::uint32_t>> nodes_by_load;
     for (std::uint32_t index = 0; index < network_.get_access_node_count(); ++index) {
       nodes_by_load.emplace_back(planner_->get_node(to_id<AccessNodeId>(index)).get_lease_count(),
                                  index);
     }
     std::ranges::sort(nodes_by_load, std::greater());
+    return nodes_by_load;
+  }
+
+  /// Returns reports of a lost link from the users of the access nodes with the most leases.
+  std::vector<TerminalReport> make_storm_reports() {
     std::vector<TerminalReport> reports;
     std::vector<bool> has_reported(world_.get_user_count());
-    for (const auto& [lease_count, index] : nodes_by_load) {
+    for (const auto& [lease_count, index] : rank_nodes_by_load()) {
       const auto node = to_id<AccessNodeId>(index);
       for (const TerminalReport& report : workload_.get_reports()) {
         if (lease_count == 0 || reports.size() == options_.storm_user_count) return reports;

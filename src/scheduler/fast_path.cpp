@@ -3,8 +3,11 @@
 namespace skylease::scheduler {
 namespace {
 
-/// If this many draws yield too few usable access nodes, the allocator searches all.
-constexpr int max_standby_draw_count = 8;
+/// If this many attempts yield too few usable access nodes, the allocator searches all.
+constexpr int max_standby_attempt_count = 8;
+/// A setting satellite is replaced by the longest view of this many draws. See
+/// journal/association.md.
+constexpr int replacement_draw_count = 8;
 constexpr int min_trusted_visible_epochs = 100;
 /// Up to this share, moving whole users balances beams as well as splitting their traffic does.
 constexpr float max_unsplit_share_units = units_per_beam / 50.0F;
@@ -58,9 +61,14 @@ class FastPath::Attempt {
   }
 
   bool draw_standbys() {
+    // First links and replacements after a failure are drawn by many users at once, and must
+    // spread.
+    const bool follows_setting = std::ssize(user_.links) >= user_.get_required_link_count() &&
+                                 epoch_ >= user_.avoid_until_epoch;
     for (int count = 0; option_count_ < user_.get_required_link_count(); ++count) {
-      const auto node = path_.finder_.get_sampler().draw_standby(*user_.tile_table);
-      if (!node || count == max_standby_draw_count) return false;
+      const int draw_count = follows_setting ? std::max(replacement_draw_count >> count, 1) : 1;
+      const auto node = path_.finder_.get_sampler().draw_standby(*user_.tile_table, draw_count);
+      if (!node || count == max_standby_attempt_count) return false;
       if (get_node(*node).status == NodeStatus::responsive && !find_option(*node) &&
           !find_link(user_.links, *node) && !user_.avoids_node(*node, epoch_)) {
         add_option(*node, nullptr);

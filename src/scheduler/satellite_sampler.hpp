@@ -42,16 +42,22 @@ class SatelliteSampler {
   /// Adds one satellite to the prefix of a tile that has been sampled, up to a limit that follows
   /// the region's size.
   void extend_prefix(TileTable& tile) const;
-  /// Draws a satellite of the prefix or a nearby cell, in proportion to `get_standby_weight`.
-  /// Returns nothing if there is none.
-  std::optional<AccessNodeId> draw_standby(TileTable& tile) {
+  /// Draws `draw_count` times a satellite of the prefix or a nearby cell, in proportion to
+  /// `get_standby_weight`. Returns the one that stays in view longest, or nothing if there is none.
+  std::optional<AccessNodeId> draw_standby(TileTable& tile, int draw_count) {
     const TileSampling& sampling = tile.get_sampling();
     if (sampling.cumulative_weights.empty()) accumulate_weights(tile);
     if (sampling.total_weight == 0) return std::nullopt;
-    const auto variate = ((random_.draw_bits() >> 32) * sampling.total_weight >> 32) + 1;
-    const std::size_t index = sampling.cumulative_weights.find_lower_bound(variate);
     const std::span<const TilePass> passes = tile.get_passes();
-    return index < passes.size() ? passes[index].node : tile.get_cells()[index - passes.size()];
+    TilePass best;
+    for (int count = 0; count < draw_count; ++count) {
+      const auto variate = ((random_.draw_bits() >> 32) * sampling.total_weight >> 32) + 1;
+      const std::size_t index = sampling.cumulative_weights.find_lower_bound(variate);
+      // Only the first draw can yield a cell, because most users of the tile are outside it.
+      if (index >= passes.size() && count == 0) return tile.get_cells()[index - passes.size()];
+      if (index < passes.size() && passes[index].set_offset > best.set_offset) best = passes[index];
+    }
+    return best.node;
   }
 
  private:
