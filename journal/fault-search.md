@@ -77,7 +77,7 @@ A model that had not written these six compared them with the definitions of the
 
 The stricter checks cause 4 of the 9 failures in seeds 50,001 to 100,000: two each of
 `new_demand_on_a_node_without_a_leader` and `answer_waits_for_a_slow_disk`. A restore for new demand after
-report timeouts should fix the first; it is not built.
+a report timeout fixed the first.
 
 ### The answer clock under a slow disk
 
@@ -112,13 +112,15 @@ failed before the following changes and none after. They were made together, so 
 A leader that loses its quorum also tells its followers, and a leader that was just replaced ranks last.
 Reports of unserved users are repeated every 50 ms at small counts.
 
-`two_elections_on_a_slow_relay` and `each_replacement_link_fails` still miss the 2 s, by 29 and 122 ms. Both
+`two_elections_on_a_slow_relay` and `each_replacement_link_fails` still missed the 2 s, by 29 and 122 ms. Both
 have `restore_leases` off, and three or four faults in sequence that must each be detected by a timeout.
 `rolling_kill_follows_a_user` is of the second kind. In `reordered_replies_hide_a_short_cut`, a hold of 360 ms
 goes unnoticed, probably because replies that were delayed by 150 ms arrive during it.
 
 In `restarted_node_cannot_hear_the_leader`, a node without leases sent no `Hello`. Probes by suspended
 terminals reduced its failures from 11 to 2 of 20 values of `run.seed`.
+
+[timeout-chains.md](timeout-chains.md) has the later changes, with which all of these pass.
 
 ## What still fails
 
