@@ -2,6 +2,7 @@
 
 Timings are single runs of `build/release/benchmarks/geometry_benchmark` on one core of a shared 32-core VM, with 1,200
 satellites unless stated. Shares of the optimum come from `admission_bound_test`.
+[contended-areas.md](contended-areas.md) describes what later replaced derating and proportional shares.
 
 ## Problem
 

@@ -99,6 +99,14 @@ INSTANTIATE_TEST_SUITE_P(Areas, AdmissionUnderOverload,
                                          Overload{"radius_800_km", {{30, 110}}, 800}),
                          testing::PrintToStringParamName());
 
+constexpr WalkerShell dense_shell{.satellite_count = 12'000, .plane_count = 120, .phasing = 1};
+
+INSTANTIATE_TEST_SUITE_P(DenseSky, AdmissionUnderOverload,
+                         testing::Values(Overload{.name = "adjacent_tiles",
+                                                  .centres = {{10, 40}, {10, 40.7}},
+                                                  .shell = dense_shell}),
+                         testing::PrintToStringParamName());
+
 /// Returns overloads of one to four areas under shells of 300 to 1,600 satellites.
 std::vector<Overload> draw_overloads(const std::vector<int>& seeds, bool is_sequential = false) {
   std::vector<Overload> overloads;
