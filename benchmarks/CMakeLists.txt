@@ -6,6 +6,9 @@ target_link_libraries(placement_benchmark PRIVATE skylease_access_node benchmark
 add_executable(geometry_benchmark geometry_benchmark.cpp)
 target_link_libraries(geometry_benchmark PRIVATE skylease_scheduler benchmark::benchmark)
 
+add_executable(socket_benchmark socket_benchmark.cpp)
+target_link_libraries(socket_benchmark PRIVATE skylease_runtime benchmark::benchmark)
+
 find_package(CLI11 REQUIRED)
 
 file(GLOB scheduler_sources CONFIGURE_DEPENDS scheduler/*.cpp)
