@@ -1,6 +1,7 @@
 PRESET ?= release
 SCENARIO ?= scenarios/demo.toml
 OUTPUT ?= output/$(basename $(notdir $(SCENARIO)))-$(shell date +%Y%m%d-%H%M%S)
+BENCH_OUTPUT ?= output/bench-$(shell date +%Y%m%d-%H%M%S)
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
 FUZZ_TARGETS ?=
@@ -54,9 +55,9 @@ package: build
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
 
 bench: build
-	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target benchmarks/all
-	set -e; for program in $(BUILD_DIRECTORY)/benchmarks/*_benchmark; do $$program; done
-	$(PYTHON) benchmarks/failover/compare_failover.py --program $(BUILD_DIRECTORY)/skylease
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target benchmarks/all admission_bound_test
+	$(PYTHON) benchmarks/run_benchmarks.py $(PARTS) --build $(BUILD_DIRECTORY) \
+		--output "$(BENCH_OUTPUT)" $(if $(QUICK),--quick) $(if $(SEEDS),--seeds $(SEEDS))
 
 lint: configure
 	clang-format-16 --dry-run --Werror $(CPP_FILES)

@@ -2,6 +2,7 @@
 """Prints zanthe-10x.toml without its faults, scaled to SIZE times 2 million users."""
 
 import argparse
+import datetime
 import json
 import pathlib
 import tomllib
@@ -19,6 +20,10 @@ def read_scenario(name):
 def format_value(value):
     if isinstance(value, dict):
         return "{ " + ", ".join(f"{key} = {format_value(value[key])}" for key in value) + " }"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_value, value)) + "]"
+    if isinstance(value, datetime.datetime):
+        return value.isoformat()
     return json.dumps(value)
 
 
