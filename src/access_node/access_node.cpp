@@ -137,11 +137,13 @@ class AccessNode final : public Node, public BeamInspector {
     for (auto& [region, session] : sessions_) session.expire_leases();
     shared_.leases.expire_restores(self_.context.get_time());
     shared_.leases.age_unused_leases();
+    const bool shortage = std::ranges::any_of(
+        sessions_, [](const auto& entry) { return entry.second.has_shortage(); });
+    shared_.placement.set_shortage(shortage);
     const std::vector<GrantChange> changes = shared_.placement.place_epoch(
         shared_.leases.take_updates(),
         [this](RegionId region, BeamIndex beam) { return shared_.leases.get_level(region, beam); });
-    announcer_.set_shortage(std::ranges::any_of(
-        sessions_, [](const auto& entry) { return entry.second.has_shortage(); }));
+    announcer_.set_shortage(shortage);
     announcer_.announce_epoch(epoch, mode_, changes);
     has_announced_ |= mode_ != Announcer::Mode::silent && !announcer_.is_idle();
     for (auto& [region, session] : sessions_) session.handle_epoch();

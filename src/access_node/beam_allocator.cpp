@@ -27,15 +27,21 @@ ClaimIndex BeamAllocator::add_claim(UserId user, const Claim& claim) {
 }
 
 void BeamAllocator::update_claim(ClaimIndex index, const Claim& claim) {
-  if (loan_ && loan_->lender_index == index) loan_.reset();
+  if (is_lender(index)) loan_.reset();
   if (claim == get_claim(index)) return;
   allocations_[index].announced_end = get_free_epoch(index);
   allocations_[index].retry_epoch = epoch_;
   balancer_.update_claim(index, claim);
 }
 
+void BeamAllocator::set_renewal(ClaimIndex index, std::uint8_t renewal_epochs) {
+  Claim claim = is_lender(index) ? loan_->original_claim : get_claim(index);
+  claim.renewal_epochs = renewal_epochs;
+  update_claim(index, claim);
+}
+
 void BeamAllocator::remove_claim(ClaimIndex index) {
-  if (loan_ && loan_->lender_index == index) loan_.reset();
+  if (is_lender(index)) loan_.reset();
   release_units(index, 0);
   balancer_.remove_claim(index);
 }

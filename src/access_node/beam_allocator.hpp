@@ -10,6 +10,8 @@
 
 namespace skylease::access_node {
 
+inline constexpr int large_floor_units = units_per_beam / 20;
+
 /// Gives the claims of one beam concrete units. It is the only writer of the beam: a unit is in the
 /// pool or in exactly one allocation, whatever the claims ask for.
 ///
@@ -22,6 +24,7 @@ class BeamAllocator {
   void begin_epoch(Epoch epoch);
   ClaimIndex add_claim(UserId user, const Claim& claim);
   void update_claim(ClaimIndex index, const Claim& claim);
+  void set_renewal(ClaimIndex index, std::uint8_t renewal_epochs);
   /// Can also follow `place_claims`, if the claim's units are not announced in this epoch.
   void remove_claim(ClaimIndex index);
   /// Returns the users whose ranges changed.
@@ -105,6 +108,7 @@ class BeamAllocator {
   void compact_for_starved_floors();
 
   // Loans, in beam_loans.cpp.
+  bool is_lender(ClaimIndex index) const { return loan_ && loan_->lender_index == index; }
   void update_loan();
   bool age_first_unit_waits();
   void start_loan(int unit_count);

@@ -7,7 +7,6 @@
 namespace skylease::access_node {
 namespace {
 
-constexpr int large_floor_units = units_per_beam / 20;
 constexpr int gapless_epochs = 2;
 /// Enough for a quarantine, and then for that of a cleared window.
 constexpr int max_starved_epochs = 7;

@@ -106,24 +106,33 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   }
 }
 
+/// Units that change users often must not wait in quarantine: those of large floors in a shortage,
+/// and the few that floors leave.
 std::uint8_t Placement::get_renewal_epochs(BeamIndex beam, int floor_units) const {
-  if (floor_units > 0) return tunables_.min_rate_grant_epochs;
-  return beams_[beam] && beams_[beam]->short_renewals ? 1 : tunables_.best_effort_grant_epochs;
+  const Scarcity scarcity = beams_[beam] ? beams_[beam]->scarcity : Scarcity{};
+  if (floor_units == 0) return scarcity.mostly_reserved ? 1 : tunables_.best_effort_grant_epochs;
+  return scarcity.shortage && floor_units >= large_floor_units ? 1
+                                                               : tunables_.min_rate_grant_epochs;
 }
 
-/// The few units that floors leave change users often, so they must not wait in quarantine.
 void Placement::update_renewals(BeamIndex beam) {
   BeamAllocator& allocator = beams_[beam]->allocator;
-  const bool short_renewals =
-      tunables_.best_effort_grant_epochs > 1 && allocator.is_mostly_reserved();
-  if (std::exchange(beams_[beam]->short_renewals, short_renewals) == short_renewals) return;
+  const Scarcity scarcity{
+      .mostly_reserved = tunables_.best_effort_grant_epochs > 1 && allocator.is_mostly_reserved(),
+      .shortage = shortage_};
+  if (std::exchange(beams_[beam]->scarcity, scarcity) == scarcity) return;
   for (auto& [user, link] : links_) {
     if (link.beam != beam || link.claim_index == no_claim) continue;
-    Claim claim = allocator.get_claim(link.claim_index);
-    if (claim.floor_units > 0) continue;
-    link.renewal_epochs = claim.renewal_epochs = get_renewal_epochs(beam, 0);
-    allocator.update_claim(link.claim_index, claim);
+    const auto renewal_epochs =
+        get_renewal_epochs(beam, allocator.get_claim(link.claim_index).floor_units);
+    if (std::exchange(link.renewal_epochs, renewal_epochs) == renewal_epochs) continue;
+    allocator.set_renewal(link.claim_index, renewal_epochs);
     changes_.push_back({user, link.region, link.region});
+    // A transition within the beam shares the claim, whose renewal determines the quarantine.
+    const auto transition = transitions_.find(user);
+    if (transition != transitions_.end() && transition->second.link.beam == beam) {
+      transition->second.link.renewal_epochs = renewal_epochs;
+    }
   }
 }
 

@@ -32,6 +32,9 @@ class Placement {
   std::vector<GrantChange> place_epoch(const std::vector<LinkUpdate>& updates,
                                        const PlanLevelGetter& get_plan_level);
 
+  /// In a shortage, the grants of large floors last one epoch.
+  void set_shortage(bool shortage) { shortage_ = shortage; }
+
   /// `user` has a link.
   Grant get_grant(UserId user) const;
   /// Returns every link as an addition, in ascending order of users.
@@ -69,12 +72,19 @@ class Placement {
     Epoch deadline = 0;
   };
 
+  struct Scarcity {
+    bool mostly_reserved = false;
+    bool shortage = false;
+
+    bool operator==(const Scarcity&) const = default;
+  };
+
   struct Beam {
     BeamAllocator allocator;
     RegionLoads loads;
     Epoch loads_expiry = 0;
     bool loads_changed = true;
-    bool short_renewals = false;  ///< Grants without a floor last one epoch.
+    Scarcity scarcity;  ///< What the renewals of the grants were chosen for.
   };
 
   BeamAllocator& modify_beam(BeamIndex beam);
@@ -90,6 +100,7 @@ class Placement {
 
   Tunables tunables_;
   Epoch epoch_ = 0;
+  bool shortage_ = false;
   std::array<std::unique_ptr<Beam>, beams_per_satellite> beams_;
   boost::unordered_flat_map<UserId, Link> links_;
   boost::unordered_flat_map<UserId, Transition> transitions_;

@@ -260,6 +260,32 @@ TEST_F(PlacementTest, RestoreWithoutRoomForItsFloorChangesModulationAtOnce) {
   EXPECT_EQ(get_grant(0).cqi, 6);
 }
 
+TEST_F(PlacementTest, LargeFloorLeavesNoQuarantineInAShortage) {
+  updates = {{0, make_share(9000, 9000)}, {1, make_share(499, 499)}};
+  run_epochs();
+  placement.set_shortage(true);
+  run_epochs(2);
+  EXPECT_EQ(get_grant(1).renewal_epochs, 3);
+  updates = {{0, std::nullopt}, {2, make_share(9000, 9000)}};
+  run_epochs();
+  EXPECT_EQ(get_units(2), 9000);
+  placement.set_shortage(false);
+  run_epochs();
+  EXPECT_EQ(get_grant(2).renewal_epochs, 3);
+}
+
+TEST_F(PlacementTest, ShortageDuringATransitionShortensTheNewGrant) {
+  updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}};
+  run_epochs();
+  updates = {{0, make_share(900, 900)}, {1, std::nullopt}};
+  updates[0]->cqi = 6;
+  run_epochs();
+  placement.set_shortage(true);
+  run_epochs(2);
+  EXPECT_EQ(get_grant(0).cqi, 6);
+  EXPECT_EQ(get_grant(0).renewal_epochs, 1);
+}
+
 TEST(PlacementRenewalTest, BestEffortGrantsLastOneEpochWhileFloorsHoldMostOfTheBeam) {
   PlacementHarness harness({.best_effort_grant_epochs = 3});
   harness.updates[0] = make_share(0, 100);
@@ -363,6 +389,7 @@ TEST(PlacementPropertyTest, NeverOverlapsAndServesAllFloorsThatFit) {
         if (share) shares[user] = *share;
       }
       if (random.draw_bernoulli(0.1)) harness.plan_level = units_per_beam >> random.draw_index(15);
+      harness.placement.set_shortage(round % 11 < static_cast<int>(seed % 8));
       harness.run_epochs();
       if (round % 40 != 0) continue;
       harness.run_epochs(20);
