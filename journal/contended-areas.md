@@ -76,3 +76,16 @@ Contended areas cost more than before. Half a million requests take 0.1 s in one
 of 0.4 s within 250 km, and 4.3 s instead of about 1.2 s within 800 km, where 133,000 minimums are admitted.
 `capacity` for `towns` in `zanthe.toml` fills dozens of areas in one forecast. It finds room for 865,761 minimums instead of
 576,195, in 57 core-seconds instead of 11. Leaving distant samples out of a survey's loops did not shorten that.
+
+## Scans and the time to answer
+
+The quick mode of `make bench` found that scans could block a region. With 200,000 users under 120 satellites
+(`scale_scenario.py 0.1`), about ten areas are contended, and 29,203 requests waited over 5 s. Single real runs, seed 11:
+
+| Change | Longest answer | Users refused with `no_capacity` |
+|---|---|---|
+| At most 81 clusters and 101 samples per scan; scans may block for 0.8 s and a quarter of the time | 1.25 s | 845 at 40 s |
+| 1 s and half of the time; twice the growth before a new scan (kept) | 1.44 s | 162 at 45 s |
+
+The simulator, in which computing takes no time, refused 2. So under such a sky a burst still causes refusals of minimums that
+would fit. Admitting them unscanned was rejected, because an admission cannot be taken back and a refusal can.

@@ -30,6 +30,9 @@ constexpr std::size_t max_work_per_epoch = 8000;
 /// Applies while minimums are refused: rebuilds also rebalance the ledgers, which frees capacity.
 constexpr std::size_t max_work_per_overloaded_epoch = 32'000;
 constexpr std::size_t max_request_work = 50'000;
+/// Scans delay all requests of the region. They may do so for this long at once, and for half
+/// of the time in the long run. Beyond that, minimums that need a scan are refused.
+constexpr Epoch max_scan_delay_epochs = 10;
 
 }  // namespace
 
@@ -49,6 +52,7 @@ class CapacityForecast::Implementation {
                                                        bool keeps_admitted_load) {
     if (!advance_window(epoch)) return std::nullopt;
     request_work_ = 0;
+    is_scan_blocking_ = false;
     const std::uint32_t index = find_account(load.tile);
     TileAccount& account = accounts_[index];
     const bool fits_cell = update_demand(account, load, 1);
@@ -235,6 +239,7 @@ class CapacityForecast::Implementation {
     do {
       if (request_work_ >= max_request_work) return false;
       surveyor_.survey_tile(account, epoch_);
+      if (constraint == Constraint::minimums) freeze_unscanned_quota(account);
       if (account.get_required(constraint, load) > quota.limit) {
         if (constraint == Constraint::minimums &&
             quota.limit < account.outlook.surviving_capacity) {
@@ -248,11 +253,20 @@ class CapacityForecast::Implementation {
     return true;
   }
 
+  /// Keeps the quota of a surveyed tile from growing if that needs a scan and none may run.
+  void freeze_unscanned_quota(TileAccount& account) {
+    if (scan_delay_epochs_ < max_scan_delay_epochs || !local_sampler_.needs_samples(account))
+      return;
+    Quota& quota = account.quotas[to_index(Constraint::minimums)];
+    quota.limit = std::min(quota.limit, quota.reserved);
+  }
+
   /// Works on the local samples that a surveyed tile lacks. Returns false if it lacks none.
   bool sample_contended_instants(const TileAccount& account) {
     if (has_dense_sky_ || !local_sampler_.needs_samples(account)) return false;
     request_work_ +=
         local_sampler_.continue_sampling(account, epoch_, max_request_work - request_work_);
+    is_scan_blocking_ = true;
     handle_sample_change();
     return true;
   }
@@ -296,6 +310,11 @@ class CapacityForecast::Implementation {
   /// Returns false while the window is incomplete.
   bool advance_window(Epoch epoch) {
     if (epoch <= epoch_ && is_window_complete_) return true;
+    if (is_window_complete_) {
+      const Epoch change =
+          std::exchange(is_scan_blocking_, false) ? epoch - epoch_ : epoch_ - epoch;
+      scan_delay_epochs_ = std::clamp<Epoch>(scan_delay_epochs_ + change, 0, max_scan_delay_epochs);
+    }
     epoch_ = std::max(epoch_, epoch);
     const auto change = window_.advance_to(epoch_);
     is_window_complete_ = change != forecast::ForecastWindow::Change::restarting;
@@ -361,6 +380,8 @@ class CapacityForecast::Implementation {
   std::size_t remaining_rebuild_count_ = 0;
   Epoch next_cycle_epoch_ = std::numeric_limits<Epoch>::min();
   Epoch overload_end_epoch_ = std::numeric_limits<Epoch>::min();
+  Epoch scan_delay_epochs_ = 0;
+  bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
   bool needs_rebuild_ = false;
   bool is_window_complete_ = false;
   std::size_t request_work_ = 0;  ///< In the current call of `try_evaluate_request`.

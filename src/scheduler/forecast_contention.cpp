@@ -9,6 +9,7 @@ constexpr double max_mean_displacement_km = 0.5;
 /// few satellites capacity varies most, and a scan can afford the most detail.
 constexpr std::size_t max_cluster_link_count = 400;
 constexpr std::size_t max_sample_link_count = 500;
+constexpr int min_budgeted_satellite_count = 5;
 constexpr std::size_t samples_per_cluster = 8;
 
 /// Beams extend 3.1 s beyond their cells, so a shortage that starts or ends at the edge of a beam
@@ -44,7 +45,8 @@ ContentionScan::ContentionScan(const Network& network, const ForecastWindow& win
     : network_(network), window_(window), centre_(centre), start_epoch_(epoch) {
   const std::vector<Period> periods = window.find_passes(centre, epoch).periods;
   const std::size_t median_satellite_count =
-      periods.empty() ? 1 : periods[periods.size() / 2].satellite_count;
+      std::max(min_budgeted_satellite_count,
+               periods.empty() ? 0 : periods[periods.size() / 2].satellite_count);
   clusters_ = make_clusters(accounts, centre, 1 + max_cluster_link_count / median_satellite_count);
   max_sample_count_ = std::min(samples_per_cluster * clusters_.size(),
                                1 + max_sample_link_count / median_satellite_count);

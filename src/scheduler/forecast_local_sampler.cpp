@@ -7,7 +7,7 @@ namespace {
 
 constexpr double tolerated_growth_factor = 1.5;
 /// Excess load outdates an area once it is above this fraction and the sampling margin.
-constexpr double max_excess_per_spare_capacity = 0.25;
+constexpr double max_excess_per_spare_capacity = 0.5;
 
 }  // namespace
 

@@ -128,8 +128,9 @@ Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor
       frames.push_back(*frame);
     }
   }
+  const std::size_t satellite_count = frames.size();
   return {.epoch = epoch,
-          .satellite_count = frames.size(),
+          .satellite_count = satellite_count,
           .anchor = anchor,
           .local_frames = std::move(frames)};
 }

@@ -76,6 +76,26 @@ TEST(CapacityForecast, BestEffortYieldsToMinimumsButNotTheReverse) {
       testing::AllOf(testing::Gt(best_effort_count / 20), testing::Lt(best_effort_count / 3)));
 }
 
+TEST(CapacityForecast, ScansDelayABurstOnlyBriefly) {
+  Fixture fixture({.shell = {.satellite_count = 120, .plane_count = 12}, .towns = {city}});
+  const std::vector<TileId> tiles = find_tiles_within(to_position(city), 1500);
+  // The leader has time for this many calls that return no verdict in each epoch.
+  constexpr int undecided_calls_per_epoch = 4;
+  Random random(1);
+  int undecided_count = 0;
+  int admitted_count = 0;
+  for (int user = 0; user < 5000; ++user) {
+    const AdmissionLoad load{tiles[random.draw_index(tiles.size())], {1'000'000}};
+    std::optional<AdmissionVerdict> verdict;
+    while (!(verdict = fixture.forecast.try_admit_request(
+                 load, undecided_count / undecided_calls_per_epoch))) {
+      ASSERT_LT(++undecided_count / undecided_calls_per_epoch, get_epoch(2s));
+    }
+    admitted_count += verdict->admitted;
+  }
+  EXPECT_GT(admitted_count, 200);
+}
+
 TEST(CapacityForecast, NeighbourGetsCapacityOnlyAfterItIsReleased) {
   Fixture fixture;
   const AdmissionLoad load = make_load({1'000'000});
