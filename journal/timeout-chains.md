@@ -39,12 +39,13 @@ Each row disables one change in the final code. Cells are failures in 40 values 
 Two changes gain nothing in these scenarios, whose faults have fixed times. The early pre-vote moved the median
 election from 481 to 428 ms over 20,000 kills. Its cost is that a leader is now replaced after 290 ms of silence
 at any delay, where it had 250 ms plus a round trip. Alternating nodes removed the 300 ms report timeout from traces,
-but has no measured rate. Two more were measured by themselves:
+but has no measured rate. Three more were measured by themselves:
 
 | Change | Scenario | Failures in 40 |
 |---|---|---|
 | A further loss resets the avoided nodes | `returned_node_replaces_the_third_lost_link` at 85% | 29, then 0 |
 | A kept link that was reported as lost is no service | `kept_link_hides_a_dead_replacement` | 10 at 100%, then 0 at 70% |
+| Plans of a small, urgent pass take two gateways | Seed 2,118,110, minimized, at 85% | 26, then 15 |
 
 These were not: a restarted replica yields to a voting majority; all members together confirm a round; an access
 node announces a cut that reordering hid; old requests are repeated every 320 ms.

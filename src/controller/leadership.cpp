@@ -15,6 +15,8 @@ constexpr std::size_t entries_per_deadline_check = 1024;
 constexpr Duration admission_slice_duration = 4ms;
 /// Twice what one core needs, because a repeated request costs more than a late repeat.
 constexpr Duration time_per_queued_user = 8us;
+/// The plans of a small, urgent pass take two paths, so that a failed gateway costs no timeout.
+constexpr std::size_t max_duplicated_user_count = 256;
 constexpr Duration stall_threshold = 150ms;
 
 }  // namespace
@@ -190,6 +192,7 @@ void Leadership::run_pass(bool periodic) {
     if (periodic) sessions_.send_plans(pass_, plan_epoch, periodic);
     return;
   }
+  const bool has_urgent_users = planner_.get_urgent_user_count() > 0;
   // Removals since the last pass go into plans of their own, so no plan names a user twice.
   sessions_.enqueue_changes(pass_, plan_epoch);
   const Time deadline = environment_.get_time() + schedule_.get_budget(periodic, clock_.get_time());
@@ -200,6 +203,9 @@ void Leadership::run_pass(bool periodic) {
   pass_ = result.pass;
   record_.changed_count += result.planned_count;
   environment_.counters.planned_users += result.planned_count;
+  if (has_urgent_users && result.planned_count <= max_duplicated_user_count) {
+    sessions_.duplicate_next_plans();
+  }
   sessions_.send_plans(pass_, plan_epoch, periodic);
   for (const scheduler::UserEvent& event : result.events) admissions_.handle_planner_event(event);
 }

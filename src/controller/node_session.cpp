@@ -203,6 +203,10 @@ void NodeSession::enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch) 
   if (!planner_.get_node(node_).get_changes().empty()) enqueue_plans({}, pass, plan_epoch);
 }
 
+void NodeSession::duplicate_next_plan() {
+  state_.duplicates_next_segment = !planner_.get_node(node_).get_changes().empty();
+}
+
 void NodeSession::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic) {
   scheduler::NodeLoad& load = planner_.get_node(node_);
   const bool has_changes = !load.get_changes().empty();
@@ -274,8 +278,8 @@ void NodeSession::send_segments(bool acknowledge) {
   const bool path_in_doubt = state_.connected && !is_responsive(environment_.get_input_time());
   segment.set_reply_overdue(path_in_doubt);
   segment.set_shortage(planner_.has_own_shortage(node_));
-  for (bool uses_two_paths = path_in_doubt; next;
-       next = state_.stream.poll_segment(environment_.get_time())) {
+  bool uses_two_paths = std::exchange(state_.duplicates_next_segment, false) || path_in_doubt;
+  for (; next; next = state_.stream.poll_segment(environment_.get_time())) {
     *segment.mutable_segment() = std::move(*next);
     if (uses_two_paths) {
       send_on_two_paths(message);

@@ -30,6 +30,8 @@ class NodeSession {
   void enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch);
   /// Sends what the stream holds. `periodic`, once per epoch, adds renewals and acknowledgements.
   void send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic);
+  /// Sends the next segment through two gateways if the planner has changes for this access node.
+  void duplicate_next_plan();
   void send_message(const wire::Message& message) const;
 
   bool is_responsive(Time now) const;
@@ -55,6 +57,7 @@ class NodeSession {
     std::vector<UserLease> reported_leases;
     bool leases_complete = false;
     bool connected = false;
+    bool duplicates_next_segment = false;
     bool provisional = false;  ///< The access node has only had fences of a candidate.
     std::vector<ForeignLoad> foreign_loads;
     std::uint64_t digest = 0;

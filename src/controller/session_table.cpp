@@ -78,6 +78,10 @@ void SessionTable::enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch)
   for (auto& [node, entry] : sessions_) entry.session.enqueue_changes(pass, plan_epoch);
 }
 
+void SessionTable::duplicate_next_plans() {
+  for (auto& [node, entry] : sessions_) entry.session.duplicate_next_plan();
+}
+
 void SessionTable::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic) {
   for (auto& [node, entry] : sessions_) entry.session.send_plans(pass, plan_epoch, periodic);
 }

@@ -21,6 +21,7 @@ class SessionTable {
   /// Applies timeouts. Until `connect_deadline`, it also gives read-back leases to the planner.
   void update_sessions(Time connect_deadline);
   void enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch);
+  void duplicate_next_plans();
   void send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic);
 
   /// A follower has heard that an access node lacks a leader. Hands over to it if that would help.
