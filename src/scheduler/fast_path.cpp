@@ -8,6 +8,7 @@ constexpr int max_standby_attempt_count = 8;
 /// A setting satellite is replaced by the longest view of this many draws. See
 /// journal/association.md.
 constexpr int replacement_draw_count = 8;
+/// A setting time is an estimate, so a nearer one is looked up again.
 constexpr int min_trusted_visible_epochs = 100;
 /// Up to this share, moving whole users balances beams as well as splitting their traffic does.
 constexpr float max_unsplit_share_units = units_per_beam / 50.0F;
@@ -19,7 +20,7 @@ struct LinkOption {
   Cqi cqi;
   int valid_epochs;
   int visible_epochs;
-  PlannedLink* link;
+  PlannedLink* link;  ///< Null for a new link.
 };
 
 bool is_ordinary(const UserState& user) {
@@ -29,7 +30,8 @@ bool is_ordinary(const UserState& user) {
 }
 
 /// True if a user on a full beam neither has to take turns nor gains from a split.
-bool is_ordinary_share(float share_units, std::int64_t demand_units) {
+bool needs_one_beam(const WaterLevel& water, std::int64_t demand_units) {
+  const float share_units = water.get_newcomer_share();
   return share_units >= 1 && (share_units <= max_unsplit_share_units ||
                               share_units >= static_cast<float>(demand_units));
 }
@@ -42,6 +44,7 @@ bool fits_idle_units(const WaterLevel& water, const Lease& lease, std::int64_t c
 
 }  // namespace
 
+/// The links that one user would get. Only `commit_links` changes a lease.
 class FastPath::Attempt {
  public:
   Attempt(const FastPath& path, UserState& user, Epoch epoch)
@@ -61,8 +64,7 @@ class FastPath::Attempt {
   }
 
   bool draw_standbys() {
-    // First links and replacements after a failure are drawn by many users at once, and must
-    // spread.
+    // First links and those after a failure are drawn by many users at once, so they must spread.
     const bool follows_setting = std::ssize(user_.links) >= user_.get_required_link_count() &&
                                  epoch_ >= user_.avoid_until_epoch;
     for (int count = 0; option_count_ < user_.get_required_link_count(); ++count) {
@@ -84,7 +86,7 @@ class FastPath::Attempt {
     const WaterLevel& water = get_water(*serving_);
     const std::int64_t demand_units = get_demand_units(serving_->cqi);
     return fits_idle_units(water, serving_->link->lease, demand_units) ||
-           (!may_move && is_ordinary_share(water.get_newcomer_share(), demand_units));
+           (!may_move && needs_one_beam(water, demand_units));
   }
 
   LeaseValidity commit_links(PassNumber pass) {
@@ -199,10 +201,11 @@ class FastPath::Attempt {
       if (!serving_) serving_ = &choose_option_slot();
       *serving_ = make_option(*best);
     }
+    if (!serving_ || !needs_one_beam(get_water(*serving_), get_demand_units(serving_->cqi))) {
+      return false;
+    }
     user_.last_search_epoch = epoch_;
-    if (!serving_) return false;
-    return is_ordinary_share(get_water(*serving_).get_newcomer_share(),
-                             get_demand_units(serving_->cqi));
+    return true;
   }
 
   const Candidate* find_new_link(float min_score) const {
@@ -273,8 +276,9 @@ class FastPath::Attempt {
 
 bool FastPath::try_stop_traffic(UserState& user, Epoch epoch) {
   validity_ = {.visible_epochs = static_cast<std::int32_t>(user.first_set_epoch - epoch)};
-  if (!user.only_demand_changed || validity_.visible_epochs < min_trusted_visible_epochs)
+  if (!user.only_demand_changed || validity_.visible_epochs < min_trusted_visible_epochs) {
     return false;
+  }
   const Lease standby{.restorable = tunables_.restore_leases};
   for (PlannedLink& link : user.links) {
     if (link.lease.cap_units == 0) continue;
@@ -300,8 +304,7 @@ bool FastPath::try_change_cap(UserState& user, Epoch epoch) {
   }
   const WaterLevel& water = node.get_beam(link.lease.beam).water;
   const std::int64_t demand_units = get_required_units(user.get_offered_rate_bps(), link.lease.cqi);
-  if (!fits_idle_units(water, link.lease, demand_units) &&
-      !is_ordinary_share(water.get_newcomer_share(), demand_units)) {
+  if (!fits_idle_units(water, link.lease, demand_units) && !needs_one_beam(water, demand_units)) {
     return false;
   }
   const Lease before = link.lease;

@@ -50,8 +50,8 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
   users_.reserve(expected_count);
   for (const TileSubscribers& entry : network.subscribers) {
     if (network.get_tile_region(entry.tile) != region) continue;
-    tiles_.emplace(entry.tile, std::make_unique<TileTable>(entry.tile)).first->second->population =
-        1;
+    const auto& table = tiles_[entry.tile] = std::make_unique<TileTable>(entry.tile);
+    table->population = 1;
   }
   // Computing every view of a wide region would block a new leader for longer than an election.
   // A sample finds nearly all access nodes, and the first sweep finds the others.

@@ -3,12 +3,14 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "radio/link_budget.hpp"
 #include "scheduler/minimum_split.hpp"
 #include "support/planner_driver.hpp"
 #include "support/test_network.hpp"
+#include "topology/beams.hpp"
 
 namespace skylease::scheduler {
 namespace {
@@ -66,16 +68,36 @@ class PlannerTest : public testing::TestWithParam<std::string> {
     return nodes;
   }
 
-  /// Returns the rate of the user's floors on beams that cover it when the last plan takes effect.
-  std::uint64_t get_floor_rate_bps(std::uint32_t user) {
-    std::uint64_t rate_bps = 0;
+  /// Visits the leases on beams that cover the user when the last plan takes effect.
+  template <typename Visitor>
+  void visit_covering_leases(UserId user, Visitor visit) {
     for (const BeamPass& pass : coverage.get_view(make_report(0).tile, epoch).passes) {
-      const auto found = leases[pass.access_node].find(to_id<UserId>(user));
+      const auto found = leases[pass.access_node].find(user);
       if (found != leases[pass.access_node].end() && found->second.beam == pass.beam &&
           pass.start_epoch <= epoch + 2 && epoch + 2 < pass.end_epoch) {
-        rate_bps += found->second.floor_units * get_unit_rate_bps(found->second.cqi);
+        visit(found->second, pass);
       }
     }
+  }
+
+  std::uint64_t get_floor_rate_bps(std::uint32_t user) {
+    std::uint64_t rate_bps = 0;
+    visit_covering_leases(to_id<UserId>(user), [&](const Lease& lease, const BeamPass&) {
+      rate_bps += lease.floor_units * get_unit_rate_bps(lease.cqi);
+    });
+    return rate_bps;
+  }
+
+  /// Returns the rate of the user's caps that the channel supports when the last plan takes effect.
+  std::uint64_t get_cap_rate_bps(const TerminalReport& report) {
+    std::uint64_t rate_bps = 0;
+    visit_covering_leases(report.user, [&](const Lease& lease, const BeamPass& pass) {
+      const auto frame =
+          compute_satellite_frame(network, pass.access_node, get_epoch_start(epoch + 2));
+      const double snr_db = get_clear_sky_snr_db(*frame, get_tile_centre(report.tile), pass.beam);
+      if (lease.cqi > get_cqi(snr_db - report.satellite_loss_db)) return;
+      rate_bps += lease.cap_units * get_unit_rate_bps(lease.cqi);
+    });
     return rate_bps;
   }
 
@@ -289,6 +311,77 @@ TEST_P(PlannerTest, IgnoresAReportThatALaterOneOvertook) {
   planner->apply_report(make_report(0, 500), 3, {});
   planner->apply_report(make_report(0, 0), 2, {});
   EXPECT_EQ(planner->find_user(UserId{0})->demand_bps, 500);
+}
+
+TEST_P(PlannerTest, FollowsDemandThroughFadesLostLinksAndSettings) {
+  constexpr std::uint32_t user_count = 12;
+  std::vector<TerminalReport> reports;
+  for (std::uint32_t user = 0; user < user_count; ++user) {
+    const ServiceTerms terms{user % 4 == 0 ? 256'000U : 0, static_cast<std::uint8_t>(1 + user % 3)};
+    planner->add_user(reports.emplace_back(make_report(user)), 1, {}, terms, UserPhase::admitted);
+  }
+  run_epoch();
+  for (Random random(1); epoch < 5000;) {
+    const auto changed_user = static_cast<std::uint32_t>(random.draw_index(user_count));
+    TerminalReport& changed = reports[changed_user];
+    changed.demand_bps = random.draw_index(3) * 1'000'000;
+    if (random.draw_bernoulli(0.1)) changed.satellite_loss_db = random.draw_index(6);
+    changed.lost_nodes.clear();
+    if (random.draw_bernoulli(0.005)) changed.lost_nodes = {*find_nodes(changed_user).begin()};
+    planner->apply_report(changed, epoch + 1, {});
+    run_epoch();
+    for (const AccessNodeId node : changed.lost_nodes) {
+      ASSERT_FALSE(find_nodes(changed_user).contains(node));
+    }
+    for (const TerminalReport& report : reports) {
+      const UserState& user = *planner->find_user(report.user);
+      const std::uint64_t cap_rate_bps = get_cap_rate_bps(report);
+      ASSERT_GE(cap_rate_bps, user.get_offered_rate_bps()) << "epoch " << epoch;
+      ASSERT_EQ(cap_rate_bps > 0, user.get_offered_rate_bps() > 0) << "epoch " << epoch;
+      ASSERT_GE(user.links.size(), user.get_required_link_count());
+      const std::vector<BeamPass>& passes = coverage.get_view(user.tile, epoch).passes;
+      for (const PlannedLink& link : user.links) {
+        const auto pass = std::ranges::find(passes, link.node, &BeamPass::access_node);
+        ASSERT_TRUE(pass != passes.end() && pass->set_epoch > epoch + 2) << "epoch " << epoch;
+      }
+    }
+  }
+}
+
+TEST_P(PlannerTest, PlansAFadeThatAChangeOfDemandFollowsInTheSameEpoch) {
+  add_user(0, 256'000);
+  run_epoch();
+  TerminalReport report = make_report(0);
+  report.satellite_loss_db = 6;
+  planner->apply_report(report, 2, {});
+  report.demand_bps = 1'000'000;
+  planner->apply_report(report, 3, {});
+  run_epoch();
+  EXPECT_GE(get_cap_rate_bps(report), report.demand_bps);
+}
+
+TEST_P(PlannerTest, SpreadsFirstStandbysAndReplacesThemByLongPasses) {
+  constexpr int user_count = 500;
+  for (int user = 0; user < user_count; ++user) add_user(user, 0);
+  run_epoch();
+  for (const auto& [node, stored] : leases) EXPECT_LT(stored.size(), user_count / 2);
+
+  std::vector<Epoch> remaining_epochs;
+  while (epoch < 6000) {
+    planner->begin_epoch(++epoch);
+    connect_needed_nodes(*planner, network, [](AccessNodeId) { return std::span<UserLease>(); });
+    const PassNumber pass = planner->run_pass([] { return false; }).pass;
+    deliver_changes(*planner, network, pass, [&](AccessNodeId node, const LeaseChange& change) {
+      if (change.before) return;
+      const std::vector<BeamPass>& passes = coverage.get_view(make_report(0).tile, epoch).passes;
+      remaining_epochs.push_back(
+          std::ranges::find(passes, node, &BeamPass::access_node)->set_epoch - epoch);
+    });
+  }
+  ASSERT_GE(remaining_epochs.size(), 2 * user_count);
+  EXPECT_GT(
+      std::reduce(remaining_epochs.begin(), remaining_epochs.end(), 0.0) / remaining_epochs.size(),
+      0.8 * std::ranges::max(remaining_epochs));
 }
 
 INSTANTIATE_TEST_SUITE_P(Policies, PlannerTest, testing::ValuesIn(get_policy_names()));

@@ -35,6 +35,18 @@ TEST(WaterLevel, FallsBelowOneWhenLeasesOutnumberUnits) {
   EXPECT_FLOAT_EQ(water.get_level(), 0.5);
 }
 
+TEST(WaterLevel, GivesANewcomerTheIdleUnitsAndPartOfALargerLease) {
+  WaterLevel water;
+  for (int index = 0; index < 40; ++index) water.add_lease(10, 100);
+  EXPECT_EQ(water.get_idle_units(), 6000);
+  EXPECT_FLOAT_EQ(water.get_newcomer_share(), 6000);
+  water.add_lease(0, 4500);
+  EXPECT_EQ(water.get_idle_units(), 1500);
+  EXPECT_NEAR(water.get_newcomer_share(), 3000, 1);
+  water.remove_lease(0, 4500);
+  EXPECT_FLOAT_EQ(water.get_newcomer_share(), 6000);
+}
+
 TEST(WaterLevel, FillsTheBeamAfterRandomChanges) {
   Random random(3);
   WaterLevel water;
