@@ -122,9 +122,4 @@ terminals reduced its failures from 11 to 2 of 20 values of `run.seed`.
 
 [timeout-chains.md](timeout-chains.md) has the later changes, with which all of these pass.
 
-## What still fails
-
-These are violations. The checker was not changed for them, because a faster system could pass most.
-`tests/fault_search/known_failures/` has a scenario of each kind; [simulator.md](../docs/simulator.md) lists them.
-
 [shortages.md](shortages.md) has the fixes for full beams, and what they leave.

@@ -23,7 +23,8 @@ Intervals cannot see an error below the one-way delay, so the midpoint of many s
 | Time until the node serves, median / max | 897 / 945 ms | 897 / 946 ms |
 | Clock error at that time, median / max | 0.5 / 3.8 ms | 1.4 / 9.4 ms |
 
-The error bound of 250 ms is far above those errors. It costs 500 ms of the start-up silence, and
+The error bound of 250 ms is far above those errors. It cost 500 ms of the start-up silence
+(now 250 ms and the measured lag; see [shortages.md](shortages.md#the-start-up-silence)), and
 lets a node synchronize over round trips of up to 500 ms.
 
 ## A silent node withholds its fence reply

@@ -9,7 +9,7 @@ convergence between regions, the earlier diagnosis, was a minor cause.
 
 The search finds about one such seed in 10,000. Each fix was therefore measured on 41 minimised failures,
 each with its own `run.seed` and with 1 to 15. The fixes were designed on these scenarios, so the rates
-overstate the gain on fresh seeds. [simulator.md](../docs/simulator.md#known-failures) has the search's result.
+overstate the gain on fresh seeds. [simulator.md](../docs/simulator.md#results) has the search's result.
 
 | Change, cumulative | Failed of 656 |
 |---|---|
@@ -66,14 +66,76 @@ have 40 Mbit/s minimums and at least 7 dB of rain. None of the differences is si
 A first version took every link that the terminal did not hold for unused. A terminal with one slot does
 not adopt a link before it has units, so new floors were removed before their first grant.
 
+## Leaks and missing grants
+
+The search then still failed about 2 of 10,000 seeds. Two sets of scenarios made such failures more frequent:
+
+- *Hard scenarios:* the 4,500 of seeds 1,000,000 to 1,019,999 that have 40 Mbit/s minimums, with 6 to 12 dB of rain
+  added where that population had no fade, and in half of them one more kill of its busiest node.
+- *Near misses:* the 174 of those in which a minimum waited over 1 s beside spare capacity.
+
+The following fixes were made in batches, so each is attributed to a scenario and has no rate of its own.
+
+| Scenario | Cause | Fix |
+|---|---|---|
+| `admission_displaces_a_shared_copy` | The node of a new floor died before its first map, so nobody reported it, and a copy alone carried the minimum | A committed reservation is unconfirmed again, and an unconfirmed floor is reviewed after 4 epochs |
+| `old_region_evicts_a_transferred_floor`, `kept_floors_exceed_the_link_limit` | The old region held a floor for 3 s after a transfer. Its links evicted or hid those of the new region | 0.5 s in a shortage; the terminal prefers its own region's links, and names the others as unused |
+| `floors_fill_the_only_beam` | Floors added up to 10,000 units | The largest floor lends first units. Keeping a unit free instead would suspend a minimum that fits, which is also a violation |
+| `rounded_loss_hides_the_last_satellite` | Only `underserved` reports had the exact loss | So do reports with a lost node |
+| Seed 3,000,603 | Small floors that were moved for a large one returned to the ranges that it awaited | Those ranges are reserved |
+| `new_leader_inherits_an_unmet_floor` | Leases that are read back do not say whether they fit, and timeouts under the old leader delayed the report by 0.8 s | The reply to a session's first plan names all unmet floors; a new term ends the backoff |
+| A hard scenario | A user up to 20 m outside a cell kept its floor there for as long as it reported through another node | Feedback on the unused link removes the cell from its candidates |
+
+`user_is_unserved_at_the_end_of_an_overload` was a suspension beside spare capacity in the last 1.2 s, while two
+neighbours were transferred. It passes 301 of 301 values of `run.seed`; which fix ended it was not isolated.
+
+## The start-up silence
+
+The remaining failures are chains. Units are spare for 0.3 to 0.8 s after rain begins or a node fails, until their
+new floors are placed. Then a restarted node counts as capacity, although it is silent. A user that gets
+none of these units waits beside spare capacity throughout. Each change alone, on the near misses with 4 seeds each:
+
+| Change | 1.6 s or more, of 696 | Over 2 s | Kept |
+|---|---|---|---|
+| None | 69 | 15 | |
+| No margin for a suspended user; a shortage outlasts a restart | 65 | 10 | yes |
+| A margin or dedicated copy needs room for three equal floors | 60 | 9 | for margins |
+| Suspended users are planned every epoch | 68 | 16 | no |
+| Suspended users are planned in order of their loss | 73 | 11 | no |
+| A changed loss is planned at once | 69 | 10 | no |
+| No minimum leaves a full beam by choice | 62 | 12 | no; the rule ends waits that last as long as the rain |
+| Minimums leave beams that are over half reserved | 75 | 17 | no |
+| Floors are kept despite a shortfall | 68 | 14 | no |
+| Unused leases are withheld after 2 epochs, not 4 | 71 | 14 | no |
+| The silence uses the clock's measured lag | 35 | 6 | yes |
+
+Only the last difference is significant. The silence allowed for the previous incarnation to be 250 ms ahead and for
+this one to be 250 ms behind. The first is unknown, but round trips bound the second. `RestartTest` required a first
+map at least 800 ms after the restart, which was the old constant. It now requires the property itself: the first
+announced epoch follows every grant of an incarnation that was 250 ms ahead. A new test restarts with lags from
+0 to 300 ms, and another compares the bound with the true lag. The silence after a clock step, and its test, are as long as before.
+
+## Races between regions
+
+Regions plan the same free units at once. A split with one unmet part is withdrawn, and its other parts go into
+quarantine. With the shorter silence, on the near misses with 3 seeds each:
+
+| Change | 1.6 s or more, of 522 | 1.8 s or more | Kept |
+|---|---|---|---|
+| None | 22 | 8 | |
+| A: a suspended user keeps no floor during a handover; a minimum leaves a full beam only after 1 s | 20 | 8 | no |
+| A, and only suspended users split in a shortage | 21 | 6 | no |
+| A, and regions split in alternating pairs of epochs | 21 | 6 | no |
+| A, and floors of 500 units or more always renew for one epoch | 11 | 1 | no |
+| They renew for one epoch on a node with a shortage or an unmet floor | 11 | 1 | for shortages |
+
+The cost is a gap for each late map, for those minimums and only during a shortage.
+
 ## What remains
 
-- Floors can add up to exactly one beam. Best-effort users then get no turn, and the only remedy is to
-  suspend a minimum that fits.
-- The checker counts a restarted node as capacity during its start-up silence of about 1 s. A user that
-  first loses the race for the other beams misses the limit by 0.1 to 0.3 s.
-- For 3 s after a transfer the old region still plans the user. If it has suspended the minimum, its new
-  best-effort links can evict the new region's floor at the terminal (seed 14835).
-- A shared copy has no floor, even while it alone carries a minimum whose node died unnoticed. The scenario of
-  seed 50693 fails with 3 of 101 seeds before these changes and 4 after.
+- A chain has no upper bound. With rain and two or three nodes that return in turn, some hard scenarios still exceed
+  the limit with about 1 in 10 values of `run.seed`. One arbiter for all regions of a beam would remove the races.
+- A shared copy has no floor, even while it alone carries a minimum whose node died unnoticed.
+- A floor lends units only for a link that never had one. A user whose only beams stay exactly full, and
+  which then loses a standby, gets no grant.
 - A minimum that returns from a tunnel does not preempt the one that got its units.

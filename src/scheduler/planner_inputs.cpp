@@ -247,12 +247,11 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
   if (!found) return;
   UserState& user = users_[*found];
   PlannedLink* unused_link = find_link(user.links, node);
+  if (!unused_link || !unused_link->carries_traffic() || user.phase != UserPhase::admitted) return;
   const auto report_age_epochs = static_cast<std::uint16_t>(epoch_ - user.report_epoch);
-  if (!unused_link || !unused_link->carries_traffic() || user.phase != UserPhase::admitted ||
-      report_age_epochs < feedback_delay_epochs) {
-    return;
-  }
-  unused_link->unused = true;
+  const bool has_recent_report = report_age_epochs < feedback_delay_epochs;
+  unused_link->unused = !has_recent_report || user.shortfall;
+  if (has_recent_report) return;
   user.silent = std::ranges::all_of(
       user.links, [](const PlannedLink& link) { return link.unused || !link.carries_traffic(); });
   if (user.silent) queue_user(*found, Priority::lost_minimum);
