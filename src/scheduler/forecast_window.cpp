@@ -36,9 +36,23 @@ void append_link(AccessNodeId satellite, const SatelliteFrame& frame, const Vec3
   }
 }
 
+/// Excludes most satellites without computing their frames. Between three equidistant values, a
+/// parabola exceeds the largest by at most an eighth of its curvature.
+bool may_cover(AccessNodeId satellite, const std::array<const Sample*, 3>& arc,
+               const Vec3& centre) {
+  const auto get_clearance = [&](std::size_t index) {
+    return arc[index]->constellation->get_cap_clearance(satellite, centre);
+  };
+  const double first = get_clearance(0);
+  const double middle = get_clearance(1);
+  const double last = get_clearance(2);
+  return std::max({first, middle, last}) + std::max(0.0, 2 * middle - first - last) / 8 >= 0;
+}
+
 /// Returns the part of an arc in which the parabola through the three clearances is positive.
 std::optional<Pass> find_pass(AccessNodeId satellite, const std::array<const Sample*, 3>& arc,
                               const Vec3& centre) {
+  if (!may_cover(satellite, arc, centre)) return std::nullopt;
   std::array<double, 3> clearances{};
   for (std::size_t index = 0; index < arc.size(); ++index) {
     const auto& frame = arc[index]->constellation->get_frame(satellite);

@@ -32,10 +32,8 @@ std::span<const AccessNodeId> ConstellationSnapshot::find_candidates(TileId tile
   if (inserted) {
     const Vec3 centre = get_tile_group_centre(entry->first);
     for (std::size_t index = 0; index < search_caps_.size(); ++index) {
-      const SearchCap& cap = search_caps_[index];
-      if (dot({cap.nadir_x, cap.nadir_y, cap.nadir_z}, centre) >= cap.min_dot_product) {
-        entry->second.push_back(to_id<AccessNodeId>(index));
-      }
+      const auto satellite = to_id<AccessNodeId>(index);
+      if (get_cap_clearance(satellite, centre) >= 0) entry->second.push_back(satellite);
     }
   }
   return entry->second;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <span>
@@ -21,6 +22,15 @@ class ConstellationSnapshot {
     if (!frame)
       frame = std::make_unique<Frame>(compute_satellite_frame(*network_, satellite, time_));
     return *frame;
+  }
+  /// Returns a value that grows toward the nadir, and is not negative within a tile group's radius
+  /// of the footprint. It needs no frame.
+  double get_cap_clearance(AccessNodeId satellite, const Vec3& point) const {
+    const SearchCap& cap = search_caps_[to_index(satellite)];
+    return dot({cap.nadir_x, cap.nadir_y, cap.nadir_z}, point) - cap.min_dot_product;
+  }
+  std::size_t get_stored_frame_count() const {
+    return frames_.size() - std::ranges::count(frames_, nullptr, &std::unique_ptr<Frame>::get);
   }
   /// Returns an ascending superset of the satellites that cover `tile` while the index is valid.
   std::span<const AccessNodeId> find_candidates(TileId tile);

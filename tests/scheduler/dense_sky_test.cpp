@@ -3,6 +3,7 @@
 #include <set>
 
 #include "scheduler/forecast_foreign_blocks.hpp"
+#include "scheduler/forecast_window.hpp"
 #include "support/planner_driver.hpp"
 #include "support/test_network.hpp"
 
@@ -41,6 +42,22 @@ class DenseSkyTest : public testing::Test {
   Tunables tunables;
   Planner planner{network, tunables, get_policy("price"), RegionId{}, 0};
 };
+
+TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewFromFewFrames) {
+  forecast::ForecastWindow window(network);
+  while (window.get_samples().size() < forecast::regular_sample_count) window.advance_to(0);
+  const Vec3 centre = to_position({45, 10});
+  const auto passes = window.find_passes(centre, 0).passes;
+  for (const forecast::Sample& sample : window.get_samples()) {
+    const ConstellationSnapshot& snapshot = sample.constellation.value();
+    EXPECT_LT(snapshot.get_stored_frame_count(), network.satellites.size() / 8);
+    for (std::size_t index = 0; index < network.satellites.size(); ++index) {
+      const auto satellite = to_id<AccessNodeId>(index);
+      if (get_elevation_deg(snapshot.get_frame(satellite).value(), centre) < 30) continue;
+      ASSERT_NE(std::ranges::find(passes, satellite, &forecast::Pass::satellite), passes.end());
+    }
+  }
+}
 
 TEST_F(DenseSkyTest, LightLoadStaysOnOneSample) {
   EXPECT_LE(plan_users(1000, 0, 100'000).size(), SatelliteSampler::sample_size);
