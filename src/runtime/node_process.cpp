@@ -13,6 +13,7 @@
 #include "history/segments.hpp"
 #include "runtime/cluster_directory.hpp"
 #include "runtime/data_directory.hpp"
+#include "runtime/heap_reserve.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/node_loop.hpp"
 #include "scenario/scenario.hpp"
@@ -107,7 +108,10 @@ void run_node_process(const NodeProcessOptions& options) {
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
   std::filesystem::create_directory(directory.get_data_path(address));
   std::unique_ptr<DiskWriter> disk;
+  std::jthread heap_reserver;
   if (address.role == Role::controller) {
+    const Region& region = network.get_region(network.controllers.at(address.index).region);
+    heap_reserver = reserve_heap(get_replica_reserve_bytes(region.subscriber_count));
     node_options.disk = read_data_directory(directory.get_data_path(address));
     disk = std::make_unique<DiskWriter>(directory.get_data_path(address));
   }
