@@ -30,7 +30,7 @@ constexpr Duration repeat_interval = 50ms;
 constexpr Epoch session_timeout_epochs = 30;
 constexpr std::size_t max_lapse_count = 256;
 /// After an interruption, the reviews of the node's terminals are paced.
-constexpr Duration recovery_interval = 10us;
+constexpr Duration recovery_interval = 40us;
 constexpr Duration max_recovery_delay = 500ms;
 
 Term find_term(const wire::GrantMap& map, RegionId region) {

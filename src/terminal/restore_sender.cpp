@@ -28,6 +28,17 @@ std::uint16_t get_cap_units(const Terminal& terminal, Cqi cqi) {
   return get_unit_count(std::max(terminal.demand_bps, terminal.get_required_rate_bps()), cqi);
 }
 
+/// True if an idle terminal's restore has had a unit and waits for the next one on a full beam.
+/// Asking again, or elsewhere, would only add to the load that makes it wait.
+bool is_between_turns(const Terminal& terminal) {
+  return terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0 &&
+         terminal.had_recovery_grant && terminal.restore->attempt_count == 0 &&
+         std::ranges::any_of(terminal.links, [&](const Link& link) {
+           return link.node == terminal.restore->node && link.held && !link.has_units() &&
+                  link.grant.origin == GrantOrigin::restore;
+         });
+}
+
 Time get_repeat_time(const ActiveRestore& restore) {
   if (restore.attempt_count == 0) return restore.sent + refresh_interval;
   return restore.sent +
@@ -154,7 +165,9 @@ bool RestoreSender::take_request_token(const Terminal& terminal) {
 void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& assessment) {
   if (terminal.restore) {
     ActiveRestore& restore = *terminal.restore;
-    const bool is_served = assessment.durable_restored_rate_bps >= terminal.get_required_rate_bps();
+    const bool is_served =
+        assessment.durable_restored_rate_bps >= terminal.get_required_rate_bps() ||
+        is_between_turns(terminal);
     if (is_served) restore.attempt_count = 0;
     const bool is_outdated =
         (!is_served && restore.attempt_count == 0) ||
