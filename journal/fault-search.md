@@ -91,7 +91,17 @@ just after a sync began that nobody can yet know to be slow. It is durable 4 s l
 | Faster failover, uplinks sent again to the new leader, no delay for the answer to an old request | `answer_waits_for_a_slow_disk` passes 40 of 40 values of `run.seed` at a 4.5 s limit, with the unchanged checker; 9 passed before. It does not help here |
 | Refuse without a ledger entry while commits stall | Not built. The appended entry can still commit, which gives one sequence number two answers |
 | Restart the clock when the disk recovers, as for a lost quorum | Not built. It would excuse more than the disk explains |
-| Pause the clock for at most one sync (chosen) | It loosens `unanswered_request`, only while several failures make every quorum need that disk. `slow_commit_answers` in the report counts its uses |
+| Pause the clock for at most one sync, while several failures make every quorum need that disk (`76a2a19`) | Reverted |
+
+A model that did not write the pause reviewed and rejected it:
+
+- The 5 s clock has one exception, for a region without a quorum. This region has one: it elects a leader, plans,
+  and commits the late answer through the slow disk. The checker runs the 2 s clocks and reports no `no_quorum`.
+- The disk explains 4 s. The other 1.25 s are the system's own, so a faster system could pass.
+- No system can pass if a needed disk's syncs take over 2.5 s. The generator draws at most 2 s, and a pause of one
+  sync would not cover every longer one either.
+
+The scenario is a known failure.
 
 ## Failovers, silent satellites and clocks
 

@@ -15,30 +15,9 @@ void visit_overdue_spans(const RunContext& context, const TimeSet& times, Visito
   }
 }
 
-/// An answer is a committed entry, which can wait for a sync in progress and then for its own. The
-/// clock pauses while commits need a slow disk, for at most one sync.
-Duration get_slow_commit_pause(const UserTimeline& user, TimeSpan pending) {
-  const TileId tile = user.channel.get_path().get_segment(get_epoch(pending.start)).tile;
-  const RegionId region = user.context.network.get_tile_region(tile);
-  Duration overlap{};
-  Duration sync_duration = Duration::max();
-  for (const SlowCommitPeriod& period : user.context.slow_commit_periods[to_index(region)]) {
-    const TimeSpan common = period.span.clip_to(pending);
-    if (common.is_empty()) continue;
-    overlap += common.get_length();
-    sync_duration = std::min(sync_duration, period.sync_duration);
-  }
-  return std::min(overlap, sync_duration);
-}
-
 void check_answers(const UserTimeline& user, const TimeSet& enforced_times, ViolationLog& log) {
   for (const Exchange& exchange : user.admission.exchanges) {
     visit_overdue_spans(user.context, enforced_times & exchange.pending, [&](TimeSpan pending) {
-      if (pending.get_length() - get_slow_commit_pause(user, pending) <=
-          user.context.scale_deadline(answer_timeout)) {
-        log.add_slow_commit_answer();
-        return;
-      }
       log.add_violation(
           ViolationKind::unanswered_request,
           {pending.start, user.id, std::nullopt,

@@ -145,24 +145,6 @@ TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history
          replay_quorum(network, summary, Connectivity(network, summary), region).excused_times;
 }
 
-std::vector<SlowCommitPeriod> find_slow_commit_periods(const Connectivity& connectivity,
-                                                       const Region& region, const TimeSet& times) {
-  std::vector<SlowCommitPeriod> periods;
-  for (const TimeSpan span : times) {
-    std::set<Duration> sync_durations;
-    for (const ControllerId replica : region.replicas) {
-      for (const FaultRecord* fault : connectivity.get_faults(to_address(replica))) {
-        if (fault->action == "slow_disk" && is_failure(*fault) && fault->start < span.end &&
-            fault->end > span.start - fault->sync_duration) {
-          sync_durations.insert(fault->sync_duration);
-        }
-      }
-    }
-    if (!sync_durations.empty()) periods.push_back({span, *sync_durations.begin()});
-  }
-  return periods;
-}
-
 TimeSet find_isolated_times(const Connectivity& connectivity, const Region& region,
                             const QuorumHistory& quorum, NodeAddress access_node) {
   TimeSet quorum_times;

@@ -31,14 +31,4 @@ TimeSet find_isolated_times(const Connectivity& connectivity, const Region& regi
 TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,
                                const Region& region);
 
-/// A leader plans, but several failures at once make every commit wait for a slow disk.
-struct SlowCommitPeriod {
-  TimeSpan span;
-  Duration sync_duration{};  ///< The shortest of the disks that count as failed during `span`.
-};
-
-/// Returns one period per span of `times`, in which only slow disks deny `region` a quorum.
-std::vector<SlowCommitPeriod> find_slow_commit_periods(const Connectivity& connectivity,
-                                                       const Region& region, const TimeSet& times);
-
 }  // namespace skylease::checker

@@ -103,7 +103,6 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
 }
 
 void add_violations(const RunContext& context, const ViolationLog& log, Report& report) {
-  report["slow_commit_answers"] = log.get_slow_commit_answer_count();
   Report examples = Report::array();
   for (std::size_t index = 0; index < violation_names.size(); ++index) {
     const auto kind = to_id<ViolationKind>(index);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "checker/host_records.hpp"
+#include "checker/quorum.hpp"
 
 namespace skylease::checker {
 
@@ -35,8 +36,6 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     const QuorumHistory quorum = replay_quorum(network, history.summary, connectivity, region);
     no_quorum_times.push_back(quorum.excused_times -
                               find_slow_quorum_times(network, history, region));
-    slow_commit_periods.push_back(find_slow_commit_periods(
-        connectivity, region, quorum.excused_times - no_quorum_times.back()));
     std::vector<EpochSet>& isolated = isolated_epochs.emplace_back();
     for (std::uint32_t index = 0; has_partial_cut && index < operating_times.size(); ++index) {
       const TimeSet times =

@@ -6,7 +6,6 @@
 #include "checker/connectivity.hpp"
 #include "checker/ephemeris.hpp"
 #include "checker/interval_set.hpp"
-#include "checker/quorum.hpp"
 #include "history/run_history.hpp"
 #include "scenario/scenario.hpp"
 
@@ -45,7 +44,6 @@ struct RunContext {
   std::vector<TimeSet> operating_times;  ///< By access node: when it runs and reaches a gateway.
   std::vector<EpochSet> operating_epochs;
   std::vector<TimeSet> no_quorum_times;  ///< By region: when the deadlines do not run.
-  std::vector<std::vector<SlowCommitPeriod>> slow_commit_periods;  ///< By region.
   /// By region and access node: when a partial cut leaves no possible leader a path to the node.
   /// A region's list is empty in a run without such a cut.
   std::vector<std::vector<EpochSet>> isolated_epochs;

@@ -18,7 +18,6 @@ void ViolationLog::add_violation(ViolationKind kind, Violation violation) {
 }
 
 void ViolationLog::merge_log(const ViolationLog& other) {
-  slow_commit_answer_count_ += other.slow_commit_answer_count_;
   for (std::size_t kind = 0; kind < counts_.size(); ++kind) {
     counts_[kind] += other.counts_[kind];
     for (const Violation& example : other.examples_[kind]) add_example(example, examples_[kind]);

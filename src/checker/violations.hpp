@@ -45,13 +45,10 @@ class ViolationLog {
   static constexpr std::size_t max_example_count = 5;
 
   void add_violation(ViolationKind kind, Violation violation);
-  /// Counts an answer that is in time only because its clock paused for a slow disk.
-  void add_slow_commit_answer() { ++slow_commit_answer_count_; }
   void merge_log(const ViolationLog& other);
 
   std::uint64_t get_count(ViolationKind kind) const { return counts_[to_index(kind)]; }
   std::uint64_t get_total_count() const;
-  std::uint64_t get_slow_commit_answer_count() const { return slow_commit_answer_count_; }
   const std::set<Violation>& get_examples(ViolationKind kind) const {
     return examples_[to_index(kind)];
   }
@@ -59,7 +56,6 @@ class ViolationLog {
  private:
   std::array<std::uint64_t, violation_names.size()> counts_{};
   std::array<std::set<Violation>, violation_names.size()> examples_;
-  std::uint64_t slow_commit_answer_count_ = 0;
 };
 
 }  // namespace skylease::checker

@@ -249,38 +249,13 @@ TEST_F(DeadlineTest, SlowDiskIsNoExcuseWhileALeaderPlans) {
   EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
 }
 
-class SlowCommitTest : public DeadlineTest {
- protected:
-  SlowCommitTest() {
-    for (Epoch epoch = 0; epoch < end_epoch; ++epoch) {
-      planning_passes.push_back({.epoch = epoch, .term = 1});
-    }
-    add_event(0, 8s, request);
+TEST_F(DeadlineTest, AnswerClockRunsWhileTheQuorumNeedsASlowDisk) {
+  for (Epoch epoch = 0; epoch < end_epoch; ++epoch) {
+    planning_passes.push_back({.epoch = epoch, .term = 1});
   }
-};
-
-TEST_F(SlowCommitTest, AnswerClockPausesForOneSyncOnlyIfEveryQuorumNeedsTheDisk) {
+  add_fault("kill", Role::controller, 2, 5s);
   add_fault("slow_disk", Role::controller, 1, 7s, 16s).sync_duration = 2s;
-  add_event(0, 15s, refused);
-  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
-  add_fault("kill", Role::controller, 2, 5s);
-  EXPECT_EQ(count_violations(), Counts{});
-  EXPECT_EQ(get_report()["slow_commit_answers"], 1);
-  admissions.back().time += 1ms;
-  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
-}
-
-TEST_F(SlowCommitTest, AnswerClockPausesOnlyWhileTheDiskIsSlow) {
-  add_fault("kill", Role::controller, 2, 5s);
-  add_fault("slow_disk", Role::controller, 1, 13100ms, 16s).sync_duration = 2s;
-  add_event(0, 14s, refused);
-  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
-  EXPECT_EQ(get_report()["slow_commit_answers"], 0);
-}
-
-TEST_F(SlowCommitTest, SyncsUnderOneSecondDoNotPauseTheAnswerClock) {
-  add_fault("kill", Role::controller, 2, 5s);
-  add_fault("slow_disk", Role::controller, 1, 7s, 16s).sync_duration = 999ms;
+  add_event(0, 8s, request);
   add_event(0, 13001ms, refused);
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }
