@@ -106,8 +106,8 @@ void Leadership::load_users(Time deadline) {
         environment_.get_time() >= deadline)
       return;
   }
-  // Planning removes the leases of unknown users. A replica that did not restart lacks only the
-  // entries of the last round trip, whose users have hardly had a grant.
+  // A replica that did not restart has applied all but the last few entries, so it plans at once.
+  // Those can be acknowledged admissions, whose leases the planner keeps until the first commit.
   const raft::Replica& replica = environment_.replica;
   users_loaded_ =
       (replica.is_leader() && replica.is_voting()) || replica.has_applied_earlier_terms();
@@ -125,6 +125,7 @@ void Leadership::handle_timer() {
   const Epoch epoch = get_epoch(clock_.get_time() - planning_offset);
   const bool periodic = epoch > epoch_;
   if (periodic) begin_epoch(epoch);
+  planner_.resolve_unknown_leases(!environment_.replica.has_applied_earlier_terms());
   sessions_.update_sessions(users_loaded_ ? environment_.get_time() + slice_duration : Time::min());
   run_pass(periodic);
   record_.compute_us += (environment_.get_time() - started).count();

@@ -62,6 +62,9 @@ class Planner {
 
   /// Starts planning on a disconnected access node, from the `leases` that it has.
   void connect_node(AccessNodeId id, std::span<const UserLease> leases);
+  /// While `expects_more_users`, `connect_node` keeps the leases of unknown users. Call this before
+  /// each pass: it gives kept leases to users that were added since, and finally removes the rest.
+  void resolve_unknown_leases(bool expects_more_users);
   /// Forgets every lease on the access node.
   void disconnect_node(AccessNodeId id);
   void set_responsive(AccessNodeId id, bool responsive);
@@ -113,6 +116,7 @@ class Planner {
   void leave_tile(const UserState& user);
   void declare_own_shortage(AccessNodeId id);
   void queue_users_of_changed_nodes();
+  void assign_lease(AccessNodeId id, const UserLease& row);
 
   /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
   int plan_user(UserIndex index);
@@ -144,6 +148,8 @@ class Planner {
   Epoch sweep_phase_ = 0;
   /// The users with links on these access nodes are planned again by the next pass.
   std::vector<AccessNodeId> changed_nodes_;
+  std::vector<std::pair<AccessNodeId, UserLease>> unknown_leases_;
+  bool keeps_unknown_leases_ = false;
   /// The tiles whose population is positive.
   boost::unordered_flat_map<TileId, std::unique_ptr<TileTable>> tiles_;
 

@@ -179,26 +179,39 @@ void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
         prefetch_user(next.user);
       }
     }
-    const auto& [user_id, lease] = leases[index];
-    node.adopt_lease(lease);
-    const auto found = indexes_.find_index(user_id);
-    UserState* user = found ? &users_[*found] : nullptr;
-    if (!user || user->phase != UserPhase::admitted ||
-        user->links.size() == PlannedLinks::static_capacity || find_link(user->links, id)) {
-      node.release_lease(user_id, lease);
-      continue;
-    }
-    user->links.push_back({id, lease});
-    if (user->report_version == 0 && lease.cap_units > lease.floor_units) {
-      user->demand_bps = std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi));
-    }
-    queue_user(*found, lease.floor_units > 0 ? Priority::handover
-                       : lease.cap_units > 0 ? Priority::changed
-                                             : Priority::review);
+    node.adopt_lease(leases[index].lease);
+    assign_lease(id, leases[index]);
   }
 }
 
+void Planner::assign_lease(AccessNodeId id, const UserLease& row) {
+  const auto& [user_id, lease] = row;
+  const auto found = indexes_.find_index(user_id);
+  UserState* user = found ? &users_[*found] : nullptr;
+  if (!user && keeps_unknown_leases_ && !lease.tentative) {
+    unknown_leases_.emplace_back(id, row);
+    return;
+  }
+  if (!user || user->phase != UserPhase::admitted ||
+      user->links.size() == PlannedLinks::static_capacity || find_link(user->links, id)) {
+    return get_node(id).release_lease(user_id, lease);
+  }
+  user->links.push_back({id, lease});
+  if (user->report_version == 0 && lease.cap_units > lease.floor_units) {
+    user->demand_bps = std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi));
+  }
+  queue_user(*found, lease.floor_units > 0 ? Priority::handover
+                     : lease.cap_units > 0 ? Priority::changed
+                                           : Priority::review);
+}
+
+void Planner::resolve_unknown_leases(bool expects_more_users) {
+  keeps_unknown_leases_ = expects_more_users;
+  for (const auto& [node, row] : std::exchange(unknown_leases_, {})) assign_lease(node, row);
+}
+
 void Planner::disconnect_node(AccessNodeId id) {
+  std::erase_if(unknown_leases_, [&](const auto& entry) { return entry.first == id; });
   if (get_node(id).get_lease_count() > 0) changed_nodes_.push_back(id);
   get_node(id).disconnect();
 }

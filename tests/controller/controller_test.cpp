@@ -1,4 +1,5 @@
 #include "controller/scripted_cluster.hpp"
+#include "deployment/node_set.hpp"
 
 namespace skylease::controller {
 namespace {
@@ -83,6 +84,37 @@ TEST_F(ControllerTest, LeaderCutFromAllGatewaysHandsOver) {
   run_for(1400ms);
   EXPECT_NE(find_leader(), first_leader);
   EXPECT_GT(sum_cell_metric("accepted_plans_total"), plan_count);
+}
+
+TEST_F(ControllerTest, SuccessorThatMissedACommitKeepsTheLeasesOfItsUser) {
+  ASSERT_EQ(request_answer(make_request(0, 1, min_rate_bps)).kind, AnswerKind::admitted);
+  const NodeAddress first_leader = find_leader();
+  wire::NodeConditions slow_disk;
+  slow_disk.set_sync_us(Duration(200ms).count());
+  for (const ControllerId id : network.get_region(home_region).replicas) {
+    set_conditions(to_address(id), slow_disk);
+  }
+  send_requests({make_request(1, 1, min_rate_bps)});
+  for (int step = 0; step < 3000 && get_metric(first_leader, "ledger_entries") < 2; ++step) {
+    run_for(1ms);
+  }
+  ASSERT_EQ(get_metric(first_leader, "ledger_entries"), 2);
+
+  // The followers store the entry, but do not learn that it is committed.
+  wire::NodeConditions conditions = slow_disk;
+  wire::CutCondition& cut = *conditions.add_cuts();
+  *cut.mutable_peers() = make_node_filter({first_leader});
+  cut.set_inbound(true);
+  for (const ControllerId id : network.get_region(home_region).replicas) {
+    set_conditions(to_address(id), conditions);
+  }
+  for (int step = 0; step < 300; ++step) {
+    run_for(10ms);
+    ASSERT_EQ(sum_cell_metric("leases"), 4) << "step " << step;
+  }
+  EXPECT_NE(find_leader(), first_leader);
+  EXPECT_EQ(request_answer(make_release(1, 2)).kind, AnswerKind::released);
+  EXPECT_EQ(sum_cell_metric("leases"), 2);
 }
 
 TEST_F(ControllerTest, LeaderBlockedInASyncRevokesNothingAfterItWasDeposed) {
