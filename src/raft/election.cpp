@@ -124,6 +124,12 @@ Time Election::get_vote_time() const {
 
 bool Election::is_won() const { return vote_ && has_quorum(vote_->grants, pre_vote_grants_); }
 
+std::vector<std::uint64_t> Election::list_voter_incarnations() const {
+  std::vector<std::uint64_t> incarnations;
+  for (const auto& [index, status] : vote_->grants) incarnations.push_back(status.incarnation);
+  return incarnations;
+}
+
 Election::Ballot Election::make_ballot(Time now) {
   return {member_.random.draw_bits(), now, now, {}};
 }

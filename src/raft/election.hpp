@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "raft/limits.hpp"
 #include "raft/local_member.hpp"
@@ -36,6 +37,8 @@ class Election {
   }
   /// True once this member may lead the current term.
   bool is_won() const;
+  /// Requires `is_won()`.
+  std::vector<std::uint64_t> list_voter_incarnations() const;
   std::optional<std::size_t> get_replaced_leader(Time now) const {
     return now < leader_change_time_ + failed_leader_timeout ? previous_leader_index_
                                                              : std::nullopt;

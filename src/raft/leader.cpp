@@ -1,15 +1,18 @@
 #include "raft/leader.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace skylease::raft {
 
-Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now)
+Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now,
+               std::vector<std::uint64_t> voter_incarnations)
     : member_(member),
       rounds_(rounds),
       start_time_(now),
       term_start_index_(member.get_log().get_last_index() + 1),
       newest_barrier_index_(term_start_index_),
+      voter_incarnations_(std::move(voter_incarnations)),
       last_heartbeat_time_(now),
       next_heartbeat_time_(now) {
   // Until a follower answers, assume that its log equals this one.
@@ -132,6 +135,9 @@ void Leader::adopt_incarnation(Peer& peer, const MemberStatus& status, Index mat
   peer.barrier_index = newest_barrier_index_ = member_.get_log().get_last_index() + 1;
   peer.durable_index = 0;
   peer.round = 0;
+  if (std::ranges::count(voter_incarnations_, status.incarnation) == 0) {
+    min_unanimous_round_ = rounds_.requested + 1;
+  }
 }
 
 // Any entry can serve as a barrier, but a restarted member must also rejoin an idle group.
@@ -174,8 +180,10 @@ void Leader::advance_confirmed_round() {
   Tally tally(member_.options.member_count);
   tally.add_member(member_.get_status(), rounds_.requested);
   for (const Peer& peer : peers_) tally.add_member(peer.status, peer.round);
-  rounds_.confirmed =
-      std::max({rounds_.confirmed, tally.get_majority_value(), tally.get_unanimous_value()});
+  rounds_.confirmed = std::max(rounds_.confirmed, tally.get_majority_value());
+  if (const std::uint64_t round = tally.get_unanimous_value(); round >= min_unanimous_round_) {
+    rounds_.confirmed = std::max(rounds_.confirmed, round);
+  }
 }
 
 void Leader::send_append(const Peer& peer, wire::Append append, Time now) {

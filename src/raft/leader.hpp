@@ -17,8 +17,9 @@ struct ConfirmationRounds {
 
 class Leader {
  public:
-  /// Appends the barrier that starts the term.
-  Leader(LocalMember& member, ConfirmationRounds& rounds, Time now);
+  /// Appends the barrier that starts the term. `voter_incarnations` elected this member.
+  Leader(LocalMember& member, ConfirmationRounds& rounds, Time now,
+         std::vector<std::uint64_t> voter_incarnations = {});
 
   Index get_term_start_index() const { return term_start_index_; }
   bool is_transferring() const { return transfer_.has_value(); }
@@ -73,6 +74,9 @@ class Leader {
   Index term_start_index_;
   /// The first entry appended after all current incarnations were seen.
   Index newest_barrier_index_;
+  std::vector<std::uint64_t> voter_incarnations_;
+  /// The first round requested after all current incarnations had voted or been seen.
+  std::uint64_t min_unanimous_round_ = 0;
   std::vector<Peer> peers_;
   Time last_heartbeat_time_;
   Time next_heartbeat_time_;

@@ -106,7 +106,7 @@ void Replica::State::advance_roles(Time now) {
     const Term previous_term = member.get_term();
     election.handle_timer(now);
     if (member.get_term() != previous_term) follower.reset();
-    if (election.is_won()) leader.emplace(member, rounds, now);
+    if (election.is_won()) leader.emplace(member, rounds, now, election.list_voter_incarnations());
   }
   if (leader) {
     election.handle_leader_contact(member.options.member_index, now);

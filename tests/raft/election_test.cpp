@@ -196,6 +196,18 @@ TEST_F(ElectionTest, AllMembersConfirmRoundBeforeTheyVote) {
   EXPECT_EQ(get_replica(leader_index).get_confirmed_round(), round);
 }
 
+// Otherwise members could answer in turn from old disks, which lack a higher term.
+TEST(ConfirmationTest, UnanimityNeedsIncarnationsThatPrecedeTheRound) {
+  TestGroup group({.min_delay = 70ms, .max_delay = 70ms});
+  ASSERT_TRUE(group.commit_entries(1) && group.run_until_converged());
+  const std::uint64_t round = group.get_member(0).request_confirmation();
+  for (const std::size_t index : {2, 3, 4}) group.get_member(index).restart_process();
+  group.run_for(250ms);
+  EXPECT_LT(group.get_replica(0).get_confirmed_round(), round);
+  group.run_for(1s);
+  EXPECT_EQ(group.get_replica(0).get_confirmed_round(), round);
+}
+
 TEST_F(ElectionTest, RestartedMembersDoNotConfirmRound) {
   set_filter(connect_members({0, 1, 2}));
   get_member(2).restart_process();
