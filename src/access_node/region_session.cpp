@@ -1,5 +1,6 @@
 #include "access_node/region_session.hpp"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
@@ -47,8 +48,8 @@ PlanResult RegionSession::check_fence(const wire::Fence& fence) const {
     return PlanResult::wrong_incarnation;
   }
   const SessionId id(fence.term(), fence.session());
-  const bool is_newer =
-      fence.provisional() ? fence.term() > term_ && id > open_id_ : id > SessionId(term_, session_);
+  const bool is_newer = fence.provisional() ? fence.term() > term_ && id > highest_opened_id_
+                                            : id > SessionId(term_, session_);
   return is_newer || is_open(fence.term(), fence.session()) ? PlanResult::accepted
                                                             : PlanResult::stale_session;
 }
@@ -92,6 +93,7 @@ void RegionSession::handle_fence(const Envelope& envelope, const wire::Fence& fe
 
 void RegionSession::open_session(const wire::Fence& fence) {
   open_id_ = {fence.term(), fence.session()};
+  highest_opened_id_ = std::max(highest_opened_id_, open_id_);
   stream_.emplace(relay_stream_timeouts).set_max_backoff_factor(get_backoff_factor(self_.network));
   fence_repeat_count_ = 0;
   if (!has_leases_) lease_expiry_ = self_.context.get_time() + shared_.lease_duration;

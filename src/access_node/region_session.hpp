@@ -95,6 +95,8 @@ class RegionSession {
   /// The highest (term, session) that this incarnation accepted.
   Term term_ = 0;
   std::uint64_t session_ = 0;
+  /// A provisional fence must exceed it, or each delayed copy would close the leader's session.
+  SessionId highest_opened_id_;
   SessionId open_id_;                     ///< Of the session that was opened last.
   std::optional<ReliableStream> stream_;  ///< Set while that session is open.
   /// The first segment of the session, until the leader acknowledges it.

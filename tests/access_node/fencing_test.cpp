@@ -106,6 +106,13 @@ TEST_F(ProvisionalFenceTest, DelayedCopyDoesNotReplaceASessionOfTheSameTerm) {
   EXPECT_EQ(context.plans.back().result, PlanResult::stale_session);
 }
 
+TEST_F(ProvisionalFenceTest, ReplayedCopyDoesNotCloseTheSessionOfTheLeader) {
+  open_session(leader);
+  send_fence(successor, /*provisional=*/true);
+  send_plan(leader, {make_lease(0, 20, 20)});
+  EXPECT_EQ(context.plans.back().result, PlanResult::accepted);
+}
+
 TEST_F(ProvisionalFenceTest, RestartedNodeRejectsIt) {
   restart_node();
   send_fence(successor, /*provisional=*/true);
@@ -241,6 +248,22 @@ TEST_F(FencingTest, StartupSilenceCoversEveryEarlierGrantWhenTheClockLags) {
     restart_node(-lag);
     run_for(grant_lifetime);
     ASSERT_EQ(get_metric("serving"), 0) << lag.count();
+  }
+}
+
+// A delay of the replies alone sets the clock behind by half of that delay.
+TEST_F(FencingTest, StartupSilenceCoversTheLagFromOneWayDelays) {
+  for (extra_reply_delay = 0ms; extra_reply_delay <= 300ms; extra_reply_delay += 10ms) {
+    run_for(from_seconds(random.draw_uniform(0, 0.1)));
+    const Epoch last_epoch = get_epoch(true_time + EpochClock::max_error + 45ms);
+    restart_node(-1s);
+    messages.clear();
+    open_session(leader);
+    send_plan(leader, {make_lease(0, 10, 10)});
+    run_for(2s);
+    EXPECT_GE(select_messages(wire::Message::kMapSegment).at(0).message.map_segment().session(),
+              last_epoch + Tunables{}.min_rate_grant_epochs)
+        << extra_reply_delay.count();
   }
 }
 

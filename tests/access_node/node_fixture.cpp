@@ -87,7 +87,7 @@ void AccessNodeTest::answer_probe(NodeAddress gateway, const wire::TimeRequest& 
   reply.mutable_time_response()->set_time_us((reply_time + gateway_clock_error).count());
   reply.mutable_time_response()->set_synchronized(true);
   reply.mutable_time_response()->set_calibrating(gateways_calibrating);
-  arrivals_.emplace(reply_time + draw_delay(), std::pair(gateway, reply));
+  arrivals_.emplace(reply_time + draw_delay() + extra_reply_delay, std::pair(gateway, reply));
 }
 
 void AccessNodeTest::receive_at_leader(ScriptedLeader& receiver, const wire::Message& message) {

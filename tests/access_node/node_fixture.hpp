@@ -84,6 +84,7 @@ class AccessNodeTest : public testing::Test {
   GatewayId leader_gateway{};
   std::set<GatewayId> dead_gateways;
   Duration gateway_clock_error{};
+  Duration extra_reply_delay{};  ///< Of the gateways' time responses.
   bool gateways_calibrating = false;
   double radio_loss = 0;
   std::map<std::uint32_t, ScriptedHost> hosts;

@@ -25,10 +25,15 @@ constexpr Time end_time = 1500ms;
 const Deployment& get_deployment() {
   static const Deployment deployment(parse_scenario(R"(
     run = { duration_s = 2, users_per_host = 10 }
-    scheduler = { region_user_count = 10, restore_leases = true, protection_grants = true }
     shells = [{ satellites = 1, inclination_deg = 0 }]
     gateways = [{ lat_deg = 0, lon_deg = 0 }]
     ground_cells = [{ lat_deg = 0, lon_deg = 0, radius_km = 50 }]
+
+    [scheduler]
+    region_user_count = 10
+    restore_leases = true
+    protection_grants = true
+    beacon_link_count = 1
 
     [[populations]]
     count = 20
