@@ -24,7 +24,8 @@ constexpr Duration detour_timeout = 300ms;
 /// A host has repeated an older uplink through another access node.
 constexpr Duration uplink_lifetime = 1s;
 constexpr std::size_t max_queued_uplinks = 64;
-/// The newest uplinks without a receipt are sent again to a new leader.
+/// The newest uplinks are sent again to a new leader. The old one can have failed after its
+/// receipt.
 constexpr std::size_t max_retained_uplinks = 8;
 
 }  // namespace
@@ -72,10 +73,7 @@ void LeaderRoute::note_overdue_reply(const Envelope& envelope) {
   note_gateway(*envelope.gateway);
 }
 
-void LeaderRoute::note_downlink() {
-  awaiting_receipt_since_.reset();
-  if (leader_) queued_uplinks_.clear();
-}
+void LeaderRoute::note_downlink() { awaiting_receipt_since_.reset(); }
 
 void LeaderRoute::note_offer(ControllerId replica) {
   offer_expiries_[replica] =
@@ -120,6 +118,7 @@ void LeaderRoute::send_copy(const std::string& payload, GatewayId used_gateway) 
 }
 
 bool LeaderRoute::forward_uplink(std::string payload) {
+  if (self_.context.get_input_delay() > uplink_lifetime) return false;
   const Time now = self_.context.get_time();
   last_uplink_time_ = now;
   if (!unanswered_since_) unanswered_since_ = now;

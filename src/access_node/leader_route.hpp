@@ -30,7 +30,7 @@ class LeaderRoute {
 
   /// Requires a leader. While the path is in doubt, some messages also take a second one.
   void send_message(const std::string& payload);
-  /// Returns false if no leader is known and the queue is full.
+  /// Returns false if the uplink expired unread, or no leader is known and the queue is full.
   bool forward_uplink(std::string payload);
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }

@@ -141,7 +141,7 @@ void NodeSession::confirm_passes() {
   auto& passes = state_.pending_passes;
   while (!passes.empty() && passes.front().last_sequence <= acknowledged &&
          passes.front().last_tentative_sequence <= state_.applied_sequence) {
-    planner_.get_node(node_).confirmed_pass = passes.front().pass;
+    planner_.confirm_pass(node_, passes.front().pass);
     last_reply_time_ = environment_.get_time();
     if (last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
       late_reply_time_ = last_reply_time_;

@@ -6,6 +6,7 @@
 
 #include "core/prefetch.hpp"
 #include "core/report.hpp"
+#include "core/token_bucket.hpp"
 #include "core/user_index_map.hpp"
 #include "scheduler/fast_path.hpp"
 #include "scheduler/review_schedule.hpp"
@@ -67,6 +68,8 @@ class Planner {
   void resolve_unknown_leases(bool expects_more_users);
   /// Forgets every lease on the access node.
   void disconnect_node(AccessNodeId id);
+  /// The access node has acknowledged the plans of `pass`.
+  void confirm_pass(AccessNodeId id, PassNumber pass);
   void set_responsive(AccessNodeId id, bool responsive);
   void set_draining(AccessNodeId id, bool draining);
   void set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads);
@@ -156,6 +159,9 @@ class Planner {
   UserIndexMap indexes_;
   std::vector<UserState> users_;
   std::vector<UserIndex> free_indexes_;
+  /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
+  std::vector<UserIndex> prompt_reservations_;
+  TokenBucket prompt_reservation_tokens_{200, 25ms};
   ReviewSchedule reviews_;
   std::array<UserQueue, to_index(Priority::none)> queues_;
 };

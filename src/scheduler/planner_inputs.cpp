@@ -77,6 +77,11 @@ void Planner::add_user(const TerminalReport& report, std::uint64_t report_versio
                    .last_move_epoch = epoch_};
   enter_tile(users_[index], report.tile);
   store_report(index, report, report_version, uplink_node);
+  if (phase == UserPhase::reserving &&
+      prompt_reservation_tokens_.take_tokens(get_epoch_start(epoch_), 1)) {
+    prompt_reservations_.push_back(index);
+    queue_user(index, Priority::lost_link);
+  }
 }
 
 void Planner::admit_user(UserId id) {
@@ -214,6 +219,21 @@ void Planner::disconnect_node(AccessNodeId id) {
   std::erase_if(unknown_leases_, [&](const auto& entry) { return entry.first == id; });
   if (get_node(id).get_lease_count() > 0) changed_nodes_.push_back(id);
   get_node(id).disconnect();
+}
+
+void Planner::confirm_pass(AccessNodeId id, PassNumber pass) {
+  get_node(id).confirmed_pass = pass;
+  const auto is_confirmed = [this](const PlannedLink& link) {
+    return get_node(link.node).is_confirmed(link);
+  };
+  std::erase_if(prompt_reservations_,
+                [this](UserIndex index) { return users_[index].phase != UserPhase::reserving; });
+  for (const UserIndex index : prompt_reservations_) {
+    const PlannedLinks& links = users_[index].links;
+    if (find_link(links, id) && std::ranges::all_of(links, is_confirmed)) {
+      queue_user(index, Priority::lost_link);
+    }
+  }
 }
 
 void Planner::set_responsive(AccessNodeId id, bool responsive) {

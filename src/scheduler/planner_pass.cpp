@@ -120,7 +120,7 @@ int Planner::plan_with_allocator(UserState& user) {
   user.inherited = false;
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {
-    if (user.underserved && link.carries_traffic() &&
+    if (user.underserved && (link.carries_traffic() || user.links.size() == 1) &&
         get_node(link.node).status == NodeStatus::unresponsive) {
       avoid_node(user, link.node);
     }

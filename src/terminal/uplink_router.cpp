@@ -122,12 +122,12 @@ bool UplinkRouter::probe_failed_nodes(UserId user, RegionId region) {
 
 AccessNodeId UplinkRouter::select_other_node(const Terminal& terminal, AccessNodeId preferred) {
   const RegionId region = terminal.admission.region;
-  std::optional<std::tuple<bool, Time, AccessNodeId>> best_rank;
+  std::optional<std::pair<Time, AccessNodeId>> best_rank;
   for (const AccessNodeId node : state_.radio.find_candidate_nodes(terminal.user)) {
-    const Time turn_time = paths_[{node, region}].turn_time;
-    // The rows of one time slice share a node. A failure counts as a turn.
-    const std::tuple rank(turn_time != state_.now,
-                          std::max(turn_time, get_failure_time({node, region})), node);
+    // A failure counts as a turn. One in this time slice does not, so that its rows share a node.
+    const PathState path = paths_[{node, region}];
+    const Time turn_time = path.turn_time == state_.now ? path.previous_turn_time : path.turn_time;
+    const std::pair rank(std::max(turn_time, get_failure_time({node, region})), node);
     if (node != preferred && (!best_rank || rank < *best_rank) &&
         state_.has_signal(terminal.user, node)) {
       best_rank = rank;
@@ -135,7 +135,9 @@ AccessNodeId UplinkRouter::select_other_node(const Terminal& terminal, AccessNod
   }
   if (!best_rank) return preferred;
   const auto node = std::get<AccessNodeId>(*best_rank);
-  paths_[{node, region}].turn_time = state_.now;
+  PathState& path = paths_[{node, region}];
+  if (path.turn_time != state_.now)
+    path.previous_turn_time = std::exchange(path.turn_time, state_.now);
   return node;
 }
 

@@ -41,6 +41,7 @@ class UplinkRouter {
     Time timeout_time = initial_time;
     Time probe_time = initial_time;
     Time turn_time = initial_time;  ///< When `select_other_node` last returned the node.
+    Time previous_turn_time = initial_time;
   };
 
   struct Route {

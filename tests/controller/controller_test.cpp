@@ -28,7 +28,7 @@ TEST_F(ControllerTest, LeaderWithoutAQuorumAnswersOnlyTheCommittedSequenceFromMe
   const NodeAddress leader = find_leader();
   // The leader cannot know whether a successor has committed a release with sequence 2.
   set_conditions(leader, make_cut(Role::controller));
-  send_requests({make_request(0, 3), make_request(0, 1)});
+  send_to_current_leader({make_request(0, 3), make_request(0, 1)});
   run_for(300ms);
   ASSERT_EQ(get_metric(leader, "leader"), 1);
   run_for(3s);
@@ -123,7 +123,7 @@ TEST_F(ControllerTest, LeaderBlockedInASyncRevokesNothingAfterItWasDeposed) {
   wire::NodeConditions conditions = make_cut(Role::controller);
   conditions.set_sync_us(Duration(5s).count());
   set_conditions(deposed, conditions);
-  send_requests({make_release(0, 2)});
+  send_to_current_leader({make_release(0, 2)});
   run_for(150ms);
   apply_operation(Operation::pause, deposed);
   run_for(5s);

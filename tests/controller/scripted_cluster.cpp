@@ -109,6 +109,12 @@ void ScriptedClusterTest::send_requests(const std::vector<AdmissionRequest>& req
   split_rows(requests, *batch.mutable_requests(), [&] { host->enqueue_batch(region, batch); });
 }
 
+void ScriptedClusterTest::send_to_current_leader(const std::vector<AdmissionRequest>& requests) {
+  constexpr int retained_uplink_count = 8;
+  send_requests(requests);
+  for (int count = 0; count < retained_uplink_count; ++count) host->enqueue_batch(home_region, {});
+}
+
 Answer ScriptedClusterTest::request_answer(const AdmissionRequest& request, RegionId region) {
   host->take_answers();
   for (int attempt = 0; attempt < 5; ++attempt) {

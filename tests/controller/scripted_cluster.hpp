@@ -48,6 +48,8 @@ class ScriptedClusterTest : public testing::Test {
                                 std::uint32_t min_rate_bps = 0) const;
   AdmissionRequest make_release(std::uint32_t user, std::uint32_t sequence) const;
   void send_requests(const std::vector<AdmissionRequest>& requests, RegionId region = home_region);
+  /// Sends `requests` so that the access node does not repeat them to a later leader.
+  void send_to_current_leader(const std::vector<AdmissionRequest>& requests);
   /// Repeats `request` until it is answered. Throws after 5 s.
   Answer request_answer(const AdmissionRequest& request, RegionId region = home_region);
 
