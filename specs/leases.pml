@@ -2,7 +2,8 @@
  *
  * A grant map either changes a user's grant or, if it is next in sequence, renews it. Maps are
  * lost per user, and one map can be held and delivered later, repeatedly. Each incarnation's clock
- * is ahead by up to MAX_CLOCK_ERROR epochs. No epoch of the unit may be held by both users. */
+ * is ahead or behind by up to MAX_CLOCK_ERROR epochs, and it measures its lag. No epoch of the unit
+ * may be held by both users. */
 
 #ifndef GRANT_EPOCHS
 #define GRANT_EPOCHS 3
@@ -15,7 +16,7 @@
 #define NOBODY USERS
 #define MAX_CLOCK_ERROR 1
 #define MAX_INCARNATION 1
-#define EPOCHS (MAX_TIME + MAX_CLOCK_ERROR + GRANT_EPOCHS)
+#define EPOCHS (MAX_TIME + 2 * MAX_CLOCK_ERROR + GRANT_EPOCHS)
 
 /* A restart comes at least one epoch after the last map. */
 #ifdef WEAKEN_NO_RESTART_SILENCE
@@ -24,6 +25,13 @@
 #define SILENCE_EPOCHS (GRANT_EPOCHS - 1)
 #else
 #define SILENCE_EPOCHS (GRANT_EPOCHS - 1 + MAX_CLOCK_ERROR)
+#endif
+
+/* An exact clock reads `time + MAX_CLOCK_ERROR`, so that no epoch is negative. */
+#ifdef WEAKEN_SILENCE_IGNORES_LAG
+#define LAG_EPOCHS 0
+#else
+#define LAG_EPOCHS (next.epoch < time + MAX_CLOCK_ERROR -> time + MAX_CLOCK_ERROR - next.epoch : 0)
 #endif
 
 #ifdef WEAKEN_NO_REUSE_WAIT
@@ -124,7 +132,7 @@ inline restart_node() {
 }
 
 inline draw_clock_error() {
-  select (e : 0 .. MAX_CLOCK_ERROR);
+  select (e : 0 .. 2 * MAX_CLOCK_ERROR);
   next.epoch = time + e;
   e = 0
 }
@@ -135,7 +143,10 @@ init {
   :: atomic { next.owner != NOBODY && !next.changed[next.owner] -> change_grant(next.owner, NOBODY) }
   :: atomic { next.owner == NOBODY && IS_REUSABLE && !next.changed[0] -> change_grant(0, 0) }
   :: atomic { next.owner == NOBODY && IS_REUSABLE && !next.changed[1] -> change_grant(1, 1) }
-  :: atomic { next.incarnation < MAX_INCARNATION -> restart_node(); draw_clock_error() }
+  :: atomic {
+       next.incarnation < MAX_INCARNATION ->
+       restart_node(); draw_clock_error(); silence = silence + LAG_EPOCHS
+     }
   :: atomic { true -> receive_map(held, 0) }
   :: atomic { true -> receive_map(held, 1) }
   :: atomic {
