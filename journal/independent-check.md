@@ -73,3 +73,35 @@ Each target has run for only 20 s to 12 minutes, the message targets for about 2
 ThreadSanitizer cannot see the synchronization in Debian's TBB. Suppressing stacks with TBB frames passed one run of the
 small cluster and failed the next, in which the worker's stack could not be restored. TSan builds now limit TBB to one
 thread.
+
+## Review of the changes since `4d79b0a`
+
+A model that did not write these changes reviewed them. It rejected one change to a check, the
+[pause of the answer clock](fault-search.md#the-answer-clock-under-a-slow-disk).
+
+### Checks, measures and tests
+
+| Change | Verdict |
+|---|---|
+| The checker spills rows, counts samples by value and computes coverage by window | Equal. On 75 histories of `4d79b0a`, 11 of them with 73 violations in all, every field of the old checker's report is unchanged |
+| `tests/independent` runs on partitions | Equal: each check compares only rows of one user or of one access node |
+| `--limit-percent`; two more tunables in the generator | The first can only shorten a limit. The second changes no draw |
+| `interrupted_min_rate_handovers`, restore times by cause | They subtract nothing from `with_gap` or `restore_ms`. The handover target applies to `gapless_share` as it is |
+| `late_storm_users` | An addition. Any working grant counts as service, so it says nothing about minimums |
+| Dual bound "with fade margins" | An addition, and lower than the other two. The gap to the optimum is that on the true channel. `src/bounds` and the benchmark's workload are unchanged |
+| `RestartTest`: the epoch that safety requires replaces "at least 800 ms" | The formula is right, but no restart test failed without its term for the measured lag. `StartupSilenceCoversTheLagFromOneWayDelays` and `specs/leases.pml` now do |
+| Two tests of shared copies use other shares | They follow a deliberate change: a shared copy now takes units from best-effort users above `copy_level_units`. The old rule is still tested, at the highest level |
+| Two terminal tests expect more repeats | They follow a deliberate change, and are still exact |
+| Two controller tests keep their request from the next leader | Their assertions are unchanged, and concern the deposed leader |
+| Admission against the LP | Stricter: 80% in every case, instead of 72%, 75% or no lower bound |
+
+### Protocol
+
+| Change | Finding | Action |
+|---|---|---|
+| Planning before the first commit | A successor that stored an admission, but had missed its commit, revoked the user's leases. One outbound cut of the leader suffices | It keeps them; `SuccessorThatMissedACommitKeepsTheLeasesOfItsUser` |
+| All members can confirm a round | Unlike a unanimous commit, it did not require that they ran at one instant. Members that answer in turn from old disks could confirm a deposed leader | Only incarnations known before the round count; `UnanimityNeedsIncarnationsThatPrecedeTheRound` |
+| Provisional fences | No stale term is accepted, but each replayed copy closed the leader's session | Each opens a session once; `ReplayedCopyDoesNotCloseTheSessionOfTheLeader` |
+| Lapse rows are written late | Exact: on 100 generated scenarios, all grant rows equal those of a build that writes them at once | |
+| Beacons | The fuzzed cluster sent none | It does now |
+| Early pre-vote, repeated uplinks, undecoded queues, withheld maps, shorter renewals in a shortage | Read only; no counterexample found. Each new queue is bounded | |
