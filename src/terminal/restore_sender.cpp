@@ -39,6 +39,14 @@ bool is_between_turns(const Terminal& terminal) {
          });
 }
 
+/// True if the link of the current restore lacks the minimum, which an earlier restore may carry.
+bool awaits_restored_minimum(const Terminal& terminal) {
+  return terminal.restore && std::ranges::any_of(terminal.links, [&](const Link& link) {
+           return link.node == terminal.restore->node &&
+                  get_rate_bps(link.grant) < terminal.admission.terms.min_rate_bps;
+         });
+}
+
 Time get_repeat_time(const ActiveRestore& restore) {
   if (restore.attempt_count == 0) return restore.sent + refresh_interval;
   return restore.sent +
@@ -144,7 +152,7 @@ void RestoreSender::repeat_undo(Terminal& terminal) {
            !(terminal.restore && terminal.restore->node == link.node);
   };
   const auto link = std::ranges::find_if(terminal.links, is_obsolete);
-  if (link == terminal.links.end()) {
+  if (link == terminal.links.end() || awaits_restored_minimum(terminal)) {
     terminal.undo_time = infinite_time;
     return;
   }

@@ -60,6 +60,25 @@ TEST_F(Restores, ObsoleteRestoreIsUndoneWhileItWaitsForATurn) {
   EXPECT_EQ(restores[0].row.cap_units, 0);
 }
 
+TEST_F(Restores, MovedRestoreOfAMinimumIsKeptUntilTheNewOneSuffices) {
+  start_minimum();
+  renew_links({1, 2}, 6, 6);
+  send_map(1, 7);
+  Grant restored = make_restored_grant();
+  restored.renewal_epochs = 3;
+  send_map(2, 7, {{restored}});
+  send_map(1, 8);
+  send_map(2, 8, {.probe_missed = true});
+  renew_links({1, 2}, 9, 15);
+  ASSERT_EQ(restores.size(), 2);
+  EXPECT_EQ(restores[1].node, AccessNodeId{1});
+  send_map(1, 16, {{make_restored_grant()}});
+  send_map(2, 16);
+  renew_links({1, 2}, 17, 20);
+  EXPECT_EQ(restores.back().node, AccessNodeId{2});
+  EXPECT_EQ(restores.back().row.cap_units, 0);
+}
+
 TEST_F(Restores, OverdueGatewayStartsARestoreAndKeepsTheLink) {
   start_minimum();
   send_map(0, 6, {.gateway_overdue = true});
