@@ -60,3 +60,18 @@ Restores of over 250 ms had been served in time, and then ended by a plan:
 
 Each concerns about 0.1% of the restores, which is the percentile of the target. The towns' p99.9 after kills and pauses went
 from 215 to 145 ms with the first. The second made no measurable difference there.
+
+A late map could also move a served restore to a standby without a reservation, where it got one unit, and the working restore
+was then undone. It now stays until the new one carries the minimum. This was seen only on real processes.
+
+## Full size
+
+| `zanthe-faults.toml` | Availability | Gbit/s | Handovers with a gap; those during an unplanned drop |
+|---|---|---|---|
+| Before: simulated, seed 11 | 99.9903% | 419.6 | 53 of 273,603; not counted |
+| `copy_level_units = 10000`: simulated, seed 11 | 99.9943% | 418.9 | 50 of 286,101; 45 |
+| Defaults: real processes, seed 12 | 99.9958% | 415 | 33 of 299,712; 31 |
+
+A handover counts as gap-free only if five served epochs follow it. Most of the gaps are handovers to a node that was killed
+or cut in those 500 ms. Keeping the old grant longer would only shift that window, so `gapless_share` stays near 99.99% with 17
+failures of busy nodes in 120 s. The measure is unchanged, and the report gives the second count beside it.
