@@ -15,13 +15,6 @@ constexpr Duration cut_detection_time = 800ms;
 /// A user can hold units for this long after its demand has ended.
 constexpr Duration recent_demand_duration = 1s;
 
-void expire_removals(NodeState& node, Time now) {
-  const auto is_recent = [&](const auto& removal) {
-    return now - removal.first < cut_detection_time;
-  };
-  node.removals.erase(node.removals.begin(), std::ranges::find_if(node.removals, is_recent));
-}
-
 auto find_link(Terminal& terminal, AccessNodeId node) {
   return std::ranges::find(terminal.links, node, &Link::node);
 }
@@ -319,6 +312,14 @@ void recover_interrupted_links(GroupState& state, Terminal& terminal) {
       request_recovery(state, terminal);
     }
   }
+}
+
+void expire_removals(NodeState& node, Time now) {
+  const auto is_recent = [&](const auto& removal) {
+    return now - removal.first < cut_detection_time;
+  };
+  node.removals.erase(node.removals.begin(), std::ranges::find_if(node.removals, is_recent));
+  if (node.removals.empty()) node.removals.shrink_to_fit();
 }
 
 void recover_removed_links(GroupState& state, NodeState& node) {

@@ -37,6 +37,8 @@ bool has_restorable_link(GroupState& state, const Terminal& terminal);
 void report_silent_links(GroupState& state, Terminal& terminal);
 /// Starts a recovery if a held link's node stopped serving and returned since the last call.
 void recover_interrupted_links(GroupState& state, Terminal& terminal);
+/// Forgets old removals. Call it periodically, or each satellite that has set keeps its last ones.
+void expire_removals(NodeState& node, Time now);
 /// Starts a recovery for each user whose link `node` may have removed after it lost its gateways.
 void recover_removed_links(GroupState& state, NodeState& node);
 /// Registers the links that the terminal could adopt now with their access nodes' next maps.

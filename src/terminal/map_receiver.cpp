@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "terminal/link_feedback.hpp"
+#include "terminal/links.hpp"
 #include "terminal/prefetch.hpp"
 
 namespace skylease::terminal {
@@ -382,7 +383,9 @@ void MapReceiver::handle_timer() {
   if (state_.now >= std::max(next_deadline_, detection_start_)) {
     next_deadline_ = infinite_time;
     for (auto& [node_id, session] : sessions_) {
-      if (state_.get_node(node_id).has_session) check_deadlines(session);
+      NodeState& node = state_.get_node(node_id);
+      if (node.has_session) check_deadlines(session);
+      expire_removals(node, state_.now);
     }
   }
   if (state_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();

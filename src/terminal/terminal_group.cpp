@@ -316,11 +316,14 @@ Metrics TerminalGroup::get_metrics() const {
     min_rate_count += has_minimum;
     served_count += has_minimum && terminal.minimum_served;
   }
+  std::size_t removal_count = 0;
+  for (const NodeState& node : state_.nodes) removal_count += node.removals.size();
   const Counters& counters = state_.counters;
   return {{"admitted_users", admitted_count},
           {"refused_users", refused_count},
           {"min_rate_users", min_rate_count},
           {"min_rate_users_served", served_count},
+          {"recent_removals", removal_count},
           {"reviews_total", counters.review_count},
           {"requests_total", counters.request_count},
           {"reports_total", counters.report_count},

@@ -108,6 +108,15 @@ TEST_F(Restores, LinkRemovedDuringAnUndetectedCutStartsARecovery) {
   EXPECT_EQ(restores.at(0).node, AccessNodeId{1});
 }
 
+TEST_F(Restores, ForgetsTheLastRemovalsOfAnAccessNode) {
+  admit_user();
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
+  send_map(0, 2, {.removed_users = {user}});
+  EXPECT_EQ(group.get_metrics().at("recent_removals"), 1);
+  renew_links({1}, 2, 30);
+  EXPECT_EQ(group.get_metrics().at("recent_removals"), 0);
+}
+
 TEST_F(Restores, RepeatsAndThenChangesLinkIfNoGrantFollows) {
   start_minimum();
   renew_links({1, 2}, 6, 10);
