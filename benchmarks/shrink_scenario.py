@@ -42,7 +42,8 @@ def shrink_scenario(path, user_fraction):
         first_fault_s = min(fault["at_s"] for fault in faults)
         scenario["faults"] = [fault for fault in faults if fault["at_s"] == first_fault_s]
         for fault in scenario["faults"]:
-            if fault["target"].startswith("satellite:"):  # The smaller shell lacks its name.
+            # The smaller shell lacks a satellite's name. A target can also be a list.
+            if "satellite:" in str(fault["target"]):
                 fault["target"] = f"busiest:{scenario['populations'][-1]['name']}"
         scenario["run"]["duration_s"] = round(first_fault_s + RECOVERY_S)
     return "".join(f"{name} = {format_value(section)}\n" for name, section in scenario.items())
