@@ -47,7 +47,7 @@ Seeds that were not used for tuning, against the stricter reference:
 | Forecast | Seeds | Mean | Above 100%; highest | Below 80%; lowest |
 |---|---|---|---|---|
 | Before | 1001 to 1200 | 87.4% | 4; 121.5% | 38; 65.4% |
-| After | 1001 to 1200 | 88.4% | 0; 99.4% | 21; 72.4% |
+| After | 1001 to 1200 | 88.5% | 0; 99.4% | 21; 72.4% |
 | After, tiles arriving one after another | 1201 to 1300 | 89.5% | 0; 99.5% | 3; 78.2% |
 
 In ten of the cases below 80%, the ledgers held 96 to 99% of their own model's optimum. The rest is the overlap of beams,

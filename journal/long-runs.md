@@ -34,6 +34,34 @@ Anonymous memory in MiB, summed per role from `/proc/PID/smaps_rollup`:
 
 The simulator had 106.3 MiB at 1,710, 3,150, 4,600 and 5,540 s. No node needed a change.
 
+## 500,000 users
+
+`make bench PARTS=memory` runs `scale_scenario.py 0.25`: 500,000 users, 300 satellites, 440 processes and three faults. That is
+a quarter of the full size, which was not measured. Both runs, with seeds 51 and 52, kept all promises, at availabilities of
+99.99996% and 99.99998%. Link changes were 0.37 per user-minute, of which orbits force 0.30.
+
+| Minute of the real run | 1 | 5 | 10 | 20 | 30 |
+|---|---|---|---|---|---|
+| Access nodes, MiB | 476 | 511 | 532 | 549 | 557 |
+| Controllers | 478 | 486 | 480 | 482 | 482 |
+| Gateways | 46 | 47 | 47 | 50 | 50 |
+| Terminal hosts | 485 | 535 | 561 | 571 | 575 |
+| Launcher | 84 | 84 | 84 | 84 | 84 |
+| Total | 1,570 | 1,663 | 1,705 | 1,736 | 1,748 |
+
+| Simulated second | 80 | 610 | 1,280 | 2,530 | 3,900 | 5,110 | 6,220 |
+|---|---|---|---|---|---|---|---|
+| MiB | 1,102 | 1,219 | 1,250 | 1,270 | 1,297 | 1,309 | 1,323 |
+
+So memory is nearly flat, not flat: it grows by 0.7% in the last 10 minutes of the real run, and by 6% over the last 80% of the
+orbit. Heap profiles of smaller simulations (jemalloc, 20,000 and 40,000 users) found mostly containers that keep their largest
+size: in terminals' grants, in tiles' views and in history buffers. They also found one defect. A terminal host kept its list of
+recently removed links for every satellite that had set, which grew by 1.7 MB with 20,000 users in one city. It is now freed, and the profile no longer shows it; the
+long runs were not repeated. The remaining growth of access nodes, 0.7 MiB per minute, was not attributed.
+
+A first real run was stopped after 17 minutes, because other jobs starved it of CPU time. Terminal hosts had then grown from
+575 to 690 MiB and gateways from 144 to 250 MiB at most, so backlogs also leave a high-water mark.
+
 ## The checker
 
 The checker did grow, because it kept the whole track of every satellite that ever rose on a user. It
