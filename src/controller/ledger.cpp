@@ -108,6 +108,8 @@ std::string Ledger::encode_snapshot() const {
   wire::LedgerBatch batch;
   batch.set_format_version(format_version);
   std::string bytes = batch.SerializeAsString();
+  constexpr std::size_t reserved_bytes_per_entry = 36;
+  bytes.reserve(entries_.size() * reserved_bytes_per_entry);
   // Concatenated messages parse as one, so the rows never exist unpacked all at once.
   split_rows(entries_, *batch.mutable_entries(), [&] { batch.AppendToString(&bytes); });
   return bytes;

@@ -12,6 +12,8 @@ namespace {
 /// The ledger, the log, the planner's state and the leases that a new leader reads.
 constexpr std::size_t leader_bytes_per_user = 600;
 constexpr std::size_t max_unreserved_bytes = 140 << 20;
+/// Each step holds a lock that changes of the address space wait for.
+constexpr std::size_t step_bytes = 2 << 20;
 
 }  // namespace
 
@@ -28,7 +30,11 @@ std::jthread reserve_heap(std::size_t byte_count) {
   ::operator delete(::operator new(byte_count));
   const std::size_t size = static_cast<char*>(::sbrk(0)) - start;
   // This changes no contents, so the heap can be in use. Before Linux 5.14 it has no effect.
-  return std::jthread([=] { ::madvise(start, size, MADV_POPULATE_WRITE); });
+  return std::jthread([=](const std::stop_token& stop) {
+    for (std::size_t offset = 0; offset < size && !stop.stop_requested(); offset += step_bytes) {
+      ::madvise(start + offset, std::min(step_bytes, size - offset), MADV_POPULATE_WRITE);
+    }
+  });
 }
 
 }  // namespace skylease::runtime

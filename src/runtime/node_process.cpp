@@ -85,6 +85,12 @@ void adopt_updates(Network updated, Network& network) {
   network.zones = std::move(updated.zones);
 }
 
+std::size_t get_reserve_bytes(const Network& network, NodeAddress address) {
+  if (address.role != Role::controller) return 0;
+  const RegionId region = network.controllers.at(address.index).region;
+  return get_replica_reserve_bytes(network.get_region(region).subscriber_count);
+}
+
 /// No node sends a datagram per nanosecond, so this exceeds the numbers of earlier incarnations.
 std::uint64_t get_first_sequence() {
   return std::chrono::system_clock::now().time_since_epoch() / 1ns;
@@ -108,10 +114,7 @@ void run_node_process(const NodeProcessOptions& options) {
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
   std::filesystem::create_directory(directory.get_data_path(address));
   std::unique_ptr<DiskWriter> disk;
-  std::jthread heap_reserver;
   if (address.role == Role::controller) {
-    const Region& region = network.get_region(network.controllers.at(address.index).region);
-    heap_reserver = reserve_heap(get_replica_reserve_bytes(region.subscriber_count));
     node_options.disk = read_data_directory(directory.get_data_path(address));
     disk = std::make_unique<DiskWriter>(directory.get_data_path(address));
   }
@@ -131,10 +134,11 @@ void run_node_process(const NodeProcessOptions& options) {
                        std::move(config),
                        directory.get_capture_path(address),
                        launcher.get()});
+  const std::size_t reserve_bytes = get_reserve_bytes(network, address);
   const auto reload_network = [&] {
     adopt_updates(directory.read_network(address), network);
     transport.update_peers(directory.read_config(), directory.read_credential(address));
-    ::malloc_trim(0);
+    if (reserve_bytes == 0) ::malloc_trim(0);
   };
   NodeLoop loop({address.role, clock, transport, history, signals.get(), disk.get(), launcher.get(),
                  reload_network},
@@ -142,6 +146,7 @@ void run_node_process(const NodeProcessOptions& options) {
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
   // Returns the memory that parsing used, which would otherwise stay resident in every process.
   ::malloc_trim(0);
+  const std::jthread heap_reserver = reserve_heap(reserve_bytes);
   spdlog::info("{} started at {:.3f} s, first_start={}", get_node_name(network, address),
                to_seconds(clock.get_time()), options.first_start);
   std::unique_ptr<TerminalStore> store;
