@@ -79,10 +79,10 @@ The following fixes were made in batches, so each is attributed to a scenario an
 | Scenario | Cause | Fix |
 |---|---|---|
 | `admission_displaces_a_shared_copy` | The node of a new floor died before its first map, so nobody reported it, and a copy alone carried the minimum | A committed reservation is unconfirmed again, and an unconfirmed floor is reviewed after 4 epochs |
-| `old_region_evicts_a_transferred_floor`, `kept_floors_exceed_the_link_limit` | The old region held a floor for 3 s after a transfer. Its links evicted or hid those of the new region | 0.5 s in a shortage; the terminal prefers its own region's links, and names the others as unused |
+| `old_region_evicts_a_transferred_floor`, `kept_floors_exceed_the_link_limit`, `transferred_user_holds_an_evicted_floor` | The old region held a floor for 3 s after a transfer. Its links evicted or hid those of the new region | 0.5 s in a shortage; the terminal prefers its own region's links, and names the others as unused |
 | `floors_fill_the_only_beam` | Floors added up to 10,000 units | The largest floor lends first units. Keeping a unit free instead would suspend a minimum that fits, which is also a violation |
 | `rounded_loss_hides_the_last_satellite` | Only `underserved` reports had the exact loss | So do reports with a lost node |
-| Seed 3,000,603 | Small floors that were moved for a large one returned to the ranges that it awaited | Those ranges are reserved |
+| `small_floors_return_to_awaited_ranges` | Small floors that were moved for a large one returned to the ranges that it awaited | Those ranges are reserved |
 | `new_leader_inherits_an_unmet_floor` | Leases that are read back do not say whether they fit, and timeouts under the old leader delayed the report by 0.8 s | The reply to a session's first plan names all unmet floors; a new term ends the backoff |
 | A hard scenario | A user up to 20 m outside a cell kept its floor there for as long as it reported through another node | Feedback on the unused link removes the cell from its candidates |
 
@@ -135,7 +135,10 @@ The cost is a gap for each late map, for those minimums and only during a shorta
 
 - A chain has no upper bound. With rain and two or three nodes that return in turn, some hard scenarios still exceed
   the limit with about 1 in 10 values of `run.seed`. One arbiter for all regions of a beam would remove the races.
-- A shared copy has no floor, even while it alone carries a minimum whose node died unnoticed.
+- A shared copy has no floor, even while it alone carries a minimum whose node died unnoticed. Of 2,500 hard
+  scenarios with a further kill during admissions, 2 count an `overcommit`: floors from the failed node took such a
+  copy's units, and a newcomer got its first 7 units on that beam within 0.6 s. The check does not ask whether the
+  newcomer's units would have sufficed.
 - A floor lends units only for a link that never had one. A user whose only beams stay exactly full, and
   which then loses a standby, gets no grant.
 - A minimum that returns from a tunnel does not preempt the one that got its units.
