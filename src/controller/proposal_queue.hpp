@@ -49,6 +49,13 @@ class ProposalQueue {
     if (unproposed_.empty() || now < next_flush_time_ || !environment_.replica.can_propose()) {
       return;
     }
+    if (!first_flush_deadline_) first_flush_deadline_ = now + max_first_flush_delay;
+    const bool has_held_proposals = proposals_.size() > unproposed_.size();
+    if (has_held_proposals && proposals_.size() <= max_delayed_proposal_count &&
+        now < *first_flush_deadline_) {
+      return;
+    }
+    first_flush_deadline_ = now;
     next_flush_time_ = now + min_flush_interval;
     for (std::string& batch : encode_ledger_batches(unproposed_)) {
       environment_.replica.propose_entry(std::move(batch), now);
@@ -63,11 +70,16 @@ class ProposalQueue {
   static constexpr std::size_t max_proposal_count = 250'000;
   /// Each flush costs every replica a disk sync, which can take a millisecond of CPU time.
   static constexpr Duration min_flush_interval = 35ms;
+  /// The requests that waited for a failover share the term's first flush, reservations included.
+  /// They have no time left to wait for a slow sync of one another's entries.
+  static constexpr Duration max_first_flush_delay = 400ms;
+  static constexpr std::size_t max_delayed_proposal_count = 256;
 
   const Environment& environment_;
   UserTable<Proposal> proposals_;
   std::vector<LedgerEntry> unproposed_;
   Time next_flush_time_ = Time::min();
+  std::optional<Time> first_flush_deadline_;
 };
 
 }  // namespace skylease::controller
