@@ -101,7 +101,17 @@ A model that did not write the pause reviewed and rejected it:
 - No system can pass if a needed disk's syncs take over 2.5 s. The generator draws at most 2 s, and a pause of one
   sync would not cover every longer one either.
 
-The scenario is a known failure.
+The system's share was then shortened. Cells are failures in 40 values of `run.seed`, of that scenario and of
+`repeated_request_misses_the_first_slow_sync` (seed 2,201,975).
+
+| Change | First | Second |
+|---|---|---|
+| Reservations wait for no periodic pass; access nodes also repeat receipted uplinks to a new leader | 13 | 18 |
+| The same, and a term's first flush waits up to 400 ms for reservations in progress (chosen) | 0 | 9 |
+| The same, but it always waits 400 ms | 0 | 12 |
+
+A longer wait gathers more entries than one datagram holds, and a follower starts its sync with the first. The
+second scenario is a known failure. Reserving before the first commit would save another 150 ms; it is not built.
 
 ## Failovers, silent satellites and clocks
 

@@ -47,7 +47,11 @@ but has no measured rate. Three more were measured by themselves:
 | A kept link that was reported as lost is no service | `kept_link_hides_a_dead_replacement` | 10 at 100%, then 0 at 70% |
 | Plans of a small, urgent pass take two gateways | Seed 2,118,110, minimized, at 85% | 26, then 15 |
 
-These were not: a restarted replica yields to a voting majority; all members together confirm a round; an access
+Two seeds of the variant showed bugs. An idle user's only link stayed on a node that had died before its first map
+(`only_standby_dies_before_its_first_map`). A user followed its tile's choice of uplink although it alone heard a working
+node (`one_user_of_a_tile_hears_the_last_node`).
+
+These changes were not measured by themselves: a restarted replica yields to a voting majority; all members together confirm a round; an access
 node announces a cut that reordering hid; old requests are repeated every 320 ms.
 
 ## Why a provisional fence does not raise the term
