@@ -14,10 +14,10 @@ inline std::uint16_t clamp_to_beam(std::int64_t units) {
 }
 
 /// Returns the factor on the score of a link that the user holds. That of a best-effort user is
-/// well below one step of modulation, so a burst starts on the beam that suits its signal best.
+/// below one step of modulation, so a burst starts on the beam that suits its signal best.
 /// See journal/association.md.
 inline float get_link_preference(const UserState& user, const Tunables& tunables) {
-  constexpr double best_effort_fraction = 1.0 / 6;
+  constexpr double best_effort_fraction = 1.0 / 3;
   return static_cast<float>(1 + tunables.move_hysteresis *
                                     (user.has_minimum() ? 1 : best_effort_fraction));
 }
