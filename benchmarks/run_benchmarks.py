@@ -129,7 +129,8 @@ class BenchmarkSuite:
                              *(quick_options if self.options.quick else []))
 
     def run_scheduler(self, seed, *options):
-        self.run_command(self.options.build / "benchmarks/scheduler_benchmark",
+        self.run_command("env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1",
+                         self.options.build / "benchmarks/scheduler_benchmark",
                          self.prepare_scenario("zanthe"), "--seed", seed, "--seconds", 15, *options)
 
     def measure_scheduler(self):
