@@ -20,7 +20,7 @@ ClaimIndex BeamAllocator::add_claim(UserId user, const Claim& claim) {
   if (index == allocations_.size()) allocations_.emplace_back();
   Allocation& allocation = allocations_[index];
   allocation.user = user;
-  allocation.first_unit_wait_epochs = 0;
+  allocation.first_unit_wait_epochs.reset();
   allocation.announced_end = allocation.retry_epoch = epoch_;
   allocation.epochs_below_floor = allocation.starved_epochs = 0;
   return index;

@@ -25,6 +25,8 @@ class BeamAllocator {
   ClaimIndex add_claim(UserId user, const Claim& claim);
   void update_claim(ClaimIndex index, const Claim& claim);
   void set_renewal(ClaimIndex index, std::uint8_t renewal_epochs);
+  /// Lets a claim without units borrow one from a floor if floors fill the beam.
+  void allow_loan(ClaimIndex index);
   /// Can also follow `place_claims`, if the claim's units are not announced in this epoch.
   void remove_claim(ClaimIndex index);
   /// Returns the users whose ranges changed.
@@ -58,7 +60,7 @@ class BeamAllocator {
     std::uint16_t quota_units = 0;
     std::uint8_t epochs_below_floor = 0;
     std::uint8_t starved_epochs = 0;  ///< Unlike the above, `clear_window` does not reset it.
-    /// The epochs for which floors have left no unit for it. Absent once it has had a unit.
+    /// The epochs for which floors have left it no unit. Set from `allow_loan` until it has one.
     std::optional<std::uint8_t> first_unit_wait_epochs;
     bool pending = false;
     bool modified = false;

@@ -12,6 +12,11 @@ constexpr int max_claims_per_turn_unit = 5;
 
 }  // namespace
 
+void BeamAllocator::allow_loan(ClaimIndex index) {
+  auto& wait_epochs = allocations_[index].first_unit_wait_epochs;
+  if (!wait_epochs && get_unit_count(index) == 0) wait_epochs = 0;
+}
+
 void BeamAllocator::update_loan() {
   if (loan_) {
     const Loan loan = *loan_;

@@ -94,6 +94,12 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   } else if (share.cap_units > 0) {
     next.claim_index = modify_beam(share.beam).add_claim(user, claim);
   }
+  // New demand on a held link is owed no grant, so it must not interrupt a minimum.
+  const bool may_replace_lost_link =
+      is_new || share.origin == GrantOrigin::restore || !tunables_.restore_leases;
+  if (share.cap_units > 0 && may_replace_lost_link) {
+    modify_beam(share.beam).allow_loan(next.claim_index);
+  }
 
   if (is_new) {
     link = next;

@@ -248,6 +248,21 @@ TEST_F(PlacementTest, FloorLendsFirstUnitsOnceWhenFloorsFillTheBeam) {
   EXPECT_EQ(gap_epochs, 3);
 }
 
+TEST_F(PlacementTest, FloorLendsToARestoreButNotToNewDemand) {
+  updates = {{0, make_share(units_per_beam, units_per_beam)}, {1, make_share(0, 0)}};
+  run_epochs();
+  LinkShare share = make_share(0, 50);
+  updates[1] = share;
+  for (int count = 0; count < 20; ++count) {
+    run_epochs();
+    ASSERT_EQ(get_units(0), units_per_beam);
+  }
+  share.origin = GrantOrigin::restore;
+  updates[1] = share;
+  run_epochs(5);
+  EXPECT_EQ(get_units(1), 1);
+}
+
 TEST_F(PlacementTest, RestoreWithoutRoomForItsFloorChangesModulationAtOnce) {
   updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}};
   run_epochs();
