@@ -17,6 +17,15 @@ constexpr std::size_t prefetch_distance = 3;
 constexpr Epoch shortage_departure_epochs = 5;
 constexpr double min_retry_after_ms = 5'000;
 constexpr double max_retry_after_ms = 20'000;
+/// A stall usually ends sooner than a lack of capacity.
+constexpr double timeout_retry_factor = 0.1;
+
+LedgerEntry make_timeout_refusal(UserId user, std::uint32_t sequence) {
+  return {.user = user,
+          .sequence = sequence,
+          .state = LedgerState::refused,
+          .reason = AdmissionReason::commit_timeout};
+}
 
 }  // namespace
 
@@ -74,6 +83,8 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
   if (committed && request.sequence < committed->sequence) return;
+  if (has_expired(user, request.sequence))
+    return send_timeout_refusal(user, request.sequence, node);
   if (committed && committed->state == LedgerState::transferred) {
     return downlinks_.add_answer(node, make_answer(*committed));
   }
@@ -96,7 +107,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
-  } else if (committed && committed->is_served()) {
+  } else if (committed && committed->is_served() && !has_expired(user, committed->sequence)) {
     proposals_.submit_proposal(proposal);
   } else {
     proposal.entry.terms = request.terms;
@@ -104,6 +115,46 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
     proposals_.hold_proposal(proposal);
     newcomers_.push_user(user, request.report.tile);
   }
+}
+
+void AdmissionService::handle_overdue_request(const OverdueRequest& request, AccessNodeId node) {
+  const LedgerEntry* committed = environment_.ledger.find_entry(request.user);
+  const bool is_decided = committed && !has_expired(request.user, committed->sequence) &&
+                          (committed->sequence >= request.sequence || committed->is_served() ||
+                           committed->state == LedgerState::transferred);
+  // An earlier leader can have acknowledged an entry that this one has not applied yet.
+  if (is_decided || !environment_.replica.has_applied_earlier_terms() ||
+      !proposals_.has_recent_stall()) {
+    return;
+  }
+  std::uint32_t& expired_sequence = expired_sequences_[request.user];
+  expired_sequence = std::max(expired_sequence, request.sequence);
+  send_timeout_refusal(request.user, request.sequence, node);
+}
+
+bool AdmissionService::has_expired(UserId user, std::uint32_t sequence) const {
+  const auto found = expired_sequences_.find(user);
+  return found != expired_sequences_.end() && sequence <= found->second;
+}
+
+void AdmissionService::send_timeout_refusal(UserId user, std::uint32_t sequence,
+                                            AccessNodeId node) {
+  downlinks_.add_answer(node, make_answer(make_timeout_refusal(user, sequence)));
+}
+
+bool AdmissionService::try_withdraw_request(UserId user, std::uint32_t sequence) {
+  if (proposals_.contains(user) || !proposals_.has_room()) return false;
+  const LedgerEntry* committed = environment_.ledger.find_entry(user);
+  if (committed &&
+      (committed->sequence > sequence ||
+       (committed->sequence == sequence && committed->state != LedgerState::admitted))) {
+    return true;
+  }
+  LedgerEntry refusal = make_timeout_refusal(user, sequence);
+  if (committed) refusal.transfer_count = committed->transfer_count;
+  stop_serving(user);
+  proposals_.submit_proposal({refusal});
+  return false;
 }
 
 bool AdmissionService::try_decide_admission(Proposal& proposal) {
@@ -162,6 +213,7 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
+  if (has_expired(entry.user, entry.sequence)) return stop_serving(entry.user);
   const scheduler::UserState* user = planner_.find_user(entry.user);
   if (entry.state == LedgerState::admitted && user && user->phase == UserPhase::reserved) {
     planner_.admit_user(entry.user);
@@ -194,6 +246,8 @@ void AdmissionService::begin_epoch(Epoch epoch) {
        delayed_answers_.pop_front()) {
     downlinks_.add_answer(delayed_answers_.front().node, delayed_answers_.front().answer);
   }
+  std::erase_if(expired_sequences_,
+                [&](const auto& entry) { return try_withdraw_request(entry.first, entry.second); });
   std::erase_if(departures_,
                 [&](const Departure& departure) { return try_end_departure(departure); });
 }
@@ -228,8 +282,10 @@ Answer AdmissionService::make_answer(const LedgerEntry& entry) {
                 entry.terms.min_rate_bps};
   if (entry.state == LedgerState::refused) {
     answer.kind = AnswerKind::refused;
-    answer.retry_after_ms =
-        static_cast<std::uint32_t>(random_.draw_uniform(min_retry_after_ms, max_retry_after_ms));
+    const double factor =
+        entry.reason == AdmissionReason::commit_timeout ? timeout_retry_factor : 1;
+    answer.retry_after_ms = static_cast<std::uint32_t>(
+        factor * random_.draw_uniform(min_retry_after_ms, max_retry_after_ms));
   } else if (entry.state == LedgerState::released) {
     answer.kind = AnswerKind::released;
   } else if (entry.state == LedgerState::transferred) {

@@ -24,6 +24,8 @@ class AdmissionService {
   bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
 
   void handle_request(const AdmissionRequest& request, std::uint64_t version, AccessNodeId node);
+  /// Refuses the request if commits have stalled. An admission that commits later is withdrawn.
+  void handle_overdue_request(const OverdueRequest& request, AccessNodeId node);
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   void handle_planner_event(const scheduler::UserEvent& event);
   /// `entry` is one that this leader proposed.
@@ -43,6 +45,10 @@ class AdmissionService {
     std::uint32_t transfer_count = 0;
   };
 
+  bool has_expired(UserId user, std::uint32_t sequence) const;
+  void send_timeout_refusal(UserId user, std::uint32_t sequence, AccessNodeId node);
+  /// Returns true once the ledger has the refusal, or a later request.
+  bool try_withdraw_request(UserId user, std::uint32_t sequence);
   void process_next_user();
   void register_load(UserId id);
   /// Returns false if the decision needs another call.
@@ -63,6 +69,8 @@ class AdmissionService {
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;
+  /// The sequence numbers that were refused without a commit.
+  std::map<UserId, std::uint32_t> expired_sequences_;
   std::deque<DelayedAnswer> delayed_answers_;
   std::deque<Departure> departures_;
 };

@@ -24,7 +24,7 @@ std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& value
   const auto request = RowCodec<AdmissionRequest>::decode_row(head);
   const auto [transfer_count, state, reason, destination] = tail;
   if (!request || state > to_index(LedgerState::transferred) ||
-      reason > to_index(AdmissionReason::best_effort_floor)) {
+      reason > to_index(AdmissionReason::commit_timeout)) {
     return std::nullopt;
   }
   LedgerEntry entry{request->report.user,

@@ -2,6 +2,7 @@
 // so each decision starts from the user's committed entry.
 #pragma once
 
+#include "controller/commit_monitor.hpp"
 #include "controller/environment.hpp"
 #include "controller/user_table.hpp"
 
@@ -46,16 +47,11 @@ class ProposalQueue {
   /// Passes the released entries to Raft.
   void flush_proposals() {
     const Time now = environment_.get_time();
+    commits_.update_state(proposed_count_ > 0 || !environment_.replica.is_ready(), now);
     if (unproposed_.empty() || now < next_flush_time_ || !environment_.replica.can_propose()) {
       return;
     }
-    if (!first_flush_deadline_) first_flush_deadline_ = now + max_first_flush_delay;
-    const bool has_held_proposals = proposals_.size() > unproposed_.size();
-    if (has_held_proposals && proposals_.size() <= max_delayed_proposal_count &&
-        now < *first_flush_deadline_) {
-      return;
-    }
-    first_flush_deadline_ = now;
+    proposed_count_ += unproposed_.size();
     next_flush_time_ = now + min_flush_interval;
     for (std::string& batch : encode_ledger_batches(unproposed_)) {
       environment_.replica.propose_entry(std::move(batch), now);
@@ -64,22 +60,24 @@ class ProposalQueue {
   }
 
   /// Removes and returns the proposal whose entry has been committed.
-  Proposal take_proposal(UserId user) { return proposals_.take_value(user); }
+  Proposal take_proposal(UserId user) {
+    --proposed_count_;
+    commits_.handle_commit();
+    return proposals_.take_value(user);
+  }
+  bool has_recent_stall() const { return commits_.has_recent_stall(environment_.get_time()); }
 
  private:
   static constexpr std::size_t max_proposal_count = 250'000;
   /// Each flush costs every replica a disk sync, which can take a millisecond of CPU time.
   static constexpr Duration min_flush_interval = 35ms;
-  /// The requests that waited for a failover share the term's first flush, reservations included.
-  /// They have no time left to wait for a slow sync of one another's entries.
-  static constexpr Duration max_first_flush_delay = 400ms;
-  static constexpr std::size_t max_delayed_proposal_count = 256;
 
   const Environment& environment_;
   UserTable<Proposal> proposals_;
   std::vector<LedgerEntry> unproposed_;
   Time next_flush_time_ = Time::min();
-  std::optional<Time> first_flush_deadline_;
+  std::size_t proposed_count_ = 0;
+  CommitMonitor commits_;
 };
 
 }  // namespace skylease::controller

@@ -27,6 +27,15 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
     return false;
   }
   const Source source{node, to_id<TerminalHostId>(uplink.terminal_host())};
+  const auto overdue_requests = decode_rows<OverdueRequest>(outline.overdue_requests());
+  if (!overdue_requests || !std::ranges::all_of(*overdue_requests, [&](const auto& request) {
+        return is_user_of_host(request.user, source.host);
+      })) {
+    return false;
+  }
+  for (const OverdueRequest& request : *overdue_requests) {
+    admissions_.handle_overdue_request(request, node);
+  }
   const bool can_take_requests =
       queue_.empty() && proposals_.has_room() && recent_request_bytes_ < max_request_bytes_per_tick;
   const bool knows_all_users = users_loaded_ && environment_.replica.has_applied_earlier_terms();
@@ -67,11 +76,14 @@ std::size_t UplinkIntake::estimate_queued_row_count() const {
   return queued_byte_count_ / typical_row_bytes;
 }
 
-bool UplinkIntake::apply_batch(Source source, const std::string& bytes, bool has_receipt) {
+bool UplinkIntake::is_user_of_host(UserId user, TerminalHostId host) const {
   const Network& network = environment_.network;
+  return to_index(user) < network.user_count && network.get_terminal_host(user) == host;
+}
+
+bool UplinkIntake::apply_batch(Source source, const std::string& bytes, bool has_receipt) {
   const auto belongs_to_host = [&](const TerminalReport& report) {
-    return to_index(report.user) < network.user_count &&
-           network.get_terminal_host(report.user) == source.host;
+    return is_user_of_host(report.user, source.host);
   };
   if (!batch_.ParseFromString(bytes)) return false;
   const auto reports = decode_rows<TerminalReport>(batch_.reports());

@@ -34,6 +34,7 @@ class UplinkIntake {
     std::string bytes;
   };
 
+  bool is_user_of_host(UserId user, TerminalHostId host) const;
   /// Returns false if the batch is malformed.
   bool apply_batch(Source source, const std::string& bytes, bool has_receipt);
   void apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,

@@ -26,6 +26,7 @@ enum class AdmissionReason : std::uint8_t {
   no_capacity,        ///< The minimum does not fit, or would not after one failure.
   no_protection,      ///< The request requires protection and geometry offers none.
   best_effort_floor,  ///< Best-effort users would fall below `best_effort_floor_kbps`.
+  commit_timeout,     ///< The region cannot commit an answer in time.
 };
 
 enum class GrantOrigin : std::uint8_t { plan, protection, restore };

@@ -34,6 +34,8 @@ std::string_view get_name(AdmissionReason reason) {
       return "no_protection";
     case AdmissionReason::best_effort_floor:
       return "best_effort_floor";
+    case AdmissionReason::commit_timeout:
+      return "commit_timeout";
   }
   return "unknown";
 }

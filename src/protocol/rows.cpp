@@ -119,6 +119,15 @@ std::optional<AdmissionRequest> RowCodec<AdmissionRequest>::decode_row(const Val
                                        to_id<Protection>(protection), require_protection != 0}};
 }
 
+auto RowCodec<OverdueRequest>::encode_row(const OverdueRequest& row) -> Values {
+  return {to_index(row.user), row.sequence};
+}
+
+std::optional<OverdueRequest> RowCodec<OverdueRequest>::decode_row(const Values& values) {
+  if (values[1] == 0) return std::nullopt;
+  return OverdueRequest{to_id<UserId>(values[0]), values[1]};
+}
+
 auto RowCodec<Answer>::encode_row(const Answer& row) -> Values {
   return {to_index(row.user), row.sequence,       to_index(row.kind),  to_index(row.reason),
           row.min_rate_bps,   row.retry_after_ms, to_index(row.region)};
@@ -127,7 +136,7 @@ auto RowCodec<Answer>::encode_row(const Answer& row) -> Values {
 std::optional<Answer> RowCodec<Answer>::decode_row(const Values& values) {
   const auto [user, sequence, kind, reason, min_rate_bps, retry_after_ms, region] = values;
   if (kind > to_index(AnswerKind::redirected) ||
-      reason > to_index(AdmissionReason::best_effort_floor) || region > max_short_id) {
+      reason > to_index(AdmissionReason::commit_timeout) || region > max_short_id) {
     return std::nullopt;
   }
   return Answer{

@@ -17,6 +17,11 @@ struct AdmissionRequest {
   ServiceTerms terms;
 };
 
+struct OverdueRequest {
+  UserId user{};
+  std::uint32_t sequence = 0;
+};
+
 enum class AnswerKind : std::uint8_t {
   admitted,
   refused,
@@ -52,6 +57,7 @@ struct UnusedLink {
 
 SKYLEASE_DECLARE_ROW_CODEC(TerminalReport, 12);
 SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 18);
+SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 2);
 SKYLEASE_DECLARE_ROW_CODEC(Answer, 7);
 SKYLEASE_DECLARE_ROW_CODEC(Restore, 5);
 SKYLEASE_DECLARE_ROW_CODEC(UnusedLink, 3);

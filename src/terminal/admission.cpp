@@ -9,6 +9,8 @@ namespace {
 constexpr Duration first_retransmission_timeout = 450ms;
 constexpr Duration retransmission_timeout = 900ms;
 constexpr Duration answer_timeout = 1200ms;
+/// The next transmission and its answer are still within the 5 s in which an answer is owed.
+constexpr Duration overdue_request_age = 3300ms;
 
 void record_event(GroupState& state, const Terminal& terminal, AdmissionEvent event) {
   state.context.get_history().add_record(
@@ -62,6 +64,7 @@ AdmissionRequest transmit_request(GroupState& state, Terminal& terminal,
   if (is_new_request || admission.last_transmission == initial_time) {
     admission.region = state.network.get_tile_region(report.tile);
   }
+  if (is_new_request) admission.first_transmission = state.now;
   admission.last_transmission = state.now;
   admission.next_transmission =
       state.now + (admission.awaits_answer ? retransmission_timeout : first_retransmission_timeout);
@@ -71,6 +74,11 @@ AdmissionRequest transmit_request(GroupState& state, Terminal& terminal,
   const bool is_release = admission.phase == Phase::released;
   if (!is_release) record_event(state, terminal, AdmissionEvent::request);
   return {report, admission.sequence, is_release, admission.terms};
+}
+
+bool is_request_overdue(const GroupState& state, const Terminal& terminal) {
+  return terminal.admission.phase == Phase::requesting &&
+         state.now >= terminal.admission.first_transmission + overdue_request_age;
 }
 
 void handle_request_receipt(const GroupState& state, Terminal& terminal, Time sent) {
@@ -91,6 +99,11 @@ void handle_leader_change(Terminal& terminal) {
 void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const Answer& answer) {
   AdmissionState& admission = terminal.admission;
   const bool is_current = answer.sequence == admission.sequence;
+  // No quorum stands behind this refusal, so it is void once any leader's answer has arrived.
+  if (answer.reason == AdmissionReason::commit_timeout &&
+      !(is_current && admission.phase == Phase::requesting)) {
+    return;
+  }
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
   if (is_applicable &&

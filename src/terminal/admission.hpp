@@ -22,5 +22,7 @@ void handle_leader_change(Terminal& terminal);
 void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const Answer& answer);
 /// Records the rows from which a reader derives the current state without the earlier rows.
 void record_admission_state(GroupState& state, const Terminal& terminal);
+/// True if the leader should refuse the transmitted request unless it can commit an answer soon.
+bool is_request_overdue(const GroupState& state, const Terminal& terminal);
 
 }  // namespace skylease::terminal

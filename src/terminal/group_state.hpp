@@ -66,6 +66,7 @@ enum class Phase : std::uint8_t { inactive, requesting, refused, admitted, relea
 
 struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
+  Time first_transmission = initial_time;
   Time last_transmission = initial_time;
   ServiceTerms terms;
   std::uint32_t sequence = 0;

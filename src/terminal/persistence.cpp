@@ -43,9 +43,8 @@ StoredAdmission encode_admission(const AdmissionState& admission) {
 
 bool is_valid(const StoredAdmission& row, const Network& network) {
   return row.region < network.regions.size() && row.phase <= Phase::released &&
-         row.reason <= AdmissionReason::best_effort_floor &&
-         row.protection <= Protection::dedicated && row.max_links >= 1 &&
-         row.max_links <= max_links_per_user;
+         row.reason <= AdmissionReason::commit_timeout && row.protection <= Protection::dedicated &&
+         row.max_links >= 1 && row.max_links <= max_links_per_user;
 }
 
 /// A request or release goes to the stored region again, which may have committed it.

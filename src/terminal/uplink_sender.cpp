@@ -173,6 +173,10 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
+  if (request && is_request_overdue(state_, terminal)) {
+    batch.byte_count += append_row(*batch.rows.mutable_overdue_requests(),
+                                   OverdueRequest{terminal.user, request->sequence});
+  }
   if (batch.byte_count < row_budget_bytes) return;
   send_batch(destination, batch);
   open_batches_.erase(destination);

@@ -62,6 +62,12 @@ TEST_F(Admission, RepeatsFasterNearTheAnswerLimit) {
   EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2400ms, 3600ms, 3920ms, 4240ms));
 }
 
+TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
+  send_answer({.user = user, .sequence = 1});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
+}
+
 TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
   send_answer({.user = user, .sequence = 1});
   returns_receipts = false;
