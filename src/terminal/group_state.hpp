@@ -37,6 +37,9 @@ inline constexpr Duration backlog_slice_pause = 10 * max_slice_duration;
 /// serves them all. They then precede its maps, and most reports the leader's next pass.
 inline constexpr Duration uplink_offset = 40ms;
 
+inline constexpr Duration map_window_start = 50ms;
+inline constexpr Duration map_window_end = 90ms;
+
 constexpr Time get_next_uplink_instant(Time time) {
   return get_next_multiple(time - uplink_offset, epoch_duration) + uplink_offset;
 }
@@ -247,6 +250,13 @@ struct GroupState {
   void note_congestion() { congestion_end = now + congestion_duration; }
   /// A map or the host's timer was late, so there is no CPU time for deferred work.
   bool has_recent_lateness() const { return now < lateness_end; }
+  /// After any lateness, the host leaves the CPUs to the access nodes while they send their maps.
+  /// Nothing that it sends then could change those maps.
+  bool yields_to_maps() const {
+    const Duration offset = now - get_epoch_start(get_current_epoch());
+    return now < lateness_end + congestion_duration && offset >= map_window_start &&
+           offset < map_window_end;
+  }
   void note_lateness() { lateness_end = now + lateness_duration; }
   /// Timeouts use this clock, so that a host does not attribute its own lateness to its peers.
   Time get_running_time() const { return now - stall_duration; }

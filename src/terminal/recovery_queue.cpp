@@ -20,12 +20,12 @@ constexpr Duration epoch_offset = 20ms;
 
 }  // namespace
 
-void RecoveryQueue::begin_epoch() {
+void RecoveryQueue::begin_epoch(bool is_network_late) {
   next_epoch_time_ = get_next_multiple(state_.now - epoch_offset, epoch_duration) + epoch_offset;
   peak_length_ = std::max(peak_length_, state_.deferred_recoveries.size());
   quota_ = std::min(quota_ + std::max(min_epoch_quota, peak_length_ / spread_epoch_count),
                     max_epoch_quota);
-  if (!state_.has_recent_lateness()) slots_.clear();
+  if (!is_network_late) slots_.clear();
   std::erase_if(slots_, [&](const Slot& slot) {
     const Terminal& terminal = state_.get_terminal(slot.user);
     return !terminal.recovery_epoch || terminal.had_recovery_grant || state_.now >= slot.expiry;
@@ -49,10 +49,10 @@ void RecoveryQueue::recover_terminal(Terminal& terminal) {
 }
 
 void RecoveryQueue::start_recoveries(bool has_widespread_silence) {
-  if (has_widespread_silence) state_.note_lateness();
   const std::size_t slot_count =
       max_epoch_quota * (has_widespread_silence ? 1 : recovery_epoch_count);
-  if (state_.now >= next_epoch_time_) begin_epoch();
+  if (state_.now >= next_epoch_time_)
+    begin_epoch(has_widespread_silence || state_.has_recent_lateness());
   auto& users = state_.deferred_recoveries;
   for (; !users.empty() && quota_ > 0 && slots_.size() < slot_count; users.pop_front()) {
     Terminal& terminal = state_.get_terminal(users.front());

@@ -22,7 +22,7 @@ class RecoveryQueue {
     Time expiry{};
   };
 
-  void begin_epoch();
+  void begin_epoch(bool is_network_late);
   void recover_terminal(Terminal& terminal);
 
   GroupState& state_;

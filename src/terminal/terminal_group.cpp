@@ -17,6 +17,8 @@ namespace {
 
 constexpr int reviews_per_slice = 1024;
 constexpr int reviews_per_prefetch = 16;
+/// After a new term, the reviews of idle terminals are this far apart.
+constexpr Duration idle_review_interval = 10us;
 /// The runtime delivers the datagrams that have arrived during this pause.
 constexpr Duration slice_pause = 250us;
 /// A host whose timer is later than this is stalled: messages that seem missing can be queued.
@@ -205,7 +207,12 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
       continue;
     }
     terminal.report.term_changed = true;
-    state_.request_review(terminal.user, Priority::urgent);
+    if (terminal.get_required_rate_bps() > 0 || terminal.admission.awaits_answer) {
+      state_.request_review(terminal.user, Priority::urgent);
+    } else {
+      state_.schedule_review(terminal.user,
+                             state_.now + state_.get_index(terminal.user) * idle_review_interval);
+    }
   }
 }
 
@@ -261,6 +268,7 @@ void TerminalGroup::handle_timer() {
   next_tick_ = get_next_multiple(state_.now, TimerWheel::tick_duration);
   maps_.handle_timer();
   if (state_.now >= maps_.get_detection_start()) beacons_.handle_timer();
+  if (state_.yields_to_maps()) return;
   if (state_.now >= next_review_slice_) review_terminals();
   uplink_.handle_timer();
 }
@@ -270,7 +278,9 @@ Time TerminalGroup::get_next_timer() const {
   const Time next_review =
       std::max(next_review_slice_, timers.has_backlog() ? state_.now : timers.get_next_tick());
   const Time beacon_deadline = std::max(beacons_.get_next_timer(), maps_.get_detection_start());
-  return std::min({next_review, maps_.get_next_timer(), beacon_deadline, uplink_.get_next_timer()});
+  const Time next_slice =
+      state_.yields_to_maps() ? next_tick_ : std::min(next_review, uplink_.get_next_timer());
+  return std::min({next_slice, maps_.get_next_timer(), beacon_deadline});
 }
 
 void TerminalGroup::handle_stop() {

@@ -46,7 +46,7 @@ bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
 void UplinkRouter::request_probe(Path path) {
   Time& probe_time = paths_[path].probe_time;
   if (state_.now - probe_time < probe_interval) return;
-  if (has_dense_sky_ && !probe_tokens_.take_tokens(state_.now, 1)) return;
+  if (!probe_tokens_.take_tokens(state_.now, 1)) return;
   probe_time = state_.now;
   probes_.push_back(path);
 }

@@ -22,6 +22,7 @@ constexpr int delay_smoothing_divisor = 8;
 constexpr Duration signal_search_interval = 200ms;
 /// This many timeouts outlast an election. After them the region is probably without a quorum.
 constexpr int max_immediate_repeat_count = 6;
+constexpr int max_unwindowed_repeat_count = 2;
 constexpr Duration fast_repeat_interval = 30ms;
 constexpr Duration early_repeat_interval = 80ms;
 constexpr std::size_t max_early_repeat_rows = 1024;
@@ -36,7 +37,10 @@ constexpr Duration overdue_repeat_interval = 320ms;
 
 UplinkSender::RowClass UplinkSender::classify_row(const Terminal& terminal, bool is_request) {
   if (is_request) return admission_request;
-  if (terminal.admission.terms.min_rate_bps > 0) return minimum_report;
+  // A served minimum does not need to bypass the window of a region that stays silent.
+  const bool can_wait = terminal.minimum_served && terminal.report.pending != Priority::urgent &&
+                        terminal.report.timeout_count > max_unwindowed_repeat_count;
+  if (terminal.admission.terms.min_rate_bps > 0) return can_wait ? active_report : minimum_report;
   return terminal.demand_bps > 0 ? active_report : idle_report;
 }
 
