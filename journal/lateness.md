@@ -1,5 +1,7 @@
 # Lateness of terminal hosts
 
+[cpu-shortage.md](cpu-shortage.md) has the later work, which replaced the recovery rates below.
+
 ## Problem
 
 At full size on real processes, a few hundred milliseconds without CPU time started a collapse that
