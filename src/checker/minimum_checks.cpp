@@ -84,6 +84,18 @@ class SpareCapacity {
     return spare_units;
   }
 
+  /// Returns the number of units that minimums admitted after `admission_time` need.
+  int count_later_units(BeamId beam, Epoch epoch, Time admission_time) const {
+    int unit_count = 0;
+    for (const NeededUnits& units : store_.read_rows(get_window_key(beam.node, epoch))) {
+      if (units.beam == beam && units.epochs.contains(epoch) &&
+          units.admission_time > admission_time) {
+        unit_count += units.unit_count;
+      }
+    }
+    return unit_count;
+  }
+
  private:
   using NeededByBeam = std::map<BeamIndex, EpochVector<int>>;
   /// More than the access nodes that a user of the largest constellation sees in one window.
@@ -194,8 +206,11 @@ void check_displacements(const MinimumEvidence& evidence, SpareCapacity spare, V
     const auto last = new_admissions.lower_bound({withdrawn.beam, epoch + reuse_epochs, UserId{}});
     const auto successor = std::find_if(first, last, [&](const auto& entry) {
       const NeededUnits& units = *entry.second;
-      return units.admission_time > withdrawn.admission_time &&
-             spare.get_spare_units(units.beam, units.epochs.start) < withdrawn.unit_count;
+      const int missing_count =
+          withdrawn.unit_count - spare.get_spare_units(units.beam, units.epochs.start);
+      return units.admission_time > withdrawn.admission_time && missing_count > 0 &&
+             missing_count <=
+                 spare.count_later_units(units.beam, units.epochs.start, withdrawn.admission_time);
     });
     if (successor == last) continue;
     log.add_violation(

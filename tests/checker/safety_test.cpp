@@ -172,6 +172,21 @@ TEST_F(SafetyTest, NewAdmissionThatDisplacesAMinimumIsAnOvercommit) {
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
 }
 
+TEST_F(SafetyTest, DisplacementCountsOnlyIfLaterAdmissionsHoldTheMissingUnits) {
+  const std::uint32_t unit_rate_bps = get_unit_rate_bps(granted_cqi);
+  grants.front().end_epoch = 103;
+  add_grant(0, cell_a, {100, 100}, 0, 0);
+  add_grant(0, cell_b, {110, end_epoch});
+  admit_user(1, unit_rate_bps, 10'300ms);
+  add_grant(1, cell_a, {103, end_epoch}, 0, 1);
+  add_grant(3, cell_b, {10, 103}, 0, units_per_beam);
+  add_grant(3, cell_a, {103, end_epoch}, 1, units_per_beam - 1);
+  admit_user(3, (units_per_beam - min_rate_units) * unit_rate_bps);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+  admissions.back().min_rate_bps += unit_rate_bps;
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
 TEST_F(SafetyTest, LinkLimitAllowsAReplacementAtTheSameInstant) {
   add_link(0, cell_b, 1s, 10s, LinkEndReason::link_limit);
   LinkRecord& third = add_link(0, cell_c, 10s);
