@@ -44,6 +44,7 @@ The first guess was that leaders needed priority. On an idle 32-core AMD EPYC vi
 | 0 | 3 ms (chosen) | 58,847 | 1,080 | 0 |
 
 The whole scenario then passed with seed 11 on 32 CPUs and seed 13 on 20, at a generator lag of 6.9 and 12.7 ms (p99.9).
+Seed 12 ran only on the saturated machine. That run was valid and failed: 26 answers took over 5 s, at most 5.2 s.
 
 ## Generator lag in `controllers-down.toml`
 
