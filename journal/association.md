@@ -4,7 +4,7 @@
 
 Two million users, 400,000 of them active, must be spread over the 15 to 35 beams that each sees. About 12,000
 change their demand in every epoch, and a failure can displace 40,000 at once. A full solve per epoch is out of
-reach: planning every user once takes about 2 s on one core.
+reach: planning every user once takes most of a second on one core.
 
 ## What the literature does
 
@@ -29,7 +29,7 @@ full beam would change hundreds of leases. With levels, 106,000 demand changes c
 node water-fills all regions together and takes the lower level, which replaces explicit budgets per region. We did not
 build the variant with counts.
 
-## Quality
+## Quality of the first planner
 
 `scheduler_benchmark --seconds 15` on `zanthe.toml`, seed 1. The dual bound is 683.5 kbit/s and the LP bound
 440.2 Gbit/s. The 5th-percentile rate is 64 kbit/s in every row, which is the demand of the smallest minimums.
@@ -47,17 +47,88 @@ build the variant with counts.
 
 **The target of 0.5% is missed.** The fade margin costs 0.64 points, hysteresis at least 0.41, and choosing a
 modulation that holds for 3 to 6 s 0.28. Both attempts with less hysteresis exceed 1.5 times the 0.27 link changes that
-orbits force, and the margin buys availability, so the defaults stay. We did not isolate the remaining 0.9 points;
-whole units and the spreading of minimums are the likely causes.
+orbits force, and the margin buys availability, so the defaults stay.
 
 `max-snr` loses only 5% because the allocator still splits its traffic onto idle beams. Three links gain 0.15% over one.
 Their value is failover.
+
+## Where the 2.23% go
+
+The dual has converged: 6,000 iterations give the same 683.54 kbit/s as 1,500. At its prices the gap splits exactly into a
+term per user and a term per beam, which a temporary patch printed. All but 0.07 of the planner's part is in the three cities.
+
+| Cause | Points | Whose |
+|---|---|---|
+| A modulation must hold for 3.5 to 6.4 s | 0.28 | The bound ignores it |
+| The 2 dB fade margin of minimums | 0.40 | The bound ignores it |
+| Best-effort users on a beam that is not their cheapest | 0.51 | Planner |
+| Minimums on a beam that is not their cheapest | 0.41 | Planner |
+| Unequal rates, from splits and unequal levels | 0.39 | Planner |
+| Unused units of beams in their last 2.8 s over a city | 0.26 | Early handovers |
+
+So **0.5% is out of reach** with fade margins. The best beam of a user is the one where its signal is just above a threshold of
+modulation. That changes within seconds, and following it costs link changes. With no hysteresis, no spreading of minimums and a
+search every second, the gap was still 1.46%, at 0.67 links per user-minute.
+
+Each row below changes one setting. Seed 1, after 15 s, with the fast path, which does not split small shares. The first row's
+settings are a preference of 30% for a held link, and a cost of 100 epochs for a new one.
+
+| Change | Gap | Links per user-minute | Kept |
+|---|---|---|---|
+| None | 2.40% | 0.254 | |
+| Preference of a starting burst 10%; 2% | 2.16%; 2.02% | 0.297; 0.352 | 10% |
+| **The same 5%: base of the next rows** | 2.09% | 0.327 | |
+| Minimums ranked by their modulation with the margin | 2.00% | 0.326 | yes |
+| Cost of a new link 20 epochs | 1.94% | 0.370 | 60 epochs |
+| Signal extrapolated by 6 s; by 12 s | 2.06%; 2.11% | 0.320; 0.315 | no: little gain |
+| Minimums spread by the first power, not the fourth | 2.07% | 0.324 | no: little gain |
+| Hysteresis of minimums 10% and 2% | 2.04% | 0.329 | no: each move risks a gap |
+| The same for running bursts, with a dwell of 2.5 s | 1.97% | 0.345 | no: it overrides both tunables |
+| **Margin ranking and a cost of 30 epochs: base of the next rows** | 1.86% | 0.368 | |
+| A beam with idle units weighted by its squared view | 2.00% | 0.408 | no: worse in both |
+| No search if the share is twice the demand | 2.09% | 0.311 | no: 0.6% less traffic |
+
+The last two rows were measured on a later commit than their base. Fifteen seconds mislead, because few links have aged. In the
+second half of 1,200 s, orbits force 0.266 link changes per user-minute, so the limit is 0.40.
+
+| Preference, cost, draws per replacement | Gap after 1,200 s | Links per user-minute |
+|---|---|---|
+| The first planner, from 500 s on | not measured | 0.407 |
+| 5%, 30, 8 | 1.33% | 0.427 |
+| 5%, 100, 8 | 1.40% | 0.403 |
+| 10%, 30, 8 | 1.42% | 0.403 |
+| 10%, 30, 3 | 1.42% | 0.417 |
+| **10%, 60, 8** (seed 21) | 1.44% | 0.394 |
+
+## Policies compared
+
+`scheduler_benchmark --seconds 15` with the chosen settings, on seeds 21 to 23, which were not tuned to. The 5th-percentile
+rate is 64 kbit/s in every row: over 5% of the active users ask for no more than that.
+
+| Variant | Below the dual bound | Below the bound with margins | Links per user-minute |
+|---|---|---|---|
+| `price` | 2.00 to 2.02% | 1.32 to 1.34% | 0.32 |
+| `greedy` | 2.12 to 2.14% | 1.44 to 1.46% | 0.37 |
+| `max-snr` | 4.22 to 4.29% | 3.55 to 3.63% | 1.46 |
+| `longest-visible` | 4.83 to 4.90% | 4.17 to 4.25% | 1.21 |
+| `price`, one link | 2.06 to 2.09% | 1.38 to 1.41% | 0.45 |
+| `price` in the first planner | 2.21 to 2.23% | 1.54 to 1.55% | 0.335 |
+
+One case got worse. With 330,000 users on one tile a share is 1 or 2 units. The plan improved there (80.4 against 78.7 kbit/s with
+divisible units, at a preference of 5%), but `simulate` delivered a geometric mean of 58.3 instead of 61.3 kbit/s, and a 5th
+percentile of 28 instead of 36. Splits probably averaged out the rounding to whole units; we did not confirm that. Passing shares
+below 3 units to the allocator gave 59.2 and 31. We kept the fast path, because the wait's p99 fell from 440 to 350 ms and link
+changes from 1.56 to 1.32.
 
 ## Standbys
 
 The first rule took the longest remaining view, times a random factor between 0.2 and 1. Two of 12 satellites over a city
 then held 110,000 links each. Drawing in proportion to the square of the view spreads them. Trying the existing links
 first came in the same change, and link changes fell from 0.54 to 0.31 per user-minute.
+
+Those draws waste a fifth of a link's possible lifetime. Replacements at a setting are spread over time, so they can be choosier.
+With 31,000 users in 1,000 towns, the longest view of 1, 4, 8, 16 and 32 draws gave 0.342, 0.289, 0.275, 0.269 and 0.268 links per
+user-minute. With 8, the busiest satellite held 777 links instead of 698.
 
 ## Speed
 
@@ -71,8 +142,4 @@ a load average of 55, once each, so only large differences mean anything.
 | Positions computed on demand, and a review calendar instead of a scan | 12.7 | 3.4 | 118 |
 | Transparent huge pages | 9.4 | 2.5 | 98 |
 
-A changed user touches about 12 cache lines: its state, the tile's view, two beams and the change list. At 5 ns per
-overlapped miss, the roofline is 6 ms per epoch. The pass is far from it, because each user's choice depends on the levels
-that the previous one left, and only the user's own state is prefetched. Its profile is flat. **The targets of 25 ms, 100 ms
-cold and 5 ms per storm are missed**; docs/performance.md has the current figures. On the running cluster ten leaders share
-this work, and planning is not what limits availability or restore time.
+[planner-speed.md](planner-speed.md) continues from here.
