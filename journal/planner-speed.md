@@ -50,6 +50,9 @@ We first hoped to avoid a second code path by making candidates cheap. That stop
 | Storm, slowest of five | 53, 53, 76 | 14, 16, 17 | |
 | Failover | 1,928, 2,131, 2,225 | 1,064, 1,070, 1,145 | |
 
+These runs and the row on stops include a defect. `try_change_cap` also took most best-effort stops, and left the beam and
+modulation in the standby until its next review. That costs a second lease change per burst, about 20% more in all.
+
 In a profile of 5% changed, the fast path takes about 30%. Water levels, prefetch instructions that stall, applying reports, and
 the allocator's reviews of minimums take 10 to 15% each, searches 8% and views 6%. We did not try wider vectors: the only vectorised
 loops take under 5%. Reaching the targets probably needs users stored by tile in one cache line each, and planned a tile at a time.
