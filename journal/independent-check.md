@@ -94,6 +94,7 @@ A model that did not write these changes reviewed them. It rejected one change t
 | Two terminal tests expect more repeats | They follow a deliberate change, and are still exact |
 | Two controller tests keep their request from the next leader | Their assertions are unchanged, and concern the deposed leader |
 | `setting-storm.toml` lasts 195 s instead of 110 s | It only adds time, in which a setting reaches the required 40,000 users |
+| `overcommit` counts a displacement only if later admissions hold the missing units | Accepted. It counts fewer cases, but the definition requires that an admission pushed the user, and `tests/independent` already tested that |
 | Admission against the LP | Stricter: 80% in every case, instead of 72%, 75% or no lower bound |
 
 ### Protocol
@@ -104,6 +105,7 @@ A model that did not write these changes reviewed them. It rejected one change t
 | All members can confirm a round | Unlike a unanimous commit, it did not require that they ran at one instant. Members that answer in turn from old disks could confirm a deposed leader | Only incarnations known before the round count; `UnanimityNeedsIncarnationsThatPrecedeTheRound` |
 | Provisional fences | No stale term is accepted, but each replayed copy closed the leader's session | Each opens a session once; `ReplayedCopyDoesNotCloseTheSessionOfTheLeader` |
 | Floors lend first units | Any new best-effort demand started a loan, without a notice to the lender. On a beam of ten floors of 1,000 units, one new lease per second kept the same minimum under its rate in 60 of 200 epochs | New demand on a held link starts none. Any new link still does, as does all demand without `restore_leases`. The gaps reduce availability, but are too short for `overcommit` |
+| [Refusal while commits stall](stalled-commits.md) | It is an explicit answer, and no execution was found that withdraws an acknowledged admission. But it precedes its commit: with the leader killed after the refusal, the successor served the user and acknowledged the same sequence number. The terminal also left a refusal after an acknowledgement out of the history | The terminal records it. Two answers to one number remain possible: `tests/independent` counts them as `invalid_answer`, and a refusal that arrives second is a `lost_admission` |
 | Lapse rows are written late | Exact: on 100 generated scenarios, all grant rows equal those of a build that writes them at once | |
 | Beacons | The fuzzed cluster sent none | It does now |
 | Early pre-vote, repeated uplinks, undecoded queues, withheld maps, shorter renewals in a shortage | Read only; no counterexample found. Each new queue is bounded | |

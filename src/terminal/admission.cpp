@@ -102,7 +102,7 @@ void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const
   // No quorum stands behind this refusal, so it is void once any leader's answer has arrived.
   if (answer.reason == AdmissionReason::commit_timeout &&
       !(is_current && admission.phase == Phase::requesting)) {
-    return;
+    return record_answer(state, answer, AdmissionEvent::refused);
   }
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);

@@ -65,6 +65,7 @@ TEST_F(Admission, RepeatsFasterNearTheAnswerLimit) {
 TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
   send_answer({.user = user, .sequence = 1});
   send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  EXPECT_EQ(context.admissions.back().event, AdmissionEvent::refused);
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
