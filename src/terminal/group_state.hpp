@@ -222,6 +222,7 @@ struct GroupState {
   std::vector<Duration> leader_backlogs = std::vector<Duration>(network.regions.size());
   Epoch restart_epoch = initial_epoch;  ///< When this host took over from an earlier incarnation.
   Duration stall_duration{};  ///< The total time for which the host has been behind its timer.
+  Time congestion_start = initial_time;  ///< In running time.
   Time congestion_end = initial_time;
   Time lateness_end = initial_time;
   Duration input_delay{};
@@ -247,7 +248,10 @@ struct GroupState {
   /// The host was far behind, or many access nodes were silent together. The cause is probably a
   /// shared lack of CPU time, which a reaction of every terminal would prolong.
   bool is_congested() const { return now < congestion_end; }
-  void note_congestion() { congestion_end = now + congestion_duration; }
+  void note_congestion() {
+    if (!is_congested()) congestion_start = get_running_time();
+    congestion_end = now + congestion_duration;
+  }
   /// A map or the host's timer was late, so there is no CPU time for deferred work.
   bool has_recent_lateness() const { return now < lateness_end; }
   /// After any lateness, the host leaves the CPUs to the access nodes while they send their maps.

@@ -148,6 +148,11 @@ void MapReceiver::handle_silence(NodeState& node, LinkEndReason reason) {
   if (!node.is_serving()) return;
   node.has_caused_recoveries = true;
   for (const UserId user : node.users_with_units) state_.defer_recovery(user, Priority::urgent);
+  // A silence that began during the congestion is mostly an effect of the recoveries, which would
+  // then never end. If the node has failed, its idle users recover at the extended timeout.
+  const bool follows_congestion = state_.get_running_time() > state_.congestion_start + map_timeout;
+  if (follows_congestion && !late_recoveries_.take_tokens(state_.now, std::ssize(node.users)))
+    return;
   for (const UserId user : node.users) state_.defer_recovery(user, Priority::routine);
 }
 

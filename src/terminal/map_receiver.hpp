@@ -93,6 +93,8 @@ class MapReceiver {
   TokenBucket repeat_requests_{100, 5ms};
   /// Nodes that return from a silence more often than this were late, and have not failed.
   TokenBucket short_silences_{8, 250ms};
+  /// Recoveries of users whose links were kept, after the onset of a congestion.
+  TokenBucket late_recoveries_{4000, 2ms};
   Time detection_start_ = initial_time;
 };
 

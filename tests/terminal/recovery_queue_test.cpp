@@ -6,18 +6,21 @@ namespace skylease::terminal {
 namespace {
 
 constexpr std::uint32_t idle_user_count = 12'000;
+constexpr std::uint32_t unlinked_user_count = 5000;
 
-/// Every user has a standby on one of four nodes, which all fall silent after epoch 2.
+/// Every idle user has a standby on one of four nodes, which all fall silent after epoch 2.
 class RecoveryQueueTest : public GroupFixture {
  protected:
-  RecoveryQueueTest() : GroupFixture({.restore_leases = false}, idle_user_count) {
+  RecoveryQueueTest()
+      : GroupFixture({.restore_leases = false}, idle_user_count + unlinked_user_count) {
     std::array<MapContent, node_count> maps;
-    for (std::uint32_t index = 0; index < idle_user_count; ++index) {
+    for (std::uint32_t index = 0; index < network.user_count; ++index) {
       group.request_admission(UserId{index}, {});
-      maps[index % node_count].grants.emplace_back().user = UserId{index};
+      if (index < idle_user_count)
+        maps[index % node_count].grants.emplace_back().user = UserId{index};
     }
     run_until(0ms);
-    for (std::uint32_t index = 0; index < idle_user_count; ++index) {
+    for (std::uint32_t index = 0; index < network.user_count; ++index) {
       send_answer({.user = UserId{index}, .sequence = 1});
     }
     for (const int node_index : all_nodes) send_map(node_index, 1, maps[node_index]);
@@ -44,6 +47,20 @@ TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {
   renew_links(all_nodes, 7, 12);
   EXPECT_EQ(count_recovering_users(), idle_user_count);
   EXPECT_THAT(context.links, testing::IsEmpty());
+}
+
+TEST_F(RecoveryQueueTest, OnlyALongSilenceRecoversAllIdleUsersDuringACongestion) {
+  // The remaining users get links on node 0, which fails while the host is still congested.
+  renew_links(all_nodes, 7, 7);
+  MapContent map;
+  for (std::uint32_t index = idle_user_count; index < network.user_count; ++index) {
+    map.grants.emplace_back().user = UserId{index};
+  }
+  send_map(0, 8, map);
+  renew_links({1, 2, 3}, 8, 19);
+  EXPECT_EQ(count_recovering_users(), idle_user_count);
+  renew_links({1, 2, 3}, 20, 28);
+  EXPECT_EQ(count_recovering_users(), network.user_count);
 }
 
 }  // namespace
