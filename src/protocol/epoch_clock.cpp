@@ -120,6 +120,7 @@ bool EpochClock::handle_message(const Envelope& envelope, const wire::Message& m
   response.set_draining(is_draining_);
   response.set_synchronized(is_synchronized());
   response.set_calibrating(is_calibrating());
+  response.set_provisional(is_calibrating() && is_provisional_);
   context_.send_message({self_, envelope.source, envelope.gateway}, reply.SerializeAsString());
   return true;
 }
@@ -136,6 +137,7 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
 
   Source& source = touch_source(peer, now);
   source.quality = !response.synchronized() ? Quality::unsynchronized
+                   : response.provisional() ? Quality::provisional
                    : response.calibrating() ? Quality::calibrating
                                             : Quality::calibrated;
   if (peer.role == Role::terminal_host) source.quality = Quality::terminal;
@@ -199,7 +201,9 @@ EpochClock::Quality EpochClock::get_required_quality() const {
   if (has_source(Quality::calibrated) || (consensus_ && !is_calibrating())) {
     return Quality::calibrated;
   }
-  return has_source(Quality::terminal) ? Quality::terminal : Quality::calibrating;
+  if (has_source(Quality::terminal)) return Quality::terminal;
+  // Only a gateway that relays for an access node finds a running clock, and it can be a minority.
+  return has_source(Quality::calibrating) ? Quality::calibrating : Quality::provisional;
 }
 
 std::vector<EpochClock::Interval> EpochClock::collect_votes(Time now) const {
@@ -255,7 +259,7 @@ void EpochClock::update_estimate(Time now) {
   slew_start_ = now;
   follows_peers_ = follows_peers;
   consensus_ = majority;
-  is_provisional_ &= get_required_quality() == Quality::calibrating;
+  is_provisional_ &= get_required_quality() <= Quality::calibrating;
   // Gateways follow only a calibrated clock.
   if (get_required_quality() == Quality::terminal) calibration_end_ = now;
 }

@@ -70,7 +70,13 @@ class EpochClock {
     Time sent{};
   };
 
-  enum class Quality : std::uint8_t { unsynchronized, calibrating, terminal, calibrated };
+  enum class Quality : std::uint8_t {
+    unsynchronized,
+    provisional,
+    calibrating,
+    terminal,
+    calibrated
+  };
 
   struct Source {
     NodeAddress peer;
