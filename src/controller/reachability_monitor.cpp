@@ -18,8 +18,10 @@ bool ReachabilityMonitor::add_unserved_node(const UnservedNodeEvidence& evidence
   std::erase_if(observations_, [&](const auto& entry) {
     return now - entry.second.last > backoff_factor_ * observation_lifetime;
   });
+  // A new leader's unanswered fences are the same evidence as an earlier Hello.
+  const Time first = now - start_time_ < observation_lifetime ? start_time_ : now;
   Observation& observation =
-      observations_.try_emplace(evidence.node, Observation{now, now}).first->second;
+      observations_.try_emplace(evidence.node, Observation{first, now}).first->second;
   if (evidence.last_reply_time > observation.first - reply_timeout) observation.first = now;
   observation.last = now;
   const auto responsive_count = static_cast<int>(evidence.responsive_count);

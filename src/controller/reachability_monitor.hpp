@@ -21,8 +21,10 @@ struct UnservedNodeEvidence {
 
 class ReachabilityMonitor {
  public:
-  /// Access nodes slow their Hellos by `backoff_factor`.
-  explicit ReachabilityMonitor(int backoff_factor) : backoff_factor_(backoff_factor) {}
+  /// Access nodes slow their Hellos by `backoff_factor`. The term's first fences leave at
+  /// `start_time`.
+  ReachabilityMonitor(int backoff_factor, Time start_time)
+      : backoff_factor_(backoff_factor), start_time_(start_time) {}
 
   /// Returns true if the follower should lead.
   bool add_unserved_node(const UnservedNodeEvidence& evidence, Time now);
@@ -36,6 +38,7 @@ class ReachabilityMonitor {
   };
 
   int backoff_factor_;
+  Time start_time_;
   std::map<AccessNodeId, Observation> observations_;
 };
 

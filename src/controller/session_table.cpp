@@ -24,7 +24,7 @@ SessionTable::SessionTable(Environment& environment, scheduler::Planner& planner
     : environment_(environment),
       planner_(planner),
       start_time_(environment.get_time()),
-      reachability_(get_backoff_factor(environment.network)) {}
+      reachability_(get_backoff_factor(environment.network), start_time_) {}
 
 NodeSession& SessionTable::open_session(AccessNodeId node) {
   auto found = sessions_.find(node);

@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 namespace skylease::controller {
 namespace {
 
 /// Ranks a replica without gateway contact after all others.
 constexpr Duration isolated_candidacy_delay = 400ms;
+/// An access node that still hears no leader has sent another Hello by then.
+constexpr Duration deferred_hello_lifetime = 200ms;
 
 wire::Message make_offer() {
   wire::Message offer;
@@ -40,8 +44,17 @@ bool Succession::handle_message(std::size_t member_index, const wire::Message& m
   return message.has_successor_query() || message.has_successor_offer();
 }
 
+void Succession::handle_deferred_hello() {
+  if (!deferred_hello_ || !environment_.replica.get_leader()) return;
+  const auto [node, gateway, hello, expiry] = *std::exchange(deferred_hello_, std::nullopt);
+  if (environment_.get_time() < expiry) handle_hello(node, gateway, hello);
+}
+
 void Succession::handle_hello(AccessNodeId node, GatewayId gateway, const wire::Hello& hello) {
   const std::optional<std::size_t> leader_index = environment_.replica.get_leader();
+  if (!leader_index) {
+    deferred_hello_ = {node, gateway, hello, environment_.get_time() + deferred_hello_lifetime};
+  }
   if (!leader_index || environment_.replica.is_leader() || !gateways_.has_contact()) return;
   if (hello_replies_.take_tokens(environment_.get_time(), 1)) {
     environment_.send_to_node(node, gateway, make_offer());

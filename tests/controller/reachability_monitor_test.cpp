@@ -8,8 +8,8 @@ namespace {
 class ReachabilityMonitorTest : public testing::Test {
  protected:
   /// Presents `evidence` every 200 ms from time 0, for at most 10 s.
-  std::optional<Time> find_handover_time() const {
-    ReachabilityMonitor monitor(1);
+  std::optional<Time> find_handover_time(Time term_start_time = -10s) const {
+    ReachabilityMonitor monitor(1, term_start_time);
     for (Time now = 0s; now < 10s; now += 200ms) {
       if (monitor.add_unserved_node(evidence, now)) return now;
     }
@@ -26,6 +26,12 @@ TEST_F(ReachabilityMonitorTest, WaitsLongerUnderCongestionAndInALargeRegion) {
   EXPECT_EQ(find_handover_time(), 600ms);
   evidence.responsive_count = 200;
   EXPECT_EQ(find_handover_time(), 3s);
+}
+
+TEST_F(ReachabilityMonitorTest, CountsTheUnansweredFencesOfANewLeader) {
+  EXPECT_EQ(find_handover_time(-300ms), 0ms);
+  evidence.last_reply_time = -100ms;
+  EXPECT_EQ(find_handover_time(-300ms), 400ms);
 }
 
 TEST_F(ReachabilityMonitorTest, IgnoresAFollowerThatOnlyHearsTheNode) {
