@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "radio/link_budget.hpp"
+#include "terminal/links.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -39,9 +40,11 @@ bool is_between_turns(const Terminal& terminal) {
          });
 }
 
-/// True if the link of the current restore lacks the minimum, which an earlier restore may carry.
+/// True if the minimum is carried, but not by the link of the current restore alone. An earlier
+/// restore that does not help to carry it can hide a planned grant that would.
 bool awaits_restored_minimum(const Terminal& terminal) {
-  return terminal.restore && std::ranges::any_of(terminal.links, [&](const Link& link) {
+  return terminal.restore && terminal.minimum_served &&
+         std::ranges::any_of(terminal.links, [&](const Link& link) {
            return link.node == terminal.restore->node &&
                   get_rate_bps(link.grant) < terminal.admission.terms.min_rate_bps;
          });
@@ -202,9 +205,29 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
   state_.schedule_review(terminal.user, get_repeat_time(*restore));
 }
 
+// A congested host reports no silent link of a terminal that can restore. If the restore does not
+// get the minimum, only the leader can move or suspend it.
+void RestoreSender::report_failed_restore(Terminal& terminal, const Assessment& assessment) {
+  const auto is_unreported = [&](const Link& link) {
+    const NodeState& node = state_.get_node(link.node);
+    return link.held && link.has_units() && node.has_caused_recoveries && !node.is_announcing() &&
+           std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) == 0;
+  };
+  if (!terminal.restore || terminal.restore->attempt_count <= attempts_per_link ||
+      assessment.renewed_rate_bps >= terminal.admission.terms.min_rate_bps ||
+      std::ranges::none_of(terminal.links, is_unreported) ||
+      !failure_reports_.take_tokens(state_.now, 1)) {
+    return;
+  }
+  start_recovery(state_, terminal);
+  report_silent_links(state_, terminal);
+  terminal.mark_changed(Priority::urgent);
+}
+
 void RestoreSender::update_restore(Terminal& terminal, const Assessment& assessment) {
   if (needs_restore(terminal, assessment)) {
     maintain_restore(terminal, assessment);
+    report_failed_restore(terminal, assessment);
   } else {
     undo_restore(terminal);
   }

@@ -28,12 +28,15 @@ class RestoreSender {
   std::optional<ActiveRestore> select_restore(const Terminal& terminal);
   bool take_request_token(const Terminal& terminal);
   void maintain_restore(Terminal& terminal, const Assessment& assessment);
+  void report_failed_restore(Terminal& terminal, const Assessment& assessment);
   void undo_restore(Terminal& terminal);
   void repeat_undo(Terminal& terminal);
 
   GroupState& state_;
   /// Suffices for the loss of one node that all terminals of a host have a link to.
   TokenBucket best_effort_requests_{60'000, 200us};
+  /// Under a CPU shortage all restores are late, and reporting them would add to the load.
+  TokenBucket failure_reports_{128, 20ms};
   std::map<AccessNodeId, std::vector<Restore>> pending_rows_;
   Time next_flush_ = initial_time;
 };
