@@ -32,6 +32,11 @@ void restrict_to_next_tile(Candidate& candidate, const TileView& next_view, floa
   candidate.visible_epochs = std::min(candidate.visible_epochs, visible_epochs);
 }
 
+void raise_signal(Candidate& candidate, float exact_snr_db) {
+  candidate.marginal = get_cqi(exact_snr_db) > get_cqi(candidate.snr_db);
+  if (candidate.marginal) candidate.snr_db = exact_snr_db;
+}
+
 }  // namespace
 
 /// Collects the candidates of one user.
@@ -185,9 +190,7 @@ void CandidateFinder::Search::apply_exact_signal(Candidate& candidate) const {
                        user_.satellite_loss_db
                  : candidate.snr_db;
   };
-  const float snr_db = std::min(compute_snr_db(2), compute_snr_db(marginal_epochs));
-  candidate.marginal = get_cqi(snr_db) > safe_cqi;
-  if (candidate.marginal) candidate.snr_db = snr_db;
+  raise_signal(candidate, std::min(compute_snr_db(2), compute_snr_db(marginal_epochs)));
 }
 
 bool CandidateFinder::Search::accept_sample() {
@@ -238,6 +241,13 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
            .valid_epochs = epochs,
            .visible_epochs = epochs,
            .link = link};
+  // A minimum in a shortage gives up the allowance for travel. It reports a grant that fails.
+  if (scope_ == SearchScope::exact_signals && user_.has_minimum() &&
+      farthest_km <= cell.radius_km) {
+    const double exact_snr_db =
+        get_cell_snr_db(distance_km + fixed_position_error_km, cell.radius_km);
+    raise_signal(*end_, static_cast<float>(exact_snr_db) - user_.cell_loss_db);
+  }
   complete_candidate();
 }
 
