@@ -81,6 +81,13 @@ class Allocator {
            std::ranges::find(candidates_, link.node, &Candidate::node)->shortage;
   }
 
+  /// A failure can void a reservation, or cause a shortage, before the user has its first grant.
+  bool yields_to_earlier_admissions(const Candidate& candidate, bool serving) const {
+    if (tentative_) return candidate.shortage;
+    return user_.awaits_first_floor && (!serving || candidate.shortage) &&
+           !has_ample_room(candidate);
+  }
+
   /// Sets each score, to 0 where the candidate cannot carry traffic.
   void score_candidates(const Policy& policy, Epoch epoch) {
     const auto hysteresis = static_cast<float>(1 + tunables_.move_hysteresis);
@@ -106,7 +113,8 @@ class Allocator {
       if (candidate.avoided) score /= tier_factor * tier_factor;
       const bool keeps_working =
           serving && !link->unconfirmed && !user_.underserved && !candidate.avoided;
-      if ((!candidate.responsive && !keeps_working) || (tentative_ && candidate.shortage))
+      if ((!candidate.responsive && !keeps_working) ||
+          yields_to_earlier_admissions(candidate, serving))
         score = 0;
       candidate.score = score;
     }

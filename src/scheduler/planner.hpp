@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <functional>
 
 #include "core/prefetch.hpp"
@@ -161,6 +162,8 @@ class Planner {
   std::vector<UserIndex> free_indexes_;
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
+  /// When `UserState::awaits_first_floor` expires, in ascending order.
+  std::deque<std::pair<Epoch, UserId>> first_floor_deadlines_;
   TokenBucket prompt_reservation_tokens_{200, 25ms};
   ReviewSchedule reviews_;
   std::array<UserQueue, to_index(Priority::none)> queues_;

@@ -13,6 +13,9 @@ constexpr Epoch avoid_epochs = 15;
 constexpr std::size_t max_promoted_user_count = 128;
 /// Older feedback than this cannot have crossed a report in flight.
 constexpr std::uint16_t feedback_delay_epochs = 5;
+/// The minimums of a failed access node are moved or suspended, and the units that they lose
+/// leave quarantine, within this time.
+constexpr Epoch first_floor_timeout_epochs = 15;
 constexpr Epoch shortage_epochs = 30;
 /// Two plans in a row tell the access node, which tells the other regions.
 constexpr Epoch own_shortage_epochs = 4;
@@ -87,6 +90,8 @@ void Planner::add_user(const TerminalReport& report, std::uint64_t report_versio
 void Planner::admit_user(UserId id) {
   const UserIndex index = indexes_.find_index(id).value();
   users_[index].phase = UserPhase::admitted;
+  users_[index].awaits_first_floor = true;
+  first_floor_deadlines_.emplace_back(epoch_ + first_floor_timeout_epochs, id);
   queue_user(index, Priority::handover);
 }
 
@@ -295,6 +300,12 @@ void Planner::begin_epoch(Epoch epoch) {
   sweep_phase_ = (sweep_phase_ + 1) % tile_sweep_epochs;
   for (const auto& [tile, table] : tiles_) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
+  }
+  for (; !first_floor_deadlines_.empty() && first_floor_deadlines_.front().first <= epoch;
+       first_floor_deadlines_.pop_front()) {
+    if (const auto found = indexes_.find_index(first_floor_deadlines_.front().second)) {
+      users_[*found].awaits_first_floor = false;
+    }
   }
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {

@@ -28,6 +28,10 @@ bool has_unconfirmed_floor(const PlannedLink& link) {
   return link.unconfirmed && link.carries_traffic() && link.lease.floor_units > 0;
 }
 
+bool has_confirmed_floor(const PlannedLink& link) {
+  return !link.unconfirmed && !link.lease.tentative && link.lease.floor_units > 0;
+}
+
 bool has_best_effort_room(const Candidate& candidate) {
   return candidate.is_available() && candidate.free_floor_units >= units_per_beam / 100;
 }
@@ -118,6 +122,7 @@ int Planner::plan_with_allocator(UserState& user) {
 
   if (awaits_inherited_state(user, epoch_)) return 1;
   user.inherited = false;
+  if (std::ranges::any_of(user.links, has_confirmed_floor)) user.awaits_first_floor = false;
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {
     if (user.underserved && (link.carries_traffic() || user.links.size() == 1) &&

@@ -63,6 +63,8 @@ struct alignas(64) UserState {
   bool silent : 1 = false;
   /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
+  /// Just admitted, and no access node has confirmed a floor since.
+  bool awaits_first_floor : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;

@@ -226,6 +226,8 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     const Observation observation = state_.radio.get_observation(terminal.user);
     assessment = assess_links(state_, terminal);
     update_report(state_, terminal, observation, assessment);
+    if (assessment.has_suspected_link || terminal.recovery_epoch)
+      uplink_.expedite_request(terminal);
     // The signal is discontinuous at a tile's edge, so no prediction across it is a bound.
     const Epoch next_epoch = state_.get_current_epoch() + 1;
     const Epoch expiry_epoch =

@@ -82,6 +82,15 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   report.queued = std::max(report.queued, priority);
 }
 
+void UplinkSender::expedite_request(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  const Time time = std::max(state_.now, admission.last_transmission + early_repeat_interval);
+  if (admission.phase == Phase::requesting && time < admission.next_transmission &&
+      expedited_requests_.take_tokens(state_.now, 1)) {
+    admission.next_transmission = time;
+  }
+}
+
 Time UplinkSender::get_next_timer() const {
   return may_have_due_rows_ ? std::max(next_slice_, state_.now) : infinite_time;
 }

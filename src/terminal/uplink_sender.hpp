@@ -22,6 +22,9 @@ class UplinkSender {
 
   /// Queues the terminal if a request or report is due, or schedules a review for when one is.
   void schedule_transmission(Terminal& terminal);
+  /// Makes the unanswered request of a terminal with a failing link due. The link shows that the
+  /// admission was committed, so the answer can have been lost in the same failure.
+  void expedite_request(Terminal& terminal);
   void handle_receipt(AccessNodeId node, std::uint64_t batch_id);
   /// A new leader has no backlog, and needs the reports at once.
   void reset_window(RegionId region) {
@@ -93,6 +96,7 @@ class UplinkSender {
   GroupState& state_;
   UplinkRouter router_;
   TokenBucket overdue_repeats_{1000, 2ms};
+  TokenBucket expedited_requests_{128, 20ms};
   std::map<RegionId, RegionQueues> regions_;
   bool may_have_due_rows_ = false;
   Time next_request_flush_ = initial_time;
