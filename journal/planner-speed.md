@@ -51,7 +51,7 @@ We first hoped to avoid a second code path by making candidates cheap. That stop
 | Failover | 1,928, 2,131, 2,225 | 1,064, 1,070, 1,145 | |
 
 These runs and the row on stops include a defect. `try_change_cap` also took most best-effort stops, and left the beam and
-modulation in the standby until its next review. That costs a second lease change per burst, about 20% more in all.
+modulation in the standby until its next review. That cost a second lease change per burst, about 20% more in all, and is fixed.
 
 In a profile of 5% changed, the fast path takes about 30%. Water levels, prefetch instructions that stall, applying reports, and
 the allocator's reviews of minimums take 10 to 15% each, searches 8% and views 6%. We did not try wider vectors: the only vectorised

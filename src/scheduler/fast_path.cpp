@@ -292,7 +292,7 @@ bool FastPath::try_change_cap(UserState& user, Epoch epoch) {
   const auto is_elastic = [](const PlannedLink& link) {
     return link.carries_traffic() || link.lease.cap_units > link.lease.floor_units;
   };
-  if (!user.only_demand_changed || user.inherited || !is_ordinary(user) ||
+  if (!user.has_minimum() || !user.only_demand_changed || user.inherited || !is_ordinary(user) ||
       std::ranges::count_if(user.links, is_elastic) != 1) {
     return false;
   }

@@ -368,6 +368,16 @@ TEST_P(PlannerTest, FollowsDemandThroughFadesLostLinksAndSettings) {
   }
 }
 
+TEST_P(PlannerTest, TurnsTheLinkOfAStoppedBurstIntoAStandbyInOneChange) {
+  add_user(0, 0, 1'000'000);
+  run_epoch();
+  planner->apply_report(make_report(0), 2, {});
+  run_epoch();
+  for (const PlannedLink& link : planner->find_user(UserId{0})->links) {
+    EXPECT_EQ(link.lease, Lease{.restorable = true});
+  }
+}
+
 TEST_P(PlannerTest, PlansAFadeThatAChangeOfDemandFollowsInTheSameEpoch) {
   add_user(0, 256'000);
   run_epoch();
