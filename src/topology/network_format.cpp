@@ -187,7 +187,7 @@ void decode_control_plane(const stored::Network& message, Network& network) {
   network.region_runs = decode_tile_table<RegionRun>(message.region_runs(), decode_region);
 }
 
-/// Returns the top-level fields of the encoded message for which `keep_field(number)` is true.
+/// Removes the top-level length-delimited fields for which `keep_field(number)` is false.
 template <typename Predicate>
 std::string filter_fields(std::string_view bytes, Predicate keep_field) {
   using google::protobuf::internal::WireFormatLite;
@@ -198,7 +198,8 @@ std::string filter_fields(std::string_view bytes, Predicate keep_field) {
     const std::uint32_t tag = input.ReadTag();
     // The parser reports a corrupt remainder.
     if (!WireFormatLite::SkipField(&input, tag)) return kept.append(bytes.substr(start));
-    if (keep_field(WireFormatLite::GetTagFieldNumber(tag))) {
+    if (WireFormatLite::GetTagWireType(tag) != WireFormatLite::WIRETYPE_LENGTH_DELIMITED ||
+        keep_field(WireFormatLite::GetTagFieldNumber(tag))) {
       kept.append(bytes.substr(start, input.CurrentPosition() - start));
     }
   }

@@ -171,6 +171,18 @@ TEST(NetworkFormat, ExcerptHasBoundedSizeAndGivesTheSameRelayPaths) {
   }
 }
 
+TEST(NetworkFormat, ExcerptIgnoresFieldsOfAnotherWireTypeLikeTheFullParser) {
+  Network network = make_test_network({.shell = {.satellite_count = 4, .plane_count = 2}});
+  network.cells = {{"cell", to_position({10, 20})}};
+  const std::string varint_satellite_and_cell = "\x18\x01\x20\x01";
+  const std::string bytes = varint_satellite_and_cell + serialize_network(network);
+  ASSERT_EQ(parse_network(bytes).get_access_node_count(), 5);
+  const AccessNodeId cell = network.get_cell_id(0);
+  const Network partial = parse_network_excerpt(bytes, cell);
+  ASSERT_EQ(partial.get_access_node_count(), 5);
+  EXPECT_EQ(partial.get_access_node_name(cell), "cell");
+}
+
 /// Returns the delays from `gateway`, and compares a sample with those of the reverse direction.
 std::vector<Duration> compute_symmetric_delays(const Network& network, GatewayId gateway) {
   AccessLegCache downlinks(network, Role::gateway, 0s);
