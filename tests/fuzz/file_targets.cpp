@@ -76,6 +76,17 @@ void fuzz_network_file(std::string_view input) {
   parse_network(serialize_network(parse_network(input)));
 }
 
+void fuzz_network_excerpt(std::string_view input) {
+  // The seed has two satellites and one cell, so the last index names no access node.
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    const auto id = to_id<AccessNodeId>(index);
+    const Network network = parse_network_excerpt(input, id);
+    if (index < network.get_access_node_count()) network.get_access_node_name(id);
+    SKYLEASE_ASSERT(network.excerpt &&
+                    network.excerpt->satellites.size() == network.excerpt->satellite_ids.size());
+  }
+}
+
 std::string make_network_file_seed() {
   const Scenario scenario = make_seed_scenario();
   return serialize_network(make_network(scenario, make_world(scenario)));

@@ -19,12 +19,24 @@ namespace {
 
 constexpr Duration hop_delay = 10ms;
 constexpr Time start_time = -1s;
-constexpr Time end_time = 1500ms;
 
-/// Two regions and two terminal hosts, with minimums, changes of demand and releases.
-const Deployment& get_deployment() {
-  static const Deployment deployment(parse_scenario(R"(
-    run = { duration_s = 2, users_per_host = 10 }
+struct Schedule {
+  Time edit_start = start_time;
+  Time disk_stall_start = infinite_time;
+  /// The first leader stops, and the disk stall ends.
+  Time leader_failure = infinite_time;
+  Time end = 1500ms;
+};
+
+struct RowCounts {
+  std::size_t grant_count = 0;
+  std::size_t commit_timeout_count = 0;
+};
+
+/// Two terminal hosts, with minimums, changes of demand, and releases until `last_departure_s`.
+Scenario make_scenario(int last_departure_s) {
+  return parse_scenario(R"(
+    run = { duration_s = 6, users_per_host = 10 }
     shells = [{ satellites = 1, inclination_deg = 0 }]
     gateways = [{ lat_deg = 0, lon_deg = 0 }]
     ground_cells = [{ lat_deg = 0, lon_deg = 0, radius_km = 50 }]
@@ -42,8 +54,8 @@ const Deployment& get_deployment() {
     on_s = 0.5
     off_s = 0.5
     arrival_s = [0, 0.5]
-    departure_s = [0.7, 3])"));
-  return deployment;
+    departure_s = [0.7, )" +
+                        std::to_string(last_departure_s) + "]");
 }
 
 /// Raft tolerates no Byzantine member: a replica stops rather than skip a committed entry that it
@@ -89,8 +101,8 @@ class MessageEditor {
 
 class Cluster {
  public:
-  Cluster(Role edited_role, std::string_view input) : edited_role_(edited_role), editor_(input) {
-    const Deployment& deployment = get_deployment();
+  Cluster(const Deployment& deployment, Schedule schedule, Role edited_role, std::string_view input)
+      : schedule_(schedule), edited_role_(edited_role), editor_(input) {
     for (const NodeAddress address : deployment.nodes) {
       Process& process = processes_[address];
       process.context.now = start_time;
@@ -101,31 +113,12 @@ class Cluster {
     }
   }
 
-  void run_step(Time now) {
-    for (auto& [address, process] : processes_) process.context.now = now;
-    for (const auto& [sender, message] : std::exchange(in_flight_, {})) {
-      deliver_message(sender, message);
-    }
-    for (auto& [address, process] : processes_) {
-      for (const DiskWrite& write : std::exchange(process.context.writes, {})) {
-        process.node->handle_write_result(write.id, true);
-      }
-      if (process.node->get_next_timer() <= now) process.node->handle_timer();
-      for (SentMessage& message : std::exchange(process.context.messages, {})) {
-        in_flight_.emplace_back(address, std::move(message));
-      }
-    }
-  }
-
-  /// Returns the number of grant rows.
-  std::size_t stop_nodes() {
-    std::size_t row_count = 0;
-    for (auto& [address, process] : processes_) {
-      process.node->get_metrics();
-      process.node->handle_stop();
-      row_count += process.context.grants.size();
-    }
-    return row_count;
+  RowCounts run_schedule() try {
+    for (Time now = start_time; now < schedule_.end; now += hop_delay) run_step(now);
+    return stop_nodes();
+  } catch (const InputError& error) {
+    // No message may stop a node, so here this is a failure too.
+    throw std::logic_error(error.what());
   }
 
  private:
@@ -134,17 +127,55 @@ class Cluster {
     std::unique_ptr<Node> node;
   };
 
+  void run_step(Time now) {
+    if (now >= schedule_.leader_failure) processes_.erase({Role::controller, 0});
+    const bool disks_stall = now >= schedule_.disk_stall_start && now < schedule_.leader_failure;
+    for (auto& [address, process] : processes_) process.context.now = now;
+    for (const auto& [sender, message] : std::exchange(in_flight_, {})) {
+      deliver_message(sender, message);
+    }
+    for (auto& [address, process] : processes_) {
+      if (!disks_stall) complete_writes(process);
+      if (process.node->get_next_timer() <= now) process.node->handle_timer();
+      for (SentMessage& message : std::exchange(process.context.messages, {})) {
+        in_flight_.emplace_back(address, std::move(message));
+      }
+    }
+  }
+
+  static void complete_writes(Process& process) {
+    for (const DiskWrite& write : std::exchange(process.context.writes, {})) {
+      process.node->handle_write_result(write.id, true);
+    }
+  }
+
+  RowCounts stop_nodes() {
+    RowCounts counts;
+    for (auto& [address, process] : processes_) {
+      process.node->get_metrics();
+      process.node->handle_stop();
+      counts.grant_count += process.context.grants.size();
+      counts.commit_timeout_count += std::ranges::count(
+          process.context.admissions, AdmissionReason::commit_timeout, &AdmissionRecord::reason);
+    }
+    return counts;
+  }
+
   void deliver_message(NodeAddress sender, const SentMessage& message) {
     const Envelope& envelope = message.envelope;
     const auto receiver = processes_.find(get_next_hop(envelope, sender));
     if (receiver == processes_.end()) return;
     Node& node = *receiver->second.node;
-    if (receiver->first.role != edited_role_) return node.handle_message(envelope, message.payload);
+    if (receiver->first.role != edited_role_ ||
+        receiver->second.context.now < schedule_.edit_start) {
+      return node.handle_message(envelope, message.payload);
+    }
     for (const std::string& payload : editor_.edit_payload(message.payload)) {
       node.handle_message(envelope, payload);
     }
   }
 
+  Schedule schedule_;
   Role edited_role_;
   MessageEditor editor_;
   std::map<NodeAddress, Process> processes_;
@@ -153,14 +184,18 @@ class Cluster {
 
 }  // namespace
 
-void fuzz_messages(Role role, std::string_view input) try {
-  Cluster cluster(role, input);
-  for (Time now = start_time; now < end_time; now += hop_delay) cluster.run_step(now);
-  const std::size_t grant_row_count = cluster.stop_nodes();
-  SKYLEASE_ASSERT(grant_row_count > 0 || !input.empty());
-} catch (const InputError& error) {
-  // No message may stop a node, so here this is a failure too.
-  throw std::logic_error(error.what());
+void fuzz_messages(Role role, std::string_view input) {
+  static const Deployment deployment(make_scenario(/*last_departure_s=*/3));
+  const RowCounts counts = Cluster(deployment, {}, role, input).run_schedule();
+  SKYLEASE_ASSERT(counts.grant_count > 0 || !input.empty());
+}
+
+void fuzz_stalled_controller(std::string_view input) {
+  static const Deployment deployment(make_scenario(/*last_departure_s=*/20));
+  const Schedule schedule{
+      .edit_start = 3400ms, .disk_stall_start = 200ms, .leader_failure = 4s, .end = 5s};
+  const RowCounts counts = Cluster(deployment, schedule, Role::controller, input).run_schedule();
+  SKYLEASE_ASSERT(counts.commit_timeout_count > 0 || !input.empty());
 }
 
 std::string make_messages_seed() {

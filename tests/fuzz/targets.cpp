@@ -25,6 +25,7 @@ const std::map<std::string, Target>& get_targets() {
       {"site_file", {fuzz_site_file}},
       {"stored_scenario", {fuzz_stored_scenario, make_stored_scenario_seed}},
       {"network_file", {fuzz_network_file, make_network_file_seed}},
+      {"network_excerpt", {fuzz_network_excerpt, make_network_file_seed}},
       {"run_summary", {fuzz_run_summary, make_run_summary_seed}},
       {"history_file", {fuzz_history_file, make_history_file_seed}},
       {"history_block", {fuzz_history_block, make_history_block_seed}},
@@ -32,6 +33,7 @@ const std::map<std::string, Target>& get_targets() {
       {"raft_records", {fuzz_raft_records, make_raft_records_seed}},
       {"datagram", {fuzz_datagram, make_datagram_seed}},
       {"controller", make_message_target<Role::controller>()},
+      {"stalled_controller", {fuzz_stalled_controller, make_messages_seed}},
       {"access_node", make_message_target<Role::access_node>()},
       {"gateway", make_message_target<Role::gateway>()},
       {"terminal_host", make_message_target<Role::terminal_host>()}};

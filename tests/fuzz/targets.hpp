@@ -27,6 +27,7 @@ void fuzz_stored_scenario(std::string_view input);
 void fuzz_element_file(std::string_view input);
 void fuzz_site_file(std::string_view input);
 void fuzz_network_file(std::string_view input);
+void fuzz_network_excerpt(std::string_view input);
 void fuzz_run_summary(std::string_view input);
 void fuzz_history_file(std::string_view input);
 void fuzz_history_block(std::string_view input);
@@ -35,6 +36,9 @@ void fuzz_raft_records(std::string_view input);
 void fuzz_datagram(std::string_view input);
 /// Runs a small cluster, in which `input` edits the messages to nodes of `role`.
 void fuzz_messages(Role role, std::string_view input);
+/// Edits the messages to controllers, whose disks stall until requests are overdue. The leader
+/// then fails, so that its successor queues uplinks.
+void fuzz_stalled_controller(std::string_view input);
 
 std::string make_stored_scenario_seed();
 std::string make_network_file_seed();
