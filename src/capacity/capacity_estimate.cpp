@@ -20,6 +20,13 @@ constexpr double max_influence_km = 3000;
 
 /// A tile is exhausted once it has less than this fraction of its spare capacity left.
 constexpr double exhausted_fraction = 0.02;
+/// The forecast scans an orbit for each contended area in which it evaluates requests. A worldwide
+/// population has dozens of such areas, and only the tightest determines the headroom.
+constexpr std::size_t max_evaluated_tile_count = 128;
+/// The tiles are ranked again when the population has grown by at least this fraction.
+constexpr double min_step_fraction = 0.125;
+/// Limits how far the decline of spare capacity is extrapolated.
+constexpr double max_step_per_copy = 4;
 
 using SpareRates = std::map<TileId, double>;
 
@@ -113,14 +120,14 @@ class AdmissionReplay {
     }
   }
 
+  void add_load(const AdmissionLoad& load) { forecast_.add_load(load); }
+
   Bottleneck make_bottleneck(TileId tile) { return {tile, forecast_.find_tightest_instant(tile)}; }
 
   SpareRates compute_spare_rates_kbps(std::span<const AdmissionLoad> loads) {
     SpareRates rates_kbps;
-    for (const AdmissionLoad& load : loads) {
-      if (!rates_kbps.contains(load.tile))
-        rates_kbps[load.tile] = forecast_.compute_spare_rate_kbps(load.tile);
-    }
+    for (const AdmissionLoad& load : loads) rates_kbps.try_emplace(load.tile);
+    for (auto& [tile, rate_kbps] : rates_kbps) rate_kbps = forecast_.compute_spare_rate_kbps(tile);
     return rates_kbps;
   }
 
@@ -155,12 +162,55 @@ TileId find_tightest_tile(TileId refusing_tile, const SpareRates& initial,
   return tightest;
 }
 
+/// Up to `end_count` copies, those in other tiles than `evaluated_tiles` are assumed to fit.
+struct HeadroomStep {
+  std::set<TileId> evaluated_tiles;
+  std::uint64_t end_count = std::numeric_limits<std::uint64_t>::max();
+};
+
+HeadroomStep plan_first_step(const SpareRates& initial, std::size_t load_count) {
+  HeadroomStep step;
+  for (const auto& [tile, rate_kbps] : initial) step.evaluated_tiles.insert(tile);
+  if (initial.size() > max_evaluated_tile_count) step.end_count = min_step_fraction * load_count;
+  return step;
+}
+
+/// Selects the tiles that lost the greatest fraction of their spare capacity to `copy_count`
+/// copies. The step ends when the first of them is expected to have lost half of the remainder.
+HeadroomStep plan_next_step(const SpareRates& initial, const SpareRates& remaining,
+                            std::size_t load_count, std::uint64_t copy_count) {
+  std::vector<std::pair<double, TileId>> used_fractions;
+  for (const auto& [tile, rate_kbps] : initial) {
+    used_fractions.emplace_back(rate_kbps > 0 ? 1 - remaining.at(tile) / rate_kbps : 1, tile);
+  }
+  std::ranges::sort(used_fractions, std::greater());
+  HeadroomStep step;
+  for (const auto& [fraction, tile] : std::span(used_fractions).first(max_evaluated_tile_count)) {
+    step.evaluated_tiles.insert(tile);
+  }
+  const double used = used_fractions.front().first;
+  const double step_per_copy =
+      used > 0 ? std::min(max_step_per_copy, (1 - used) / used / 2) : max_step_per_copy;
+  step.end_count = copy_count + std::max(step_per_copy * copy_count,
+                                         min_step_fraction * (load_count + copy_count));
+  return step;
+}
+
 /// Submits copies of `loads`, in turn, until one is refused.
 void measure_headroom(std::span<const AdmissionLoad> loads, AdmissionReplay& replay,
                       CapacityEstimate& estimate) {
   const SpareRates initial_rates_kbps = replay.compute_spare_rates_kbps(loads);
+  HeadroomStep step = plan_first_step(initial_rates_kbps, loads.size());
   for (;; ++estimate.headroom_count) {
+    if (estimate.headroom_count == step.end_count) {
+      step = plan_next_step(initial_rates_kbps, replay.compute_spare_rates_kbps(loads),
+                            loads.size(), estimate.headroom_count);
+    }
     Request copy{.load = loads[estimate.headroom_count % loads.size()]};
+    if (!step.evaluated_tiles.contains(copy.load.tile)) {
+      replay.add_load(copy.load);
+      continue;
+    }
     replay.submit_requests({&copy, 1});
     if (copy.verdict.admitted) continue;
     estimate.bottleneck = replay.make_bottleneck(find_tightest_tile(

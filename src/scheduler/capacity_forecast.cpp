@@ -133,6 +133,7 @@ class CapacityForecast::Implementation {
   }
 
   double compute_spare_rate_kbps(TileId tile) {
+    while (!backlog_.is_empty()) reserve_unconditionally(backlog_.get_next_account());
     TileAccount& account = accounts_[find_account(tile)];
     surveyor_.survey_tile(account, epoch_);
     return forecast::reference_unit_rate_kbps *

@@ -80,7 +80,7 @@ class CapacityForecast {
   /// one failure, if there is any. Requires an earlier request or `advance_epoch`.
   std::optional<TightestInstant> find_tightest_instant(TileId tile);
   /// Returns the further minimums that fit in `tile`, as a rate in clear sky. Requires an admitted
-  /// minimum there.
+  /// minimum there. It first reserves for all added loads, with unbounded work.
   double compute_spare_rate_kbps(TileId tile);
 
  private:

@@ -17,7 +17,7 @@ name = "ferries"
 kind = "ship"
 count = {ferry_count}
 speed_kmh = 45
-route = [[41.33, 2.17], [41.31, 9.2]]
+route = [[41.33, 2.17], [41.31, {end_lon_deg}]]
 min_rate_share = 1
 min_rate_kbps = 2000
 arrival_s = [2, 5]
@@ -48,10 +48,15 @@ arrival_s = [0, 1]
 
 @pytest.fixture
 def write_scenario(tmp_path):
-    def write_file(ferry_count=300, port_count=1, duration_s=8):
+    def write_file(ferry_count=300, port_count=1, duration_s=8, end_lon_deg=9.2):
         path = tmp_path / "ferries.toml"
         path.write_text(
-            SCENARIO.format(ferry_count=ferry_count, port_count=port_count, duration_s=duration_s)
+            SCENARIO.format(
+                ferry_count=ferry_count,
+                port_count=port_count,
+                duration_s=duration_s,
+                end_lon_deg=end_lon_deg,
+            )
         )
         return path
 
@@ -80,6 +85,17 @@ def test_run_admits_the_predicted_headroom(run_skylease, write_scenario, estimat
     scenario = write_scenario(ferry_count=estimate["capacity"], duration_s=RETRY_HORIZON_S)
     admitted_count = count_admitted_ferries(run_skylease, scenario)
     assert admitted_count == pytest.approx(estimate["capacity"], rel=0.03)
+
+
+def test_headroom_of_many_tiles_ends_at_the_first_refusal(write_scenario, estimate_capacity):
+    """This route has more tiles than `capacity` evaluates copies in."""
+
+    def estimate_long_route(ferry_count):
+        return estimate_capacity(write_scenario(ferry_count=round(ferry_count), end_lon_deg=100))
+
+    capacity = estimate_long_route(10000)["capacity"]
+    assert estimate_long_route(0.95 * capacity)["headroom"] > 0
+    assert estimate_long_route(1.1 * capacity)["headroom"] == 0
 
 
 def test_overloaded_run_admits_the_predicted_count(run_skylease, write_scenario, estimate_capacity):
