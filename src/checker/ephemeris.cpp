@@ -1,6 +1,7 @@
 #include "checker/ephemeris.hpp"
 
 #include <algorithm>
+#include <array>
 
 namespace skylease::checker {
 namespace {
@@ -20,11 +21,13 @@ Ephemeris::Probe::Probe(const Network& network, AccessNodeId satellite, EpochSpa
       middle_frame(compute_satellite_frame(
           network, satellite, get_epoch_start(epochs.start + epochs.get_length() / 2))) {}
 
-bool Ephemeris::Probe::may_rise_on(const Vec3& point) const {
+bool Ephemeris::Probe::may_rise_on(Points points) const {
   constexpr double margin_per_epoch =
       max_approach_km_per_s * earth_radius_km * to_seconds(epoch_duration) / 2;
-  return !middle_frame || get_mask_clearance(*middle_frame, point) >=
-                              -margin_per_epoch * static_cast<double>(epochs.get_length());
+  const double min_clearance = -margin_per_epoch * static_cast<double>(epochs.get_length());
+  return !middle_frame || std::ranges::any_of(points, [&](const Vec3& point) {
+    return get_mask_clearance(*middle_frame, point) >= min_clearance;
+  });
 }
 
 Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
@@ -39,16 +42,20 @@ Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
   }
 }
 
-std::vector<EpochSpan> Ephemeris::find_nearby_segments(AccessNodeId satellite, const Vec3& point,
+bool Ephemeris::caches_all_frames() const {
+  return epochs_.get_length() <= Epoch{max_cached_segments_per_satellite} * segment_epochs;
+}
+
+std::vector<EpochSpan> Ephemeris::find_nearby_segments(AccessNodeId satellite, Points points,
                                                        EpochSpan epochs,
                                                        std::size_t max_count) const {
   std::vector<EpochSpan> segments;
   for (const Probe& probe : tracks_[to_index(satellite)].probes) {
-    if (probe.epochs.clip_to(epochs).is_empty() || !probe.may_rise_on(point)) continue;
+    if (probe.epochs.clip_to(epochs).is_empty() || !probe.may_rise_on(points)) continue;
     for (Epoch start = probe.epochs.start; start < probe.epochs.end; start += segment_epochs) {
       const EpochSpan segment = probe.epochs.clip_to({start, start + segment_epochs});
       if (segment.clip_to(epochs).is_empty()) continue;
-      if (segment != probe.epochs && !Probe(network_, satellite, segment).may_rise_on(point))
+      if (segment != probe.epochs && !Probe(network_, satellite, segment).may_rise_on(points))
         continue;
       segments.push_back(segment);
       if (segments.size() == max_count) return segments;
@@ -75,9 +82,9 @@ std::shared_ptr<const Ephemeris::Frames> Ephemeris::get_frames(AccessNodeId sate
   return frames;
 }
 
-void Ephemeris::visit_nearby_frames(AccessNodeId satellite, const Vec3& point, EpochSpan epochs,
+void Ephemeris::visit_nearby_frames(AccessNodeId satellite, Points points, EpochSpan epochs,
                                     const std::function<void(const Frames&)>& visit) const {
-  for (const EpochSpan segment : find_nearby_segments(satellite, point, epochs, SIZE_MAX)) {
+  for (const EpochSpan segment : find_nearby_segments(satellite, points, epochs, SIZE_MAX)) {
     visit(*get_frames(satellite, segment));
   }
 }
@@ -86,16 +93,17 @@ const std::vector<AccessNodeId>& Ephemeris::get_candidate_satellites(TileId tile
   std::unique_lock lock(candidates_mutex_);
   if (const auto found = candidates_.find(tile); found != candidates_.end()) return found->second;
   lock.unlock();
-  std::vector<AccessNodeId> satellites = find_candidate_satellites(get_tile_centre(tile));
+  std::vector<AccessNodeId> satellites =
+      find_candidate_satellites(std::array{get_tile_centre(tile)});
   lock.lock();
   return candidates_.try_emplace(tile, std::move(satellites)).first->second;
 }
 
-std::vector<AccessNodeId> Ephemeris::find_candidate_satellites(const Vec3& point) const {
+std::vector<AccessNodeId> Ephemeris::find_candidate_satellites(Points points) const {
   std::vector<AccessNodeId> satellites;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
     const auto satellite = to_id<AccessNodeId>(index);
-    if (!find_nearby_segments(satellite, point, epochs_, 1).empty())
+    if (!find_nearby_segments(satellite, points, epochs_, 1).empty())
       satellites.push_back(satellite);
   }
   return satellites;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "checker/epoch_vector.hpp"
@@ -19,13 +20,15 @@ namespace skylease::checker {
 class Ephemeris {
  public:
   using Frames = EpochVector<std::optional<SatelliteFrame>>;
+  using Points = std::span<const Vec3>;
 
   Ephemeris(const Network& network, EpochSpan epochs);
 
+  /// True if the run is so short that no frame is computed twice.
+  bool caches_all_frames() const;
   /// Calls `visit` for segments of the satellite's track, in order, that include every one of
-  /// `epochs`
-  /// in which it is above the mask at `point`.
-  void visit_nearby_frames(AccessNodeId satellite, const Vec3& point, EpochSpan epochs,
+  /// `epochs` in which it is above the mask at any of `points`.
+  void visit_nearby_frames(AccessNodeId satellite, Points points, EpochSpan epochs,
                            const std::function<void(const Frames&)>& visit) const;
   /// Returns a superset of the satellites that rise on `tile` during the run, ascending.
   const std::vector<AccessNodeId>& get_candidate_satellites(TileId tile) const;
@@ -34,7 +37,7 @@ class Ephemeris {
   /// Tells from one frame whether a satellite can rise during `epochs`.
   struct Probe {
     Probe(const Network& network, AccessNodeId satellite, EpochSpan epochs);
-    bool may_rise_on(const Vec3& point) const;
+    bool may_rise_on(Points points) const;
 
     EpochSpan epochs;
     std::optional<SatelliteFrame> middle_frame;
@@ -47,10 +50,10 @@ class Ephemeris {
   };
 
   /// Returns the segments in which `satellite` can be above the mask, at most `max_count`.
-  std::vector<EpochSpan> find_nearby_segments(AccessNodeId satellite, const Vec3& point,
+  std::vector<EpochSpan> find_nearby_segments(AccessNodeId satellite, Points points,
                                               EpochSpan epochs, std::size_t max_count) const;
   std::shared_ptr<const Frames> get_frames(AccessNodeId satellite, EpochSpan segment) const;
-  std::vector<AccessNodeId> find_candidate_satellites(const Vec3& point) const;
+  std::vector<AccessNodeId> find_candidate_satellites(Points points) const;
 
   const Network& network_;
   EpochSpan epochs_;

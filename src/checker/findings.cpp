@@ -16,7 +16,8 @@ namespace {
 /// Bounds the temporary files, which hold the rows of these hosts. All threads share their users.
 constexpr std::size_t max_loaded_hosts = 8;
 
-/// The users of a town alternate between its tiles, and in a long run `Visibility` holds only one.
+/// The users of a town alternate between its tiles, and in a long run `Visibility` holds only a
+/// few.
 std::vector<std::pair<TileId, UserId>> sort_by_tile(const RunContext& context, UserSpan users) {
   std::vector<std::pair<TileId, UserId>> sorted;
   for (std::uint32_t index = users.start; index < users.end; ++index) {
@@ -25,6 +26,16 @@ std::vector<std::pair<TileId, UserId>> sort_by_tile(const RunContext& context, U
   }
   std::ranges::sort(sorted);
   return sorted;
+}
+
+std::vector<TileId> list_fixed_tiles(const World& world,
+                                     std::span<const std::pair<TileId, UserId>> sorted_users) {
+  std::vector<TileId> tiles;
+  for (const auto& [tile, id] : sorted_users) {
+    if ((tiles.empty() || tiles.back() != tile) && !world.get_user(id).is_moving)
+      tiles.push_back(tile);
+  }
+  return tiles;
 }
 
 /// Analyzes the users in batches, then applies the checks that compare users.
@@ -73,13 +84,14 @@ class RunAnalysis {
 
   void analyze_users(const HostRecords& host, UserSpan users) {
     UserCursor cursor(host);
-    Visibility visibility(context_);
+    const auto sorted_users = sort_by_tile(context_, users);
+    Visibility visibility(context_, list_fixed_tiles(context_.world, sorted_users));
     UnitHoldings::Writer holdings(holdings_);
     NeededUnitStore::Writer needed_units(needed_units_);
     ServiceMeasures service(context_);
     ViolationLog violations;
     MinimumEvidence evidence;
-    for (const auto& [tile, id] : sort_by_tile(context_, users)) {
+    for (const auto& [tile, id] : sorted_users) {
       const UserTimeline user(context_, visibility, id, cursor.read_user_records(id));
       const std::vector<LinkDrop> drops = find_link_drops(user);
       check_grants(user, control_plane_.terms, violations);

@@ -2,24 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <bit>
-#include <numeric>
-
+#include "checker/parallel.hpp"
 #include "core/errors.hpp"
 
 namespace skylease::checker {
-namespace {
-
-constexpr std::size_t max_mean_partition_rows = 8192;
-constexpr std::size_t max_users_per_partition = 256;
-
-/// A power of two, so that no partition spans two tasks.
-std::uint32_t choose_users_per_partition(std::size_t user_count, std::size_t row_count) {
-  return std::bit_floor(std::clamp<std::size_t>(
-      max_mean_partition_rows * user_count / (row_count + 1), 1, max_users_per_partition));
-}
-
-}  // namespace
 
 template <typename Record>
 void HostRecords::partition_rows(const Network& network, SpilledRows<Record>& table) {
@@ -46,32 +32,33 @@ HostRecords::HostRecords(const RecordFile& file, const Network& network, UserSpa
     : reader_(file),
       host_users_(get_host_users(network, file.node.index)),
       selected_users_(users),
-      users_per_partition_(
-          choose_users_per_partition(host_users_.get_length(), reader_.count_rows())) {
+      users_per_partition_(get_users_per_batch(network)) {
   std::apply([&](auto&... tables) { (partition_rows(network, tables), ...); }, tables_);
 }
 
-/// A counting sort by user.
 template <typename Record>
-void UserCursor::load_rows(PartitionKey key, RowsByUser<Record>& table) const {
-  const std::vector<Record> rows = std::get<SpilledRows<Record>>(host_.tables_).read_rows(key);
-  const std::size_t first_user = host_.host_users_.start + key * host_.users_per_partition_;
-  table.offsets.assign(host_.users_per_partition_ + 1, 0);
-  for (const Record& row : rows) ++table.offsets[to_index(row.user) - first_user + 1];
-  std::partial_sum(table.offsets.begin(), table.offsets.end(), table.offsets.begin());
-  table.rows.resize(rows.size());
-  std::vector<std::size_t> next_indexes = table.offsets;
-  for (const Record& row : rows) table.rows[next_indexes[to_index(row.user) - first_user]++] = row;
+void UserCursor::RowsByUser<Record>::load_partition(const HostRecords& host, PartitionKey key) {
+  typename SpilledRows<Record>::Writer writer(reversed_rows.emplace());
+  std::get<SpilledRows<Record>>(host.tables_).visit_rows_in_reverse(key, [&](const Record& row) {
+    writer.add_row(to_index(row.user), row);
+  });
+  writer.flush_rows();
+}
+
+template <typename Record>
+std::span<const Record> UserCursor::RowsByUser<Record>::read_rows(UserId user) {
+  user_rows.clear();
+  reversed_rows.value().visit_rows_in_reverse(to_index(user),
+                                              [&](const Record& row) { user_rows.push_back(row); });
+  return user_rows;
 }
 
 UserRecords UserCursor::read_user_records(UserId user) {
-  const std::uint32_t host_index = to_index(user) - host_.host_users_.start;
-  const PartitionKey key = host_index / host_.users_per_partition_;
-  const std::uint32_t index = host_index % host_.users_per_partition_;
+  const PartitionKey key = (to_index(user) - host_.host_users_.start) / host_.users_per_partition_;
   if (std::exchange(key_, key) != key) {
-    std::apply([&](auto&... tables) { (load_rows(key, tables), ...); }, tables_);
+    std::apply([&](auto&... tables) { (tables.load_partition(host_, key), ...); }, tables_);
   }
-  return std::apply([&](auto&... tables) { return UserRecords{tables.get_rows(index)...}; },
+  return std::apply([&](auto&... tables) { return UserRecords{tables.read_rows(user)...}; },
                     tables_);
 }
 

@@ -30,8 +30,7 @@ template <template <typename> class Table>
 using UserTables =
     std::tuple<Table<AdmissionRecord>, Table<DemandRecord>, Table<LinkRecord>, Table<GrantRecord>>;
 
-/// The rows of one terminal host, in partitions of consecutive users. A longer run has fewer users
-/// per partition. Thread-safe.
+/// The rows of one terminal host, with one partition for each batch of users. Thread-safe.
 class HostRecords {
  public:
   /// Keeps the rows of those `users` who are on the host. Throws InputError if `file` is damaged or
@@ -53,7 +52,8 @@ class HostRecords {
   UserTables<SpilledRows> tables_;
 };
 
-/// Holds one partition of a host in memory, so it suits ascending users.
+/// Splits one partition of a host by user, so it suits users in the order of their batches. A split
+/// of the whole host by user would write parts of a single row.
 class UserCursor {
  public:
   explicit UserCursor(const HostRecords& host) : host_(host) {}
@@ -64,17 +64,12 @@ class UserCursor {
  private:
   template <typename Record>
   struct RowsByUser {
-    std::vector<Record> rows;
-    std::vector<std::size_t>
-        offsets;  ///< User i of the partition has [offsets[i], offsets[i + 1]).
+    void load_partition(const HostRecords& host, PartitionKey key);
+    std::span<const Record> read_rows(UserId user);
 
-    std::span<const Record> get_rows(std::size_t index) const {
-      return {rows.data() + offsets[index], rows.data() + offsets[index + 1]};
-    }
+    std::optional<SpilledRows<Record>> reversed_rows;
+    std::vector<Record> user_rows;
   };
-
-  template <typename Record>
-  void load_rows(PartitionKey key, RowsByUser<Record>& table) const;
 
   const HostRecords& host_;
   std::optional<PartitionKey> key_;

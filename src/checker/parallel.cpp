@@ -20,13 +20,16 @@ void run_batches(std::size_t count, std::size_t batch_size, Threading threading,
   }
 }
 
-void run_user_batches(const RunContext& context, UserSpan users, Threading threading,
-                      const std::function<void(UserSpan)>& task) {
+std::uint32_t get_users_per_batch(const Network& network) {
   // The coverage of a tile costs more in a larger constellation, so more users share it.
   constexpr std::size_t satellites_per_multiple = 750;
-  const std::size_t multiple =
-      std::clamp<std::size_t>(context.network.satellites.size() / satellites_per_multiple, 1, 16);
-  run_batches(users.get_length(), multiple * users_per_task, threading,
+  return users_per_task *
+         std::clamp<std::size_t>(network.satellites.size() / satellites_per_multiple, 1, 16);
+}
+
+void run_user_batches(const RunContext& context, UserSpan users, Threading threading,
+                      const std::function<void(UserSpan)>& task) {
+  run_batches(users.get_length(), get_users_per_batch(context.network), threading,
               [&](std::uint32_t start, std::uint32_t end) {
                 task({users.start + start, users.start + end});
               });

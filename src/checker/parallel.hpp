@@ -16,7 +16,10 @@ inline constexpr std::size_t users_per_task = 256;
 void run_batches(std::size_t count, std::size_t batch_size, Threading threading,
                  const std::function<void(std::size_t, std::size_t)>& task);
 
-/// Calls `task` for consecutive batches of `users`, each of a size that suits one `Visibility`.
+/// Returns the number of users that suits one `Visibility`.
+std::uint32_t get_users_per_batch(const Network& network);
+
+/// Calls `task` for consecutive batches of `users`, each of that size.
 void run_user_batches(const RunContext& context, UserSpan users, Threading threading,
                       const std::function<void(UserSpan)>& task);
 

@@ -18,12 +18,17 @@ UserChannel::UserChannel(const RunContext& context, Visibility& visibility, User
 
 std::vector<AccessNodeId> UserChannel::find_candidates() const {
   std::vector<AccessNodeId> nodes;
-  for (const PathSegment& segment : path_.segments) {
-    std::ranges::copy(visibility_.get_candidates(segment.tile), std::back_inserter(nodes));
+  for (const TileSpan& span : path_.tile_spans) {
+    std::ranges::copy(visibility_.get_candidates(span.tile), std::back_inserter(nodes));
   }
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   return nodes;
+}
+
+double UserChannel::compute_snr_db(BeamId beam, TileId tile, Epoch epoch) const {
+  const auto frame = compute_satellite_frame(context_.network, beam.node, get_epoch_start(epoch));
+  return get_clear_sky_snr_db(frame.value(), get_tile_centre(tile), beam.index);
 }
 
 BeamMask UserChannel::get_covering_beams(AccessNodeId node, Epoch epoch) const {

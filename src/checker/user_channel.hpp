@@ -34,15 +34,23 @@ class UserChannel {
   template <typename Visitor>
   void visit_coverage(AccessNodeId node, EpochSpan range, Cqi sufficient_cqi,
                       Visitor&& visit) const {
-    for (const PathSegment& segment : path_.segments) {
-      const EpochSpan epochs = segment.epochs.clip_to(range);
-      if (epochs.is_empty()) continue;
-      if (!context_.network.is_satellite(node)) {
-        visit_cell_coverage(context_.network.get_cell(node), epochs, segment.fade, visit);
-        continue;
+    if (range.is_empty()) return;
+    if (!context_.network.is_satellite(node)) {
+      for (const PathSegment& segment : find_overlapping(path_.segments, range)) {
+        visit_cell_coverage(context_.network.get_cell(node), segment.epochs.clip_to(range),
+                            segment.fade, visit);
       }
-      for (const CoveredSpan& span : visibility_.get_covered_spans(segment, node)) {
-        visit_beam_coverage(span, span.epochs.clip_to(epochs), segment.fade, sufficient_cqi, visit);
+      return;
+    }
+    for (const auto& [tile_epochs, tile] : find_overlapping(path_.tile_spans, range)) {
+      const EpochSpan epochs = tile_epochs.clip_to(range);
+      for (const CoveredSpan& span : visibility_.get_covered_spans({epochs, tile}, node)) {
+        const EpochSpan covered = span.epochs.clip_to(epochs);
+        if (covered.is_empty()) continue;
+        for (const PathSegment& segment : find_overlapping(path_.segments, covered)) {
+          visit_beam_coverage(node, span, {segment.epochs.clip_to(covered), tile, segment.fade},
+                              sufficient_cqi, visit);
+        }
       }
     }
   }
@@ -65,18 +73,33 @@ class UserChannel {
                                    std::optional<AccessNodeId> excluded_node = {}) const;
 
  private:
+  /// Returns the exact SNR in clear sky of `beam`, which covers `tile` in `epoch`.
+  double compute_snr_db(BeamId beam, TileId tile, Epoch epoch) const;
+
   template <typename Visitor>
-  void visit_beam_coverage(const CoveredSpan& span, EpochSpan epochs, const Fade& fade,
-                           Cqi sufficient_cqi, Visitor& visit) const {
-    if (epochs.is_empty()) return;
-    const Cqi min_cqi = get_true_satellite_cqi(span.min_snr_db, shadowing_db_, fade);
-    if (min_cqi >= sufficient_cqi) {
-      visit(span.beam, epochs, min_cqi);
+  void visit_beam_coverage(AccessNodeId satellite, const CoveredSpan& span,
+                           const PathSegment& segment, Cqi sufficient_cqi, Visitor& visit) const {
+    const auto to_cqi = [&](double snr_db) {
+      return get_true_satellite_cqi(snr_db, shadowing_db_, segment.fade);
+    };
+    if (const Cqi min_cqi = to_cqi(span.min_snr_db); min_cqi >= sufficient_cqi) {
+      visit(span.beam, segment.epochs, min_cqi);
       return;
     }
-    for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
-      visit(span.beam, EpochSpan{epoch, epoch + 1},
-            get_true_satellite_cqi(span.snr_db[epoch - span.epochs.start], shadowing_db_, fade));
+    Epoch epoch = segment.epochs.start;
+    auto run =
+        std::ranges::upper_bound(span.snr_runs, epoch - span.epochs.start, {}, &SnrRun::end_offset);
+    for (; epoch < segment.epochs.end; ++run) {
+      const Epoch end_epoch = std::min(segment.epochs.end, span.epochs.start + run->end_offset);
+      const Cqi min_cqi = to_cqi(run->min_snr_db);
+      if (min_cqi >= sufficient_cqi || min_cqi == to_cqi(run->min_snr_db + snr_step_db)) {
+        visit(span.beam, EpochSpan{epoch, end_epoch}, min_cqi);
+        epoch = end_epoch;
+      }
+      for (; epoch < end_epoch; ++epoch) {
+        visit(span.beam, EpochSpan{epoch, epoch + 1},
+              to_cqi(compute_snr_db({satellite, span.beam}, segment.tile, epoch)));
+      }
     }
   }
 

@@ -7,8 +7,28 @@
 namespace skylease::checker {
 namespace {
 
-/// 4 MiB of signal-to-noise ratios.
-constexpr std::size_t max_cached_epoch_count = 1 << 19;
+/// 2 MiB of `SnrRun`.
+constexpr std::size_t max_cached_run_count = 1 << 18;
+/// Computing a frame costs several times as much as the coverage of one tile by it.
+constexpr std::ptrdiff_t tiles_per_batch = 16;
+
+void append_snr(double snr_db, CoveredSpan& span) {
+  std::vector<SnrRun>& runs = span.snr_runs;
+  if (runs.empty() || snr_db < runs.back().min_snr_db ||
+      snr_db >= runs.back().min_snr_db + snr_step_db) {
+    runs.push_back({0, static_cast<float>(std::floor(snr_db / snr_step_db) * snr_step_db)});
+  }
+  runs.back().end_offset = ++span.epochs.end - span.epochs.start;
+  span.min_snr_db = std::min(span.min_snr_db, snr_db);
+}
+
+/// Returns the span of `beam` that ends at `epoch`, which can be a new, empty one.
+CoveredSpan& find_open_span(BeamIndex beam, Epoch epoch, std::vector<CoveredSpan>& spans) {
+  for (std::size_t index = spans.size(); index-- > 0;) {
+    if (spans[index].beam == beam && spans[index].epochs.end == epoch) return spans[index];
+  }
+  return spans.emplace_back(CoveredSpan{beam, {epoch, epoch}});
+}
 
 void append_covered_spans(const Ephemeris::Frames& frames, EpochSpan epochs, const Vec3& point,
                           std::vector<CoveredSpan>& spans) {
@@ -17,14 +37,7 @@ void append_covered_spans(const Ephemeris::Frames& frames, EpochSpan epochs, con
     if (!frame || !is_above_mask(*frame, point)) continue;
     for (BeamMask beams = get_covering_beams(*frame, point); beams != 0; beams &= beams - 1) {
       const auto beam = static_cast<BeamIndex>(std::countr_zero(beams));
-      const double snr_db = get_clear_sky_snr_db(*frame, point, beam);
-      auto span = std::ranges::find_if(spans, [&](const CoveredSpan& candidate) {
-        return candidate.beam == beam && candidate.epochs.end == epoch;
-      });
-      if (span == spans.end()) span = spans.insert(span, {beam, {epoch, epoch}, {}, snr_db});
-      ++span->epochs.end;
-      span->snr_db.push_back(snr_db);
-      span->min_snr_db = std::min(span->min_snr_db, snr_db);
+      append_snr(get_clear_sky_snr_db(*frame, point, beam), find_open_span(beam, epoch, spans));
     }
   }
 }
@@ -41,44 +54,71 @@ const VehiclePath& Visibility::get_path(UserId user, const UserProfile& profile)
   vehicle_ = profile.vehicle;
   path_.positions.clear();
   path_.segments.clear();
+  path_.tile_spans.clear();
   if (profile.is_moving) {
     trace_moving_path(user);
   } else {
     trace_fixed_path(user);
   }
-  if (cached_epoch_count_ > max_cached_epoch_count) evict_other_tiles();
+  if (cached_run_count_ > max_cached_run_count) evict_other_tiles();
   return path_;
 }
 
 void Visibility::evict_other_tiles() {
+  const std::vector<TileId> batch = find_tile_batch(path_.tile_spans.front().tile);
   std::erase_if(tiles_, [&](const auto& entry) {
-    return std::ranges::count(path_.segments, entry.first, &PathSegment::tile) == 0;
+    return std::ranges::count(path_.tile_spans, entry.first, &TileSpan::tile) == 0 &&
+           std::ranges::count(batch, entry.first) == 0;
   });
-  cached_epoch_count_ = 0;
+  cached_run_count_ = 0;
 }
 
-const std::vector<CoveredSpan>& Visibility::get_covered_spans(const PathSegment& segment,
+std::vector<TileId> Visibility::find_tile_batch(TileId tile) const {
+  if (context_.ephemeris.caches_all_frames() || !path_.is_fixed()) return {tile};
+  const auto found = std::ranges::find(fixed_tiles_, tile);
+  if (found == fixed_tiles_.end()) return {tile};
+  const auto first = found - (found - fixed_tiles_.begin()) % tiles_per_batch;
+  return {first, std::ranges::next(first, tiles_per_batch, fixed_tiles_.end())};
+}
+
+const std::vector<CoveredSpan>& Visibility::get_covered_spans(TileSpan tile_span,
                                                               AccessNodeId satellite) {
-  Coverage& coverage = tiles_[segment.tile].coverage[satellite];
-  if (coverage.known_epochs.contains_span(segment.epochs)) return coverage.spans;
-  const EpochSpan windows = {get_window(segment.epochs.start).start,
-                             get_window(segment.epochs.end - 1).end};
+  const Coverage& coverage = tiles_[tile_span.tile].coverage[satellite];
+  if (coverage.known_epochs.contains_span(tile_span.epochs)) return coverage.spans;
+  const EpochSpan windows = {get_window(tile_span.epochs.start).start,
+                             get_window(tile_span.epochs.end - 1).end};
   const EpochSet needed = path_.is_fixed() ? context_.epochs : windows;
-  const Vec3 centre = get_tile_centre(segment.tile);
-  std::vector<CoveredSpan> spans;
-  for (const EpochSpan epochs : needed - coverage.known_epochs) {
+  std::vector<TileId> batch = find_tile_batch(tile_span.tile);
+  std::erase_if(batch, [&](TileId tile) {
+    return tiles_[tile].coverage[satellite].known_epochs != coverage.known_epochs;
+  });
+  add_coverage(batch, satellite, needed - coverage.known_epochs);
+  return coverage.spans;
+}
+
+void Visibility::add_coverage(std::span<const TileId> tiles, AccessNodeId satellite,
+                              const EpochSet& epochs) {
+  std::vector<Vec3> centres(tiles.size());
+  std::ranges::transform(tiles, centres.begin(), get_tile_centre);
+  std::vector<std::vector<CoveredSpan>> spans_by_tile(tiles.size());
+  for (const EpochSpan range : epochs) {
     context_.ephemeris.visit_nearby_frames(
-        satellite, centre, epochs, [&](const Ephemeris::Frames& frames) {
-          append_covered_spans(frames, epochs.clip_to(frames.get_epochs()), centre, spans);
+        satellite, centres, range, [&](const Ephemeris::Frames& frames) {
+          for (std::size_t index = 0; index < tiles.size(); ++index) {
+            append_covered_spans(frames, range.clip_to(frames.get_epochs()), centres[index],
+                                 spans_by_tile[index]);
+          }
         });
   }
-  for (CoveredSpan& span : spans) {
-    span.snr_db.shrink_to_fit();
-    cached_epoch_count_ += span.snr_db.size();
-    coverage.spans.push_back(std::move(span));
+  for (std::size_t index = 0; index < tiles.size(); ++index) {
+    Coverage& coverage = tiles_[tiles[index]].coverage[satellite];
+    for (CoveredSpan& span : spans_by_tile[index]) {
+      span.snr_runs.shrink_to_fit();
+      cached_run_count_ += span.snr_runs.size();
+      coverage.spans.push_back(std::move(span));
+    }
+    coverage.known_epochs |= epochs;
   }
-  coverage.known_epochs |= needed;
-  return coverage.spans;
 }
 
 const std::vector<AccessNodeId>& Visibility::get_candidates(TileId tile) {
@@ -132,11 +172,14 @@ void Visibility::trace_moving_path(UserId user) {
 void Visibility::extend_path(Epoch end_epoch, TileId tile, const Fade& fade) {
   std::vector<PathSegment>& segments = path_.segments;
   const Epoch start_epoch = segments.empty() ? context_.epochs.start : segments.back().epochs.end;
-  if (!segments.empty() && segments.back().tile == tile && segments.back().fade == fade) {
-    segments.back().epochs.end = end_epoch;
-  } else if (start_epoch < end_epoch) {
+  if (start_epoch >= end_epoch) return;
+  if (segments.empty() || segments.back().tile != tile) {
+    path_.tile_spans.push_back({{start_epoch, end_epoch}, tile});
+  }
+  if (segments.empty() || segments.back().tile != tile || segments.back().fade != fade) {
     segments.push_back({{start_epoch, end_epoch}, tile, fade});
   }
+  path_.tile_spans.back().epochs.end = segments.back().epochs.end = end_epoch;
 }
 
 }  // namespace skylease::checker

@@ -69,12 +69,6 @@ void HistoryReader::append_blocks(const Source& source, bool must_be_closed) {
   }
 }
 
-std::size_t HistoryReader::count_rows() const {
-  std::size_t row_count = 0;
-  for (const BlockEntry& block : blocks_) row_count += block.row_count;
-  return row_count;
-}
-
 std::string HistoryReader::Source::read_bytes(std::uint64_t offset, std::size_t max_size) const {
   if (path.empty()) return std::string(contents.substr(offset, max_size));
   std::string bytes(max_size, '\0');

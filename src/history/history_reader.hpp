@@ -24,7 +24,6 @@ class HistoryReader {
 
   /// Both counts include all record types.
   std::size_t get_block_count() const { return blocks_.size(); }
-  std::size_t count_rows() const;
 
   template <typename Record, typename Visitor>
   void visit_rows(Visitor&& visit) const {

@@ -1,4 +1,7 @@
 // The mechanisms that bound the checker's memory must not change its results.
+#include <sys/resource.h>
+
+#include <csignal>
 #include <cstdlib>
 #include <numeric>
 
@@ -7,6 +10,7 @@
 #include "checker/parallel.hpp"
 #include "checker/planted_history.hpp"
 #include "checker/spill_store.hpp"
+#include "checker/visibility.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -41,21 +45,47 @@ TEST(SpilledRows, KeepsTheRowsOfConcurrentWriters) {
   EXPECT_THAT(store.read_rows(0), testing::WhenSorted(testing::Eq(expected)));
 }
 
+TEST(SpilledRows, KeepsEveryBitOfTheLargestRow) {
+  using Row = std::array<std::uint64_t, SpillStore::max_row_words / 2>;
+  SpilledRows<Row> store;
+  SpilledRows<Row>::Writer writer(store);
+  std::vector<Row> expected(100);
+  for (std::uint64_t seed = 0; Row & row : expected) {
+    for (std::uint64_t& value : row) value = mix_bits(++seed);
+    writer.add_row(0, row);
+  }
+  writer.flush_rows();
+  EXPECT_EQ(store.read_rows(0), expected);
+}
+
+/// Spills 1,000 similar grants. Exits with status 0, or with 2 after an InputError.
+[[noreturn]] void spill_grants(const char* temporary_directory, rlim_t max_file_bytes) {
+  if (temporary_directory != nullptr) setenv("TMPDIR", temporary_directory, 1);
+  std::signal(SIGXFSZ, SIG_IGN);
+  const rlimit limit{max_file_bytes, max_file_bytes};
+  setrlimit(RLIMIT_FSIZE, &limit);
+  SpilledRows<GrantRecord> store(0);
+  SpilledRows<GrantRecord>::Writer writer(store);
+  for (Epoch epoch = 0; epoch < 1000; ++epoch) writer.add_row(0, {epoch, epoch + 1, epoch});
+  try {
+    writer.flush_rows();
+  } catch (const InputError& error) {
+    std::fputs(error.what(), stderr);
+    std::_Exit(2);
+  }
+  std::_Exit(0);
+}
+
 TEST(SpilledRowsDeathTest, UnusableTemporaryDirectoryIsAnInputError) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  const auto spill_row = [] {
-    setenv("TMPDIR", "/dev/null/missing", 1);
-    SpilledRows<int> store(0);
-    SpilledRows<int>::Writer writer(store);
-    writer.add_row(0, 1);
-    try {
-      writer.flush_rows();
-    } catch (const InputError& error) {
-      std::fputs(error.what(), stderr);
-      std::_Exit(0);
-    }
-  };
-  EXPECT_EXIT(spill_row(), testing::ExitedWithCode(0), "TMPDIR.*/dev/null/missing");
+  EXPECT_EXIT(spill_grants("/dev/null/missing", 100'000), testing::ExitedWithCode(2),
+              "TMPDIR.*/dev/null/missing");
+  EXPECT_EXIT(spill_grants(nullptr, 1000), testing::ExitedWithCode(2), "cannot write.*TMPDIR");
+}
+
+TEST(SpilledRowsDeathTest, SimilarRowsTakeFewBytes) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(spill_grants(nullptr, 5000), testing::ExitedWithCode(0), "");
 }
 
 TEST(DurationHistogram, PercentilesAreNearestRank) {
@@ -100,7 +130,7 @@ TEST_F(LongRunTest, NeededUnitsCountInEveryWindowOfTheirGrant) {
   EXPECT_EQ(count_violations(), (Counts{{"unserved_minimum", 2}}));
 }
 
-TEST_F(LongRunTest, UsersWithMoreRowsThanAPartitionAreCheckedInFull) {
+TEST_F(LongRunTest, UsersWithMoreRowsThanABatchAreCheckedInFull) {
   for (int user = 0; user < 2; ++user) {
     admit_user(user, min_rate_bps);
     for (Epoch epoch = 10; epoch < long_end_epoch; ++epoch) {
@@ -110,6 +140,34 @@ TEST_F(LongRunTest, UsersWithMoreRowsThanAPartitionAreCheckedInFull) {
   EXPECT_EQ(check_run().min_rate_availability, 1);
   --grants.back().units.first_unit;
   EXPECT_EQ(count_violations(), (Counts{{"double_grant", 1}}));
+}
+
+TEST_F(LongRunTest, SharingFramesBetweenTilesDoesNotChangeTheCoverage) {
+  scenario.satellites = make_walker_satellites("s", {.satellite_count = 60, .plane_count = 6});
+  const RecordedRun run = record_run();
+  const RunContext context = run.make_context();
+  ASSERT_FALSE(context.ephemeris.caches_all_frames());
+  const UserId user{0};
+  const TileId tile = run.world.get_user_tile(user, 0);
+  std::vector tiles = {tile, to_id<TileId>(to_index(tile) + 1), to_id<TileId>(tile_count / 2)};
+  std::ranges::sort(tiles);
+  const auto list_coverage = [&](Visibility visibility) {
+    visibility.get_path(user, run.world.get_user(user));
+    std::vector<std::tuple<TileId, int, BeamIndex, Epoch, Epoch, double>> coverage;
+    for (const TileId covered_tile : tiles) {
+      for (int index = 0; index < std::ssize(scenario.satellites); ++index) {
+        for (const CoveredSpan& span : visibility.get_covered_spans({context.epochs, covered_tile},
+                                                                    to_id<AccessNodeId>(index))) {
+          coverage.emplace_back(covered_tile, index, span.beam, span.epochs.start, span.epochs.end,
+                                span.min_snr_db);
+        }
+      }
+    }
+    return coverage;
+  };
+  const auto expected = list_coverage(Visibility(context));
+  EXPECT_GT(expected.size(), 20);
+  EXPECT_EQ(list_coverage(Visibility(context, tiles)), expected);
 }
 
 TEST_F(LongRunTest, EphemerisHasEveryEpochAboveTheMask) {
@@ -125,11 +183,12 @@ TEST_F(LongRunTest, EphemerisHasEveryEpochAboveTheMask) {
     if (is_above_mask(compute_frame(epoch), point)) expected.add_span({epoch, epoch + 1});
   }
   EpochSet visible;
-  Ephemeris(network, epochs).visit_nearby_frames(satellite, point, epochs, [&](const auto& frames) {
-    for (Epoch epoch = frames.get_epochs().start; epoch < frames.get_epochs().end; ++epoch) {
-      if (is_above_mask(frames[epoch].value(), point)) visible.add_span({epoch, epoch + 1});
-    }
-  });
+  Ephemeris(network, epochs)
+      .visit_nearby_frames(satellite, {&point, 1}, epochs, [&](const auto& frames) {
+        for (Epoch epoch = frames.get_epochs().start; epoch < frames.get_epochs().end; ++epoch) {
+          if (is_above_mask(frames[epoch].value(), point)) visible.add_span({epoch, epoch + 1});
+        }
+      });
   EXPECT_GT(expected.get_length(), 2000);
   EXPECT_EQ(visible, expected);
 }
