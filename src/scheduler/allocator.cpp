@@ -196,10 +196,12 @@ class Allocator {
       return candidate.shortage && holds_floor(candidate) &&
              candidate.free_floor_units - candidate.link->lease.floor_units < floor_slack_units;
     };
-    return std::ranges::any_of(candidates_, is_scarce) &&
-           add_minimum_link(find_best([&](const Candidate& candidate) {
-             return has_ample_room(candidate) ? candidate.score : 0;
-           }));
+    if (std::ranges::none_of(candidates_, is_scarce)) return false;
+    const Candidate* best = find_best([&](const Candidate& candidate) {
+      return has_ample_room(candidate) ? candidate.score : 0;
+    });
+    return add_minimum_link(best) ||
+           add_split(find_split_onto_best_effort_links(user_, candidates_));
   }
 
   bool has_ample_room(const Candidate& candidate) const {

@@ -83,13 +83,16 @@ std::optional<MinimumSplit> split_minimum(const UserState& user,
   return std::nullopt;
 }
 
+bool has_working_link(const Candidate& candidate) {
+  const PlannedLink* link = candidate.link;
+  return link && link->carries_traffic() && link->lease.beam == candidate.beam &&
+         candidate.is_durable() && !candidate.avoided && candidate.score > 0;
+}
+
 }  // namespace
 
 bool holds_floor(const Candidate& candidate) {
-  const PlannedLink* link = candidate.link;
-  return link && link->carries_traffic() && link->lease.floor_units > 0 &&
-         link->lease.beam == candidate.beam && candidate.is_durable() && !candidate.avoided &&
-         candidate.score > 0;
+  return has_working_link(candidate) && candidate.link->lease.floor_units > 0;
 }
 
 std::optional<MinimumSplit> find_split_in_place(const UserState& user,
@@ -98,6 +101,27 @@ std::optional<MinimumSplit> find_split_in_place(const UserState& user,
   return split_minimum(user, candidates, [](const Candidate& candidate) {
     return candidate.shortage && holds_floor(candidate);
   });
+}
+
+std::optional<MinimumSplit> find_split_onto_best_effort_links(
+    const UserState& user, std::span<const Candidate> candidates) {
+  const auto can_take_floor = [](const Candidate& candidate) {
+    return has_working_link(candidate) && candidate.link->lease.floor_units == 0 &&
+           !candidate.link->unconfirmed && candidate.free_floor_units > turn_units;
+  };
+  if (user.underserved || std::ranges::none_of(candidates, can_take_floor)) return std::nullopt;
+  SplitBuilder builder(user.terms);
+  for (const Candidate& candidate : candidates) {
+    if (can_take_floor(candidate) && builder.can_add_part(candidate)) {
+      builder.add_part(candidate, candidate.free_floor_units - turn_units);
+    }
+  }
+  for (const Candidate& candidate : candidates) {
+    if (holds_floor(candidate) && builder.can_add_part(candidate)) {
+      builder.add_part(candidate, candidate.link->lease.floor_units);
+    }
+  }
+  return builder.get_split();
 }
 
 std::optional<MinimumSplit> find_split(const UserState& user,

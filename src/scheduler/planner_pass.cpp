@@ -311,6 +311,11 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
   if (std::ranges::any_of(user.links, has_unconfirmed_floor)) {
     delay = std::min(delay, confirmation_timeout_epochs);
   }
+  // In a shortage, a further link takes part of the floor once it is confirmed.
+  if (user.has_minimum() && std::ranges::any_of(user.links, &PlannedLink::unconfirmed) &&
+      is_in_shortage(user.id)) {
+    delay = std::min(delay, confirmation_timeout_epochs);
+  }
   return std::max(delay, retry_epochs);
 }
 
