@@ -48,7 +48,7 @@ class Controller final : public Node, private raft::Host {
     if (now >= gateways_.get_next_probe_time()) {
       gateways_.send_probes();
       succession_.check_gateway_contact();
-      succession_.handle_deferred_hello();
+      succession_.send_deferred_notice();
     }
     if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);

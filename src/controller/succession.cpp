@@ -10,7 +10,8 @@ namespace {
 /// Ranks a replica without gateway contact after all others.
 constexpr Duration isolated_candidacy_delay = 400ms;
 /// An access node that still hears no leader has sent another Hello by then.
-constexpr Duration deferred_hello_lifetime = 200ms;
+constexpr Duration deferred_notice_lifetime = 200ms;
+constexpr Duration max_election_duration = 1s;
 
 wire::Message make_offer() {
   wire::Message offer;
@@ -44,19 +45,23 @@ bool Succession::handle_message(std::size_t member_index, const wire::Message& m
   return message.has_successor_query() || message.has_successor_offer();
 }
 
-void Succession::handle_deferred_hello() {
-  if (!deferred_hello_ || !environment_.replica.get_leader()) return;
-  const auto [node, gateway, hello, expiry] = *std::exchange(deferred_hello_, std::nullopt);
-  if (environment_.get_time() < expiry) handle_hello(node, gateway, hello);
+void Succession::send_deferred_notice() {
+  const std::optional<std::size_t> leader_index = environment_.replica.get_leader();
+  if (!leader_index) return;
+  last_leader_time_ = environment_.get_time();
+  const std::optional<DeferredNotice> notice = std::exchange(deferred_notice_, std::nullopt);
+  if (notice && last_leader_time_ < notice->expiry && !environment_.replica.is_leader()) {
+    environment_.send_to_controller(get_members()[*leader_index], notice->message);
+  }
 }
 
 void Succession::handle_hello(AccessNodeId node, GatewayId gateway, const wire::Hello& hello) {
-  const std::optional<std::size_t> leader_index = environment_.replica.get_leader();
-  if (!leader_index) {
-    deferred_hello_ = {node, gateway, hello, environment_.get_time() + deferred_hello_lifetime};
-  }
-  if (!leader_index || environment_.replica.is_leader() || !gateways_.has_contact()) return;
-  if (hello_replies_.take_tokens(environment_.get_time(), 1)) {
+  const Time now = environment_.get_time();
+  // Without a quorum there are no offers, so that access nodes send fewer Hellos.
+  const bool expects_leader =
+      environment_.replica.get_leader() || now < last_leader_time_ + max_election_duration;
+  if (!expects_leader || environment_.replica.is_leader() || !gateways_.has_contact()) return;
+  if (hello_replies_.take_tokens(now, 1)) {
     environment_.send_to_node(node, gateway, make_offer());
   } else if (hello.awaits_offer()) {
     return;
@@ -64,7 +69,8 @@ void Succession::handle_hello(AccessNodeId node, GatewayId gateway, const wire::
   wire::Message notice;
   notice.mutable_unserved_node()->set_access_node(to_index(node));
   notice.mutable_unserved_node()->set_awaits_offer(hello.awaits_offer());
-  environment_.send_to_controller(get_members()[*leader_index], notice);
+  deferred_notice_ = {std::move(notice), now + deferred_notice_lifetime};
+  send_deferred_notice();
 }
 
 }  // namespace skylease::controller

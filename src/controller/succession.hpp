@@ -17,17 +17,15 @@ class Succession {
   bool handle_message(std::size_t member_index, const wire::Message& message);
   /// On a follower, offers to serve `node`, and tells the leader that `node` does not hear it.
   void handle_hello(AccessNodeId node, GatewayId gateway, const wire::Hello& hello);
-  /// Handles the last Hello that arrived during an election, once the leader is known.
-  void handle_deferred_hello();
+  /// Passes on the last Hello that arrived during an election, once the leader is known.
+  void send_deferred_notice();
 
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   bool is_draining() const { return is_draining_; }
 
  private:
-  struct DeferredHello {
-    AccessNodeId node{};
-    GatewayId gateway{};
-    wire::Hello hello;
+  struct DeferredNotice {
+    wire::Message message;
     Time expiry{};
   };
 
@@ -38,7 +36,8 @@ class Succession {
   Environment& environment_;
   const GatewayMonitor& gateways_;
   bool is_draining_ = false;
-  std::optional<DeferredHello> deferred_hello_;
+  std::optional<DeferredNotice> deferred_notice_;
+  Time last_leader_time_ = Time::min();
   /// A congested leader causes Hellos from all access nodes, and a handover needs only some.
   TokenBucket hello_replies_{200, 5ms};
 };
