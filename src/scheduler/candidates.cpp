@@ -242,8 +242,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
            .visible_epochs = epochs,
            .link = link};
   // A minimum in a shortage gives up the allowance for travel. It reports a grant that fails.
-  if (scope_ == SearchScope::exact_signals && user_.has_minimum() &&
-      farthest_km <= cell.radius_km) {
+  if (scope_ == SearchScope::exact_signals && user_.has_minimum() && !may_be_outside) {
     const double exact_snr_db =
         get_cell_snr_db(distance_km + fixed_position_error_km, cell.radius_km);
     raise_signal(*end_, static_cast<float>(exact_snr_db) - user_.cell_loss_db);

@@ -15,7 +15,9 @@ constexpr std::size_t max_promoted_user_count = 128;
 constexpr std::uint16_t feedback_delay_epochs = 5;
 /// The minimums of a failed access node are moved or suspended, and the units that they lose
 /// leave quarantine, within this time.
-constexpr Epoch first_floor_timeout_epochs = 15;
+constexpr Epoch new_admission_epochs = 15;
+/// An unconfirmed floor times out, and the loads of other regions arrive, within this time.
+constexpr Epoch first_floor_epochs = 9;
 constexpr Epoch shortage_epochs = 30;
 /// Two plans in a row tell the access node, which tells the other regions.
 constexpr Epoch own_shortage_epochs = 4;
@@ -90,9 +92,24 @@ void Planner::add_user(const TerminalReport& report, std::uint64_t report_versio
 void Planner::admit_user(UserId id) {
   const UserIndex index = indexes_.find_index(id).value();
   users_[index].phase = UserPhase::admitted;
-  users_[index].awaits_first_floor = true;
-  first_floor_deadlines_.emplace_back(epoch_ + first_floor_timeout_epochs, id);
+  users_[index].newly_admitted = users_[index].awaits_first_floor = true;
+  new_admissions_.push_back({epoch_, id});
   queue_user(index, Priority::handover);
+}
+
+void Planner::expire_new_admissions() {
+  for (const NewAdmission& admission : std::ranges::equal_range(
+           new_admissions_, epoch_ - first_floor_epochs, {}, &NewAdmission::epoch)) {
+    if (const auto found = indexes_.find_index(admission.user)) {
+      users_[*found].awaits_first_floor = false;
+    }
+  }
+  for (; !new_admissions_.empty() && new_admissions_.front().epoch + new_admission_epochs <= epoch_;
+       new_admissions_.pop_front()) {
+    if (const auto found = indexes_.find_index(new_admissions_.front().user)) {
+      users_[*found].newly_admitted = false;
+    }
+  }
 }
 
 void Planner::remove_user(UserId id) {
@@ -301,12 +318,7 @@ void Planner::begin_epoch(Epoch epoch) {
   for (const auto& [tile, table] : tiles_) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
-  for (; !first_floor_deadlines_.empty() && first_floor_deadlines_.front().first <= epoch;
-       first_floor_deadlines_.pop_front()) {
-    if (const auto found = indexes_.find_index(first_floor_deadlines_.front().second)) {
-      users_[*found].awaits_first_floor = false;
-    }
-  }
+  expire_new_admissions();
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {
     __builtin_prefetch(
