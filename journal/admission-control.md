@@ -69,3 +69,32 @@ sampled different instants.
 | Requests and repetitions spread over time, as terminals send them | +1.6% to +4.8%, seeds 1 to 4 | no |
 | The forecast starts at -2 s, with losses rounded as in the ledger | -4.2% to +0.8%, seeds 1 to 12 | yes |
 | Both | -2.9% to +0.4%, seeds 1 to 12 | no: 11 of 12 seeds are within 2% either way |
+
+## `capacity` for a worldwide population
+
+Scans raised the time for `towns` in `zanthe.toml`, with 8,023 tiles, from 11 to over 50 core-seconds. The command kept
+1,400 local samples of 45 contended areas: scans took 44% of the time and surveys 40%. Only one area refuses first.
+
+The command now ranks the tiles by the fraction of their spare capacity that they have lost. It evaluates copies in the
+first tiles, and adds the others unconditionally. Admission control is unchanged. Each row is one run on a loaded machine,
+where repeated times differed by half.
+
+| Tiles evaluated | Ranked again | Capacity | Core-seconds |
+|---|---|---|---|
+| All | | 865,799 | 53 |
+| At most 256, with under 25% left | After 25% growth | 826,575 | 17 |
+| The same | After 12.5% growth | 856,663 | 19 |
+| 512 | Halfway to the extrapolated refusal, after at least 12.5% growth | 879,651 | 23 |
+| 128 | The same | 877,151 | 17 and 24 |
+| 128, with surveys in the order of tiles (kept) | The same | 877,151 | 14 |
+
+A threshold such as 25% was rejected, because no scan runs until a tile passes it, and a scan can lower a capacity by more.
+
+| Before and after | Capacity | Core-seconds |
+|---|---|---|
+| `villages` | 2,304,388; 2,321,843 | 38; 11 |
+| `clinics` | 116,536; 116,556 | 41; 9 |
+| `atlantic-ships` | 91,490; 91,463 | 4; 5 |
+| `iquitos`, which has few tiles | 11,225; 11,225 | 2; 2 |
+
+The tightest place of `clinics` changed from Bengal to Italy. No run was compared with these worldwide capacities.

@@ -15,7 +15,7 @@ satellite frame near a user, and the coverage of all tiles of 256 users. `export
 | Keep each user's whole timeline, and spill the rows | Chosen. The per-user checks are unchanged |
 
 `SpillStore` appends batches of rows to one temporary file. Each part points to the previous part of its key, so the
-index in memory has one entry per key. A host's rows are keyed by a range of users with about 8,192 rows. Holdings and
+index in memory has one entry per key. A host's rows were keyed by a range of users with about 8,192 rows. Holdings and
 needed units are keyed by access node and window of 1,024 epochs; the double-grant sweep carries its state across windows.
 
 ## Measurements
@@ -43,12 +43,48 @@ alternate between its tiles.
 
 The full-size check took 107 core-seconds before, and 107 and 126 after. The 12,800 s check took 150 before and 208 after.
 
-Memory is not flat. The frame cache fills to 182 MiB. After that, each thread grows by 18 MiB per hour of the run, mostly
+Memory is not flat. The frame cache fills to 182 MiB. After that, each thread grew by 18 MiB per hour of the run, mostly
 for the signal of one user's satellites in every epoch. Evicting that would recompute it for each user of the tile.
 
 Reports, tables and explanations of all runs above are byte-identical before and after. So are `report.json` and
 `report.html` of 65 regression scenarios extended to 230 s, each also with one host's file taken from another seed. Those
 have 85,064 double grants, 37,031 stale terms, 5,742 slow restores, 3,290 unserved minimums and 33 lost admissions.
+
+## Time and temporary space of long runs
+
+With that design, the check of an orbit with 500,000 users had not finished after 8 minutes on 6 cores, and had spilled
+19 GB. Three costs per second of the run rose with its length:
+
+| Cause | Change |
+|---|---|
+| Beyond 150 s, frames miss the cache, and each tile computed them again | 16 tiles of a batch of users share each frame |
+| A longer run had more partitions, so a part shrank to a few rows, each with its own read. Users in the order of tiles loaded a partition repeatedly | Two passes: by batch of users, then by user |
+| Each query of a user's channel scanned all segments of its path | Binary search |
+
+Coverage now holds runs of epochs whose SNR lies in one step of 0.125 dB, instead of 8 bytes per epoch. Where a CQI
+threshold lies within the step, the exact SNR is computed again, so no result changes. Spilled rows are coded as varint
+differences of their 32-bit words, which takes 8% of the time. zstd was not tried. Interpolating frames was rejected,
+because the checker must evaluate the definition of coverage.
+
+The changes were measured together, once each, on a loaded machine. The first four runs have 300 satellites.
+
+| Before; after | Core-seconds | Temporary files, MiB | Peak RSS, MiB |
+|---|---|---|---|
+| 20,000 users, 1,600 s, 2 threads | 26; 20 | 196; 60 | 112; 104 |
+| 6,400 s | 142; 76 | 852; 283 | 166; 161 |
+| 500,000 users, 450 s, 2 threads | 141; 110 | 732; 214 | 153; 140 |
+| 1,800 s; 2 threads and a heap profiler before, 3 threads after | 348 s on 2 cores; 390 | at least 2,816; 1,078 | not measured; 202 |
+| 1 million users, 10 s, 3 threads, two runs | 20 and 20; 23 and 19 | 7; 1 | 222 and 243; 232 |
+
+`demo.toml` over 19,200 s needs 351 MiB with 2 threads (with jemalloc) and 558 MiB with 8. That is 35 MiB per thread,
+buffers included, where the earlier growth predicts 96. Most of the rest is the frame cache, at 216 MiB.
+
+The orbit with 500,000 users was not repeated. Extrapolation gives 1,400 core-seconds and 4 to 5 GiB of temporary files.
+Half of the time is the coverage of every populated tile in every epoch. Some searches in one user's grants are still
+quadratic; none was above 1.3% of the profile at 6,400 s.
+
+Reports of all these runs are byte-identical before and after. So are the histories, reports, `outages` and `coverage`
+tables of 86 regression scenarios extended to 230 s, and their reports with one host's file taken from another seed.
 
 ## Live explain
 

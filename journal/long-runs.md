@@ -57,10 +57,33 @@ So memory is nearly flat, not flat: it grows by 0.7% in the last 10 minutes of t
 orbit. Heap profiles of smaller simulations (jemalloc, 20,000 and 40,000 users) found mostly containers that keep their largest
 size: in terminals' grants, in tiles' views and in history buffers. They also found one defect. A terminal host kept its list of
 recently removed links for every satellite that had set, which grew by 1.7 MB with 20,000 users in one city. It is now freed, and the profile no longer shows it; the
-long runs were not repeated. The remaining growth of access nodes, 0.7 MiB per minute, was not attributed.
+long runs were not repeated.
 
 A first real run was stopped after 17 minutes, because other jobs starved it of CPU time. Terminal hosts had then grown from
 575 to 690 MiB and gateways from 144 to 250 MiB at most, so backlogs also leave a high-water mark.
+
+## Access nodes
+
+In the real run, access nodes still grew by 0.7 MiB per minute in total, or 2 KiB each. Sampled heap profiles (jemalloc) of two
+simulations show no leak in the live heap that access nodes allocate, in MiB:
+
+| 500,000 users, simulated second | 40 | 290 | 620 | 950 | 1,280 | 1,610 |
+|---|---|---|---|---|---|---|
+| Access nodes | 91 | 135 | 148 | 168 | 157 | 154 |
+| Of that, tables of leases and links | 56 | 75 | 78 | 84 | 75 | 72 |
+| Arrays of claims | 21 | 35 | 34 | 45 | 42 | 40 |
+
+| `demo.toml` for three orbits, simulated second | 1,860 | 5,820 | 9,840 | 13,820 | 17,780 |
+|---|---|---|---|---|---|
+| Access nodes | 52 | 46 | 46 | 46 | 44 |
+| Whole simulator | 119 | 115 | 115 | 114 | 115 |
+
+The growth of the first 15 minutes is high-water marks. A hash table shrinks only when it is under an eighth full, and a beam
+keeps its arrays until it is idle. Two small terms still rose in the third orbit, and both are bounded: the simulator's history
+buffers, of at most 1,024 rows, and the capacity of each beam's map of protected nodes, 2 MiB in total. No code changed.
+
+These profiles exclude the transport of a real process and the fragmentation of its heap, so they do not show that resident
+memory stops growing.
 
 ## The checker
 
