@@ -18,14 +18,19 @@ namespace skylease::fuzz {
 namespace {
 
 constexpr Duration hop_delay = 10ms;
+constexpr Duration slow_sync_interval = 400ms;
 constexpr Time start_time = -1s;
 
 struct Schedule {
   Time edit_start = start_time;
   Time disk_stall_start = infinite_time;
-  /// The first leader stops, and the disk stall ends.
+  /// The first leader stops. From then on, disks sync once per `slow_sync_interval`.
   Time leader_failure = infinite_time;
   Time end = 1500ms;
+
+  bool is_sync_due(Time now) const {
+    return now < disk_stall_start || (now >= leader_failure && now % slow_sync_interval == 0ms);
+  }
 };
 
 struct RowCounts {
@@ -129,13 +134,12 @@ class Cluster {
 
   void run_step(Time now) {
     if (now >= schedule_.leader_failure) processes_.erase({Role::controller, 0});
-    const bool disks_stall = now >= schedule_.disk_stall_start && now < schedule_.leader_failure;
     for (auto& [address, process] : processes_) process.context.now = now;
     for (const auto& [sender, message] : std::exchange(in_flight_, {})) {
       deliver_message(sender, message);
     }
     for (auto& [address, process] : processes_) {
-      if (!disks_stall) complete_writes(process);
+      if (schedule_.is_sync_due(now)) complete_writes(process);
       if (process.node->get_next_timer() <= now) process.node->handle_timer();
       for (SentMessage& message : std::exchange(process.context.messages, {})) {
         in_flight_.emplace_back(address, std::move(message));
