@@ -53,4 +53,11 @@ bool visit_bundle_entries(std::string_view bundle, Visitor visit) {
   return true;
 }
 
+/// Calls `visit(bytes)` for each entry of `packet`, or for `packet` itself if it is not a bundle.
+template <typename Visitor>
+void visit_datagrams(std::string_view packet, Visitor visit) {
+  if (!visit_bundle_entries(packet, [&](const BundleEntry& entry) { visit(entry.bytes); }))
+    visit(packet);
+}
+
 }  // namespace skylease::runtime

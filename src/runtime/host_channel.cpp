@@ -58,7 +58,9 @@ void HostChannel::receive_messages() {
   socket_.async_receive(asio::buffer(receive_buffer_),
                         [this](std::error_code error, std::size_t size) {
                           if (error == asio::error::operation_aborted) return;
-                          handle_datagram({receive_buffer_.data(), size});
+                          // The forwarder bundles probes that arrive together.
+                          visit_datagrams({receive_buffer_.data(), size},
+                                          std::bind_front(&HostChannel::handle_datagram, this));
                           receive_messages();
                         });
 }

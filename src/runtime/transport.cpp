@@ -101,10 +101,7 @@ bool Transport::drain_socket(Time now) {
   for (int batch_index = 0; batch_index < max_batch_count; ++batch_index) {
     const UdpSocket::Batch batch = socket_.receive_batch();
     for (const std::string_view packet : batch) {
-      const auto receive_entry = [&](const BundleEntry& entry) {
-        receive_datagram(entry.bytes, now);
-      };
-      if (!visit_bundle_entries(packet, receive_entry)) receive_datagram(packet, now);
+      visit_datagrams(packet, [&](std::string_view bytes) { receive_datagram(bytes, now); });
     }
     if (batch.size() < UdpSocket::batch_size) return true;
   }
