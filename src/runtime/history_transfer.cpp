@@ -168,6 +168,8 @@ class Collector {
         store_chunk(frame.chunk(), partial_path);
         last_progress_time_ = Clock::now();
       }
+      // A host that joined after the end has no record file, and chunks name only files.
+      fs::create_directories(partial_path / "history");
       // The directory exists if the sender missed the acknowledgement of an earlier transfer.
       const fs::path final_path = directory_.get_hosts_path() / name;
       if (!fs::exists(final_path)) fs::rename(partial_path, final_path);

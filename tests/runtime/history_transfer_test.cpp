@@ -42,6 +42,14 @@ TEST_F(HistoryTransferTest, CopiesResultsButNoKeys) {
   EXPECT_FALSE(std::filesystem::exists(copy / "cluster"));
 }
 
+TEST_F(HistoryTransferTest, HostWithoutRecordsGetsAnEmptyHistoryDirectory) {
+  source.write_file("run.json", "{}");
+  auto missing_hosts = start_collector();
+  send_history(options, 1, source.get_path());
+  EXPECT_THAT(missing_hosts.get(), testing::IsEmpty());
+  EXPECT_TRUE(std::filesystem::is_directory(destination.get_path() / "hosts/second/history"));
+}
+
 TEST_F(HistoryTransferTest, StoresNothingFromAHostWithAnotherKey) {
   source.write_file("run.json", "{}");
   options.timeout = 600ms;

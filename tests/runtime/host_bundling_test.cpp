@@ -4,6 +4,8 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include "runtime/host_channel.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -76,6 +78,22 @@ TEST_F(HostBundlingTest, DeliversAProbeWithoutItsPaddingAndOnlyToLocalNodes) {
   send_packet(probe);
   EXPECT_EQ(receive_packet(local_node_), "probe");
   EXPECT_TRUE(other_program.receive_batch().empty());
+}
+
+TEST_F(HostBundlingTest, LauncherAcceptsSeveralMessagesInOneBundle) {
+  asio::io_context io;
+  const RunClock clock = RunClock::from_current_time(0s);
+  UdpSocket remote_launcher(bind_udp_socket(launchers_[1]));
+  HostChannel channel(io, clock, bind_udp_socket(launchers_[0]), {launchers_[0], launchers_[1]}, 0,
+                      generate_key(), &bundling_);
+  int observation_count = 0;
+  channel.set_observation_handler([&](std::size_t, const auto&) { ++observation_count; });
+  channel.send_observation(1, {});
+  const std::string message = receive_packet(remote_launcher);
+  std::string bundle;
+  for (int count = 0; count < 2; ++count) append_bundle_entry({launchers_[0], message}, bundle);
+  send_packet({launchers_[0], bundle});
+  EXPECT_TRUE(run_until(io, 60s, [&] { return observation_count == 2; }));
 }
 
 }  // namespace
