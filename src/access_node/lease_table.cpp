@@ -22,6 +22,11 @@ bool ends_restore(const Restore& restore, const Lease& before, const Lease& afte
          (after.floor_units > before.floor_units && !after.protection);
 }
 
+/// Terminals ask for one CQI of margin. Without room for that, the planned floor serves better.
+bool only_adds_margin(const Restore& restore, const Lease& planned) {
+  return planned.floor_units > 0 && restore.beam == planned.beam && restore.cqi + 1 == planned.cqi;
+}
+
 /// Returns the rate that the leader set aside in `lease`.
 std::uint32_t get_reserved_rate_bps(const Lease& lease) {
   return std::max(lease.floor_units, lease.reserve_units) * get_unit_rate_bps(lease.cqi);
@@ -182,10 +187,8 @@ bool LeaseTable::apply_restore(const Restore& restore, Time now) {
   entry.restored = true;
   table.clear_feedback(user, entry);
   refresh_floor({*region, user}, entry);
-  // Terminals ask for one CQI of margin. Without room for that, the planned floor serves better.
-  const Lease& planned = entry.lease;
   if (entry.reserved_floor_units < restore.floor_units && entry.waiting &&
-      planned.floor_units > 0 && restore.beam == planned.beam && restore.cqi + 1 == planned.cqi) {
+      only_adds_margin(restore, entry.lease)) {
     undo_restore({*region, user});
     return false;
   }
@@ -280,11 +283,13 @@ bool LeaseTable::reserve_floor(LeaseKey key, Entry& entry) {
 // Leaders do not know the floors of restores. On a beam with an unmet floor, those therefore get
 // only what the planned floors leave.
 void LeaseTable::preempt_restores() {
+  std::vector<LeaseKey> margin_keys;
   for (auto& [region, table] : regions_) {
     for (const auto& [user, active] : table.restores) {
       if (active.restore.floor_units == 0 || ledgers_[active.restore.beam].unmet_units == 0)
         continue;
       Entry& entry = table.leases.at(user);
+      if (only_adds_margin(active.restore, entry.lease)) margin_keys.push_back({region, user});
       const BeamIndex beam = active.restore.beam;
       release_floor(table, entry, entry.lease.beam == beam ? entry.lease : Lease{.beam = beam});
       if (!entry.waiting) waiting_leases_.push_back({region, user});
@@ -296,6 +301,9 @@ void LeaseTable::preempt_restores() {
     return !regions_.at(key.region).restores.contains(key.user);
   });
   retry_waiting_leases();
+  for (const LeaseKey key : margin_keys) {
+    if (regions_.at(key.region).leases.at(key.user).waiting) undo_restore(key);
+  }
 }
 
 void LeaseTable::retry_waiting_leases() {
