@@ -8,8 +8,6 @@
 namespace skylease::scheduler {
 namespace {
 
-/// Fade margins and dedicated copies leave this much of a beam for minimums that must move there.
-constexpr int floor_slack_units = units_per_beam / 10;
 /// A fade margin needs room for this many equal floors, because taking it back costs a quarantine.
 constexpr int margin_floor_count = 3;
 /// Traffic is split onto a further link only for this relative gain in rate.

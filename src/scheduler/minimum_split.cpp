@@ -105,9 +105,13 @@ std::optional<MinimumSplit> find_split_in_place(const UserState& user,
 
 std::optional<MinimumSplit> find_split_onto_best_effort_links(
     const UserState& user, std::span<const Candidate> candidates) {
-  const auto can_take_floor = [](const Candidate& candidate) {
-    return has_working_link(candidate) && candidate.link->lease.floor_units == 0 &&
-           !candidate.link->unconfirmed && candidate.free_floor_units > turn_units;
+  const auto can_take_floor = [&](const Candidate& candidate) {
+    if (!has_working_link(candidate) || candidate.link->unconfirmed) return false;
+    // A move is planned again at the end of its handover, when the link has the whole floor.
+    const int floor_units = candidate.link->lease.floor_units;
+    return candidate.free_floor_units - floor_units >= floor_slack_units &&
+           (floor_units == 0 || std::int64_t{floor_units} * get_unit_rate_bps(candidate.cqi) >=
+                                    user.terms.min_rate_bps);
   };
   if (user.underserved || std::ranges::none_of(candidates, can_take_floor)) return std::nullopt;
   SplitBuilder builder(user.terms);

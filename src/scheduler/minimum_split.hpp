@@ -9,6 +9,9 @@
 
 namespace skylease::scheduler {
 
+/// Fade margins and dedicated copies leave this much of a beam for minimums that must move there.
+inline constexpr int floor_slack_units = units_per_beam / 10;
+
 struct FloorPart {
   const Candidate* candidate = nullptr;
   int floor_units = 0;  ///< At `candidate->cqi`, so without a fade margin.
