@@ -140,6 +140,7 @@ class Planner {
                                   PlannedLinks& links) const;
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
   int plan_unreported_user(UserState& user);
+  void remove_unused_links(UserState& user);
   void replace_links(UserState& user, const PlannedLinks& links);
   int choose_review_delay(const UserState& user, const LeaseValidity& validity);
 

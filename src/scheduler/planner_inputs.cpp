@@ -307,8 +307,10 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
   const bool has_recent_report = report_age_epochs < feedback_delay_epochs;
   unused_link->unused = !has_recent_report || user.shortfall;
   if (has_recent_report) return;
-  user.silent = std::ranges::all_of(
-      user.links, [](const PlannedLink& link) { return link.unused || !link.carries_traffic(); });
+  user.silent = std::ranges::all_of(user.links, [this](const PlannedLink& link) {
+    return link.unused || !link.carries_traffic() ||
+           get_node(link.node).status != NodeStatus::responsive;
+  });
   if (user.silent) queue_user(*found, Priority::lost_minimum);
 }
 

@@ -85,12 +85,21 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
   return result_;
 }
 
+/// Frees the units of a silent user that cannot be planned.
+void Planner::remove_unused_links(UserState& user) {
+  if (!user.silent) return;
+  PlannedLinks links;
+  std::ranges::copy_if(user.links, std::back_inserter(links), std::not_fn(&PlannedLink::unused));
+  replace_links(user, links);
+}
+
 /// The ledger's position of a moving user is out of date, so its leases stay until it reports. One
-/// that cannot report, as in a tunnel, must not keep a node from draining.
+/// that cannot report, as in a tunnel, must not keep a node from draining or hold an unused floor.
 int Planner::plan_unreported_user(UserState& user) {
+  remove_unused_links(user);
   PlannedLinks links;
   std::ranges::copy_if(user.links, std::back_inserter(links),
-                       [this](const PlannedLink& link) { return !get_node(link.node).draining; });
+                       [&](const PlannedLink& link) { return !get_node(link.node).draining; });
   if (links.size() == user.links.size()) return 0;
   if (epoch_ < user.last_move_epoch + unreported_timeout_epochs) return retry_epochs;
   replace_links(user, links);
@@ -146,6 +155,7 @@ int Planner::plan_with_allocator(UserState& user) {
     }
     // A leader that reaches no access node can improve nothing, and must not dismantle what works.
     if (!candidates.empty() && std::ranges::none_of(candidates, &Candidate::responsive)) {
+      remove_unused_links(user);
       return retry_epochs;
     }
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
