@@ -101,7 +101,13 @@ void Planner::expire_new_admissions() {
   for (const NewAdmission& admission : std::ranges::equal_range(
            new_admissions_, epoch_ - first_floor_epochs, {}, &NewAdmission::epoch)) {
     if (const auto found = indexes_.find_index(admission.user)) {
-      users_[*found].awaits_first_floor = false;
+      // Terminals report a fade at once, so only the minimums of a failed node need longer.
+      UserState& user = users_[*found];
+      user.newly_admitted = user.awaits_first_floor || !user.avoided_nodes.empty() ||
+                            std::ranges::any_of(user.links, [this](const PlannedLink& link) {
+                              return get_node(link.node).status != NodeStatus::responsive;
+                            });
+      user.awaits_first_floor = false;
     }
   }
   for (; !new_admissions_.empty() && new_admissions_.front().epoch + new_admission_epochs <= epoch_;
