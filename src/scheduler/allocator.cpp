@@ -207,7 +207,14 @@ class Allocator {
       return candidate.shortage && holds_floor(candidate) &&
              candidate.free_floor_units - candidate.link->lease.floor_units < floor_slack_units;
     };
-    if (std::ranges::none_of(candidates_, is_scarce)) return false;
+    const auto excludes_equal_floor = [](const Candidate& candidate) {
+      return candidate.shortage && holds_floor(candidate) &&
+             candidate.free_floor_units < 2 * candidate.link->lease.floor_units;
+    };
+    if (std::ranges::none_of(candidates_, is_scarce)) {
+      return std::ranges::any_of(candidates_, excludes_equal_floor) &&
+             add_split(find_split_onto_best_effort_links(user_, candidates_));
+    }
     const Candidate* best = find_best([&](const Candidate& candidate) {
       return has_ample_room(candidate) ? candidate.score : 0;
     });
