@@ -189,6 +189,10 @@ void RegionSession::send_heartbeat() {
 
 void RegionSession::expire_leases() {
   if (self_.context.get_time() < lease_expiry_) return;
+  // The region's minimums lose their units, so other regions must not admit new ones onto them.
+  if (has_leases_) {
+    shared_.shortage_expiries[region_] = self_.context.get_time() + shortage_lifetime;
+  }
   shared_.leases.remove_region(region_);
   has_leases_ = false;
   lease_expiry_ = infinite_time;
