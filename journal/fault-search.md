@@ -1,7 +1,7 @@
 # What the fault search found
 
-The goal was 100,000 consecutive clean seeds. It was not reached: the failure rate fell from 7.4% to
-0.014%. No seed ever had a double grant, a stale term, a version regression, a link limit violation
+The goal was 100,000 consecutive clean seeds. The failure rate fell from 7.4% to about 0.001%, and `de97f41` passes seeds
+1 to 100,000. No seed ever had a double grant, a stale term, a version regression, a link limit violation
 or a crash. The generator was only widened: policies, both restore switches, and several hosts.
 
 | Code | Seeds | Failed | Simulated hours | Faults |
@@ -12,6 +12,14 @@ or a crash. The generator was only widened: policies, both restore switches, and
 | `81fab25` | 200,001 to 300,000 | 34 | 500 | 448,529 |
 | `02b5558`, stopped early | 30,000 from 300,001 | 8 | 150 | not summed |
 | `7ed017f`; many fixes were made for seeds of this range | 1 to 100,000 | 14 | 500 | 450,227 |
+| `e9b1d9a`, stopped early | 23,000 from 1 | 0 | 115 | not summed |
+| `24026fd`, stopped early and started again with more jobs | 13,000 from 1 | 0 | 65 | not summed |
+| `24026fd` | 1 to 100,000 | 1 (53,210) | 500 | 450,227 |
+| `4d94a2e` before its last rebase | 1 to 100,000 | 1 (49,239) | 500 | 450,227 |
+| `a6253cc` before its rebase, stopped early | 8,000 from 1 | 0 | 40 | not summed |
+| A rejected version of `c89ef55`, stopped early | 5,000 from 1 | 0 | 25 | not summed |
+| `c89ef55` before its rebase | 1 to 100,000 | 1 (32,722) | 500 | 450,227 |
+| `de97f41` | 1 to 100,000 | 0 | 500 | 450,227 |
 
 Most of the first step is checker correction 1, not a change to the system. Fixes were made in batches, so
 each is attributed to a replayed scenario and has no rate of its own. Of seeds 1 to 120, 18 transfer a user
@@ -143,3 +151,48 @@ terminals reduced its failures from 11 to 2 of 20 values of `run.seed`.
 [timeout-chains.md](timeout-chains.md) has the later changes, with which all of these pass.
 
 [shortages.md](shortages.md) has the fixes for full beams, and what they leave.
+
+## The last failures
+
+Each search of seeds 1 to 100,000 after `e9b1d9a` failed on another seed, because every change shifts the timing of all of
+them. Each minimized failure was therefore replayed with 40 or 200 values of `run.seed`, which often showed further causes.
+So did replaying all regression scenarios with 40 values on `24026fd`: two of them failed.
+
+| Scenario | Cause | Fix | Failed before, after |
+|---|---|---|---|
+| `most_gateways_find_no_running_clock` | Only one of three restarted gateways relayed for an access node. The others outvoted it for 2 s | A clock that has found a running one ranks above those that have not | 9, 0 of 40 |
+| `successor_is_cut_from_the_third_node`, `hello_gets_no_offer_during_an_election` | `Hello`s were dropped during an election, and a handover then needed two more | Unanswered first fences count; replicas answer and keep a `Hello` | 8, 0 of 40; 2 with only the first fix |
+| `congested_host_hides_a_failed_restore` | A host with many silent nodes told the leader nothing for 1.2 s, although the restore got too few units | The third attempt reports the link | 7, 0 of 40, with the next two |
+| `earlier_restore_hides_the_planned_floor` | A partial restore was kept until the next one worked | It is kept only while the minimum is carried | |
+| `moving_user_needs_the_exact_cell_signal` | The allowance for travel cost one CQI | A suspended minimum gives it up | |
+| `best_effort_link_has_room_for_the_floor` | A minimum kept its floor on a full beam while best-effort units on another carried it too | The floor moves there | 4, 2 of 40 |
+| `preempted_restore_hides_the_planned_floor` (49,239) | A restore with a margin was cut to the planned units, and kept its lower modulation | It is undone | Only its own `run.seed` |
+| `user_outside_the_last_cell_holds_a_floor`, `unreported_user_holds_an_unused_floor` | The leader kept the withheld floors of users that it could not plan | It removes them | 2, 0 of 200; 1, 0 of 40 |
+| `admission_follows_expired_leases` (32,722) | The leases of a region without a quorum expired, and another region admitted a minimum onto their units | The node signals a shortage | 9, 0 of 40 |
+
+The first version of the move to a best-effort link cycled: the plan at the end of the handover moved the floor again,
+and the next one moved it back.
+
+### New admissions during a failure
+
+A newcomer whose reserved floor fails before its first grant competes with the earlier minimums of the same failure. If
+it wins, that is an `overcommit`. If it waits, it waits beside spare capacity, and a further fault can take it past 2 s.
+Cells are failures in 200 values of `run.seed`, of `lost_answer_follows_a_displaced_restore` (A), `rain_voids_a_first_floor` (B),
+`new_admission_races_displaced_minimums` (C, seed 53,210) and `served_newcomer_waits_in_rain` (D). Empty cells were not
+measured. Rows are cumulative, except for rejected ones.
+
+| Change | A | B | C | D |
+|---|---|---|---|---|
+| None | 5 of 40 | 0 | | 6 |
+| Only beams with ample room until a floor is confirmed; a failing link repeats the request | 5 | 2 | 3 | |
+| Rejected: planned floors do not preempt a served restore on a standby | 21 | 2 | | |
+| Only beams with ample room for 1.5 s | 4 | 0 | | |
+| Also room for the shared copies | 3 | 0 | | |
+| Rejected: a floor that has moved is given up when a shortage begins | 3 | 0 | 3 | |
+| Without a confirmed floor, 0.9 s of waiting for any beam over 10% reserved | 2 | 0 | 1 | |
+| Unused floors are removed and preempted restores undone, as above | 0 | | | 25 |
+| Rejected: 0.9 s instead of 1.5 s after a confirmed floor | 11 | 1 | 1 | 5 |
+| 0.9 s instead of 1.5 s unless a node has failed | 0 | 0 | 1 | 3 |
+
+The wait is a trade-off and not a proof. Ordering all floors of a beam by their admission time would need one arbiter for
+all regions. [simulator.md](../docs/simulator.md#known-failures) lists what still fails.

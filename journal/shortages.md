@@ -139,8 +139,6 @@ The cost is a gap for each late map, for those minimums and only during a shorta
   scenarios with a further kill during admissions, 2 count an `overcommit`: floors from the failed node took such a
   copy's units, and a newcomer got its first 7 units on that beam within 0.6 s. The check now also requires, as its
   definition does, that spare units and those of later admissions would carry the minimum. That clears one of the two.
-- The modulation of a moving user on a cell allows for 0.6 km of travel. Seed 1,083,631 fails with 3 of 9 values of
-  `run.seed`; in the one examined, the cell's last units would carry such a minimum only at its true modulation.
 - A floor lends units only for a link that never had one. A user whose only beams stay exactly full, and
   which then loses a standby, gets no grant.
 - A minimum that returns from a tunnel does not preempt the one that got its units.
