@@ -51,6 +51,109 @@ loopback hop was not tried.
 Applying the first version of the limits to every network made 8 more of 3,000 fault search seeds fail, 6 of them
 through the uplink search. Most limits therefore apply only to large networks.
 
+## Making the large run repeatable
+
+Seven of those eleven attempts had collapsed. All runs below used 50 machines of 8 cores. A layout counts the machines
+with terminal hosts (T), access nodes (A), both (E), gateways (G), controllers (C), controllers and gateways (B), and
+one zone's controllers and gateways (Z). Runs 13 to 34 used a build with added counters. *Full* means 130 s with all
+faults and a check; the others lasted 22 to 45 s and were judged by their counters only.
+
+| Run | Commit | Layout, change | Result |
+|---|---|---|---|
+| 12 | before the planner's fast path | 13T 16A 5G 15C 1Z | Collapse at 6 s. The gateway machines' tunnels dropped up to 80,000 packets/s each. |
+| 13 | f3b0613 | 32E 17B 1Z | Stable. A stalled machine caused 1.6 million restores/s for 2 s. |
+| 14 | same | 14T 18A 17B 1Z | A stall at 15 s kept all T and A machines saturated until the end, at 24 s |
+| 15 | same | Idle users' links paced over 20 s | Stable, with the same peak CPU use; not adopted |
+| 16, full | f7a5c40 | 32E 17B 1Z, seed 1 | **Failed**: 21,189 violations, 99.82%, lag p99.9 111 ms. The power loss saturated the E machines for 3 s. |
+| 17 to 20 | with lazy frames | 34E, then without CPU groups, then with access nodes at nice 5; then 15T 19A | No collapse. Load steps over 20 ms late: about 60, 30, 12 and 0 per second, where 40 are allowed. Up to 100 needless elections per burst. |
+| 21, full | 773fec3 | 13T 18A 15B 3C 1Z, seed 2 | **Failed**: 47 `unanswered_request`, with 18 needless elections in the burst; 99.99973% |
+| 22, 23 | eaf8e93 | Leaders log long calls; then another disk | Stalls of about 250 ms of CPU time, two thirds in the kernel, on either disk |
+| 24, full | c707a37 | 14T 18A 17B 1Z, seed 3 | Passed, 99.99975%, although the lost machines also had gateways |
+| 25 to 29 | b1f1e89 | 15T 17A 17B 1Z; see [stress](#stress) | |
+| 30 to 34 | 8cbebe3, f80fe83 | Recovery budget; see [stress](#stress) | |
+| 35 to 37, full | f80fe83 | 15T 17A 14B 3C 1Z, seeds 11 to 13 | Passed: 99.99975% each, restore of minimums at most 260, 160 and 161 ms, floods answered in 640, 438 and 897 ms, lag p99.9 10 ms |
+| 38 to 40, full | 248639c | The same layout on new machines, seeds 21 to 23 | **Failed**: 235, 18 and 172 `slow_restore`; 99.984%, 99.993% and 99.990% |
+| 41 to 43, full | 4b06124 | The same seeds on new machines | Passed; see [docs/scaling.md](../docs/scaling.md#ten-times-the-size-under-faults) |
+
+In runs 38 to 40, one access-node machine lost 30, 43 and 46% of its CPU time to other guests. In run 38 that began at
+40 s, and the terminal-host machines went from 37 to 55% busy. The listed violations of runs 38 and 40 follow the satellite
+kill. The recovery budget probably delayed those users; that was not confirmed. In run 39 the empty machine came only after
+the end. Both the machines and the code changed before run 41, so the repeat does not show that this weakness is gone.
+
+In runs 12 to 40, a defect dropped the probes for the bundle size. In the four runs that were examined, half of the pairs
+of machines did not bundle.
+
+### Ten machines and the curve
+
+| Scenario | Commit | MTU, bundles | Result | Lag p99.9 |
+|---|---|---|---|---|
+| `zanthe`, 35 s | 4d79b0a | 1,500, none | Passed | 3.9 ms |
+| `zanthe-faults`, seed 1 | 4d79b0a | 1,500, none | Passed, 99.9903%; 21,000 packets/s from each A machine | 4.4 ms |
+| `zanthe-faults`, seed 1 | 4d79b0a | 1,500, 1,472 bytes | Passed, 99.9909%; 3,000 packets/s | 8.9 ms |
+| `zanthe-faults`, seed 11 | f80fe83 | 60,000, probed | Passed, 99.9962% | 4.1 ms |
+| `zanthe-faults`, seed 21 | 248639c | 60,000, probed | Passed, 99.9958%; the slowest best-effort restore took 1,083 ms | 8.4 ms |
+| Sizes 0.1, 1 and 3 | f80fe83 | 60,000, probed | Passed; 10.4, 4.5 and 4.5 cores per million users | 1.5, 10.2, 6.2 ms |
+| Sizes 0.1, 1 and 3 | 248639c | 60,000, probed | No violation. Size 3 is **invalid**: it had terminal hosts on the slow machine. | 2.4, 4.3, 41.9 ms |
+
+The runs at 4b06124 are in [docs/scaling.md](../docs/scaling.md). Bundling became the default because it cost no service at
+this size, and run 29 collapsed without it. A fixed default size would have lost datagrams behind a firewall or on a
+path with a smaller MTU, so each launcher probes.
+
+### Work that grew with the network
+
+| Cost at size 10 | Options | Choice and gain |
+|---|---|---|
+| Every process held all orbits, cells and tiles | A fork server changes how nodes are named, restarted and upgraded. A shared mapping needs a network without pointers. | Access nodes, 91% of the processes, decode an excerpt. |
+| A leader held 33 snapshots of all satellite frames | | Frames on demand. With the excerpt, peak memory fell from 109 GiB (run 16) to 83 GiB (run 21). |
+| Leaders and hosts propagate every orbit once per 6.4 s | A coarse index would have to follow orbit updates. | Kept: propagation was below 0.25% of the samples of two machines in run 16. |
+| A launcher placed all users on one thread | A stored network would not help an empty machine. | All cores: a rejoin takes 3 to 4 s instead of 8.7 s. |
+
+Frames on demand caused the needless elections of runs 17 to 23: the search for passes read all 400,000 frames in one
+call. The first guesses were slow machines and a blocking history write. The search now screens satellites without frames.
+
+### The dense region
+
+On one machine, with `manaus` alone, two failovers of the 588,000-user region took 1,454 and 1,494 ms. The kernel spent
+535 ms of the successor's time on clearing new pages, which the hypervisor must first provide.
+
+| Option | Verdict |
+|---|---|
+| Split a tile between regions | Not built: two leaders would admit against the same beams, and a tile would no longer name its region |
+| Followers keep a loaded planner | Not built: every follower would repeat that work for each admission |
+| A resident heap reserve in the replicas of large regions | 561 and 587 ms, and 38 ms of clearing; about 200 MiB per replica of that region |
+
+The first version took the reserve before a `malloc_trim`, which returned it. Run 24 had that defect; its failover took
+721 ms only because the successor had led before.
+
+All leaders of one machine have their successors on one other machine. When two neighbouring machines lost power in run
+24, one machine loaded about ten regions at once, and the last took 2.2 s. A placement with a stride per region would spread them.
+It was not adopted, because it moves the replicas of an existing `up` cluster away from their disks.
+
+### Stress
+
+Runs 25 to 28 killed two B machines' nodes at 16 s, and paused one A machine's nodes for 1 s at 24 s.
+
+| Run | Variant | At 34 s |
+|---|---|---|
+| 25 | Retries not slowed by the network's size | Saturated, with 0.3 to 0.9 million lost links per second |
+| 26 | Unchanged, without CPU groups | Recovered, after 10 s of overload |
+| 27 | Neither retries nor idle renewals slowed | Collapsed: 493,000 unserved minimums |
+| 28 | Unchanged | Saturated, with hardly any lost links |
+| 29 | No bundling and no faults | Collapsed from 8 s |
+
+So the factor for large networks stays. In run 28, 4 to 7 million restores were active at once. Their load made access
+nodes skip epochs, and each skipped epoch queued a recovery for all idle users of that node. Such recoveries now have a
+budget if the silence began during the congestion. Runs 30 to 34 paused one A machine for 1 s, and another for 0.4 s:
+
+| Run | The budget applies | Overload lasted about |
+|---|---|---|
+| 31 | Never | 6 s; then over 7 s, until the end |
+| 30, 33 | From 500 ms into a congestion | 3 to 5 s |
+| 32 | From 200 ms | 3 s |
+| 34 | From 240 ms, to idle users only (adopted; other machines) | 2 to 3 s |
+
+The price: on a congested host, idle users of a node that really fails can wait for the timeout of 1.2 s.
+
 ## The simulator
 
 Thread CPU times per 2 ms window, over 4 s of `zanthe.toml` after the burst, gave a critical path of 1.34 s on 32
