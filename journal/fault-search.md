@@ -1,6 +1,6 @@
 # What the fault search found
 
-The goal was 100,000 consecutive clean seeds. The failure rate fell from 7.4% to about 0.001%, and `de97f41` passes seeds
+The goal was 100,000 consecutive clean seeds. The failure rate fell from 7.4% to 0.002% of fresh seeds, and `de97f41` passes seeds
 1 to 100,000. No seed ever had a double grant, a stale term, a version regression, a link limit violation
 or a crash. The generator was only widened: policies, both restore switches, and several hosts.
 
@@ -20,6 +20,7 @@ or a crash. The generator was only widened: policies, both restore switches, and
 | A rejected version of `c89ef55`, stopped early | 5,000 from 1 | 0 | 25 | not summed |
 | `c89ef55` before its rebase | 1 to 100,000 | 1 (32,722) | 500 | 450,227 |
 | `de97f41` | 1 to 100,000 | 0 | 500 | 450,227 |
+| `de97f41` | 5,000,000 to 5,099,999 | 2 (5,023,636 and 5,030,265) | 500 | 450,368 |
 
 Most of the first step is checker correction 1, not a change to the system. Fixes were made in batches, so
 each is attributed to a replayed scenario and has no rate of its own. Of seeds 1 to 120, 18 transfer a user
@@ -154,7 +155,7 @@ terminals reduced its failures from 11 to 2 of 20 values of `run.seed`.
 
 ## The last failures
 
-Each search of seeds 1 to 100,000 after `e9b1d9a` failed on another seed, because every change shifts the timing of all of
+Each of three searches of seeds 1 to 100,000 after `e9b1d9a` failed on another seed, because every change shifts the timing of all of
 them. Each minimized failure was therefore replayed with 40 or 200 values of `run.seed`, which often showed further causes.
 So did replaying all regression scenarios with 40 values on `24026fd`: two of them failed.
 
@@ -194,5 +195,6 @@ measured. Rows are cumulative, except for rejected ones.
 | Rejected: 0.9 s instead of 1.5 s after a confirmed floor | 11 | 1 | 1 | 5 |
 | 0.9 s instead of 1.5 s unless a node has failed | 0 | 0 | 1 | 3 |
 
-The wait is a trade-off and not a proof. Ordering all floors of a beam by their admission time would need one arbiter for
+The wait is a trade-off and not a proof: in seed 5,023,636 it delays a first grant into the next failure.
+Ordering all floors of a beam by their admission time would need one arbiter for
 all regions. [simulator.md](../docs/simulator.md#known-failures) lists what still fails.
