@@ -109,3 +109,45 @@ A model that did not write these changes reviewed them. It rejected one change t
 | Lapse rows are written late | Exact: on 100 generated scenarios, all grant rows equal those of a build that writes them at once | |
 | Beacons | The fuzzed cluster sent none | It does now |
 | Early pre-vote, repeated uplinks, undecoded queues, withheld maps, shorter renewals in a shortage | Read only; no counterexample found. Each new queue is bounded | |
+
+## The check at `de97f41`
+
+A model that wrote none of the product's protocol or checker code listed the promises again, from the requirements and `docs/`.
+
+| Promise | Evidence |
+|---|---|
+| No unit has two users; stale terms are rejected | `double_grant`, `stale_term` |
+| An acknowledged minimum is never refused, lowered, forgotten, or unserved for 2 s beside spare capacity or without a notice | `lost_admission`, `unserved_minimum` |
+| Versions only rise, and each has one content | `version_regression` |
+| A working grant follows a drop within 2 s | `slow_restore` |
+| A request has one answer within 5 s, and a refusal has a reason | `unanswered_request`, `invalid_answer`. The second has no exception for `commit_timeout` |
+| No overcommitment or displacement; at most `max_links` links | `overcommit`, `link_limit` |
+| Admissions fit after one failure, and above the best-effort floor | Not checked here: it needs future orbits. `tests/admission_bound` covers the first |
+| A refusal has a retry delay; a suspended minimum resumes before a newcomer | Not checked here |
+
+One run on 1,456 processes, with a random seed:
+
+```sh
+skylease run scenarios/zanthe-faults.toml --seed 105731 --output out
+/usr/bin/python3 -m tests.independent out --users 110000-139999 --users 1150000-1159999 \
+  --users 1590000-1599999 --users 1640000-1649999 --users 1700000-1709999 --jobs 8
+/usr/bin/python3 -m tests.independent out --users 1666000-1667999 --jobs 3
+```
+
+| Check | Scope | Result |
+|---|---|---|
+| `skylease run` | 2 million users | Valid, with a p99.9 generator lag of 10.7 ms. No violation; availability 99.99614%; one missed epoch |
+| Independent, safety | All 30,836,945 grant rows | No violation |
+| Independent, deadlines | 70,000 users and 44,728 link drops. Of the 295,535 users with a link to an access node when it failed, these ranges have 35,473 | No violation or disagreement |
+| The same, around the slowest restore | 2,000 users and 696 link drops | No violation or disagreement |
+
+The slowest best-effort restore in the report is 45.1 s. A satellite was killed at 46.091 s, and a train that it served
+was in a tunnel from 46.1 to 91.1 s. Its users had a grant at 91.2 s. No access node was usable meanwhile, so no promise
+was broken, but `restore_ms` includes time without coverage that begins after the drop.
+
+### Fuzzing of the new inputs
+
+No target reached `overdue_requests`, the queue of undecoded uplinks or `parse_network_excerpt`. `stalled_controller`
+and `network_excerpt` now do. Writing the second exposed that the excerpt counted a field of another wire type as a
+satellite or cell, which is fixed. A minute of each found nothing more: 819,094 runs of the excerpt, and 324 to 702 of
+each message target.
