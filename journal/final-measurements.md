@@ -17,5 +17,26 @@ Machines A and B are 32-core AMD EPYC virtual machines on shared hosts. Each run
 | `f482615` | A | `double-grant` 11 | **Valid and failed:** 1,093 `unserved_minimum` after missed grant maps, the first at 7.8 s. Not diagnosed |
 | `f482615` | A | `double-grant` 13 | **Invalid and failed:** 1.4 million missed time limits from 2.9 s, with 172 s of waiting for the host |
 
-The failures under host contention show a real weakness: when CPU is short for many seconds, retries keep the cluster
+The failures under host contention showed a real weakness: when CPU was short for many seconds, retries kept the cluster
 overloaded. [lateness.md](lateness.md) covers only stalls under a second.
+
+## After the changes to overload, failover and the planner
+
+[cpu-shortage.md](cpu-shortage.md) removed that collapse. From `248639c` on, 20 GiB of machine A's memory were touched once before the
+first run, because a first touch costs 3 ms per MiB on these machines.
+
+| Commit | Machine | Scenario and seeds | Outcome |
+|---|---|---|---|
+| `c1b2022` | A | `admission-burst` 101 to 103 | Passed. On B, saturated by other jobs, it missed the 5 s limit in every run |
+| `d603efa` | A | `setting-storm`, `overload`, `reconnect-flood` 11; `controllers-down` 12 | Passed |
+| `d603efa` | A | `double-grant` 12 | **Invalid,** without a violation: lag 38 ms, with 388 s of waiting for the host |
+| `d603efa` | A | `zanthe-faults` 13 | **Invalid and failed:** the terminal hosts stalled for 6.5 s, which gave 134,256 missed time limits. Service returned. The cause is unknown; a pause of the machine or a blocked history write would both explain it |
+| `baseline` | A, alternating with the next row | `zanthe-faults` 11, 12, 13 | 8, 1 and 1 violations |
+| `248639c` | A | `zanthe-faults`, `double-grant` 11, 12, 13 | Passed. A monitor saw no stall of the machine |
+| `de97f41` | A | `setting-storm`, `reconnect-flood`, `controllers-down` 11, 12, 13; `overload` 11, 13 | Passed. The storm with 375 late users had 259 s of waiting for the host, the others 60 s |
+| `de97f41` | A | `overload` 12 | **Invalid,** without a violation: lag just over 20 ms |
+| `de97f41` | B | `zanthe-faults-dedicated` 11, 12, 13 | Passed |
+| `de97f41` | B | `overload`, `zanthe` 14 | Passed |
+| `de97f41` | B, beside a fault search | 100 leader kills each of Skylease and etcd | etcd's p99 had been 1,861 ms in an earlier run |
+
+The scheduler's figures precede `248639c`; see [planner-speed.md](planner-speed.md).
