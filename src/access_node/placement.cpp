@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/hash_tables.hpp"
-
 namespace skylease::access_node {
 namespace {
 
@@ -48,8 +46,6 @@ std::vector<GrantChange> Placement::place_epoch(const std::vector<LinkUpdate>& u
   complete_transitions();
   shrink_sparse_table(links_);
   shrink_sparse_table(transitions_);
-  shrink_if_sparse(links_);
-  shrink_if_sparse(transitions_);
   return take_changes();
 }
 

@@ -193,7 +193,7 @@ void Leadership::run_pass(bool periodic) {
     if (periodic) sessions_.send_plans(pass_, plan_epoch, periodic);
     return;
   }
-  const bool has_urgent_users = planner_.get_urgent_user_count() > 0;
+  const bool has_urgent_users = planner_.has_urgent_users();
   // Removals since the last pass go into plans of their own, so no plan names a user twice.
   sessions_.enqueue_changes(pass_, plan_epoch);
   const Time deadline = environment_.get_time() + schedule_.get_budget(periodic, clock_.get_time());
