@@ -36,7 +36,7 @@ first run, because a first touch costs 3 ms per MiB on these machines.
 | `de97f41` | A | `setting-storm`, `reconnect-flood`, `controllers-down` 11, 12, 13; `overload` 11, 13 | Passed. The storm with 375 late users had 259 s of waiting for the host, the others 60 s |
 | `de97f41` | A | `overload` 12 | **Invalid,** without a violation: lag just over 20 ms |
 | `de97f41` | B | `zanthe-faults-dedicated` 11, 12, 13 | Passed |
-| `de97f41` | B | `overload`, `zanthe` 14 | Passed |
+| `de97f41` | B | `overload`, `zanthe`, and `zanthe-faults` without restores or copies, 14 | Passed |
 | `de97f41` | B, beside a fault search | 100 leader kills each of Skylease and etcd | etcd's p99 had been 1,861 ms in an earlier run |
 
 The scheduler's figures precede `248639c`; see [planner-speed.md](planner-speed.md).
