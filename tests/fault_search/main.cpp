@@ -24,6 +24,8 @@ constexpr int seed_cpu_limit_s = 60;
 constexpr std::size_t max_example_seed_count = 8;
 /// Starts each line of a job's error output that names a failure class.
 constexpr std::string_view class_prefix = "failure: ";
+/// Precedes `CheckResult::highest_failed_percent` in that output.
+constexpr std::string_view percent_prefix = "highest failed limit percentage: ";
 
 struct SearchOptions {
   std::uint64_t first_seed = 1;
@@ -43,7 +45,7 @@ bool report_result(const CheckResult& result) {
   for (const std::string& name : result.failure_classes) {
     fmt::print(stderr, "{}{}\n", class_prefix, name);
   }
-  fmt::print(stderr, "{}", result.verdict);
+  fmt::print(stderr, "{}{}\n{}", percent_prefix, result.highest_failed_percent, result.verdict);
   return false;
 }
 
@@ -71,6 +73,18 @@ std::vector<std::string> find_failure_classes(const ProcessPool::JobResult& resu
     }
   }
   return classes.empty() ? std::vector<std::string>{"exception"} : classes;
+}
+
+int parse_failed_percent(const std::string& error_output) {
+  const std::size_t start = error_output.find(percent_prefix);
+  if (start == std::string::npos) return 100;
+  return std::stoi(error_output.substr(start + percent_prefix.size()));
+}
+
+void print_seed_group(std::string_view label, std::vector<std::uint64_t> seeds) {
+  std::ranges::sort(seeds);
+  const auto examples = std::span(seeds).first(std::min(seeds.size(), max_example_seed_count));
+  fmt::print("{:>7}  {} (seeds {})\n", seeds.size(), label, fmt::join(examples, " "));
 }
 
 class Search {
@@ -104,6 +118,7 @@ class Search {
       for (const std::string& name : find_failure_classes(result)) {
         seeds_by_class_[name].push_back(result.job_id);
       }
+      seeds_by_percent_[parse_failed_percent(result.error_output)].push_back(result.job_id);
       if (++failed_count_ <= options_.max_report_count) {
         fmt::print("seed {} failed\n{}\n", result.job_id, result.error_output);
         std::fflush(stdout);
@@ -116,10 +131,11 @@ class Search {
   }
 
   void print_summary() {
-    for (auto& [name, seeds] : seeds_by_class_) {
-      std::ranges::sort(seeds);
-      const auto examples = std::span(seeds).first(std::min(seeds.size(), max_example_seed_count));
-      fmt::print("{:>7}  {} (seeds {})\n", seeds.size(), name, fmt::join(examples, " "));
+    for (const auto& [name, seeds] : seeds_by_class_) print_seed_group(name, seeds);
+    if (options_.limit_percent < 100) {
+      for (const auto& [percent, seeds] : seeds_by_percent_) {
+        print_seed_group(fmt::format("fail up to {}% of the limits", percent), seeds);
+      }
     }
     fmt::print("{} seeds, {} failed; {:.2f} simulated hours, {} faults; {:.3f} core-s per seed\n",
                finished_count_, failed_count_, finished_count_ * run_duration_s / 3600.0,
@@ -129,6 +145,7 @@ class Search {
   SearchOptions options_;
   ProcessPool pool_;
   std::map<std::string, std::vector<std::uint64_t>> seeds_by_class_;
+  std::map<int, std::vector<std::uint64_t>> seeds_by_percent_;
   std::uint64_t finished_count_ = 0;
   std::uint64_t failed_count_ = 0;
   std::uint64_t fault_count_ = 0;

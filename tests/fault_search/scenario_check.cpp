@@ -9,6 +9,9 @@
 namespace skylease::fault_search {
 namespace {
 
+/// One epoch of the 2 s limit.
+constexpr int limit_step_percent = 5;
+
 SimulationOptions parse_options(const std::string& toml) {
   const std::size_t line_start = toml.find(policy_prefix);
   if (line_start == std::string::npos) return {};
@@ -25,17 +28,10 @@ bool has_failure(const std::string& toml, const std::string& failure_class, int 
   }
 }
 
-}  // namespace
-
-CheckResult check_scenario(const std::string& toml, int limit_percent) {
-  const Deployment deployment(parse_scenario(toml));
-  const SimulationResult simulation = simulate_deployment(deployment, parse_options(toml));
-  if (!simulation.node_failures.empty()) {
-    return {{"node_exception"}, simulation.node_failures.front()};
-  }
+CheckResult check_run(const Deployment& deployment, const RunHistory& history, int limit_percent) {
   // A drawn fault can miss its target, for example when all replicas are dead. That is no failure.
   const Verdict verdict =
-      check_history(deployment.scenario, deployment.network, deployment.world, simulation.history,
+      check_history(deployment.scenario, deployment.network, deployment.world, history,
                     Threading::single_thread, BoundsMode::omitted, limit_percent);
   CheckResult result{.verdict = verdict.text};
   const nlohmann::json report = nlohmann::json::parse(verdict.report_json);
@@ -44,6 +40,24 @@ CheckResult check_scenario(const std::string& toml, int limit_percent) {
   }
   if (verdict.unserved_user_count_at_end > 0) {
     result.failure_classes.emplace_back("unserved_after_healing");
+  }
+  return result;
+}
+
+}  // namespace
+
+CheckResult check_scenario(const std::string& toml, int limit_percent) {
+  const Deployment deployment(parse_scenario(toml));
+  const SimulationResult simulation = simulate_deployment(deployment, parse_options(toml));
+  if (!simulation.node_failures.empty()) {
+    return {{"node_exception"}, simulation.node_failures.front()};
+  }
+  CheckResult result = check_run(deployment, simulation.history, limit_percent);
+  result.highest_failed_percent = limit_percent;
+  while (!result.failure_classes.empty() && result.highest_failed_percent < 100) {
+    const int percent = std::min(result.highest_failed_percent + limit_step_percent, 100);
+    if (check_run(deployment, simulation.history, percent).failure_classes.empty()) break;
+    result.highest_failed_percent = percent;
   }
   return result;
 }

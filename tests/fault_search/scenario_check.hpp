@@ -13,6 +13,8 @@ struct CheckResult {
   /// Violation counters, `unserved_after_healing` or `node_exception`. Empty if the check passed.
   std::vector<std::string> failure_classes;
   std::string verdict;
+  /// The longest limits, in percent of the promised ones, at which a failed check still fails.
+  int highest_failed_percent = 100;
 };
 
 /// Simulates the scenario `toml` and checks its history against `limit_percent` of the
