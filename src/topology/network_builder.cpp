@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 
 #include "core/errors.hpp"
 #include "topology/partition.hpp"
@@ -15,6 +16,8 @@ namespace {
 constexpr std::size_t full_replica_count = 5;
 constexpr std::size_t reduced_replica_count = 3;
 constexpr std::size_t gateways_per_clustered_zone = 4;
+/// A network with at most this many regions prefers the nearest successors.
+constexpr std::size_t regions_per_successor_order = 16;
 /// Identifiers other than those of users and tiles have 16 bits.
 constexpr std::uint64_t max_id_count = std::numeric_limits<std::uint16_t>::max();
 
@@ -121,6 +124,14 @@ std::vector<GatewayId> choose_replica_sites(const Network& network, const Vec3& 
   return sites;
 }
 
+/// Replicas are placed on consecutive machines. With one order in all regions, a single machine
+/// would succeed all leaders of a failed one. A rotation keeps each replica's identity and machine.
+void rotate_successors(std::size_t region_index, std::vector<ControllerId>& replicas) {
+  const std::span successors = std::span(replicas).subspan(1);
+  const std::size_t offset = region_index / regions_per_successor_order % successors.size();
+  std::ranges::rotate(successors, successors.subspan(offset).begin());
+}
+
 void add_controllers(Network& network) {
   for (std::size_t index = 0; index < network.regions.size(); ++index) {
     Region& region = network.regions[index];
@@ -129,6 +140,7 @@ void add_controllers(Network& network) {
                                      to_id<RegionId>(index), network.get_gateway(site).zone, site});
       region.replicas.push_back(to_id<ControllerId>(network.controllers.size() - 1));
     }
+    rotate_successors(index, region.replicas);
   }
 }
 

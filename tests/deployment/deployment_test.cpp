@@ -7,6 +7,7 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "support/fault_scenario.hpp"
+#include "support/test_network.hpp"
 #include "topology/coverage.hpp"
 
 namespace skylease {
@@ -54,6 +55,27 @@ TEST(DeploymentTest, PlacesNodesByRoleAndZone) {
   EXPECT_EQ(deployment.get_host_index({Role::gateway, 1}), 0);
   EXPECT_EQ(deployment.get_host_index({Role::gateway, 3}), 2);
   EXPECT_THROW(deployment.get_host_index({Role::access_node, 0}), InputError);
+}
+
+TEST(DeploymentTest, SpreadsTheSuccessorsOfOneHostWithoutMovingReplicas) {
+  constexpr std::size_t host_count = 16;
+  TestNetworkOptions options{.towns = {}, .region_count = 64, .gateway_count = 12, .zone_count = 6};
+  for (int index = 0; index < 64; ++index) options.towns.push_back({0, 2.0 * index});
+  Deployment deployment(make_fault_scenario());
+  deployment.scenario.hosts.assign(host_count, {.roles = {Role::controller}});
+  deployment.network = make_test_network(options);
+
+  std::set<std::size_t> successor_hosts;
+  for (const Region& region : deployment.network.regions) {
+    if (deployment.get_host_index(to_address(region.replicas[0])) == 0)
+      successor_hosts.insert(deployment.get_host_index(to_address(region.replicas[1])));
+  }
+  EXPECT_THAT(successor_hosts, testing::ElementsAre(1, 2, 3, 4));
+  // Existing clusters have the disks of their replicas on these hosts.
+  for (std::uint32_t index = 0; index < deployment.network.controllers.size(); ++index) {
+    EXPECT_EQ(deployment.get_host_index({Role::controller, index}),
+              (index / 5 + index % 5) % host_count);
+  }
 }
 
 }  // namespace
