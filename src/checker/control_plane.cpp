@@ -17,24 +17,51 @@ struct TermHistory {
   std::optional<NodeAddress> leader;
   Time first_fence = infinite_time;  ///< When any access node first accepted the term.
   Time first_plan = infinite_time;
+  Time last_plan = Time::min();
   std::optional<Epoch> last_planned_epoch;
 };
 
 using RegionHistory = std::map<Term, TermHistory>;
 
+/// Returns the failures of the leader of `term`, from the start of the term.
+std::vector<TimeSpan> list_leader_failures(const RunContext& context, const Region& region,
+                                           const TermHistory& term) {
+  std::vector<TimeSpan> failures;
+  if (term.leader) {
+    for (const FaultRecord* fault : context.connectivity.get_faults(*term.leader)) {
+      if (is_failure(*fault) && fault->start >= term.first_fence)
+        failures.push_back({fault->start, fault->end});
+    }
+  } else if (term.first_plan != infinite_time) {
+    // A power loss or an empty disk removed the leader's rows. A replaced machine's kill is
+    // recorded from the start of the run, so the last plan is then the best estimate of the failure
+    // time.
+    for (const ControllerId replica : region.replicas) {
+      for (const FaultRecord* fault : context.connectivity.get_faults(to_address(replica))) {
+        if (fault->action == "kill" && fault->start <= term.last_plan + max_planning_lead &&
+            fault->end > term.last_plan) {
+          failures.push_back({std::max(fault->start, term.last_plan - epoch_duration), fault->end});
+        }
+      }
+    }
+  }
+  return failures;
+}
+
 /// Returns the time from the failure of the leader of `term` to a successor's first accepted plan.
-std::optional<Duration> find_failover_time(const RunContext& context, const TimeSet& no_quorum,
+std::optional<Duration> find_failover_time(const RunContext& context, std::size_t region_index,
                                            RegionHistory::const_iterator term,
                                            RegionHistory::const_iterator end) {
   Time successor_plan = infinite_time;
   for (auto later = std::next(term); later != end; ++later) {
     successor_plan = std::min(successor_plan, later->second.first_plan);
   }
-  if (!term->second.leader || successor_plan == infinite_time) return std::nullopt;
-  for (const FaultRecord* fault : context.connectivity.get_faults(*term->second.leader)) {
-    const TimeSpan failover = {fault->start, successor_plan};
-    if (is_failure(*fault) && fault->start >= term->second.first_fence && !failover.is_empty() &&
-        fault->end >= successor_plan - restore_timeout && !no_quorum.overlaps_span(failover)) {
+  if (successor_plan == infinite_time) return std::nullopt;
+  for (const TimeSpan failure :
+       list_leader_failures(context, context.network.regions[region_index], term->second)) {
+    const TimeSpan failover = {failure.start, successor_plan};
+    if (!failover.is_empty() && failure.end >= successor_plan - restore_timeout &&
+        !context.no_quorum_times[region_index].overlaps_span(failover)) {
       return failover.get_length();
     }
   }
@@ -73,8 +100,7 @@ class ControlPlaneScan {
     for (std::size_t index = 0; index < regions_.size(); ++index) {
       const RegionHistory& terms = regions_[index];
       for (auto term = terms.begin(); term != terms.end(); ++term) {
-        if (const auto time =
-                find_failover_time(context_, context_.no_quorum_times[index], term, terms.end())) {
+        if (const auto time = find_failover_time(context_, index, term, terms.end())) {
           result_.measures.failover_times.add_sample(*time);
         }
       }
@@ -88,7 +114,10 @@ class ControlPlaneScan {
     if (plan.result != PlanResult::accepted) return;
     TermHistory& term = regions_[to_index(plan.region)][plan.term];
     term.first_fence = std::min(term.first_fence, plan.time);
-    if (plan.sequence > 0) term.first_plan = std::min(term.first_plan, plan.time);
+    if (plan.sequence > 0) {
+      term.first_plan = std::min(term.first_plan, plan.time);
+      term.last_plan = std::max(term.last_plan, plan.time);
+    }
     const Term highest_term = result_.terms.add_accepted_plan(plan);
     if (plan.term >= highest_term) return;
     log_.add_violation(

@@ -145,6 +145,22 @@ TEST_F(MeasuresTest, FailoverRunsFromTheLeadersFailureToTheFirstPlanOfANewTerm) 
   EXPECT_EQ(report["missed_epochs"], 1);
 }
 
+TEST_F(MeasuresTest, FailoverIsTimedAfterAPowerLossRemovedTheLeadersRows) {
+  add_plan(10'050ms, 1);
+  add_plan(10'800ms, 2);
+  add_fault("kill", Role::controller, 1, 2s, 5s);
+  EXPECT_EQ(get_report()["failover_ms"]["count"], 0);
+  add_fault("kill", Role::controller, 0, 10s, 15s);
+  EXPECT_EQ(get_report()["failover_ms"]["max"], 800);
+}
+
+TEST_F(MeasuresTest, FailoverOfAReplacedMachineStartsAnEpochBeforeTheLastPlan) {
+  add_plan(10'050ms, 1);
+  add_plan(10'800ms, 2);
+  add_fault("kill", Role::controller, 0, -2s, 15s);
+  EXPECT_EQ(get_report()["failover_ms"]["max"], 850);
+}
+
 TEST_F(MeasuresTest, SkippedEpochIsMissedUnlessTheLeaderWasPaused) {
   for (const Epoch epoch : {50, 51, 54, 55, 76}) planning_passes.push_back({epoch, 1});
   add_fault("pause", Role::controller, 0, 5450ms, 7450ms);
