@@ -19,7 +19,6 @@ constexpr double default_reorder_ms = 50;
 std::vector<Role> read_roles(const TableReader& table) {
   const auto names = table.read_strings("roles");
   if (!names) return {Role::controller, Role::access_node, Role::gateway, Role::terminal_host};
-  if (names->empty()) table.reject_key("roles", "expected at least one role");
   std::vector<Role> roles;
   for (std::string name : *names) {
     // Also accepts the spelling of report.json, such as `access_nodes`.

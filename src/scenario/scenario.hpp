@@ -101,7 +101,7 @@ struct FaultSpec {
 struct HostSpec {
   std::string name;
   std::string address;
-  std::vector<Role> roles;  ///< Never empty; all four by default.
+  std::vector<Role> roles;  ///< All four by default.
   std::string zone;         ///< Empty: any zone.
 
   bool operator==(const HostSpec&) const = default;

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import subprocess
 import time
 
@@ -137,3 +138,19 @@ def test_bad_host_options_are_named(run_skylease, make_arguments, tmp_path):
     (tmp_path / "key").chmod(0o644)
     assert "mode 0644" in read_error("a")
     assert not (tmp_path / "a").exists()
+
+
+def test_first_host_without_roles_only_checks(program, make_arguments, tmp_path):
+    scenario = make_arguments("edge")[1]
+    scenario.write_text(re.sub(
+        r'hosts = \[(?={ name = "edge", address = "([\d.]+)\.1")',
+        r'hosts = [{ name = "checker", address = "\1.9", roles = [] }, ', scenario.read_text()))
+    with contextlib.ExitStack() as stack:
+        launchers = [stack.enter_context(start_process(program, *make_arguments(name), "--collect"))
+                     for name in (*HOST_NAMES, "checker")]
+        for launcher in launchers:
+            launcher.wait(TIMEOUT_S)
+
+    assert json.loads((tmp_path / "checker/run.json").read_text())["process_count"] == 0
+    report = json.loads((tmp_path / "checker/report.json").read_text())
+    assert report["valid"] and report["admissions"]["admitted"] == 200
