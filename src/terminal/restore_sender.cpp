@@ -189,13 +189,14 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
       return state_.schedule_review(terminal.user, get_repeat_time(restore));
     }
   }
-  if (!take_request_token(terminal)) {
-    return state_.schedule_review(terminal.user, state_.now + slow_grant_timeout);
-  }
   const std::optional<ActiveRestore> restore = select_restore(terminal);
   if (!restore) {
     if (assessment.has_link) state_.schedule_review(terminal.user, state_.now + epoch_duration);
     return;
+  }
+  // Only a request that is sent takes a token: terminals in tunnels would exhaust the bucket.
+  if (!take_request_token(terminal)) {
+    return state_.schedule_review(terminal.user, state_.now + slow_grant_timeout);
   }
   // A restore on another link remains until `repeat_undo` ends it, so the two overlap.
   terminal.restore = restore;

@@ -193,6 +193,30 @@ TEST_F(Restores, IdleTerminalTakesOneUnitAfterALostLink) {
   EXPECT_EQ(restores.at(1).row.cap_units, 0);
 }
 
+class RestoresOfALargeHost : public GroupFixture {
+ protected:
+  static constexpr std::uint32_t user_count = 4000;
+
+  RestoresOfALargeHost() : GroupFixture({.restore_leases = true}, user_count) {}
+};
+
+TEST_F(RestoresOfALargeHost, TerminalsWithoutALinkDoNotCountAgainstTheRateLimit) {
+  constexpr std::uint32_t linked_count = 1000;
+  std::vector<Grant> standbys(user_count);
+  for (std::uint32_t index = 0; index < user_count; ++index) {
+    standbys[index].user = to_id<UserId>(index);
+    group.request_admission(standbys[index].user, {});
+  }
+  const auto first_blocked = standbys.begin() + linked_count;
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{standbys.begin(), first_blocked}});
+  send_map(2, 1, {{first_blocked, standbys.end()}});
+  radio.cqis[2] = 0;
+  renew_links({0, 1}, 2, 30);
+  radio.cqis[0] = 0;
+  renew_links({1}, 31, 31);
+  EXPECT_EQ(restores.size(), linked_count);
+}
+
 TEST(TokenBucket, RefillsUpToItsCapacityAndKeepsTheReserve) {
   TokenBucket bucket(10, 1ms);
   EXPECT_FALSE(bucket.take_tokens(0s, 8, 3));
