@@ -30,7 +30,7 @@ first run, because a first touch costs 3 ms per MiB on these machines.
 | `c1b2022` | A | `admission-burst` 101 to 103 | Passed. On B, saturated by other jobs, it missed the 5 s limit in every run |
 | `d603efa` | A | `setting-storm`, `overload`, `reconnect-flood` 11; `controllers-down` 12 | Passed |
 | `d603efa` | A | `double-grant` 12 | **Invalid,** without a violation: lag 38 ms, with 388 s of waiting for the host |
-| `d603efa` | A | `zanthe-faults` 13 | **Invalid and failed:** the terminal hosts stalled for 6.5 s, which gave 134,256 missed time limits. Service returned. The cause is unknown; a pause of the machine or a blocked history write would both explain it |
+| `d603efa` | A | `zanthe-faults` 13 | **Invalid and failed:** the terminal hosts stalled for 6.5 s, which gave 134,256 missed time limits. Service returned. The cause is unknown; a pause of the machine or a [blocked history write](history-writes.md) would both explain it |
 | `baseline` | A, alternating with the next row | `zanthe-faults` 11, 12, 13 | 8, 1 and 1 violations |
 | `248639c` | A | `zanthe-faults`, `double-grant` 11, 12, 13 | Passed. A monitor saw no stall of the machine |
 | `de97f41` | A | `setting-storm`, `reconnect-flood`, `controllers-down` 11, 12, 13; `overload` 11, 13 | Passed. The storm with 375 late users had 259 s of waiting for the host, the others 60 s |

@@ -77,3 +77,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The kernel drops datagrams because nodes do not read them in time"
+
+      - alert: SkyleaseHistoryFailing
+        expr: max by (job) ({__name__=~"skylease_.+_history_failing"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes cannot write their history"

@@ -129,3 +129,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: skylease, severity: warning}
             exp_annotations: {summary: "The kernel drops datagrams because nodes do not read them in time"}
+
+  - interval: 5s
+    input_series:
+      - series: 'skylease_access_node_history_failing{job="skylease"}'
+        values: 0x11 3x60
+      - series: 'skylease_gateway_history_failing{job="skylease", node="a"}'
+        values: 0x72
+    alert_rule_test:
+      - {alertname: SkyleaseHistoryFailing, eval_time: 55s, exp_alerts: []}
+      - alertname: SkyleaseHistoryFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: warning}
+            exp_annotations: {summary: "Nodes cannot write their history"}

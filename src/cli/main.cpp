@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <cstdio>
 
 #include "cli/commands.hpp"
@@ -43,6 +44,7 @@ ExitStatus run_command_line(int argument_count, char** arguments) {
 
 int main(int argc, char** argv) {
   using skylease::ExitStatus;
+  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then an error like a full disk.
   try {
     return static_cast<int>(skylease::run_command_line(argc, argv));
   } catch (const skylease::InputError& error) {

@@ -1,6 +1,7 @@
 #include "history/history_writer.hpp"
 
 #include <cerrno>
+#include <fstream>
 #include <system_error>
 #include <utility>
 
@@ -17,14 +18,9 @@ void move_rows_to_block(std::vector<Record>& rows, std::string& output) {
   rows.clear();
 }
 
-[[noreturn]] void throw_write_error(const std::filesystem::path& path) {
-  throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
-}
-
 }  // namespace
 
 HistoryWriter::HistoryWriter(std::filesystem::path path) : path_(std::move(path)) {
-  open_file("we");
   write_bytes(history::encode_file_header());
 }
 
@@ -46,31 +42,30 @@ void HistoryWriter::add_record(const AdmissionRecord& record) { buffer_record(re
 void HistoryWriter::add_record(const DemandRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const LinkRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const GrantRecord& record) { buffer_record(record); }
-void HistoryWriter::add_record(const PlanRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const EpochRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const GeneratorLagRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const ExternalRecord& record) { buffer_record(record); }
 
+void HistoryWriter::add_record(const PlanRecord& record) {
+  Term& highest_term = highest_terms_[record.region];
+  const bool is_accepted = record.result == PlanResult::accepted;
+  has_fencing_rows_ |= !is_accepted || record.term != highest_term;
+  if (is_accepted) highest_term = std::max(highest_term, record.term);
+  buffer_record(record);
+}
+
 void HistoryWriter::flush() {
-  keeps_file_open_ = true;
+  has_fencing_rows_ = false;
   const std::string bytes = encode_buffered_rows();
   if (!bytes.empty()) write_bytes(bytes);
 }
 
-void HistoryWriter::close() {
-  keeps_file_open_ = false;
-  add_marker(history::BlockType::end_marker);
-}
+void HistoryWriter::close() { add_marker(history::BlockType::end_marker); }
 
 void HistoryWriter::add_marker(history::BlockType marker) {
   std::string bytes = encode_buffered_rows();
   history::append_block(marker, 0, "", bytes);
   write_bytes(bytes);
-}
-
-void HistoryWriter::rotate_file(std::filesystem::path path) {
-  close();
-  *this = HistoryWriter(std::move(path));
 }
 
 std::string HistoryWriter::encode_buffered_rows() {
@@ -79,22 +74,15 @@ std::string HistoryWriter::encode_buffered_rows() {
   return bytes;
 }
 
-void HistoryWriter::open_file(const char* mode) {
-  file_.reset(std::fopen(path_.c_str(), mode));
-  if (!file_) throw_write_error(path_);
-  std::setvbuf(file_.get(), nullptr, _IONBF, 0);
-}
-
 void HistoryWriter::write_bytes(const std::string& bytes) {
   if (buffer_ != nullptr) {
     buffer_->append(bytes);
     return;
   }
-  if (!file_) open_file("ae");
-  if (std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) != bytes.size()) {
-    throw_write_error(path_);
+  std::ofstream file(path_, std::ios::binary | std::exchange(open_mode_, std::ios::app));
+  if (!(file << bytes << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
   }
-  if (!keeps_file_open_) file_.reset();
 }
 
 }  // namespace skylease

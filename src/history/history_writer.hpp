@@ -1,8 +1,8 @@
 #pragma once
 
-#include <cstdio>
 #include <filesystem>
-#include <memory>
+#include <ios>
+#include <map>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -19,8 +19,8 @@ namespace skylease {
 /// Destroying a writer without `close` leaves what a killed process would: the flushed rows.
 class HistoryWriter final : public RecordSink {
  public:
-  /// Creates or truncates `path`. The file stays open only from the first `flush`, so one process
-  /// can hold thousands of writers that it never flushes.
+  /// Creates or truncates `path`. The file is open only during a write, so one process can hold
+  /// thousands of writers.
   explicit HistoryWriter(std::filesystem::path path);
   /// Appends to `*buffer` instead of a file. The buffer must outlive the writer.
   explicit HistoryWriter(std::string* buffer);
@@ -34,32 +34,27 @@ class HistoryWriter final : public RecordSink {
   void add_record(const GeneratorLagRecord& record) override;
   void add_record(const ExternalRecord& record) override;
 
-  /// Passes all rows to the kernel, after which they survive SIGKILL. Costs one system call, or
-  /// none without new rows. Terminal hosts need not call it.
+  /// Whether a reply since the last `flush` did anything but accept a region's highest term again.
+  bool has_fencing_rows() const { return has_fencing_rows_; }
+  /// Passes all rows to the file or buffer.
   void flush();
   /// Flushes and appends the end marker, which the file of a terminal host must have.
   void close();
 
   /// Flushes and appends a block without rows.
   void add_marker(history::BlockType marker);
-  /// Closes the file and continues in a new one at `path`.
-  void rotate_file(std::filesystem::path path);
 
  private:
-  struct FileCloser {
-    void operator()(std::FILE* file) const { std::fclose(file); }
-  };
-
   template <typename Record>
   void buffer_record(const Record& record);
   std::string encode_buffered_rows();
-  void open_file(const char* mode);
   void write_bytes(const std::string& bytes);
 
   std::filesystem::path path_;
-  std::unique_ptr<std::FILE, FileCloser> file_;
-  bool keeps_file_open_ = false;
+  std::ios::openmode open_mode_ = std::ios::trunc;
   std::string* buffer_ = nullptr;
+  std::map<RegionId, Term> highest_terms_;
+  bool has_fencing_rows_ = false;
   std::tuple<std::vector<AdmissionRecord>, std::vector<DemandRecord>, std::vector<LinkRecord>,
              std::vector<GrantRecord>, std::vector<PlanRecord>, std::vector<EpochRecord>,
              std::vector<GeneratorLagRecord>, std::vector<ExternalRecord>>

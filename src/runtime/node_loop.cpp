@@ -30,6 +30,7 @@ constexpr Duration host_timer_deferral = 4ms;
 constexpr Duration shortage_wake_up_latency = 3ms;
 constexpr Duration shortage_duration = 500ms;
 constexpr Duration shortage_poll_interval = epoch_duration / 2;
+constexpr Duration rotation_poll_interval = 10ms;
 constexpr Duration max_sleep = 1h;
 constexpr Duration trim_interval = 20s;
 
@@ -78,7 +79,7 @@ void NodeLoop::run_node(Node& node, TerminalStore* store) {
                                               : TimerGate::max_deferral);
   node.set_draining(is_draining_);
   while (!is_stopping_) {
-    flush_output();
+    flush_output(node);
     const Readiness ready = wait_for_events(node);
     if (ready.signal) handle_signal();
     if (ready.launcher) handle_commands(node);
@@ -110,7 +111,8 @@ void NodeLoop::run_node(Node& node, TerminalStore* store) {
 
 NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   const Transport& transport = resources_.transport;
-  const ControlChannel* const launcher = resources_.launcher;
+  const bool is_rotating = resources_.history.is_rotating();
+  const ControlChannel* const launcher = is_rotating ? nullptr : resources_.launcher;
   const Time now = get_record_time();
   const Time node_time = now + clock_offset_;
   const Duration batch_interval = get_batch_interval(resources_.role);
@@ -121,6 +123,7 @@ NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
   Duration timeout =
       std::clamp(node.get_next_timer(), node_time, node_time + max_sleep) - node_time;
   timeout = std::clamp(transport_time, now, now + timeout) - now;
+  if (is_rotating) timeout = std::min(timeout, rotation_poll_interval);
   const bool polls_socket =
       resources_.role == Role::access_node && now < cpu_shortage_end_ && timeout <= epoch_duration;
   if (polls_socket) {
@@ -175,13 +178,12 @@ void NodeLoop::deliver_messages(Node& node, Time now) {
 void NodeLoop::trim_heap_if_due(const Node& node, Time now) {
   if (now < next_trim_time_ && node.get_next_timer() != infinite_time) return;
   next_trim_time_ = now + trim_interval;
-  flush_output();
+  flush_output(node);
   ::malloc_trim(0);
 }
 
-void NodeLoop::flush_output() {
-  // Rows precede the replies that they describe, so that a kill cannot separate the two.
-  if (resources_.role != Role::terminal_host) resources_.history.flush();
+void NodeLoop::flush_output(const Node& node) {
+  resources_.history.write_due_rows(get_record_time(), node.get_next_timer() != infinite_time);
   resources_.transport.flush_output(get_record_time());
 }
 
@@ -196,7 +198,8 @@ void NodeLoop::handle_commands(Node& node) {
   ControlChannel& launcher = *resources_.launcher;
   launcher.flush_messages();
   wire::LauncherCommand command;
-  while (launcher.receive_message(command)) {
+  // The launcher takes the next answer to mean that the previous record file is complete.
+  while (!resources_.history.is_rotating() && launcher.receive_message(command)) {
     if (command.has_control()) {
       apply_control(node, command.control());
     } else if (command.has_next_history_path()) {
@@ -227,13 +230,13 @@ void NodeLoop::apply_control(Node& node, const wire::NodeControl& control) {
 }
 
 void NodeLoop::rotate_history(Node& node, const std::filesystem::path& path) {
-  HistoryWriter& writer = resources_.history;
+  HistoryWriter& writer = resources_.history.get_writer();
   auto* const host = dynamic_cast<TerminalHost*>(&node);
-  if (host == nullptr) return writer.rotate_file(path);
+  if (host == nullptr) return resources_.history.rotate_file(path);
   const Time start = get_record_time();
   writer.add_marker(history::BlockType::closing_marker);
   host->record_closing_rows();
-  writer.rotate_file(path);
+  resources_.history.rotate_file(path);
   host->record_opening_rows();
   writer.add_marker(history::BlockType::opening_marker);
   spdlog::info("rotated the history in {:.1f} ms", (get_record_time() - start) / 1.0ms);
@@ -279,6 +282,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));
   metrics["draining"] = is_draining_;
+  metrics["history_failing"] = resources_.history.is_failing();
   metrics["loop_iterations_total"] = iteration_count_;
   metrics["loop_shortage_polls_total"] = shortage_poll_count_;
   metrics["loop_late_timers_total"] = late_timer_count_;
@@ -290,7 +294,7 @@ void NodeLoop::stop_node(Node& node) {
   wire::NodeEvent event;
   *event.mutable_final_metrics() = answer_query(node, {});
   node.handle_stop();
-  resources_.history.close();
+  resources_.history.close_file();
 
   const auto& metrics = event.final_metrics().metrics();
   std::string text;

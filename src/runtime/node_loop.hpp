@@ -6,8 +6,8 @@
 
 #include "core/node.hpp"
 #include "core/random.hpp"
-#include "history/history_writer.hpp"
 #include "runtime/disk_writer.hpp"
+#include "runtime/history_recorder.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/run_clock.hpp"
 #include "runtime/terminal_store.hpp"
@@ -22,7 +22,7 @@ class NodeLoop final : public NodeContext {
     Role role;
     RunClock clock;
     Transport& transport;
-    HistoryWriter& history;
+    HistoryRecorder& history;
     int signal_descriptor;     ///< A signalfd for SIGINT, SIGTERM and SIGCONT.
     DiskWriter* disk;          ///< Null except for a controller.
     ControlChannel* launcher;  ///< Null for a node that runs alone.
@@ -41,7 +41,7 @@ class NodeLoop final : public NodeContext {
   void send_message(const Envelope& envelope, std::string_view payload) override;
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
-  RecordSink& get_history() override { return resources_.history; }
+  RecordSink& get_history() override { return resources_.history.get_writer(); }
 
  private:
   struct Readiness {
@@ -55,7 +55,7 @@ class NodeLoop final : public NodeContext {
   void advance_input_time();
   void deliver_messages(Node& node, Time now);
   void trim_heap_if_due(const Node& node, Time now);
-  void flush_output();
+  void flush_output(const Node& node);
   void handle_signal();
   void handle_commands(Node& node);
   void apply_control(Node& node, const wire::NodeControl& control);

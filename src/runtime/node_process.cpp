@@ -11,6 +11,7 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "history/segments.hpp"
+#include "runtime/background_logging.hpp"
 #include "runtime/cluster_directory.hpp"
 #include "runtime/data_directory.hpp"
 #include "runtime/heap_reserve.hpp"
@@ -21,6 +22,9 @@
 
 namespace skylease::runtime {
 namespace {
+
+/// A terminal host with 50,000 users records this much in several minutes.
+constexpr std::size_t max_output_backlog_bytes = std::size_t{64} << 20;
 
 /// Must precede the creation of threads, which inherit the signal mask.
 FileDescriptor create_signal_descriptor() {
@@ -104,6 +108,9 @@ void run_node_process(const NodeProcessOptions& options) {
   ::prctl(PR_SET_NAME,
           fmt::format("skylease-{}", node_command_names[to_index(address.role)]).c_str());
 
+  OutputThread output_thread(max_output_backlog_bytes);
+  const BackgroundLogging logging(output_thread);
+
   const ClusterDirectory directory(options.output_directory);
   wire::ClusterConfig config = directory.read_config();
   UdpSocket socket(open_node_socket(options, config));
@@ -118,7 +125,7 @@ void run_node_process(const NodeProcessOptions& options) {
     node_options.disk = read_data_directory(directory.get_data_path(address));
     disk = std::make_unique<DiskWriter>(directory.get_data_path(address));
   }
-  HistoryWriter history(directory.find_unused_history_path(address));
+  HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
 
   std::unique_ptr<ControlChannel> launcher;
   wire::NodeStart start;

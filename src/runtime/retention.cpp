@@ -49,10 +49,15 @@ std::uint64_t SegmentStore::open_segment() {
 
 void SegmentStore::complete_segment(std::uint64_t number, RunSummary summary) {
   const OutputDirectory segment = get_segment(number);
-  fs::copy_file(root_.get_scenario_path(), segment.get_scenario_path());
   summary.session = session_;
-  summary.history_bytes = measure_directory(segment.get_root());
-  segment.write_summary(summary);
+  try {
+    fs::copy_file(root_.get_scenario_path(), segment.get_scenario_path());
+    summary.history_bytes = measure_directory(segment.get_root());
+    segment.write_summary(summary);
+  } catch (const std::runtime_error&) {
+    abandon_segment(number, summary.end);  // The retention limits must still delete it.
+    throw;
+  }
   retain_segment({number, summary.history_bytes, summary.end});
 }
 

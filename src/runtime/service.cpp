@@ -1,8 +1,8 @@
 #include "runtime/service.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 namespace skylease::runtime {
@@ -154,7 +154,22 @@ Duration Service::advance_backoff(NodeAddress node) {
   return backoff.delay = std::clamp(2 * backoff.delay, min_restart_delay, max_restart_delay);
 }
 
+/// A full disk costs segments of the history, but must not stop the cluster.
 void Service::rotate_history() {
+  next_rotation_ = clock_.get_time() + options_.retention.segment_s * 1s - tick_interval / 2;
+  try {
+    rotate_segment();
+  } catch (const std::runtime_error& error) {
+    progress_.print_timed_line(fmt::format("cannot rotate the history: {}", error.what()));
+    is_segment_intact_ = false;
+  }
+  rotate_log(directory_.get_launcher_log_path(), options_.retention);
+  for (const NodeAddress node : supervisor_.list_nodes()) {
+    rotate_log(directory_.get_log_path(node), options_.retention);
+  }
+}
+
+void Service::rotate_segment() {
   const std::uint64_t number = segments_.open_segment();
   const std::map<NodeAddress, wire::LauncherCommand> commands = create_record_files();
   const RunSummary summary = summarize_segment();
@@ -168,16 +183,17 @@ void Service::rotate_history() {
       if (index++ % epoch_count == turn) supervisor_.send_command(node, command);
     }
   }
-  wait_for_commands(hosts);
+  const auto complete_count =
+      std::ranges::count_if(wait_for_commands(hosts), [](const wire::NodeAnswer& answer) {
+        return get_metric(answer, "history_failing") == 0;
+      });
+  if (complete_count < std::ssize(hosts)) {
+    progress_.print_timed_line(fmt::format("terminal hosts could not write segment {}", number));
+    is_segment_intact_ = false;
+  }
   const Time now = clock_.get_time();
   finish_segment(number, summary);
   if (segment_start_) segment_start_ = now;
-  next_rotation_ = summary.end + options_.retention.segment_s * 1s - tick_interval / 2;
-
-  rotate_log(directory_.get_launcher_log_path(), options_.retention);
-  for (const NodeAddress node : supervisor_.list_nodes()) {
-    rotate_log(directory_.get_log_path(node), options_.retention);
-  }
 }
 
 /// Nodes that created their own files would queue for the directory's lock and miss epochs.
@@ -186,7 +202,7 @@ std::map<NodeAddress, wire::LauncherCommand> Service::create_record_files() {
   for (const NodeAddress node : supervisor_.list_nodes()) {
     if (!supervisor_.is_running(node)) continue;
     const std::filesystem::path path = directory_.find_unused_history_path(node);
-    open_file(path, O_WRONLY | O_CREAT);
+    std::ofstream(path).close();  // The node reports a failure.
     commands[node].set_next_history_path(path);
     io_.poll();
   }
@@ -223,7 +239,7 @@ RunSummary Service::summarize_segment() {
 void Service::finish_segment(std::uint64_t number, const RunSummary& summary) {
   const bool has_failed_host = std::ranges::count(supervisor_.get_failed_nodes(),
                                                   Role::terminal_host, &NodeAddress::role) > 0;
-  if (!segment_start_ || has_failed_host) {
+  if (!std::exchange(is_segment_intact_, true) || !segment_start_ || has_failed_host) {
     // The next complete segment reports the first failure instead.
     if (!summary.invalid_reasons.empty()) segment_failures_ = {summary.invalid_reasons.front()};
     return segments_.abandon_segment(number, summary.end);
@@ -234,15 +250,16 @@ void Service::finish_segment(std::uint64_t number, const RunSummary& summary) {
 }
 
 /// A node executes commands in order, so its answer shows that it has executed the earlier ones.
-void Service::wait_for_commands(const std::vector<NodeAddress>& nodes) {
-  const auto missing_count = std::make_shared<std::size_t>(nodes.size());
+std::vector<wire::NodeAnswer> Service::wait_for_commands(const std::vector<NodeAddress>& nodes) {
+  const auto answers = std::make_shared<std::vector<wire::NodeAnswer>>();
   for (const NodeAddress node : nodes) {
-    supervisor_.query_node(node, {}, [missing_count](const auto&) { --*missing_count; });
+    supervisor_.query_node(node, {}, [answers](const auto& answer) { answers->push_back(answer); });
   }
-  if (!run_until(io_, command_timeout, [&] { return *missing_count == 0; })) {
+  if (!run_until(io_, command_timeout, [&] { return answers->size() == nodes.size(); })) {
     progress_.print_timed_line(segment_failures_.emplace_back(fmt::format(
-        "{} nodes did not answer within {} s", *missing_count, to_seconds(command_timeout))));
+        "{} nodes did not answer within {} s", nodes.size() - answers->size(), to_seconds(command_timeout))));
   }
+  return *answers;
 }
 
 void Service::sleep_until(Time time) {

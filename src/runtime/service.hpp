@@ -35,11 +35,12 @@ class Service : private LauncherBase {
   void restart_failed_nodes();
   Duration advance_backoff(NodeAddress node);
   void rotate_history();
+  void rotate_segment();
   std::map<NodeAddress, wire::LauncherCommand> create_record_files();
   void start_memory_sample();
   RunSummary summarize_segment();
   void finish_segment(std::uint64_t number, const RunSummary& summary);
-  void wait_for_commands(const std::vector<NodeAddress>& nodes);
+  std::vector<wire::NodeAnswer> wait_for_commands(const std::vector<NodeAddress>& nodes);
   void sleep_until(Time time);
   std::vector<NodeAddress> list_terminal_hosts() const;
   std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes);
@@ -66,6 +67,7 @@ class Service : private LauncherBase {
   OperatorSocket socket_;
   MemoryMonitor memory_;
   bool is_stop_requested_ = false;
+  bool is_segment_intact_ = true;  ///< False after an I/O error in the current segment.
   Time next_tick_{};
   Time next_rotation_{};
   /// Absent after a restart of terminal hosts, until their users are served again.

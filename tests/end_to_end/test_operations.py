@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import resource
 import shutil
 import signal
 import time
@@ -202,6 +203,35 @@ def test_retention_bounds_history_and_logs(new_cluster, program, run_skylease):
     assert report["start_s"] > 1 and report["admissions"]["admitted"] == USER_COUNT
     result = run_skylease("explain", cluster.directory, "--user", 0, "--at", 0.2, expected_status=2)
     assert "retained history" in result.stderr
+
+
+def test_service_continues_while_the_history_cannot_be_written(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path),
+                 "--segment-s", 1) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        node_pids = find_node_processes(cluster.directory)
+        launcher_pid = cluster.get_status()["launcher_pid"]
+
+        def run_with_size_limit(pids, limit):
+            for pid in pids:
+                resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+            start_s = cluster.get_status()["time_s"]
+            for _ in range(4):
+                segment = (cluster.directory / "history").resolve()
+                wait_until(lambda: (cluster.directory / "history").resolve() != segment)
+            return start_s
+
+        failure_s = run_with_size_limit(node_pids.values(), 0)
+        run_with_size_limit([launcher_pid], 0)
+        cluster.wait_until_healthy()
+        repair_s = run_with_size_limit([launcher_pid, *node_pids.values()], resource.RLIM_INFINITY)
+
+        assert find_node_processes(cluster.directory) == node_pids
+        reports = cluster.check_safety()
+        assert reports[-1]["valid"] and reports[-1]["admissions"]["admitted"] == USER_COUNT
+        assert reports[-1]["start_s"] > repair_s - 1
+        assert all(report["start_s"] < failure_s for report in reports[:-1])
 
 
 def test_drain_empties_nodes_and_can_be_undone(cluster, run_skylease):

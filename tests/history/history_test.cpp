@@ -154,7 +154,8 @@ TEST_F(OutputDirectoryTest, ReaderKeepsNoContinuationOpen) {
   for (int index = 0; index < rotation_count; ++index) {
     writer.add_record(DemandRecord{});
     writer.add_marker(history::BlockType::closing_marker);
-    writer.rotate_file(file.continuation_paths.emplace_back(root / std::to_string(index)));
+    writer.close();
+    writer = HistoryWriter(file.continuation_paths.emplace_back(root / std::to_string(index)));
     writer.add_marker(history::BlockType::opening_marker);
   }
   writer.close();
