@@ -105,8 +105,8 @@ std::optional<PlanOutcome> LeaseTable::apply_plan(RegionId region, const Decoded
     });
   }
   if (starts_session) add_waiting_users(region, outcome);
-  shrink_sparse_table(table.leases);
-  shrink_sparse_table(table.restores);
+  shrink_if_sparse(table.leases);
+  shrink_if_sparse(table.restores);
   return outcome;
 }
 

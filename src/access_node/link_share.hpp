@@ -28,10 +28,4 @@ struct LinkUpdate {
   std::optional<LinkShare> share;  ///< Absent if the link has ended.
 };
 
-/// Returns the memory of a hash table that is mostly empty, as after a pass over a city.
-template <typename HashTable>
-void shrink_sparse_table(HashTable& table) {
-  if (table.size() < table.bucket_count() / 8) table.rehash(0);
-}
-
 }  // namespace skylease::access_node

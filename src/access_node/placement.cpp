@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/hash_tables.hpp"
+
 namespace skylease::access_node {
 namespace {
 
@@ -44,8 +46,8 @@ std::vector<GrantChange> Placement::place_epoch(const std::vector<LinkUpdate>& u
     }
   }
   complete_transitions();
-  shrink_sparse_table(links_);
-  shrink_sparse_table(transitions_);
+  shrink_if_sparse(links_);
+  shrink_if_sparse(transitions_);
   return take_changes();
 }
 
