@@ -14,7 +14,7 @@ class AdmissionReplay {
       if (Exchange* exchange = find_pending_exchange()) exchange->pending.end = row.time;
       end_admission(row.time);
       lowest_current_sequence_ = std::max(row.sequence, highest_requested_sequence_ + 1);
-    } else {
+    } else if (row.event != AdmissionEvent::voided) {
       apply_answer(row);
     }
   }
@@ -84,6 +84,18 @@ class AdmissionReplay {
   std::uint32_t highest_requested_sequence_ = 0;
 };
 
+/// Whether the request of `voided` has an earlier answer, and exactly one is a `commit_timeout`.
+bool is_void_justified(const AdmissionRecord& voided,
+                       std::span<const AdmissionRecord> earlier_rows) {
+  const auto first_answer = std::ranges::find_if(earlier_rows, [&](const AdmissionRecord& row) {
+    return row.sequence == voided.sequence &&
+           (row.event == AdmissionEvent::admitted || row.event == AdmissionEvent::refused);
+  });
+  return first_answer != earlier_rows.end() &&
+         (first_answer->reason == AdmissionReason::commit_timeout) !=
+             (voided.reason == AdmissionReason::commit_timeout);
+}
+
 }  // namespace
 
 AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows) {
@@ -91,6 +103,12 @@ AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows) {
   for (const AdmissionRecord& row : rows) replay.apply_row(row);
   AdmissionHistory history = replay.take_history();
   history.starts_with_release = !rows.empty() && rows.front().event == AdmissionEvent::released;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const AdmissionRecord& row = rows[index];
+    if (row.event == AdmissionEvent::voided && !is_void_justified(row, rows.first(index))) {
+      history.unjustified_voids.push_back(row);
+    }
+  }
   return history;
 }
 

@@ -31,6 +31,8 @@ struct AdmissionHistory {
   bool starts_with_release = false;
   /// Answers that refused an acknowledged user or lowered its minimum.
   std::vector<AdmissionRecord> revoking_answers;
+  /// `voided` rows that did not lose a race between a `commit_timeout` and a committed answer.
+  std::vector<AdmissionRecord> unjustified_voids;
 
   std::uint32_t get_min_rate_bps() const {
     return acknowledgement ? acknowledgement->min_rate_bps : 0;

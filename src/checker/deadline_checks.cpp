@@ -45,6 +45,13 @@ void check_admission_kept(const UserTimeline& user, const TimeSet& enforced_time
              admission.acknowledgement->sequence, to_seconds(admission.acknowledgement->time),
              user.min_rate_bps, answer.sequence, outcome)});
   }
+  for (const AdmissionRecord& answer : admission.unjustified_voids) {
+    log.add_violation(
+        ViolationKind::lost_admission,
+        {answer.time, user.id, std::nullopt,
+         fmt::format("an answer to request {} was voided without a race with a commit_timeout",
+                     answer.sequence)});
+  }
 
   TimeSet forgotten = (admission.admitted_times & enforced_times) - admission.suspended_times;
   for (const LinkRecord& link : user.records.links) {

@@ -20,13 +20,6 @@ constexpr double max_retry_after_ms = 20'000;
 /// A stall usually ends sooner than a lack of capacity.
 constexpr double timeout_retry_factor = 0.1;
 
-LedgerEntry make_timeout_refusal(UserId user, std::uint32_t sequence) {
-  return {.user = user,
-          .sequence = sequence,
-          .state = LedgerState::refused,
-          .reason = AdmissionReason::commit_timeout};
-}
-
 }  // namespace
 
 AdmissionService::AdmissionService(Environment& environment, scheduler::Planner& planner,
@@ -40,6 +33,8 @@ AdmissionService::AdmissionService(Environment& environment, scheduler::Planner&
       random_(environment.context.draw_random()) {}
 
 void AdmissionService::load_entry(const LedgerEntry& entry) {
+  // The previous leader can have acknowledged the entry, which voids a refusal at the terminal.
+  if (!has_expired(entry.user, entry.sequence + 1)) expired_sequences_.erase(entry.user);
   // The redirect can have been lost with the previous leader, so the departure starts again.
   const bool departs = entry.state == LedgerState::transferred;
   const bool needs_service = entry.is_served() || departs;
@@ -78,18 +73,31 @@ void AdmissionService::register_load(UserId id) {
   loads_.move_user(id, user->tile);
 }
 
-void AdmissionService::handle_request(const AdmissionRequest& request, std::uint64_t version,
-                                      AccessNodeId node) {
+bool AdmissionService::try_repeat_answer(const AdmissionRequest& request, std::uint64_t version,
+                                         AccessNodeId node) {
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
-  if (committed && request.sequence < committed->sequence) return;
-  if (has_expired(user, request.sequence))
-    return send_timeout_refusal(user, request.sequence, node);
-  if (committed && committed->state == LedgerState::transferred) {
-    return downlinks_.add_answer(node, make_answer(*committed));
+  if (committed && request.sequence < committed->sequence) return true;
+  if (has_expired(user, request.sequence)) {
+    send_timeout_refusal(user, request.sequence, node);
+    return true;
   }
-  if (committed && request.sequence == committed->sequence) {
-    planner_.apply_report(request.report, version, node);
+  // A redirect is not final, because the user can return.
+  if (!committed || request.sequence > committed->sequence ||
+      committed->state == LedgerState::transferred) {
+    return false;
+  }
+  planner_.apply_report(request.report, version, node);
+  downlinks_.add_answer(node, make_answer(*committed));
+  return true;
+}
+
+void AdmissionService::handle_request(const AdmissionRequest& request, std::uint64_t version,
+                                      AccessNodeId node) {
+  if (try_repeat_answer(request, version, node)) return;
+  const UserId user = request.report.user;
+  const LedgerEntry* committed = environment_.ledger.find_entry(user);
+  if (committed && committed->state == LedgerState::transferred) {
     return downlinks_.add_answer(node, make_answer(*committed));
   }
   if (proposals_.contains(user)) {
@@ -107,7 +115,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
-  } else if (committed && committed->is_served() && !has_expired(user, committed->sequence)) {
+  } else if (committed && committed->is_served()) {
     proposals_.submit_proposal(proposal);
   } else {
     proposal.entry.terms = request.terms;
@@ -119,14 +127,9 @@ void AdmissionService::handle_request(const AdmissionRequest& request, std::uint
 
 void AdmissionService::handle_overdue_request(const OverdueRequest& request, AccessNodeId node) {
   const LedgerEntry* committed = environment_.ledger.find_entry(request.user);
-  const bool is_decided = committed && !has_expired(request.user, committed->sequence) &&
-                          (committed->sequence >= request.sequence || committed->is_served() ||
-                           committed->state == LedgerState::transferred);
-  // An earlier leader can have acknowledged an entry that this one has not applied yet.
-  if (is_decided || !environment_.replica.has_applied_earlier_terms() ||
-      !proposals_.has_recent_stall()) {
-    return;
-  }
+  const bool is_decided = committed && (committed->sequence >= request.sequence ||
+                                        committed->state == LedgerState::transferred);
+  if (is_decided || !proposals_.has_recent_stall()) return;
   std::uint32_t& expired_sequence = expired_sequences_[request.user];
   expired_sequence = std::max(expired_sequence, request.sequence);
   send_timeout_refusal(request.user, request.sequence, node);
@@ -139,22 +142,10 @@ bool AdmissionService::has_expired(UserId user, std::uint32_t sequence) const {
 
 void AdmissionService::send_timeout_refusal(UserId user, std::uint32_t sequence,
                                             AccessNodeId node) {
-  downlinks_.add_answer(node, make_answer(make_timeout_refusal(user, sequence)));
-}
-
-bool AdmissionService::try_withdraw_request(UserId user, std::uint32_t sequence) {
-  if (proposals_.contains(user) || !proposals_.has_room()) return false;
-  const LedgerEntry* committed = environment_.ledger.find_entry(user);
-  if (committed &&
-      (committed->sequence > sequence ||
-       (committed->sequence == sequence && committed->state != LedgerState::admitted))) {
-    return true;
-  }
-  LedgerEntry refusal = make_timeout_refusal(user, sequence);
-  if (committed) refusal.transfer_count = committed->transfer_count;
-  stop_serving(user);
-  proposals_.submit_proposal({refusal});
-  return false;
+  downlinks_.add_answer(node, make_answer({.user = user,
+                                           .sequence = sequence,
+                                           .state = LedgerState::refused,
+                                           .reason = AdmissionReason::commit_timeout}));
 }
 
 bool AdmissionService::try_decide_admission(Proposal& proposal) {
@@ -213,7 +204,11 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
-  if (has_expired(entry.user, entry.sequence)) return stop_serving(entry.user);
+  if (proposal.uplink_node) {
+    // The user keeps its reservation without units, until its next request or release commits.
+    if (entry.state == LedgerState::admitted && has_expired(entry.user, entry.sequence)) return;
+    if (!has_expired(entry.user, entry.sequence)) expired_sequences_.erase(entry.user);
+  }
   const scheduler::UserState* user = planner_.find_user(entry.user);
   if (entry.state == LedgerState::admitted && user && user->phase == UserPhase::reserved) {
     planner_.admit_user(entry.user);
@@ -227,7 +222,11 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   if (entry.state == LedgerState::admitted) {
     // A user that returns within `departure_epochs` can have been admitted again on other terms.
     if (user && user->terms != entry.terms) stop_serving(entry.user);
-    if (!planner_.find_user(entry.user)) start_serving(proposal);
+    if (!planner_.find_user(entry.user)) {
+      start_serving(proposal);
+    } else if (proposal.uplink_node) {
+      planner_.apply_report(proposal.report, proposal.report_version, *proposal.uplink_node);
+    }
   } else if (entry.state == LedgerState::released) {
     stop_serving(entry.user);
   } else if (entry.state == LedgerState::transferred) {
@@ -246,8 +245,6 @@ void AdmissionService::begin_epoch(Epoch epoch) {
        delayed_answers_.pop_front()) {
     downlinks_.add_answer(delayed_answers_.front().node, delayed_answers_.front().answer);
   }
-  std::erase_if(expired_sequences_,
-                [&](const auto& entry) { return try_withdraw_request(entry.first, entry.second); });
   std::erase_if(departures_,
                 [&](const Departure& departure) { return try_end_departure(departure); });
 }

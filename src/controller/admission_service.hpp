@@ -23,8 +23,11 @@ class AdmissionService {
   void process_queues(Time deadline);
   bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
 
+  /// Returns false unless the request is obsolete or has an answer that no later entry changes.
+  bool try_repeat_answer(const AdmissionRequest& request, std::uint64_t version, AccessNodeId node);
   void handle_request(const AdmissionRequest& request, std::uint64_t version, AccessNodeId node);
-  /// Refuses the request if commits have stalled. An admission that commits later is withdrawn.
+  /// Refuses the request if commits have stalled. The ledger does not change, because only the
+  /// terminal knows whether another leader's acknowledgement reached it first.
   void handle_overdue_request(const OverdueRequest& request, AccessNodeId node);
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   void handle_planner_event(const scheduler::UserEvent& event);
@@ -47,8 +50,6 @@ class AdmissionService {
 
   bool has_expired(UserId user, std::uint32_t sequence) const;
   void send_timeout_refusal(UserId user, std::uint32_t sequence, AccessNodeId node);
-  /// Returns true once the ledger has the refusal, or a later request.
-  bool try_withdraw_request(UserId user, std::uint32_t sequence);
   void process_next_user();
   void register_load(UserId id);
   /// Returns false if the decision needs another call.

@@ -65,7 +65,9 @@ class ProposalQueue {
     commits_.handle_commit();
     return proposals_.take_value(user);
   }
-  bool has_recent_stall() const { return commits_.has_recent_stall(environment_.get_time()); }
+  bool has_recent_stall() const {
+    return environment_.replica.is_leader() && commits_.has_recent_stall(environment_.get_time());
+  }
 
  private:
   static constexpr std::size_t max_proposal_count = 250'000;

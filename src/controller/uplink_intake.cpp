@@ -43,6 +43,7 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
     recent_request_bytes_ += outline.requests().size();
     return apply_batch(source, uplink.batch(), false);
   }
+  if (!knows_all_users && proposals_.has_recent_stall()) repeat_answers(source, uplink.batch());
   // Reports can be urgent, so they do not wait with the requests.
   if (users_loaded_ && !outline.reports().empty()) {
     wire::UplinkBatchOutline reports;
@@ -60,6 +61,21 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
   queue_.push_back({source, users_loaded_, outline.SerializeAsString()});
   queued_byte_count_ += queue_.back().bytes.size();
   return true;
+}
+
+void UplinkIntake::repeat_answers(Source source, const std::string& bytes) {
+  if (!users_loaded_ || recent_request_bytes_ >= max_request_bytes_per_tick ||
+      !batch_.ParseFromString(bytes)) {
+    return;
+  }
+  const auto requests = decode_rows<AdmissionRequest>(batch_.requests());
+  if (!requests) return;
+  recent_request_bytes_ += requests->size() * typical_row_bytes;
+  for (const AdmissionRequest& request : *requests) {
+    if (is_user_of_host(request.report.user, source.host)) {
+      admissions_.try_repeat_answer(request, batch_.batch_id(), source.node);
+    }
+  }
 }
 
 void UplinkIntake::process_queue(Time deadline) {

@@ -35,6 +35,8 @@ class UplinkIntake {
   };
 
   bool is_user_of_host(UserId user, TerminalHostId host) const;
+  /// Answers the requests of a waiting batch that need not wait for a stalled first commit.
+  void repeat_answers(Source source, const std::string& bytes);
   /// Returns false if the batch is malformed.
   bool apply_batch(Source source, const std::string& bytes, bool has_receipt);
   void apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,

@@ -16,7 +16,8 @@ enum class AdmissionEvent : std::uint8_t {
   refused,
   suspended,
   resumed,
-  released
+  released,
+  voided  ///< A `commit_timeout` and another answer crossed, and this one arrived second.
 };
 
 /// `request` is recorded for every transmission, `released` when the user first sends its release,

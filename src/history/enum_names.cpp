@@ -16,6 +16,8 @@ std::string_view get_name(AdmissionEvent event) {
       return "resumed";
     case AdmissionEvent::released:
       return "released";
+    case AdmissionEvent::voided:
+      return "voided";
   }
   return "unknown";
 }

@@ -49,6 +49,14 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
          (user.report_version == 0 || std::ranges::none_of(user.links, has_floor));
 }
 
+/// The ledger's position of a moving user is out of date. A minimum that has never been served can
+/// have been refused with `commit_timeout`.
+bool awaits_first_report(const UserState& user) {
+  const auto is_tentative = [](const PlannedLink& link) { return link.lease.tentative; };
+  return user.report_version == 0 &&
+         (user.moving || (user.has_minimum() && std::ranges::all_of(user.links, is_tentative)));
+}
+
 }  // namespace
 
 /// Each stage follows a pointer that the previous one has loaded.
@@ -93,8 +101,8 @@ void Planner::remove_unused_links(UserState& user) {
   replace_links(user, links);
 }
 
-/// The ledger's position of a moving user is out of date, so its leases stay until it reports. One
-/// that cannot report, as in a tunnel, must not keep a node from draining or hold an unused floor.
+/// The user's leases stay until it reports. One that cannot report, as in a tunnel, must not keep a
+/// node from draining or hold an unused floor.
 int Planner::plan_unreported_user(UserState& user) {
   remove_unused_links(user);
   PlannedLinks links;
@@ -109,7 +117,7 @@ int Planner::plan_unreported_user(UserState& user) {
 int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
-  if (user.moving && user.report_version == 0) return plan_unreported_user(user);
+  if (awaits_first_report(user)) return plan_unreported_user(user);
   if (fast_path_.try_change_cap(user, epoch_)) return 0;
   user.tile_table->update_view(coverage_, epoch_);
   if (needs_redundant_units(user, tunables_, epoch_) ||

@@ -1,6 +1,7 @@
 #include "terminal/admission.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace skylease::terminal {
 namespace {
@@ -25,6 +26,8 @@ void record_answer(GroupState& state, const Answer& answer, AdmissionEvent event
 
 void start_sequence(AdmissionState& admission, Phase phase) {
   ++admission.sequence;
+  admission.timeout_mask <<= 1;
+  admission.committed_mask <<= 1;
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.suspended = false;
@@ -41,6 +44,18 @@ void follow_redirect(GroupState& state, Terminal& terminal, RegionId region) {
   terminal.admission.region = region;
   if (terminal.admission.awaits_answer) terminal.admission.next_transmission = state.now;
   terminal.mark_changed(Priority::urgent);
+}
+
+/// No quorum stands behind a `commit_timeout`, so another leader can answer the same request. The
+/// answer that arrives first decides it. Returns false for one of the other kind, which is void.
+bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
+  const std::uint32_t age = admission.sequence - answer.sequence;
+  if (age >= std::numeric_limits<decltype(admission.timeout_mask)>::digits) return true;
+  const bool is_timeout = answer.reason == AdmissionReason::commit_timeout;
+  const unsigned bit = 1U << age;
+  if (((is_timeout ? admission.committed_mask : admission.timeout_mask) & bit) != 0) return false;
+  (is_timeout ? admission.timeout_mask : admission.committed_mask) |= bit;
+  return true;
 }
 
 }  // namespace
@@ -98,21 +113,18 @@ void handle_leader_change(Terminal& terminal) {
 
 void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const Answer& answer) {
   AdmissionState& admission = terminal.admission;
-  const bool is_current = answer.sequence == admission.sequence;
-  // No quorum stands behind this refusal, so it is void once any leader's answer has arrived.
-  if (answer.reason == AdmissionReason::commit_timeout &&
-      !(is_current && admission.phase == Phase::requesting)) {
-    return record_answer(state, answer, AdmissionEvent::refused);
+  const bool is_decision =
+      answer.kind == AnswerKind::admitted || answer.kind == AnswerKind::refused;
+  if (is_decision && !try_accept_answer(admission, answer)) {
+    return record_answer(state, answer, AdmissionEvent::voided);
   }
+  const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
-  if (is_applicable &&
-      (answer.kind == AnswerKind::admitted || answer.kind == AnswerKind::refused)) {
-    admission.reason = answer.reason;
-  }
+  if (is_applicable && is_decision) admission.reason = answer.reason;
   // A notice can overtake the acknowledgement. The leader repeats it once the terminal reports.
   const bool is_notice = answer.kind == AnswerKind::suspended || answer.kind == AnswerKind::resumed;
-  if (is_notice && admission.phase == Phase::requesting) return;
+  if (is_notice && terminal.is_active() && !terminal.is_admitted()) return;
   switch (answer.kind) {
     case AnswerKind::admitted:
       record_answer(state, answer, AdmissionEvent::admitted);

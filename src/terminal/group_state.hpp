@@ -73,6 +73,9 @@ struct AdmissionState {
   Time last_transmission = initial_time;
   ServiceTerms terms;
   std::uint32_t sequence = 0;
+  /// Bit `i`: the first answer to `sequence - i` was a `commit_timeout`, or a committed one.
+  std::uint16_t timeout_mask = 0;
+  std::uint16_t committed_mask = 0;
   RegionId region{};
   Phase phase = Phase::inactive;
   AdmissionReason reason = AdmissionReason::none;  ///< Of the last acknowledgement or refusal.

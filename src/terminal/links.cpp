@@ -127,7 +127,9 @@ void drop_link(GroupState& state, Terminal& terminal, Link& link, LinkEndReason 
 /// Returns why the terminal cannot hold `link`, or `none`.
 LinkEndReason find_end_reason(GroupState& state, const Terminal& terminal, const Link& link) {
   if (!state.has_signal(terminal.user, link.node)) return LinkEndReason::no_signal;
-  if (!terminal.is_active()) return LinkEndReason::released;
+  if (!terminal.is_active() || terminal.admission.phase == Phase::refused) {
+    return LinkEndReason::released;
+  }
   return state.get_node(link.node).end_reason;
 }
 

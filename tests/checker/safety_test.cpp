@@ -125,6 +125,26 @@ TEST_F(SafetyTest, RefusalOrLowerMinimumAfterAnAcknowledgementIsALostAdmission) 
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 2}}));
 }
 
+TEST_F(SafetyTest, OnlyATimeoutOfTheAcknowledgedRequestCanBeVoided) {
+  add_event(0, 5s, voided);
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  admissions.back().reason = AdmissionReason::commit_timeout;
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.back().sequence = 2;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+}
+
+TEST_F(SafetyTest, AcknowledgementCanBeVoidedOnlyAfterATimeout) {
+  add_event(3, 5s, request);
+  add_event(3, 6s, refused);
+  add_event(3, 7s, voided);
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  admissions.end()[-2].reason = AdmissionReason::commit_timeout;
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.back().reason = AdmissionReason::commit_timeout;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+}
+
 TEST_F(SafetyTest, LateDuplicateAndRefusalAfterAReleaseAreNoLostAdmission) {
   add_event(0, 5s, request, 2);
   add_event(0, 6s, admitted, 2);

@@ -53,9 +53,10 @@ bool check_seed(std::uint64_t seed, const std::string& toml, const SearchOptions
   const CheckResult result = check_scenario(toml, options.limit_percent);
   if (report_result(result)) return true;
   if (!options.output_directory.empty()) {
-    const std::string& name = result.failure_classes.front();
+    const int percent = result.highest_failed_percent;
+    const std::string name = check_scenario(toml, percent).failure_classes.front();
     fmt::output_file(fmt::format("{}/{}-{}.toml", options.output_directory, name, seed))
-        .print("{}", minimize_scenario(toml, name, options.limit_percent));
+        .print("{}", minimize_scenario(toml, name, percent));
   }
   return false;
 }

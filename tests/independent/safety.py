@@ -130,6 +130,17 @@ def find_lost_admissions(history):
     ]
 
 
+def find_unjustified_voids(history):
+    """Finds voided answers, except second ones where exactly one of the two is a timeout."""
+    request = ["user", "sequence"]
+    first_answers = select_events(history, "admitted", "refused").drop_duplicates(request)
+    voids = select_events(history, "voided").merge(
+        first_answers[request + ["time_ms", "reason"]], "left", request, suffixes=("", "_first")
+    )
+    is_timeout = voids[["reason", "reason_first"]].isin(["commit_timeout"])
+    return voids[~(voids.time_ms >= voids.time_ms_first) | (is_timeout.sum(axis=1) != 1)]
+
+
 def find_invalid_answers(history):
     """Finds two answers to one sequence number, and answers that do not match their request."""
     request = ["user", "sequence"]
@@ -139,12 +150,13 @@ def find_invalid_answers(history):
         .drop_duplicates(request + ["event", "min_rate_bps", "reason"])
         .merge(requests[request + ["min_rate_bps"]], "left", request, suffixes=("", "_requested"))
     )
-    return answers[
+    invalid_answers = answers[
         answers.duplicated(request)
         | answers.min_rate_bps_requested.isna()
         | ((answers.event == "refused") & answers.reason.isna())
         | ((answers.event == "admitted") & (answers.min_rate_bps != answers.min_rate_bps_requested))
     ]
+    return pd.concat([invalid_answers, find_unjustified_voids(history)])
 
 
 def find_overcommits(history):

@@ -192,6 +192,23 @@ def test_invalid_answer(run, answers):
     run.assert_counters("invalid_answer")
 
 
+@pytest.mark.parametrize(
+    "first_answer, voided_answer, is_broken",
+    [
+        (dict(event="admitted"), dict(reason="commit_timeout"), False),
+        (dict(event="refused", reason="commit_timeout"), dict(), False),
+        (dict(event="admitted"), dict(reason="no_capacity"), True),
+        (dict(event="admitted"), dict(reason="commit_timeout", sequence=2), True),
+        (dict(event="refused", reason="commit_timeout"), dict(reason="commit_timeout"), True),
+    ],
+)
+def test_voided_answer(run, first_answer, voided_answer, is_broken):
+    run.add_event(NEW_USER, 19_000, "request")
+    run.add_event(NEW_USER, 19_500, **first_answer)
+    run.add_event(NEW_USER, 19_600, "voided", **voided_answer)
+    run.assert_counters("invalid_answer", is_broken=is_broken)
+
+
 def test_gap_in_a_minimum(run, excess):
     run.interrupt_minimum(20 + excess)
     run.assert_counters("unserved_minimum", is_broken=excess)

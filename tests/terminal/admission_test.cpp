@@ -65,8 +65,35 @@ TEST_F(Admission, RepeatsFasterNearTheAnswerLimit) {
 TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
   send_answer({.user = user, .sequence = 1});
   send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
-  EXPECT_EQ(context.admissions.back().event, AdmissionEvent::refused);
+  EXPECT_EQ(context.admissions.back().event, AdmissionEvent::voided);
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
+}
+
+TEST_F(Admission, IgnoresTheAcknowledgementAndGrantThatFollowATimeoutRefusal) {
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  send_answer({.user = user, .sequence = 1});
+  send_map(0, 1, {{make_grant()}});
+  EXPECT_EQ(group.get_metrics().at("refused_users"), 1);
+  EXPECT_THAT(group.get_links(user), IsEmpty());
+  run_until(600ms);
+  send_answer({.user = user, .sequence = 1});
+  send_answer({.user = user, .sequence = 2});
+  EXPECT_THAT(get_events(), ElementsAre(request, refused, voided, request, voided, admitted));
+  EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
+}
+
+TEST_F(Admission, RecordsACommittedRefusalThatFollowsTheAcknowledgement) {
+  send_answer({.user = user, .sequence = 1});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::no_capacity, 0, 500});
+  EXPECT_THAT(get_events(), ElementsAre(request, admitted, refused));
+}
+
+TEST_F(Admission, ReleasesAfterATimeoutRefusal) {
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  group.release_admission(user);
+  run_until(200ms);
+  EXPECT_TRUE(requests.back().row.release);
+  EXPECT_EQ(requests.back().row.sequence, 2);
 }
 
 TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
