@@ -57,7 +57,7 @@ SimulationResult simulate_deployment(const Deployment& deployment,
     return make_node(deployment.network, &deployment.world, std::move(node_options), context);
   };
   VirtualCluster cluster({deployment.network, node_factory, scenario.run.seed,
-                          options.output_directory, options.get_processing_time},
+                          options.output_directory, options.get_processing_time, options.get_run_time},
                          -startup_duration, options.thread_count);
   VirtualObserver observer(cluster);
   FaultSchedule schedule(deployment, observer);

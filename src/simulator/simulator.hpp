@@ -19,6 +19,7 @@ struct SimulationOptions {
   /// If set, called at every whole virtual second and at the end, while no node runs.
   std::function<void(const simulator::VirtualCluster&)> inspect_cluster;
   simulator::ProcessingModel get_processing_time;
+  simulator::StallModel get_run_time;
 };
 
 struct SimulationResult {

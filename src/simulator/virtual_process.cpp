@@ -62,7 +62,9 @@ void VirtualProcess::call_node(Function&& function) {
 }
 
 Time VirtualProcess::get_next_event_time() const {
-  return std::max(get_next_due_time(), busy_end_);
+  const Time time = std::max(get_next_due_time(), busy_end_);
+  if (!environment_.get_run_time || time == infinite_time) return time;
+  return environment_.get_run_time(address_, time);
 }
 
 Time VirtualProcess::get_next_due_time() const {
@@ -71,10 +73,10 @@ Time VirtualProcess::get_next_due_time() const {
 }
 
 void VirtualProcess::run_until(Time end) {
-  while (get_next_event_time() < end) {
+  for (Time start = get_next_event_time(); start < end; start = get_next_event_time()) {
     const Time time = get_next_due_time();
     const std::size_t sent_count = outbox_.size();
-    now_ = std::max({now_, time, busy_end_});  // Events are overdue after a pause.
+    now_ = std::max(now_, start);  // Events are overdue after a pause.
     oldest_arrival_ = get_next_arrival();
     if (time == oldest_arrival_) {
       receive_datagram();

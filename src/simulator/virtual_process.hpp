@@ -35,6 +35,9 @@ using NodeFactory = std::function<std::unique_ptr<Node>(NodeOptions options, Nod
 /// Returns for how long one event keeps a node busy, from the number of datagrams that the node
 /// received and sent in it. It is called from several threads.
 using ProcessingModel = std::function<Duration(NodeAddress, Time now, int datagram_count)>;
+/// Returns the first instant from `time` at which a node has a CPU. It is called from several
+/// threads.
+using StallModel = std::function<Time(NodeAddress, Time time)>;
 
 /// What all processes of one simulation share.
 struct Environment {
@@ -44,6 +47,7 @@ struct Environment {
   /// Where record files go. If null, the history stays in memory.
   const OutputDirectory* output_directory = nullptr;
   ProcessingModel get_processing_time;  ///< If empty, computing takes no virtual time.
+  StallModel get_run_time;  ///< If empty, a node never waits for a CPU.
 };
 
 /// One node with its socket, clock and disk, across all of its incarnations. It touches nothing
