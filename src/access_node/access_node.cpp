@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 #include "access_node/announcer.hpp"
+#include "access_node/map_advance.hpp"
 #include "access_node/region_session.hpp"
 #include "core/random.hpp"
 
@@ -22,6 +24,7 @@ constexpr Duration first_plan_lead = 350ms;
 /// A restarted node waits this long for a calibrated gateway before it asks terminals for the time.
 constexpr Duration terminal_time_delay = 500ms;
 constexpr Duration host_request_interval = 10ms;
+constexpr Epoch no_epoch = std::numeric_limits<Epoch>::min();
 
 /// Returns how long before an epoch node `id` sends its maps. Nodes differ, to spread the load.
 Duration get_map_lead(AccessNodeId id) {
@@ -67,15 +70,14 @@ class AccessNode final : public Node, public BeamInspector {
 
   void handle_timer() override {
     if (self_.context.get_time() >= next_beacon_time_) send_beacons();
-    if (next_epoch_ && get_due_epoch() >= *next_epoch_) run_epoch(get_due_epoch());
+    if (next_epoch_ && get_due_epoch() >= *next_epoch_) run_due_epochs();
     for (auto& [region, session] : sessions_) {
       if (session.get_hello_time() <= self_.context.get_time()) session.send_hello();
     }
   }
 
   Time get_next_timer() const override {
-    Time next = next_epoch_ ? clock_.to_local_time(get_epoch_start(*next_epoch_) - map_lead_)
-                            : infinite_time;
+    Time next = next_epoch_ ? clock_.to_local_time(get_map_time(*next_epoch_)) : infinite_time;
     for (const auto& [region, session] : sessions_) next = std::min(next, session.get_hello_time());
     return std::min(next, next_beacon_time_);
   }
@@ -89,6 +91,7 @@ class AccessNode final : public Node, public BeamInspector {
   Metrics get_metrics() const override {
     const MessageCounters& counters = shared_.counters;
     Metrics metrics{{"serving", shared_.serving},
+                    {"map_advance_seconds", to_seconds(get_advance())},
                     {"links", shared_.placement.get_link_count()},
                     {"accepted_plans_total", counters.accepted_plans},
                     {"stale_term_messages_total", counters.stale_term_messages},
@@ -116,8 +119,19 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
  private:
-  /// Returns the last epoch whose maps are due.
-  Epoch get_due_epoch() const { return get_epoch(clock_.get_time() + map_lead_); }
+  /// The start-up silence of the next incarnation allows for a clock that is `max_error` ahead, so
+  /// an advance can use only the part of that bound that this clock provably does not.
+  Duration get_advance() const {
+    return std::min(map_advance_.get_advance(), EpochClock::max_error - clock_.get_max_lead());
+  }
+  Time get_map_time(Epoch epoch) const {
+    return get_epoch_start(epoch) - map_lead_ - get_advance();
+  }
+  /// Returns the last epoch whose maps are due. Only a step of the clock lowers it, not a shorter
+  /// advance: two different maps for one epoch would grant units twice.
+  Epoch get_due_epoch() const {
+    return std::max(last_epoch_, get_epoch(clock_.get_time() + map_lead_ + get_advance()));
+  }
   /// The silence is longer by as much as this clock can be behind cluster time.
   Time get_silence_end() const {
     return silence_start_ ? *silence_start_ + startup_silence_ + clock_.get_max_lag() : Time::min();
@@ -131,8 +145,19 @@ class AccessNode final : public Node, public BeamInspector {
                                 [](const auto& entry) { return entry.second.is_idle(); });
   }
 
-  void run_epoch(Epoch epoch) {
+  void run_due_epochs() {
+    const Time now = clock_.get_time();
+    map_advance_.begin_epoch(now - get_map_time(*next_epoch_));
     paths_.send_probes(is_starting() || clock_.needs_samples());
+    // An epoch is skipped only once the next one's maps would be due without an advance.
+    next_epoch_ = std::max(*next_epoch_, get_epoch(now + map_lead_));
+    const Epoch due_epoch = std::max(*next_epoch_, get_due_epoch());
+    while (next_epoch_ && *next_epoch_ <= due_epoch) {
+      run_epoch(*next_epoch_, get_epoch_start(*next_epoch_) - now);
+    }
+  }
+
+  void run_epoch(Epoch epoch, Duration lead) {
     update_mode();
     for (auto& [region, session] : sessions_) session.expire_leases();
     shared_.leases.expire_restores(self_.context.get_time());
@@ -144,13 +169,15 @@ class AccessNode final : public Node, public BeamInspector {
         shared_.leases.take_updates(),
         [this](RegionId region, BeamIndex beam) { return shared_.leases.get_level(region, beam); });
     announcer_.set_shortage(shortage);
-    announcer_.announce_epoch(epoch, mode_, changes);
+    announcer_.announce_epoch(epoch, lead, mode_, changes);
     has_announced_ |= mode_ != Announcer::Mode::silent && !announcer_.is_idle();
     for (auto& [region, session] : sessions_) session.handle_epoch();
 
+    last_epoch_ = epoch;
     next_epoch_ = epoch + 1;
     if (has_promised_beacon_ || get_link_count() >= beacon_link_count_) {
-      next_beacon_time_ = clock_.to_local_time(get_epoch_start(epoch + 1) - beacon_lead);
+      next_beacon_time_ = clock_.to_local_time(
+          get_epoch_start(get_epoch(clock_.get_time() + beacon_lead) + 1) - beacon_lead);
     }
     if (has_work()) return;
     next_epoch_.reset();
@@ -176,6 +203,8 @@ class AccessNode final : public Node, public BeamInspector {
     }
     mode_ = mode;
     if (mode != silent) silence_start_.reset();
+    // The steps of a silent node's clock are no delays.
+    if (mode == silent) map_advance_ = MapAdvance(map_lead_);
     shared_.serving = mode >= gateway_overdue;
     shared_.about_to_serve = is_starting() && clock_.is_synchronized() && paths_.is_connected() &&
                              self_.context.get_time() + first_plan_lead >= get_silence_end();
@@ -250,8 +279,9 @@ class AccessNode final : public Node, public BeamInspector {
     clock_.handle_message(envelope, message);
     // After a step, the earlier grants must expire, as must those of an earlier incarnation. The
     // clock's bounds have just proved wrong, so the silence has a further `max_error`.
-    if (has_announced_ && clock_.get_step_count() > step_count) {
-      silence_start_ = self_.context.get_time() + EpochClock::max_error;
+    if (clock_.get_step_count() > step_count) {
+      last_epoch_ = no_epoch;
+      if (has_announced_) silence_start_ = self_.context.get_time() + EpochClock::max_error;
     }
     if (next_epoch_) next_epoch_ = std::min(*next_epoch_, get_due_epoch() + 1);
   }
@@ -275,6 +305,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (message.has_link_feedback()) return handle_feedback(host, message.link_feedback());
     if (!message.has_map_segment() || message.map_segment().segment().sequence() != 0) return false;
     announcer_.handle_segment(host, message.map_segment());
+    map_advance_.add_delivery_delay(message.map_segment().delay_ms() * 1ms);
     return true;
   }
 
@@ -309,6 +340,7 @@ class AccessNode final : public Node, public BeamInspector {
 
   Identity self_;
   Duration map_lead_;
+  MapAdvance map_advance_{map_lead_};
   std::size_t beacon_link_count_;
   Duration startup_silence_;
   std::optional<Time> silence_start_;  ///< Absent once the silence has ended.
@@ -318,6 +350,7 @@ class AccessNode final : public Node, public BeamInspector {
   SharedState shared_;
   std::map<RegionId, RegionSession> sessions_;
   Announcer announcer_;
+  Epoch last_epoch_ = no_epoch;  ///< Of the last maps since the clock stepped.
   /// The epoch of the next maps. Absent while the node sleeps.
   std::optional<Epoch> next_epoch_;
   Announcer::Mode mode_ = Announcer::Mode::silent;

@@ -34,6 +34,7 @@ void Announcer::HostSession::close() {
   map_end_sequences.clear();
   withheld_changes.clear();
   withheld_map_count = 0;
+  sent_sequence = 0;
 }
 
 std::size_t Announcer::HostSession::count_unacknowledged_maps() {
@@ -44,7 +45,8 @@ std::size_t Announcer::HostSession::count_unacknowledged_maps() {
   return map_end_sequences.size();
 }
 
-void Announcer::announce_epoch(Epoch epoch, Mode mode, std::span<const GrantChange> changes) {
+void Announcer::announce_epoch(Epoch epoch, Duration lead, Mode mode,
+                               std::span<const GrantChange> changes) {
   count_links(changes);
   std::vector<GrantChange> all_links;
   for (auto& [host, session] : hosts_) {
@@ -66,7 +68,7 @@ void Announcer::announce_epoch(Epoch epoch, Mode mode, std::span<const GrantChan
     session.epochs_without_links = host_has_links ? 0 : session.epochs_without_links + 1;
     const bool is_conclusive = mode == Mode::serving || mode == Mode::no_gateway;
     if (session.epochs_without_links > linger_epochs && is_conclusive) session.mode = Mode::silent;
-    send_segments(host, session);
+    send_segments(host, session, lead);
   }
   std::erase_if(hosts_, [](const auto& entry) {
     return entry.second.link_counts.empty() && entry.second.mode == Mode::silent &&
@@ -157,13 +159,18 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
   session.map_end_sequences.push_back(enqueue_part());
 }
 
-void Announcer::send_segments(TerminalHostId host, HostSession& session) {
+void Announcer::send_segments(TerminalHostId host, HostSession& session,
+                              std::optional<Duration> lead) {
   const Time now = self_.context.get_time();
   while (std::optional<wire::StreamSegment> segment = session.stream.poll_segment(now)) {
     wire::Message message;
     wire::MapSegment& body = *message.mutable_map_segment();
     body.set_incarnation(self_.incarnation);
     body.set_session(session.session);
+    if (segment->sequence() > session.sent_sequence) {
+      session.sent_sequence = segment->sequence();
+      if (lead) body.set_lead_ms(static_cast<std::int32_t>(*lead / 1ms));
+    }
     *body.mutable_segment() = std::move(*segment);
     self_.context.send_message({to_address(self_.id), to_address(host)},
                                message.SerializeAsString());
@@ -194,7 +201,7 @@ void Announcer::handle_segment(TerminalHostId host, const wire::MapSegment& segm
   if (segment.map_overdue()) {
     session.stream.expire_segments(self_.context.get_time() - min_repeat_age);
   }
-  send_segments(host, session);
+  send_segments(host, session, std::nullopt);
 }
 
 void Announcer::add_metrics(Metrics& metrics) const {

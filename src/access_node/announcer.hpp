@@ -25,8 +25,8 @@ class Announcer {
       : self_(self), placement_(placement), get_term_(std::move(get_term)) {}
 
   /// Takes every result of `Placement::place_epoch`, in any `mode`. Unless `mode` is `silent`,
-  /// `epoch` is greater than in all calls since the last one that was.
-  void announce_epoch(Epoch epoch, Mode mode, std::span<const GrantChange> changes);
+  /// `epoch` is greater than in all calls since the last one that was. It starts after `lead`.
+  void announce_epoch(Epoch epoch, Duration lead, Mode mode, std::span<const GrantChange> changes);
   /// Sets the flag of the following maps.
   void set_shortage(bool shortage) { shortage_ = shortage; }
   /// Sends a beacon to each host that has an open session. `continues` promises the next one to
@@ -51,6 +51,7 @@ class Announcer {
     int epochs_since_reply = 0;
     int epochs_without_links = 0;
     std::uint32_t withheld_map_count = 0;
+    std::uint64_t sent_sequence = 0;  ///< The highest that has been transmitted.
     boost::container::flat_map<RegionId, int> link_counts;
     std::vector<std::uint64_t> map_end_sequences;  ///< Of recent maps, ascending.
     std::vector<GrantChange> withheld_changes;     ///< In ascending order of users.
@@ -61,7 +62,8 @@ class Announcer {
                                               TerminalHostId host) const;
   void continue_session(HostSession& session, Epoch epoch, std::span<const GrantChange> changes);
   void enqueue_map(HostSession& session, Epoch epoch, std::span<const GrantChange> changes);
-  void send_segments(TerminalHostId host, HostSession& session);
+  /// Segments that are sent for the first time carry `lead`.
+  void send_segments(TerminalHostId host, HostSession& session, std::optional<Duration> lead);
 
   Identity self_;
   const Placement& placement_;

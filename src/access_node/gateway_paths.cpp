@@ -142,7 +142,9 @@ void GatewayPaths::fail_over_if_due() {
 }
 
 bool GatewayPaths::has_missed_probe() const {
+  // After a stall, two rounds of probes can be less than a round trip apart.
   return total_silence_.get_count() >= 1 &&
+         self_.context.get_time() - last_reply_time_ >= epoch_duration &&
          mean_round_trip_.value_or(epoch_duration) < epoch_duration * 3 / 4;
 }
 

@@ -82,6 +82,11 @@ Duration EpochClock::get_max_lag() const {
   return std::clamp(consensus_->high - get_offset(context_.get_time()), Duration{}, max_error);
 }
 
+Duration EpochClock::get_max_lead() const {
+  if (!consensus_ || is_provisional_) return max_error;
+  return std::clamp(get_offset(context_.get_time()) - consensus_->low, Duration{}, max_error);
+}
+
 Metrics EpochClock::get_metrics() const {
   return {{"clock_synchronized", is_synchronized()},
           {"clock_offset_seconds", to_seconds(get_offset(context_.get_time()))}};

@@ -35,6 +35,8 @@ class EpochClock {
   /// Returns how far a synchronized clock can be behind cluster time. It is below `max_error` only
   /// after round trips to calibrated peers.
   Duration get_max_lag() const;
+  /// Likewise, how far it can be ahead.
+  Duration get_max_lead() const;
   bool is_calibrating() const { return context_.get_time() < calibration_end_; }
   /// True while the clock is not synchronized, is calibrating, or any peer contradicts it.
   bool needs_samples() const { return !is_synchronized() || is_calibrating() || contradicted_; }

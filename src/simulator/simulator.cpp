@@ -56,9 +56,10 @@ SimulationResult simulate_deployment(const Deployment& deployment,
     node_options.policy = options.policy;
     return make_node(deployment.network, &deployment.world, std::move(node_options), context);
   };
-  VirtualCluster cluster({deployment.network, node_factory, scenario.run.seed,
-                          options.output_directory, options.get_processing_time, options.get_run_time},
-                         -startup_duration, options.thread_count);
+  VirtualCluster cluster(
+      {deployment.network, node_factory, scenario.run.seed, options.output_directory,
+       options.get_processing_time, options.get_run_time},
+      -startup_duration, options.thread_count);
   VirtualObserver observer(cluster);
   FaultSchedule schedule(deployment, observer);
   for (const NodeAddress address : deployment.nodes) {

@@ -47,7 +47,7 @@ struct Environment {
   /// Where record files go. If null, the history stays in memory.
   const OutputDirectory* output_directory = nullptr;
   ProcessingModel get_processing_time;  ///< If empty, computing takes no virtual time.
-  StallModel get_run_time;  ///< If empty, a node never waits for a CPU.
+  StallModel get_run_time;              ///< If empty, a node never waits for a CPU.
 };
 
 /// One node with its socket, clock and disk, across all of its incarnations. It touches nothing

@@ -5,8 +5,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
-#include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/node.hpp"
@@ -93,6 +93,13 @@ struct LostNode {
 
 enum class Priority : std::uint8_t { none, routine, urgent };
 
+/// A recovery that waits in the `RecoveryQueue`.
+enum class Deferral : std::uint8_t {
+  none,
+  tentative,  ///< For a kept link. It lapses if the node proves to have served throughout.
+  definite
+};
+
 struct ReportState {
   Vec3 position;  ///< In the last transmission.
   Time last_transmission = initial_time;
@@ -134,6 +141,7 @@ struct Terminal {
   AdmissionState admission;
   /// It lost a link and has not had a working grant since the epoch `recovery_epoch` began.
   std::optional<Epoch> recovery_epoch;
+  Time recovery_time = initial_time;  ///< When its last recovery started.
   bool reports_recovery = false;  ///< It asks the leader, not only access nodes, for that grant.
   bool had_recovery_grant = false;
   bool minimum_served = false;
@@ -182,6 +190,10 @@ struct NodeState {
   bool shortage = false;
   bool has_caused_recoveries = false;     ///< Since its last usable map.
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
+  /// When the host noticed the last silence through which it kept the node's links.
+  Time silence_time = initial_time;
+  Time last_map_time = initial_time;  ///< When the last usable map arrived.
+  Time lateness_end = initial_time;
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;
   /// Recently removed links, oldest first. They can have dropped before the node noticed a cut.
@@ -225,13 +237,11 @@ struct GroupState {
   std::vector<Duration> leader_backlogs = std::vector<Duration>(network.regions.size());
   Epoch restart_epoch = initial_epoch;  ///< When this host took over from an earlier incarnation.
   Duration stall_duration{};  ///< The total time for which the host has been behind its timer.
-  Time congestion_start = initial_time;  ///< In running time.
   Time congestion_end = initial_time;
   Time lateness_end = initial_time;
   Duration input_delay{};
-  /// The users whose recovery has not begun, oldest first, and a flag for each terminal.
-  std::deque<UserId> deferred_recoveries;
-  std::vector<bool> is_recovery_deferred = std::vector<bool>(terminals.size());
+  std::vector<Deferral> deferrals = std::vector<Deferral>(terminals.size());
+  std::size_t deferral_count = 0;  ///< Of the elements of `deferrals` other than `none`.
 
   /// All datagrams that arrived before this time have been handled.
   Time get_input_time() const { return now - input_delay; }
@@ -240,21 +250,29 @@ struct GroupState {
   Time get_next_slice(Duration pause) const {
     return context.get_time() + (has_input_backlog() ? backlog_slice_pause : pause);
   }
-  void defer_recovery(UserId user, Priority priority) {
-    if (is_recovery_deferred[get_index(user)]) return;
-    deferred_recoveries.insert(
-        priority == Priority::urgent ? deferred_recoveries.begin() : deferred_recoveries.end(),
-        user);
-    is_recovery_deferred[get_index(user)] = true;
+  Deferral get_deferral(UserId user) const { return deferrals[get_index(user)]; }
+  void defer_recovery(UserId user, Deferral deferral) {
+    Deferral& current = deferrals[get_index(user)];
+    deferral_count += current == Deferral::none;
+    current = std::max(current, deferral);
+  }
+  void clear_deferral(UserId user) {
+    deferral_count -= std::exchange(deferrals[get_index(user)], Deferral::none) != Deferral::none;
+  }
+  /// The terminal has started no recovery since the last silence through which it kept `link`.
+  bool is_unrecovered(const Terminal& terminal, const Link& link) {
+    return link.held &&
+           get_node(link.node).silence_time > std::max(terminal.recovery_time, link.start);
   }
 
   /// The host was far behind, or many access nodes were silent together. The cause is probably a
   /// shared lack of CPU time, which a reaction of every terminal would prolong.
   bool is_congested() const { return now < congestion_end; }
-  void note_congestion() {
-    if (!is_congested()) congestion_start = get_running_time();
-    congestion_end = now + congestion_duration;
-  }
+  void note_congestion() { congestion_end = now + congestion_duration; }
+  /// The node keeps returning from short silences.
+  bool is_late(const NodeState& node) const { return now < node.lateness_end; }
+  /// A missing map of the node is more probably late than the sign of a failure.
+  bool expects_lateness(const NodeState& node) const { return is_congested() || is_late(node); }
   /// A map or the host's timer was late, so there is no CPU time for deferred work.
   bool has_recent_lateness() const { return now < lateness_end; }
   /// After any lateness, the host leaves the CPUs to the access nodes while they send their maps.

@@ -84,14 +84,22 @@ void add_lost_node(GroupState& state, Terminal& terminal, AccessNodeId node) {
 
 /// Returns false if the recovery is deferred. Only an idle user's is, and only behind a congestion.
 bool request_recovery(GroupState& state, Terminal& terminal) {
-  const bool is_deferred = terminal.get_required_rate_bps() == 0 &&
-                           (state.is_congested() || !state.deferred_recoveries.empty());
+  const bool is_deferred =
+      terminal.get_required_rate_bps() == 0 &&
+      (state.is_congested() || state.get_deferral(terminal.user) != Deferral::none);
   if (is_deferred) {
-    state.defer_recovery(terminal.user, Priority::routine);
+    state.defer_recovery(terminal.user, Deferral::definite);
   } else {
     start_recovery(state, terminal);
   }
   return !is_deferred;
+}
+
+/// True if an idle terminal has had its grant during the present silence of `node`.
+bool is_recovered_idle_user(const Terminal& terminal, const NodeState& node) {
+  return terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0 &&
+         node.silence_time > node.last_map_time && terminal.recovery_time >= node.silence_time &&
+         terminal.had_recovery_grant;
 }
 
 /// Ends a held link, whose units are usable until `end_epoch`.
@@ -107,6 +115,7 @@ void end_link(GroupState& state, Terminal& terminal, Link& link, LinkEndReason r
   end = std::max({end, link.start, link.min_end});
   state.context.get_history().add_record(
       LinkRecord{link.start, end, terminal.user, link.node, reason});
+  if (state.is_unrecovered(terminal, link)) state.defer_recovery(terminal.user, Deferral::definite);
   link.held = false;
   terminal.last_link_end = std::max(terminal.last_link_end, end);
   const bool is_lost = reason == LinkEndReason::no_signal || reason == LinkEndReason::map_timeout ||
@@ -114,7 +123,11 @@ void end_link(GroupState& state, Terminal& terminal, Link& link, LinkEndReason r
   if (!is_lost) return;
   add_lost_node(state, terminal, link.node);
   if (reason == LinkEndReason::no_signal) start_recovery(state, terminal);
-  if (request_recovery(state, terminal)) terminal.mark_changed(Priority::urgent);
+  if (is_recovered_idle_user(terminal, state.get_node(link.node))) {
+    terminal.mark_changed(Priority::routine);
+  } else if (request_recovery(state, terminal)) {
+    terminal.mark_changed(Priority::urgent);
+  }
   ++state.counters.lost_link_count;
 }
 
@@ -286,6 +299,8 @@ void drop_unusable_links(GroupState& state, Terminal& terminal) {
 void start_recovery(GroupState& state, Terminal& terminal) {
   terminal.recovery_epoch = state.get_current_epoch() + 1;
   terminal.had_recovery_grant = false;
+  terminal.recovery_time = state.now;
+  state.clear_deferral(terminal.user);
   if (state.tunables.restore_leases && std::ranges::any_of(terminal.links, &Link::held)) return;
   terminal.reports_recovery = true;
   terminal.mark_changed(Priority::routine);
@@ -355,11 +370,11 @@ void review_active_users(GroupState& state, const NodeState& node) {
   for (const UserId user : node.users_with_units) {
     const Terminal& terminal = state.get_terminal(user);
     if (terminal.admission.terms.min_rate_bps > 0 ||
-        (state.is_congested() && terminal.last_review >= node.alert_time)) {
+        (state.expects_lateness(node) && terminal.last_review >= node.alert_time)) {
       state.request_review(user, Priority::urgent);
     }
   }
-  if (state.is_congested()) return;
+  if (state.expects_lateness(node)) return;
   for (const UserId user : node.users) {
     const Terminal& terminal = state.get_terminal(user);
     if (terminal.demand_bps > 0 || node.users_with_units.contains(user) ||

@@ -47,7 +47,7 @@ void register_waiting_links(GroupState& state, Terminal& terminal);
 void record_open_links(GroupState& state, Terminal& terminal);
 
 /// Requests an urgent review of the users of `node` that have units on it or recent demand.
-/// A congested host reviews only minimums, and the terminals that have reacted to an alert.
+/// If lateness is expected, only minimums and the terminals that have reacted to an alert.
 void review_active_users(GroupState& state, const NodeState& node);
 
 }  // namespace skylease::terminal

@@ -24,7 +24,12 @@ constexpr int arrival_smoothing_divisor = 8;
 constexpr Duration map_timeout = 2 * epoch_duration + 40ms;
 /// The host is congested if this many nodes with a quarter of its links are silent together.
 constexpr int widespread_node_count = 4;
-constexpr Duration congested_map_timeout = 1200ms;
+constexpr Duration extended_map_timeout = 1200ms;
+constexpr Duration node_lateness_duration = 3s;
+/// A node that skips more epochs has not merely waited for a CPU.
+constexpr Epoch max_stall_epochs = 2;
+/// A node announces `gateway_overdue` after this many epochs without a gateway.
+constexpr Epoch gateway_overdue_epochs = 2;
 /// While a map is missing, the host asks for its retransmission this often.
 constexpr Duration repeat_interval = 50ms;
 /// The links of a node that is silent for this long are forgotten.
@@ -33,6 +38,8 @@ constexpr std::size_t max_lapse_count = 256;
 /// After an interruption, the reviews of the node's terminals are paced.
 constexpr Duration recovery_interval = 40us;
 constexpr Duration max_recovery_delay = 500ms;
+
+bool is_overdue(const NodeState& node) { return node.is_serving() && node.map_overdue; }
 
 Term find_term(const wire::GrantMap& map, RegionId region) {
   const auto entry = std::ranges::find(map.terms(), to_index(region), &wire::RegionTerm::region);
@@ -79,6 +86,10 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   }
   const bool is_duplicate = segment.segment().sequence() <= session.stream.get_delivered_sequence();
   session.received_epoch = std::max(session.received_epoch, part->map.epoch());
+  if (segment.has_lead_ms()) {
+    const Time sent = get_epoch_start(part->map.epoch()) - segment.lead_ms() * 1ms;
+    session.max_delay = std::max(session.max_delay, state_.now - sent);
+  }
   for (const std::string& payload : session.stream.receive_segment(segment.segment())) {
     if (!part) part = parse_part(payload);  // Only the first payload is that of `segment`.
     apply_part(session, *std::exchange(part, std::nullopt));
@@ -115,45 +126,72 @@ bool MapReceiver::is_expired(Epoch epoch) const {
   return epoch < get_epoch(state_.get_input_time()) - max_lag_epochs;
 }
 
-template <typename Predicate>
-bool MapReceiver::is_widespread(Predicate is_affected) const {
-  int affected_node_count = 0;
-  std::size_t affected_link_count = 0;
-  std::size_t link_count = 0;
+MapReceiver::OverdueNodes MapReceiver::count_overdue_nodes() const {
+  OverdueNodes overdue;
   for (const auto& [node_id, session] : sessions_) {
     const NodeState& node = state_.get_node(node_id);
-    link_count += node.users.size();
-    if (node.users.empty() || !is_affected(node)) continue;
-    ++affected_node_count;
-    affected_link_count += node.users.size();
+    overdue.host_link_count += node.users.size();
+    if (node.users.empty() || !is_overdue(node)) continue;
+    ++overdue.node_count;
+    overdue.link_count += node.users.size();
   }
-  return affected_node_count >= widespread_node_count && 4 * affected_link_count >= link_count;
+  return overdue;
+}
+
+/// Nodes that fall silent together, or often, will probably return. Replacing all of their links
+/// would then have been wasted work.
+bool MapReceiver::keeps_links(const NodeState& node) const {
+  return state_.expects_lateness(node) || count_overdue_nodes().node_count >= widespread_node_count;
 }
 
 void MapReceiver::handle_timeout(Session& session) {
   NodeState& node = state_.get_node(session.node);
   if (!node.is_serving()) {
     close_session(node);
-  } else if (!session.timeout_extended && state_.is_congested()) {
-    session.timeout_extended = true;
-    handle_silence(node, LinkEndReason::map_timeout);
-  } else {
+  } else if (session.timeout_extended) {
     interrupt_service(node, LinkEndReason::map_timeout);
+  } else {
+    handle_silence(session);
   }
 }
 
-/// Interrupts the node's service, unless the host is congested. Then the links survive.
-void MapReceiver::handle_silence(NodeState& node, LinkEndReason reason) {
-  if (!state_.is_congested()) return interrupt_service(node, reason);
-  if (!node.is_serving()) return;
+void MapReceiver::handle_silence(Session& session) {
+  NodeState& node = state_.get_node(session.node);
+  if (!node.is_serving() || session.timeout_extended) return;
+  if (!keeps_links(node)) return interrupt_service(node, LinkEndReason::map_timeout);
+  session.timeout_extended = true;
+  session.previous_silence_time = node.silence_time;
   node.has_caused_recoveries = true;
-  for (const UserId user : node.users_with_units) state_.defer_recovery(user, Priority::urgent);
-  // A silence that began during the congestion is mostly an effect of the recoveries, which would
-  // then never end. If the node has failed, its idle users recover at the extended timeout.
-  const bool follows_congestion = state_.get_running_time() > state_.congestion_start + map_timeout;
-  if (follows_congestion && !late_recoveries_.take_tokens(state_.now, std::ssize(node.users)))
-    return;
-  for (const UserId user : node.users) state_.defer_recovery(user, Priority::routine);
+  recovery_queue_.add_users(node);
+}
+
+void MapReceiver::handle_overdue_gateway(Session& session) {
+  NodeState& node = state_.get_node(session.node);
+  if (!state_.expects_lateness(node)) return start_recoveries(node);
+  session.unserved_epochs = gateway_overdue_epochs;
+  handle_silence(session);
+}
+
+/// Cancels the recoveries that have not begun, if the node's maps were only delayed. Short gaps of
+/// a node that was late already have a budget, because the recoveries themselves can cause them.
+void MapReceiver::end_silence(Session& session) {
+  NodeState& node = state_.get_node(session.node);
+  const Epoch unserved_epochs = std::exchange(session.unserved_epochs, 0);
+  if (!std::exchange(session.timeout_extended, false)) return;
+  if (unserved_epochs == 0 ||
+      (session.expected_lateness && unserved_epochs <= max_stall_epochs &&
+       !stall_recoveries_.take_tokens(state_.now, std::ssize(node.users)))) {
+    node.silence_time = session.previous_silence_time;
+  }
+}
+
+/// A node that is late already says nothing about the host's other nodes.
+void MapReceiver::note_false_alarm(Session& session) {
+  NodeState& node = state_.get_node(session.node);
+  if (!state_.is_late(node) && !false_alarms_.take_tokens(state_.now, 1)) state_.note_congestion();
+  if (state_.is_late(node) || !session.false_alarms.take_tokens(state_.now, 1)) {
+    node.lateness_end = state_.now + node_lateness_duration;
+  }
 }
 
 void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
@@ -200,9 +238,10 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     interrupt_service(node, LinkEndReason::no_gateway);
   }
   // The stream loses no map, so a node that skips an epoch did not run.
-  const bool has_skipped_epoch = map.epoch() > session.last_epoch + 1 + map.withheld_map_count();
-  if (!node.users.empty() && has_skipped_epoch && !session.timeout_extended) {
-    handle_silence(node, LinkEndReason::map_timeout);
+  const Epoch skipped_epochs = map.epoch() - (session.last_epoch + 1 + map.withheld_map_count());
+  if (!node.users.empty() && skipped_epochs > 0) {
+    session.unserved_epochs += skipped_epochs;
+    handle_silence(session);
   }
   // An access node sends no maps while it has no links, so the timeout starts with the first link.
   if (node.users.empty()) session.last_map_time = state_.get_running_time();
@@ -220,13 +259,15 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     observe_term_(to_id<RegionId>(entry.region()), entry.term());
   }
   if (map.no_gateway()) {
+    ++session.unserved_epochs;
+    handle_silence(session);
     if (!node.is_serving()) session.last_map_time = state_.get_running_time();
   } else if (map.complete() && !is_expired(map.epoch())) {
     renew_links(session, header);
     resume_service(session, header);
     set_alerts(session.node, map.gateway_overdue(), map.probe_missed() && !state_.is_congested());
     handle_shortage_flag(state_, session.node, map.shortage());
-    if (map.gateway_overdue()) start_recoveries(node);
+    if (map.gateway_overdue()) handle_overdue_gateway(session);
   }
 }
 
@@ -255,19 +296,23 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   NodeState& node = state_.get_node(session.node);
   if (!node.is_serving()) node.waiting_users = node.users;
   const bool was_silent = std::exchange(node.has_caused_recoveries, false) || node.map_overdue;
-  if (was_silent && !short_silences_.take_tokens(state_.now, 1)) state_.note_congestion();
+  if (was_silent) note_false_alarm(session);
+  end_silence(session);
+  session.expected_lateness = state_.expects_lateness(node);
+  node.last_map_time = state_.now;
   node.end_reason = LinkEndReason::none;
   for (const UserId user : std::exchange(node.waiting_users, {})) {
     adopt_waiting_link(state_, state_.get_terminal(user), header);
   }
-  session.timeout_extended = false;
 
   // An outlier must not delay the detection of the next missing map.
-  const Duration offset = state_.now - get_epoch_start(header.epoch);
+  const Duration actual_offset = state_.now - get_epoch_start(header.epoch);
+  // A map that was sent ahead of the usual time does not make the next one due earlier.
+  const Duration offset = std::max(actual_offset, map_window_start - epoch_duration);
   const Duration average = session.arrival_offset.value_or(offset);
   session.arrival_offset =
       average + std::min(offset - average, 2 * arrival_tolerance) / arrival_smoothing_divisor;
-  session.last_map_time = state_.get_running_time();
+  session.last_map_time = state_.get_running_time() + offset - actual_offset;
 }
 
 void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_missed) {
@@ -280,12 +325,13 @@ void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_
 }
 
 void MapReceiver::review_alerted_nodes() {
-  const auto is_overdue = [](const NodeState& node) {
-    return node.is_serving() && node.map_overdue;
-  };
   const auto get_node = std::bind_front(&GroupState::get_node, &state_);
-  if (std::ranges::any_of(alerted_nodes_, is_overdue, get_node) && is_widespread(is_overdue)) {
-    state_.note_congestion();
+  if (std::ranges::any_of(alerted_nodes_, is_overdue, get_node)) {
+    const OverdueNodes overdue = count_overdue_nodes();
+    if (overdue.node_count >= widespread_node_count &&
+        4 * overdue.link_count >= overdue.host_link_count) {
+      state_.note_congestion();
+    }
   }
   for (const AccessNodeId node_id : std::exchange(alerted_nodes_, {})) {
     if (state_.tunables.restore_leases) review_active_users(state_, get_node(node_id));
@@ -318,6 +364,7 @@ void MapReceiver::send_acknowledgement(Session& session, bool map_overdue) {
   wire::Message message = make_reply(session.incarnation, session.first_epoch);
   *message.mutable_map_segment()->mutable_segment() = session.stream.make_acknowledgement();
   message.mutable_map_segment()->set_map_overdue(map_overdue);
+  message.mutable_map_segment()->set_delay_ms(std::exchange(session.max_delay, 0ms) / 1ms);
   state_.send_message(session.node, message);
 }
 
@@ -355,7 +402,7 @@ Time MapReceiver::get_timeout_deadline(const Session& session) const {
   if (node.users.empty()) return infinite_time;
   const Time start = session.last_map_time + state_.stall_duration;
   if (!node.is_serving()) return start + session_timeout_epochs * epoch_duration;
-  if (session.timeout_extended) return start + congested_map_timeout;
+  if (session.timeout_extended) return start + extended_map_timeout;
   // If the second map arrived, the node runs, and the third triggers another retransmission.
   const bool has_second_map = session.received_epoch > node.renewed_epoch + 1;
   return start + map_timeout + (has_second_map ? epoch_duration : 0ms);
@@ -395,8 +442,7 @@ void MapReceiver::handle_timer() {
   }
   if (state_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
   review_alerted_nodes();
-  if (state_.deferred_recoveries.empty()) return;
-  recovery_queue_.start_recoveries(is_widespread(std::not_fn(&NodeState::is_announcing)));
+  recovery_queue_.start_recoveries();
 }
 
 }  // namespace skylease::terminal

@@ -40,12 +40,18 @@ class MapReceiver {
     Epoch last_epoch = initial_epoch;
     Epoch received_epoch = initial_epoch;  ///< The highest of any part, applied or buffered.
     ReliableStream stream{radio_stream_timeouts};
-    Time last_map_time{};  ///< In running time.
-    bool timeout_extended = false;
+    Time last_map_time{};            ///< In running time.
+    bool timeout_extended = false;   ///< The node is silent, and its links are kept.
+    bool expected_lateness = false;  ///< At the last usable map.
+    Epoch unserved_epochs = 0;       ///< Since that map, as far as later maps prove it.
+    Time previous_silence_time = initial_time;
+    /// A node that returns from a silence more often than this is late.
+    TokenBucket false_alarms{2, 2s};
     Time last_repeat_request = initial_time;
     Time acknowledgement_time = infinite_time;  ///< In input time.
     /// The moving average of a complete map's arrival time minus the start of its epoch.
     std::optional<Duration> arrival_offset;
+    Duration max_delay{};  ///< Of the first transmissions since the last acknowledgement.
   };
 
   struct MapPart {
@@ -53,13 +59,22 @@ class MapReceiver {
     std::vector<Grant> grants;
   };
 
+  struct OverdueNodes {
+    int node_count = 0;
+    std::size_t link_count = 0;
+    std::size_t host_link_count = 0;  ///< Including the links to punctual nodes.
+  };
+
   std::optional<MapPart> parse_part(const std::string& payload) const;
   bool select_session(Session& session, const wire::MapSegment& segment);
   bool is_expired(Epoch epoch) const;
-  template <typename Predicate>
-  bool is_widespread(Predicate is_affected) const;
+  OverdueNodes count_overdue_nodes() const;
+  bool keeps_links(const NodeState& node) const;
   void start_recoveries(NodeState& node);
-  void handle_silence(NodeState& node, LinkEndReason reason);
+  void handle_silence(Session& session);
+  void handle_overdue_gateway(Session& session);
+  void end_silence(Session& session);
+  void note_false_alarm(Session& session);
   void handle_timeout(Session& session);
   void interrupt_service(NodeState& node, LinkEndReason reason);
   void close_session(NodeState& node);
@@ -92,9 +107,9 @@ class MapReceiver {
   /// More missing maps than this are late, not lost, and repeating them would delay them further.
   TokenBucket repeat_requests_{100, 5ms};
   /// Nodes that return from a silence more often than this were late, and have not failed.
-  TokenBucket short_silences_{8, 250ms};
-  /// Recoveries of users whose links were kept, after the onset of a congestion.
-  TokenBucket late_recoveries_{4000, 2ms};
+  TokenBucket false_alarms_{8, 250ms};
+  /// Recoveries after short gaps of nodes that were late already.
+  TokenBucket stall_recoveries_{4000, 2ms};
   Time detection_start_ = initial_time;
 };
 

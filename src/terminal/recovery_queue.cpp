@@ -7,36 +7,43 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr std::size_t spread_epoch_count = 8;
-constexpr std::size_t min_epoch_quota = 512;
-/// The 50,000 users of a host take 11 epochs.
-constexpr std::size_t max_epoch_quota = 4800;
-/// A recovery on a busy network takes up to this long.
-constexpr std::size_t recovery_epoch_count = 3;
-/// A user that no access node can serve must not keep its slot.
-constexpr Duration slot_timeout = 2s;
-/// By this time into an epoch its grants have been reviewed, and a restore precedes the next maps.
-constexpr Duration epoch_offset = 20ms;
+/// Of the 2 s for a recovery, detection takes up to 0.6 s and a plan up to 0.5 s.
+constexpr Duration sweep_duration = 800ms;
+/// Best-effort users leave this many loss reports to minimums.
+constexpr int minimum_token_count = 512;
 
 }  // namespace
 
-void RecoveryQueue::begin_epoch(bool is_network_late) {
-  next_epoch_time_ = get_next_multiple(state_.now - epoch_offset, epoch_duration) + epoch_offset;
-  peak_length_ = std::max(peak_length_, state_.deferred_recoveries.size());
-  quota_ = std::min(quota_ + std::max(min_epoch_quota, peak_length_ / spread_epoch_count),
-                    max_epoch_quota);
-  if (!is_network_late) slots_.clear();
-  std::erase_if(slots_, [&](const Slot& slot) {
-    const Terminal& terminal = state_.get_terminal(slot.user);
-    return !terminal.recovery_epoch || terminal.had_recovery_grant || state_.now >= slot.expiry;
-  });
+void RecoveryQueue::add_users(NodeState& node) {
+  node.silence_time = state_.now;
+  for (const UserId user : node.users) state_.defer_recovery(user, Deferral::tentative);
+  for (const UserId user : node.users_with_units) try_recovery(state_.get_terminal(user));
 }
 
-void RecoveryQueue::recover_terminal(Terminal& terminal) {
-  start_recovery(state_, terminal);
-  if (!has_restorable_link(state_, terminal) && loss_reports_.take_tokens(state_.now, 1)) {
+/// A leader can help only through a node that runs, so few terminals ask if they know of none.
+bool RecoveryQueue::should_ask_leader(const Terminal& terminal) {
+  const int reserved_count = terminal.admission.terms.min_rate_bps > 0 ? 0 : minimum_token_count;
+  return loss_reports_.take_tokens(state_.now, 1, reserved_count) ||
+         std::ranges::any_of(state_.radio.find_candidate_nodes(terminal.user),
+                             [&](AccessNodeId node) {
+                               return state_.get_node(node).is_announcing() &&
+                                      state_.has_signal(terminal.user, node);
+                             });
+}
+
+void RecoveryQueue::try_recovery(Terminal& terminal) {
+  const auto is_unrecovered = [&](const Link& link) {
+    return state_.is_unrecovered(terminal, link);
+  };
+  if (!terminal.is_active() || (state_.get_deferral(terminal.user) == Deferral::tentative &&
+                                std::ranges::none_of(terminal.links, is_unrecovered))) {
+    return state_.clear_deferral(terminal.user);
+  }
+  if (!has_restorable_link(state_, terminal)) {
+    if (!should_ask_leader(terminal)) return;
     report_silent_links(state_, terminal);
   }
+  start_recovery(state_, terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {
     return !state_.get_node(lost.node).is_announcing() ||
@@ -48,23 +55,18 @@ void RecoveryQueue::recover_terminal(Terminal& terminal) {
   state_.request_review(terminal.user, Priority::urgent);
 }
 
-void RecoveryQueue::start_recoveries(bool has_widespread_silence) {
-  const std::size_t slot_count =
-      max_epoch_quota * (has_widespread_silence ? 1 : recovery_epoch_count);
-  if (state_.now >= next_epoch_time_)
-    begin_epoch(has_widespread_silence || state_.has_recent_lateness());
-  auto& users = state_.deferred_recoveries;
-  for (; !users.empty() && quota_ > 0 && slots_.size() < slot_count; users.pop_front()) {
-    Terminal& terminal = state_.get_terminal(users.front());
-    state_.is_recovery_deferred[state_.get_index(terminal.user)] = false;
-    if (!terminal.is_active()) continue;
-    recover_terminal(terminal);
-    slots_.push_back({terminal.user, state_.now + slot_timeout});
-    --quota_;
+void RecoveryQueue::start_recoveries() {
+  const std::int64_t terminal_count = std::ssize(state_.terminals);
+  const Duration elapsed = state_.now - std::min(last_sweep_time_, state_.now);
+  const std::int64_t due_count = elapsed * terminal_count / sweep_duration;
+  for (std::int64_t count = 0; count < terminal_count && state_.deferral_count > 0; ++count) {
+    if (state_.deferrals[cursor_] != Deferral::none) {
+      if (count >= due_count && !early_recoveries_.take_tokens(state_.now, 1)) break;
+      try_recovery(state_.terminals[cursor_]);
+    }
+    if (++cursor_ == state_.terminals.size()) cursor_ = 0;
   }
-  if (!users.empty()) return;
-  peak_length_ = 0;
-  quota_ = std::min(quota_, min_epoch_quota);
+  last_sweep_time_ = state_.deferral_count > 0 ? state_.now : infinite_time;
 }
 
 }  // namespace skylease::terminal

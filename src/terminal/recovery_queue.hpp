@@ -1,37 +1,34 @@
-// Starts the deferred recoveries of a congested host, so that they cannot prolong the congestion.
+// Starts deferred recoveries, as slowly as their deadline allows.
 #pragma once
-
-#include <vector>
 
 #include "core/token_bucket.hpp"
 #include "terminal/group_state.hpp"
 
 namespace skylease::terminal {
 
-/// Spreads the recoveries over the time that their deadline allows. While anything is late, each
-/// also holds one of a limited number of slots until it has had a grant.
+/// A cursor passes all terminals within a fixed time, however many recoveries are deferred. That
+/// bounds both the wait of each recovery and their rate. Consecutive terminals share tiles and
+/// access nodes, so this order also saves signal computations and datagrams.
 class RecoveryQueue {
  public:
   explicit RecoveryQueue(GroupState& state) : state_(state) {}
 
-  void start_recoveries(bool has_widespread_silence);
+  /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
+  /// wait for the cursor.
+  void add_users(NodeState& node);
+  void start_recoveries();
 
  private:
-  struct Slot {
-    UserId user{};
-    Time expiry{};
-  };
-
-  void begin_epoch(bool is_network_late);
-  void recover_terminal(Terminal& terminal);
+  bool should_ask_leader(const Terminal& terminal);
+  void try_recovery(Terminal& terminal);
 
   GroupState& state_;
-  std::vector<Slot> slots_;
-  Time next_epoch_time_ = initial_time;
-  std::size_t peak_length_ = 0;  ///< Since the queue was last empty.
-  std::size_t quota_ = 0;
+  std::size_t cursor_ = 0;
+  Time last_sweep_time_ = infinite_time;  ///< Infinite while no recovery is deferred.
+  /// Lets the cursor run ahead of its schedule, so that a few recoveries start at once.
+  TokenBucket early_recoveries_{512, 200us};
   /// Each report moves a user, needlessly if its access nodes were only late.
-  TokenBucket loss_reports_{512, 2ms};
+  TokenBucket loss_reports_{1024, 2ms};
 };
 
 }  // namespace skylease::terminal

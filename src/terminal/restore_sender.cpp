@@ -115,7 +115,7 @@ std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& termi
   const std::uint32_t attempt_count = terminal.restore ? terminal.restore->attempt_count : 0;
   const bool changes_link = attempt_count > 0 && attempt_count % attempts_per_link == 0;
   std::optional<ActiveRestore> best;
-  std::tuple<bool, bool, bool, Cqi> best_rank;
+  std::tuple<bool, bool, bool, bool, Cqi> best_rank;
   for (const Link& link : terminal.links) {
     const NodeState& node = state_.get_node(link.node);
     if (!link.held || !node.is_announcing() || node.probe_missed || node.beacon_missed) continue;
@@ -125,7 +125,7 @@ std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& termi
     // The access node grants a floor only where the leader has planned or reserved one, and a
     // standby with CQI 0 has no reservation.
     const std::tuple rank(is_current != changes_link, link.has_units(), link.grant.cqi > 0,
-                          request->cqi);
+                          !state_.is_late(node), request->cqi);
     if (best && rank <= best_rank) continue;
     best_rank = rank;
     best = {.request = *request,

@@ -117,6 +117,34 @@ TEST_F(AnnouncerTest, SkipsTheEpochsOfAPause) {
   EXPECT_EQ(get_metric("no_gateway_maps_total"), 0);
 }
 
+TEST_F(AnnouncerTest, AnnouncesEarlierOnlyWhileStallsRecur) {
+  const auto get_last_lead = [&] {
+    return get_epoch_start(hosts[0].maps.back().epoch()) - Time{hosts[0].maps.back().sent_us()};
+  };
+  open_session(leader);
+  send_plan(leader, {make_lease(0, 0, 10)});
+  run_for(1s);
+  true_time += 150ms;
+  run_for(850ms);
+  EXPECT_LE(get_last_lead(), 45ms);
+  true_time += 150ms;
+  run_for(850ms);
+  EXPECT_GT(get_last_lead(), 100ms);
+  run_for(6s);
+  EXPECT_LE(get_last_lead(), 45ms);
+}
+
+// The fixture also requires ascending epochs.
+TEST_F(AnnouncerTest, AnnouncesEachEpochOnceWhileItsAdvanceChanges) {
+  open_session(leader);
+  for (int step = 0; step < 3000; ++step) {
+    send_plan(leader, {make_lease(step % 7, 0, 1 + step)});
+    if (step % 100 < 5) true_time += 120ms;
+    run_for(100ms);
+  }
+  EXPECT_GT(hosts[0].maps.size(), 3000);
+}
+
 // The fixture audits every renewal that a host applies.
 TEST_F(AnnouncerTest, NoUnitHasTwoUsersUnderRandomPlansLossesAndRestarts) {
   radio_loss = 0.3;

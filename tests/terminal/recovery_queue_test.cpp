@@ -40,7 +40,7 @@ class RecoveryQueueTest : public GroupFixture {
 
 TEST_F(RecoveryQueueTest, StartsFewRecoveriesWhileMapsAreMissing) {
   run_until(1s);
-  EXPECT_THAT(count_recovering_users(), testing::AllOf(testing::Gt(4000), testing::Lt(5000)));
+  EXPECT_THAT(count_recovering_users(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
 }
 
 TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {
@@ -49,7 +49,7 @@ TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {
   EXPECT_THAT(context.links, testing::IsEmpty());
 }
 
-TEST_F(RecoveryQueueTest, OnlyALongSilenceRecoversAllIdleUsersDuringACongestion) {
+TEST_F(RecoveryQueueTest, RecoversAllUsersOfAFailedNodeBeforeTheExtendedTimeout) {
   // The remaining users get links on node 0, which fails while the host is still congested.
   renew_links(all_nodes, 7, 7);
   MapContent map;
@@ -58,8 +58,6 @@ TEST_F(RecoveryQueueTest, OnlyALongSilenceRecoversAllIdleUsersDuringACongestion)
   }
   send_map(0, 8, map);
   renew_links({1, 2, 3}, 8, 19);
-  EXPECT_EQ(count_recovering_users(), idle_user_count);
-  renew_links({1, 2, 3}, 20, 28);
   EXPECT_EQ(count_recovering_users(), network.user_count);
 }
 

@@ -1,0 +1,36 @@
+#include "access_node/map_advance.hpp"
+
+#include <algorithm>
+#include <functional>
+
+namespace skylease::access_node {
+namespace {
+
+/// The next delay can exceed the recent ones, so the advance is a multiple of their lateness.
+constexpr int safety_factor = 2;
+/// A faster decrease would leave a gap between two maps that looks like a failure.
+constexpr Duration max_decrease_per_epoch = 5ms;
+
+}  // namespace
+
+Duration MapAdvance::get_second_highest(const DelayWindow& delays) {
+  std::array<Duration, 2> highest{};
+  std::ranges::partial_sort_copy(delays, highest, std::greater{});
+  return highest.back();
+}
+
+void MapAdvance::add_delivery_delay(Duration delay) {
+  delivery_delays_[index_] = std::max(delivery_delays_[index_], delay);
+}
+
+void MapAdvance::begin_epoch(Duration timer_delay) {
+  timer_delays_[index_] = timer_delay;
+  const Duration lateness =
+      get_second_highest(timer_delays_) + get_second_highest(delivery_delays_) - usual_lead_;
+  advance_ = std::clamp<Duration>(
+      std::max(safety_factor * lateness, advance_ - max_decrease_per_epoch), 0ms, max_advance);
+  index_ = (index_ + 1) % timer_delays_.size();
+  delivery_delays_[index_] = 0ms;
+}
+
+}  // namespace skylease::access_node
