@@ -62,7 +62,7 @@ std::size_t find_population(const World& world, std::string_view name) {
 
 /// Returns the requests for minimums in order of arrival. Best effort never displaces one.
 std::vector<Request> list_requests(const World& world, const Network& network) {
-  const forecast::CellLocator cells(network);
+  forecast::CellLocator cells(network);
   std::vector<Request> requests;
   for (std::uint32_t index = 0; index < world.get_user_count(); ++index) {
     const auto user = to_id<UserId>(index);

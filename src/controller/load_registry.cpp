@@ -6,7 +6,7 @@ LoadRegistry::LoadRegistry(const Environment& environment)
     : forecast_(environment.network, environment.options.tunables, environment.region),
       cells_(environment.network) {}
 
-AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) const {
+AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) {
   const AdmissionLoad load{entry.tile, entry.terms, entry.loss_db};
   return entry.moving ? load : cells_.assign_cell(load, {entry.lat_deg, entry.lon_deg});
 }

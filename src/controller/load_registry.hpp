@@ -21,7 +21,7 @@ class LoadRegistry {
   CapacityForecast& get_forecast() { return forecast_; }
 
  private:
-  AdmissionLoad make_load(const LedgerEntry& entry) const;
+  AdmissionLoad make_load(const LedgerEntry& entry);
   void add_load(UserId user, const AdmissionLoad& load);
 
   CapacityForecast forecast_;

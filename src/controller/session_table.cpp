@@ -43,10 +43,9 @@ NodeSession* SessionTable::find_session(AccessNodeId node) {
 
 void SessionTable::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
-  for (std::uint32_t index = 0; index < environment_.network.get_access_node_count(); ++index) {
-    const auto node = to_id<AccessNodeId>(index);
-    if (planner_.needs_node(node) || planner_.get_node(node).get_lease_count() > 0)
-      open_session(node);
+  for (const AccessNodeId node : planner_.get_needed_nodes()) open_session(node);
+  for (auto& [node, entry] : sessions_) {
+    if (planner_.get_node(node).get_lease_count() > 0) entry.needed_epoch = epoch;
   }
   std::erase_if(sessions_, [&](const auto& entry) {
     const bool idle = entry.second.needed_epoch + idle_session_epochs < epoch;

@@ -88,7 +88,7 @@ class CapacityForecast::Implementation {
       work += rebuilder_->continue_rebuild(accounts_, max_work - work);
       if (rebuilder_->is_finished()) {
         rebuilder_.reset();
-        // The cost of initialising the ledgers.
+        // Paces the rebuilds of a region that has few tiles.
         work += window_.get_samples()[remaining_rebuild_count_].satellite_count / 4;
       }
     }

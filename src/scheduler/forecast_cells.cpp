@@ -2,19 +2,10 @@
 
 namespace skylease::forecast {
 
-CellLocator::CellLocator(const Network& network) : network_(network) {
-  for (std::size_t index = 0; index < network.cells.size(); ++index) {
-    const GroundCell& cell = network.cells[index];
-    for (const TileId tile :
-         find_tiles_within(cell.position, cell.radius_km + max_tile_radius_km)) {
-      cells_by_tile_[tile].push_back(network.get_cell_id(index));
-    }
-  }
-}
-
-AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& position) const {
-  const auto cells = cells_by_tile_.find(load.tile);
-  if (cells == cells_by_tile_.end()) return load;
+AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& position) {
+  const auto [cells, inserted] = cells_by_tile_.try_emplace(load.tile);
+  if (inserted) cells->second = index_.find_cells(load.tile);
+  if (cells->second.empty()) return load;
   const Vec3 point = to_position(position);
   double nearest_km = std::numeric_limits<double>::infinity();
   for (const AccessNodeId id : cells->second) {

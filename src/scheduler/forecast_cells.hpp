@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "scheduler/capacity_forecast.hpp"
+#include "topology/cell_index.hpp"
 
 namespace skylease::forecast {
 
@@ -10,13 +11,14 @@ namespace skylease::forecast {
 class CellLocator {
  public:
   /// `network` must outlive this object.
-  explicit CellLocator(const Network& network);
+  explicit CellLocator(const Network& network) : network_(network), index_(network) {}
 
   /// Returns `load` with the nearest cell that covers `position`, if there is one.
-  AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position) const;
+  AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
 
  private:
   const Network& network_;
+  CellIndex index_;
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> cells_by_tile_;
 };
 

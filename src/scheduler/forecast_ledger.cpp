@@ -60,11 +60,10 @@ double get_empty_capacity(TileLinks links, const Efficiency& efficiency, Constra
                       [](const TileLink&) { return double{units_per_beam}; });
 }
 
-BeamLedger::BeamLedger(std::size_t satellite_count, Constraint constraint)
+BeamLedger::BeamLedger(Constraint constraint)
     : constraint_(constraint),
-      free_units_(satellite_count * beams_per_satellite,
-                  units_per_beam * (constraint == Constraint::minimums ? 1 - sampling_margin : 1)) {
-}
+      empty_beam_units_(units_per_beam *
+                        (constraint == Constraint::minimums ? 1 - sampling_margin : 1)) {}
 
 double BeamLedger::get_free_capacity(TileLinks links, const Efficiency& efficiency) const {
   return sum_capacity(links, efficiency, constraint_,
@@ -97,7 +96,7 @@ void BeamLedger::reserve_load(TileLinks links, const Efficiency& efficiency, dou
           : units_per_beam * (load - usable) / get_empty_capacity(links, efficiency, constraint_);
   for (std::size_t index = 0; index < links.size(); ++index) {
     reserved_units[index] += static_cast<float>(overdraft_units);
-    free_units_[links[index].beam_index] -= reserved_units[index];
+    add_free_units(links[index], -reserved_units[index]);
   }
 }
 
@@ -117,19 +116,18 @@ void BeamLedger::divide_by_water_filling(TileLinks links, const Efficiency& effi
 
 void BeamLedger::release_units(TileLinks links, std::span<const float> reserved_units) {
   for (std::size_t index = 0; index < links.size(); ++index) {
-    free_units_[links[index].beam_index] += reserved_units[index];
+    add_free_units(links[index], reserved_units[index]);
   }
 }
 
 bool BeamLedger::has_beam_reserved_above(TileLinks links, float fraction) const {
   return std::ranges::any_of(links, [&](const TileLink& link) {
-    return free_units_[link.beam_index] < (1 - fraction) * units_per_beam;
+    return get_balance(link) < (1 - fraction) * units_per_beam;
   });
 }
 
-PerConstraint<BeamLedger> make_empty_ledgers(std::size_t satellite_count) {
-  return {BeamLedger(satellite_count, Constraint::minimums),
-          BeamLedger(satellite_count, Constraint::floors)};
+PerConstraint<BeamLedger> make_empty_ledgers() {
+  return {BeamLedger(Constraint::minimums), BeamLedger(Constraint::floors)};
 }
 
 }  // namespace skylease::forecast

@@ -1,4 +1,4 @@
-// The unreserved units of every satellite beam at one instant.
+// The unreserved units of satellite beams at one instant.
 #pragma once
 
 #include <vector>
@@ -22,7 +22,8 @@ inline constexpr float sampling_margin = 0.005F;
 
 /// A tile's link to one satellite.
 struct TileLink {
-  std::uint32_t beam_index = 0;  ///< `satellite * beams_per_satellite + beam`
+  /// `slot * beams_per_satellite + beam`. Slots number the satellites that one sample has used.
+  std::uint32_t beam_index = 0;
   SnrBin snr_bin = 0;
 };
 using TileLinks = std::span<const TileLink>;
@@ -47,9 +48,10 @@ double sum_capacity(TileLinks links, const Efficiency& efficiency, Constraint co
 /// Returns the reference units that `links` carry under `constraint` when their beams are empty.
 double get_empty_capacity(TileLinks links, const Efficiency& efficiency, Constraint constraint);
 
+/// Has entries only up to the highest `beam_index` that was reserved. Other beams are empty.
 class BeamLedger {
  public:
-  BeamLedger(std::size_t satellite_count, Constraint constraint);
+  explicit BeamLedger(Constraint constraint);
 
   /// Returns the reference units that can still be reserved over `links`.
   double get_free_capacity(TileLinks links, const Efficiency& efficiency) const;
@@ -66,16 +68,26 @@ class BeamLedger {
   void divide_by_water_filling(TileLinks links, const Efficiency& efficiency, double load,
                                float slack_units, std::span<float> units);
   double get_free_units(const TileLink& link, float slack_units = 0) const {
-    return std::max(free_units_[link.beam_index] + slack_units, 0.0F);
+    return std::max(get_balance(link) + slack_units, 0.0F);
+  }
+  /// Returns the free units, which are negative if the beam is overdrawn.
+  float get_balance(const TileLink& link) const {
+    return link.beam_index < free_units_.size() ? free_units_[link.beam_index] : empty_beam_units_;
+  }
+  void add_free_units(const TileLink& link, float units) {
+    if (link.beam_index >= free_units_.size())
+      free_units_.resize(link.beam_index + beams_per_satellite, empty_beam_units_);
+    free_units_[link.beam_index] += units;
   }
 
   Constraint constraint_;
+  float empty_beam_units_;
   std::vector<float> free_units_;
   /// Buffers of `reserve_load`.
   std::vector<float> link_units_;
   std::vector<double> sorted_capacities_;
 };
 
-PerConstraint<BeamLedger> make_empty_ledgers(std::size_t satellite_count);
+PerConstraint<BeamLedger> make_empty_ledgers();
 
 }  // namespace skylease::forecast

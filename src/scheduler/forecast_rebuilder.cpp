@@ -13,7 +13,7 @@ constexpr std::size_t account_work = 2;
 }  // namespace
 
 LedgerRebuilder::LedgerRebuilder(Sample& sample)
-    : sample_(sample), ledgers_(make_empty_ledgers(sample.satellite_count)) {}
+    : sample_(sample), ledgers_(make_empty_ledgers()) {}
 
 std::size_t LedgerRebuilder::continue_rebuild(const std::deque<TileAccount>& accounts,
                                               std::size_t max_work) {

@@ -119,11 +119,11 @@ void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
 
 void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links) {
   if (constellation) {
-    for (const AccessNodeId satellite : constellation->find_candidates(tile)) {
-      const auto& frame = constellation->get_frame(satellite);
+    for (const CachedFrame* candidate : constellation->find_candidates(tile)) {
+      const auto& frame = candidate->frame;
       if (!frame || !is_above_mask(*frame, centre)) continue;
       const auto [beam, snr_bin] = footprint_table->find_entry(*frame, centre);
-      links.push_back({to_index(satellite) * beams_per_satellite + beam, snr_bin});
+      links.push_back({candidate->slot * beams_per_satellite + beam, snr_bin});
     }
   } else if (anchor && get_length(*anchor - centre) <= local_sample_radius_km) {
     forecast::append_links(local_frames, centre, links);
@@ -171,8 +171,7 @@ ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
 
 void ForecastWindow::add_regular_sample(Epoch epoch) {
   samples_.push_back({epoch, get_satellite_count(),
-                      ConstellationSnapshot(network_, get_epoch_start(epoch), 0s),
-                      &footprint_table_});
+                      ConstellationSnapshot(network_, get_epoch_start(epoch)), &footprint_table_});
 }
 
 PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const {

@@ -31,7 +31,7 @@ struct Sample {
   FootprintTable* footprint_table = nullptr;
   std::optional<Vec3> anchor;
   std::vector<SatelliteFrame> local_frames;
-  PerConstraint<BeamLedger> ledgers = make_empty_ledgers(satellite_count);
+  PerConstraint<BeamLedger> ledgers = make_empty_ledgers();
 };
 
 Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor);

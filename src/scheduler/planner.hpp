@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "core/prefetch.hpp"
 #include "core/report.hpp"
@@ -89,6 +90,7 @@ class Planner {
   NodeLoad& get_node(AccessNodeId id) { return nodes_[to_index(id)]; }
   /// True if the access node covers, or is about to cover, a tile with users or subscribers.
   bool needs_node(AccessNodeId id) const { return epoch_ < needed_until_epochs_[to_index(id)]; }
+  const std::set<AccessNodeId>& get_needed_nodes() const { return needed_nodes_; }
 
   /// Queues the users whose leases are about to stop working, or are due for a review.
   void begin_epoch(Epoch epoch);
@@ -156,6 +158,7 @@ class Planner {
   CandidateFinder finder_;
   FastPath fast_path_{tunables_, policy_, finder_, nodes_};
   std::vector<Epoch> needed_until_epochs_;
+  std::set<AccessNodeId> needed_nodes_;  ///< Those for which `needs_node` is true.
   Epoch sweep_phase_ = 0;
   /// The users with links on these access nodes are planned again by the next pass.
   std::vector<AccessNodeId> changed_nodes_;

@@ -326,6 +326,7 @@ void Planner::begin_epoch(Epoch epoch) {
   for (const auto& [tile, table] : tiles_) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
+  std::erase_if(needed_nodes_, [&](AccessNodeId node) { return !needs_node(node); });
   expire_new_admissions();
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {
@@ -365,11 +366,12 @@ void Planner::avoid_node(UserState& user, AccessNodeId node) const {
 
 void Planner::mark_needed_nodes(TileTable& tile) {
   tile.update_view(coverage_, epoch_);
-  const Epoch until_epoch = epoch_ + needed_epochs;
-  for (const TilePass& pass : tile.get_passes())
-    needed_until_epochs_[to_index(pass.node)] = until_epoch;
-  for (const AccessNodeId cell : tile.get_cells())
-    needed_until_epochs_[to_index(cell)] = until_epoch;
+  const auto mark_node = [&](AccessNodeId node) {
+    if (!needs_node(node)) needed_nodes_.insert(node);
+    needed_until_epochs_[to_index(node)] = epoch_ + needed_epochs;
+  };
+  for (const TilePass& pass : tile.get_passes()) mark_node(pass.node);
+  for (const AccessNodeId cell : tile.get_cells()) mark_node(cell);
 }
 
 void Planner::enter_tile(UserState& user, TileId tile) {

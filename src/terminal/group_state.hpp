@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -230,7 +231,7 @@ struct GroupState {
   std::uint32_t first_user;
   Time now;
   std::vector<Terminal> terminals;
-  std::vector<NodeState> nodes;
+  std::vector<std::unique_ptr<NodeState>> nodes;  ///< Null until first used.
   TimerWheel review_timers;
   Counters counters;
   /// By region: how much longer than usual its leader takes for answers and first links.
@@ -286,7 +287,12 @@ struct GroupState {
   /// Timeouts use this clock, so that a host does not attribute its own lateness to its peers.
   Time get_running_time() const { return now - stall_duration; }
   Epoch get_current_epoch() const { return get_epoch(now); }
-  NodeState& get_node(AccessNodeId node) { return nodes[to_index(node)]; }
+  NodeState& get_node(AccessNodeId node) {
+    std::unique_ptr<NodeState>& state = nodes[to_index(node)];
+    if (!state) [[unlikely]]
+      state = std::make_unique<NodeState>();
+    return *state;
+  }
   std::uint32_t get_index(UserId user) const { return to_index(user) - first_user; }
   bool contains_user(UserId user) const { return get_index(user) < terminals.size(); }
   Terminal& get_terminal(UserId user) { return terminals[get_index(user)]; }

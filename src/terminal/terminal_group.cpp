@@ -38,7 +38,7 @@ GroupState make_state(const Network& network, Radio& radio, const NodeOptions& o
           .first_user = users.first_user,
           .now = now,
           .terminals = std::vector<Terminal>(users.user_count),
-          .nodes = std::vector<NodeState>(network.get_access_node_count()),
+          .nodes = std::vector<std::unique_ptr<NodeState>>(network.get_access_node_count()),
           .review_timers = TimerWheel(users.user_count, now)};
 }
 
@@ -329,7 +329,7 @@ Metrics TerminalGroup::get_metrics() const {
     served_count += has_minimum && terminal.minimum_served;
   }
   std::size_t removal_count = 0;
-  for (const NodeState& node : state_.nodes) removal_count += node.removals.size();
+  for (const auto& node : state_.nodes) removal_count += node ? node->removals.size() : 0;
   const Counters& counters = state_.counters;
   return {{"admitted_users", admitted_count},
           {"refused_users", refused_count},

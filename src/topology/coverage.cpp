@@ -2,10 +2,14 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <span>
 
 #include "core/random.hpp"
-#include "topology/constellation_snapshot.hpp"
+#include "topology/cell_index.hpp"
+#include "topology/frame_cache.hpp"
 #include "topology/pass_finder.hpp"
+#include "topology/satellite_index.hpp"
+#include "topology/search_cap.hpp"
 
 namespace skylease {
 namespace {
@@ -16,22 +20,60 @@ constexpr Epoch refresh_interval_epochs = 30;
 constexpr Epoch view_length_epochs = refresh_interval_epochs - 1 + min_view_lookahead_epochs;
 static_assert(view_length_epochs <= keyframe_interval_epochs, "three keyframes span a view");
 constexpr Epoch eviction_age_epochs = 300;
+constexpr double candidate_margin_km =
+    max_tile_group_radius_km +
+    max_footprint_speed_km_per_s * to_seconds(keyframe_interval_epochs * epoch_duration);
 
 Epoch round_down(Epoch epoch, Epoch interval) {
   return epoch - (epoch % interval + interval) % interval;
 }
 
-std::vector<AccessNodeId> find_nearby_cells(const Network& network, const Vec3& tile_centre) {
-  std::vector<AccessNodeId> cells;
-  for (std::size_t index = 0; index < network.cells.size(); ++index) {
-    const Vec3 chord = network.cells[index].position - tile_centre;
-    const double reach_km = network.cells[index].radius_km + max_tile_radius_km;
-    if (dot(chord, chord) <= reach_km * reach_km) {
-      cells.push_back(network.get_cell_id(index));
-    }
+/// The satellites near the requested tiles at one instant, by sector and then by tile group.
+class Keyframe {
+ public:
+  Keyframe(const Network& network, topology::SatelliteIndex& index, Epoch epoch)
+      : index_(index), frames_(network, get_epoch_start(epoch)) {}
+
+  /// Returns null if propagation fails.
+  const SatelliteFrame* find_frame(AccessNodeId satellite) {
+    const auto& frame = frames_.get_entry(satellite).frame;
+    return frame ? &*frame : nullptr;
   }
-  return cells;
-}
+
+  /// Returns an ascending superset of the satellites that cover `tile` at any time between the
+  /// previous and the next keyframe.
+  std::span<const AccessNodeId> find_candidates(TileId tile) {
+    const std::uint32_t group = get_tile_group(tile);
+    const auto [entry, inserted] = candidates_by_group_.try_emplace(group);
+    if (inserted) {
+      const Vec3 centre = get_tile_group_centre(group);
+      for (const auto& [satellite, cap] : find_sector_caps(group / groups_per_sector)) {
+        if (cap.get_clearance(centre) >= 0) entry->second.push_back(satellite);
+      }
+    }
+    return entry->second;
+  }
+
+ private:
+  using SatelliteCaps = std::vector<std::pair<AccessNodeId, SearchCap>>;
+
+  const SatelliteCaps& find_sector_caps(std::uint32_t sector) {
+    const auto [entry, inserted] = caps_by_sector_.try_emplace(sector);
+    if (inserted) {
+      for (const auto& [satellite, footprint] :
+           index_.find_satellites(get_sector_centre(sector),
+                                  max_group_offset_km + candidate_margin_km, frames_.get_time())) {
+        entry->second.emplace_back(satellite, SearchCap(footprint, candidate_margin_km));
+      }
+    }
+    return entry->second;
+  }
+
+  topology::SatelliteIndex& index_;
+  FrameCache frames_;
+  boost::unordered_flat_map<std::uint32_t, SatelliteCaps> caps_by_sector_;
+  boost::unordered_flat_map<std::uint32_t, std::vector<AccessNodeId>> candidates_by_group_;
+};
 
 }  // namespace
 
@@ -58,7 +100,7 @@ class CoverageCache::Implementation {
     std::unique_ptr<TileView>& view = views_[tile];
     if (!view) {
       view = std::make_unique<TileView>();
-      view->cells = find_nearby_cells(network_, centre);
+      view->cells = cells_.find_cells(tile);
     }
     const auto phase = static_cast<Epoch>(mix_bits(to_index(tile)) % refresh_interval_epochs);
     view->first_epoch = round_down(epoch - phase, refresh_interval_epochs) + phase;
@@ -73,27 +115,19 @@ class CoverageCache::Implementation {
     std::erase_if(keyframes_, [&](const auto& entry) {
       return std::abs(entry.first - middle_epoch) > 2 * keyframe_interval_epochs;
     });
-    const ConstellationSnapshot& first = get_keyframe(middle_epoch - keyframe_interval_epochs);
-    ConstellationSnapshot& middle = get_keyframe(middle_epoch);
-    const ConstellationSnapshot& last = get_keyframe(middle_epoch + keyframe_interval_epochs);
+    Keyframe& first = get_keyframe(middle_epoch - keyframe_interval_epochs);
+    Keyframe& middle = get_keyframe(middle_epoch);
+    Keyframe& last = get_keyframe(middle_epoch + keyframe_interval_epochs);
     view.passes.clear();
     for (const AccessNodeId satellite : middle.find_candidates(tile)) {
-      const auto find_frame = [&](const ConstellationSnapshot& keyframe) {
-        const auto& frame = keyframe.get_frame(satellite);
-        return frame ? &*frame : nullptr;
-      };
-      topology::append_passes(
-          network_,
-          {satellite, middle_epoch, {find_frame(first), find_frame(middle), find_frame(last)}},
-          centre, view);
+      const std::array frames = {first.find_frame(satellite), middle.find_frame(satellite),
+                                 last.find_frame(satellite)};
+      topology::append_passes(network_, {satellite, middle_epoch, frames}, centre, view);
     }
   }
 
-  ConstellationSnapshot& get_keyframe(Epoch epoch) {
-    return keyframes_
-        .try_emplace(epoch, network_, get_epoch_start(epoch),
-                     keyframe_interval_epochs * epoch_duration)
-        .first->second;
+  Keyframe& get_keyframe(Epoch epoch) {
+    return keyframes_.try_emplace(epoch, network_, satellites_, epoch).first->second;
   }
 
   void evict_unused_views(Epoch epoch) {
@@ -108,7 +142,9 @@ class CoverageCache::Implementation {
 
   const Network& network_;
   boost::unordered_flat_map<TileId, std::unique_ptr<TileView>> views_;
-  std::map<Epoch, ConstellationSnapshot> keyframes_;
+  CellIndex cells_{network_};
+  topology::SatelliteIndex satellites_{network_};
+  std::map<Epoch, Keyframe> keyframes_;
   Epoch next_eviction_epoch_ = 0;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 constexpr int tile_group_order = 4;
 static_assert(tiles_per_group == 1U << (2 * (tile_order - tile_group_order)));
+constexpr int sector_order = 2;
+static_assert(groups_per_sector == 1U << (2 * (tile_group_order - sector_order)));
 
 template <int Order>
 const Healpix_Base& get_grid() {
@@ -51,6 +53,10 @@ std::array<TileId, 8> get_tile_neighbours(TileId tile) {
 
 Vec3 get_tile_group_centre(std::uint32_t group) {
   return to_surface_position(get_grid<tile_group_order>().pix2vec(group));
+}
+
+Vec3 get_sector_centre(std::uint32_t sector) {
+  return to_surface_position(get_grid<sector_order>().pix2vec(sector));
 }
 
 }  // namespace skylease

@@ -19,6 +19,11 @@ inline constexpr double max_tile_radius_km = 53.2;
 inline constexpr std::uint32_t tiles_per_group = 64;
 inline constexpr double max_tile_group_radius_km = 421;
 
+/// A sector is a HEALPix pixel of order 2: 16 tile groups with consecutive identifiers.
+inline constexpr std::uint32_t groups_per_sector = 16;
+/// No centre of a tile group is farther than this from the centre of its sector.
+inline constexpr double max_group_offset_km = 1300;
+
 /// `position` can have any non-zero length.
 TileId get_tile(const Vec3& position);
 /// Returns the position of the tile's centre on the Earth's surface, in kilometres.
@@ -30,5 +35,6 @@ std::array<TileId, 8> get_tile_neighbours(TileId tile);
 
 constexpr std::uint32_t get_tile_group(TileId tile) { return to_index(tile) / tiles_per_group; }
 Vec3 get_tile_group_centre(std::uint32_t group);
+Vec3 get_sector_centre(std::uint32_t sector);
 
 }  // namespace skylease

@@ -59,6 +59,17 @@ TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewFromFewFrames) {
   }
 }
 
+TEST_F(DenseSkyTest, LedgerIndexesCountOnlyNearbySatellites) {
+  forecast::ForecastWindow window(network);
+  window.advance_to(0);
+  const TileId tile = network.subscribers.front().tile;
+  std::vector<forecast::TileLink> links;
+  window.get_samples().front().append_links(tile, get_tile_centre(tile), links);
+  ASSERT_GT(links.size(), 100U);
+  EXPECT_LT(std::ranges::max(links, {}, &forecast::TileLink::beam_index).beam_index,
+            2 * links.size() * beams_per_satellite);
+}
+
 TEST_F(DenseSkyTest, LightLoadStaysOnOneSample) {
   EXPECT_LE(plan_users(1000, 0, 100'000).size(), SatelliteSampler::sample_size);
 }

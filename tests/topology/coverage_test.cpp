@@ -66,7 +66,7 @@ TEST(Coverage, MatchesBruteForceForAWalkerShell) {
   }
 }
 
-TEST(Coverage, MatchesBruteForceForEccentricElementSetsAtAnyMask) {
+Network make_eccentric_network() {
   Network network{.start = std::chrono::sys_days{std::chrono::March / 1 / 2025}};
   Random random(3);
   while (network.satellites.size() < 400) {
@@ -77,9 +77,24 @@ TEST(Coverage, MatchesBruteForceForEccentricElementSetsAtAnyMask) {
                               random.draw_uniform(0, 180), random.draw_uniform(0, 360),
                               random.draw_uniform(0, 360), random.draw_uniform(0, 360), 1e-4}});
   }
+  return network;
+}
+
+TEST(Coverage, MatchesBruteForceForEccentricElementSetsAtAnyMask) {
+  Network network = make_eccentric_network();
   for (const double mask_deg : {0, 25, 70}) {
     network.elevation_mask_deg = mask_deg;
     check_against_brute_force(network, draw_tiles(500), 100);
+  }
+}
+
+TEST(Coverage, MissesNoRisingSatelliteOverSeveralOrbits) {
+  const Network network = make_eccentric_network();
+  for (const TileId tile : draw_tiles(3)) {
+    CoverageCache cache(network);
+    for (Epoch epoch = 0; epoch < get_epoch(4h); epoch += 150) {
+      ASSERT_EQ(cache.get_view(tile, epoch), CoverageCache(network).get_view(tile, epoch)) << epoch;
+    }
   }
 }
 
