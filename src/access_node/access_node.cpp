@@ -161,6 +161,7 @@ class AccessNode final : public Node, public BeamInspector {
     update_mode();
     for (auto& [region, session] : sessions_) session.expire_leases();
     shared_.leases.expire_restores(self_.context.get_time());
+    shared_.leases.advance_grace_periods(self_.context.get_time());
     shared_.leases.age_unused_leases();
     const bool shortage = std::ranges::any_of(
         sessions_, [](const auto& entry) { return entry.second.has_shortage(); });

@@ -27,18 +27,13 @@ bool only_adds_margin(const Restore& restore, const Lease& planned) {
   return planned.floor_units > 0 && restore.beam == planned.beam && restore.cqi + 1 == planned.cqi;
 }
 
-/// Returns the rate that the leader set aside in `lease`.
-std::uint32_t get_reserved_rate_bps(const Lease& lease) {
-  return std::max(lease.floor_units, lease.reserve_units) * get_unit_rate_bps(lease.cqi);
-}
-
 }  // namespace
 
 Lease LeaseTable::RegionLeases::get_effective_lease(UserId user, const Entry& entry) const {
   Lease lease = entry.lease;
   if (entry.restored) {
-    const auto& [restore, expiry, accepted_rate_bps] = restores.at(user);
-    const std::uint32_t rate_bps = std::max(accepted_rate_bps, get_reserved_rate_bps(lease));
+    const Restore& restore = restores.at(user).restore;
+    const std::uint32_t rate_bps = get_restorable_rate_bps(user, entry);
     lease.floor_units =
         std::min<std::uint32_t>(restore.floor_units, get_required_units(rate_bps, restore.cqi));
     lease.cap_units = restore.cap_units;
@@ -69,7 +64,8 @@ std::uint64_t LeaseTable::compute_digest(RegionId region, const DecodedPlan& pla
   const RegionLeases& table = get_region(region);
   const auto hash_stored_lease = [&](UserId user) {
     const auto entry = table.leases.find(user);
-    return entry == table.leases.end() ? 0 : hash_lease({user, entry->second.lease});
+    const bool is_absent = entry == table.leases.end() || entry->second.removed;
+    return is_absent ? 0 : hash_lease({user, entry->second.lease});
   };
   std::uint64_t digest = table.digest;
   for (const UserId user : plan.removed_users) digest -= hash_stored_lease(user);
@@ -84,7 +80,7 @@ std::optional<PlanOutcome> LeaseTable::apply_plan(RegionId region, const Decoded
   table.digest = plan.digest;
   if (starts_session) table.levels.fill(units_per_beam);
   for (const BeamLevel& level : plan.levels) table.levels[level.beam] = level.level_units;
-  for (const UserId user : plan.removed_users) remove_lease(table, user);
+  for (const UserId user : plan.removed_users) withdraw_lease(table, user);
   for (const UserLease& row : plan.leases) write_lease(table, row);
 
   // The room that the plan frees goes to floors that already wait, then to its own rows in order.
@@ -122,6 +118,16 @@ void LeaseTable::add_waiting_users(RegionId region, PlanOutcome& outcome) const 
   }
 }
 
+void LeaseTable::withdraw_lease(RegionLeases& table, UserId user) {
+  const auto stored = table.leases.find(user);
+  if (stored == table.leases.end()) return;
+  Entry& entry = stored->second;
+  if (!table.start_grace_period(user, entry)) return remove_lease(table, user);
+  write_lease(table, {user, {.restorable = true}});
+  entry.removed = true;
+  entry.written_last = false;
+}
+
 void LeaseTable::remove_lease(RegionLeases& table, UserId user) {
   const auto stored = table.leases.find(user);
   if (stored == table.leases.end()) return;
@@ -130,6 +136,7 @@ void LeaseTable::remove_lease(RegionLeases& table, UserId user) {
   set_headroom_reserved(entry, false);
   table.end_restore(user, entry);
   table.clear_feedback(user, entry);
+  table.grace_periods.erase(user);
   table.leases.erase(stored);
   updated_users_.push_back(user);
 }
@@ -152,7 +159,9 @@ void LeaseTable::write_lease(RegionLeases& table, const UserLease& row) {
   }
   const bool raises_floor = lease.floor_units > entry.lease.floor_units;
   set_headroom_reserved(entry, false);
+  if (lease.floor_units == 0 && lease.reserve_units == 0) table.start_grace_period(user, entry);
   entry.lease = lease;
+  entry.removed = false;
   entry.written_last = true;
   set_headroom_reserved(entry, !lease.tentative);
   release_floor(
@@ -164,7 +173,10 @@ void LeaseTable::write_lease(RegionLeases& table, const UserLease& row) {
 }
 
 void LeaseTable::remove_region(RegionId region) {
-  for (const UserLease& row : list_leases(region)) remove_lease(regions_.at(region), row.user);
+  RegionLeases& table = regions_[region];
+  for (auto next = table.leases.begin(); next != table.leases.end();) {
+    remove_lease(table, (next++)->first);
+  }
   retry_waiting_leases();
   regions_.erase(region);
 }
@@ -181,15 +193,23 @@ bool LeaseTable::apply_restore(const Restore& restore, Time now) {
   if (!region) return false;
   RegionLeases& table = regions_.at(*region);
   Entry& entry = table.leases.at(user);
+  return table.defer_restore(restore, entry) || start_restore(*region, entry, restore, now);
+}
+
+bool LeaseTable::start_restore(RegionId region, Entry& entry, const Restore& restore, Time now) {
   if (!entry.lease.restorable) return false;
-  table.restores[user] = {restore, now + restore_lifetime, get_reserved_rate_bps(entry.lease)};
+  const UserId user = restore.user;
+  RegionLeases& table = regions_.at(region);
+  table.end_restore(user, entry);
+  const std::uint32_t rate_bps = table.get_restorable_rate_bps(user, entry);
+  table.restores[user] = {restore, now + restore_lifetime, rate_bps};
   next_restore_expiry_ = std::min(next_restore_expiry_, now + restore_lifetime);
   entry.restored = true;
   table.clear_feedback(user, entry);
-  refresh_floor({*region, user}, entry);
+  refresh_floor({region, user}, entry);
   if (entry.reserved_floor_units < restore.floor_units && entry.waiting &&
       only_adds_margin(restore, entry.lease)) {
-    undo_restore({*region, user});
+    undo_restore({region, user});
     return false;
   }
   return true;
@@ -377,9 +397,16 @@ std::vector<LinkUpdate> LeaseTable::take_updates() {
 
 std::vector<UserLease> LeaseTable::list_leases(RegionId region) const {
   std::vector<UserLease> rows;
-  for (const auto& [user, entry] : get_region(region).leases) rows.push_back({user, entry.lease});
+  for (const auto& [user, entry] : get_region(region).leases) {
+    if (!entry.removed) rows.push_back({user, entry.lease});
+  }
   std::ranges::sort(rows, {}, &UserLease::user);
   return rows;
+}
+
+bool LeaseTable::has_leases(RegionId region) const {
+  return std::ranges::any_of(get_region(region).leases,
+                             [](const auto& stored) { return !stored.second.removed; });
 }
 
 void LeaseTable::update_foreign_floors(RegionId region, std::vector<ForeignLoad>& loads) const {

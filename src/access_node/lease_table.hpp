@@ -30,6 +30,9 @@ class LeaseTable {
   /// Returns false if the user's lease in force is absent or not restorable.
   bool apply_restore(const Restore& restore, Time now);
   void expire_restores(Time now);
+  /// Called once per epoch, before `take_updates`. Starts the deferred restores whose planned floor
+  /// has been withdrawn, and ends the grace periods that no restore needs.
+  void advance_grace_periods(Time now);
 
   // Unused leases, in unused_leases.cpp.
   void note_unused_link(const UnusedLink& link);
@@ -46,7 +49,7 @@ class LeaseTable {
   /// Returns the leases as planned, in ascending order of users.
   std::vector<UserLease> list_leases(RegionId region) const;
   bool has_unmet_floors() const { return !waiting_leases_.empty(); }
-  bool has_leases(RegionId region) const { return !get_region(region).leases.empty(); }
+  bool has_leases(RegionId region) const;
   int get_level(RegionId region, BeamIndex beam) const { return get_region(region).levels[beam]; }
   /// Replaces the floors in `loads`, which are those of the last map, by the reserved ones.
   void update_foreign_floors(RegionId region, std::vector<ForeignLoad>& loads) const;
@@ -65,12 +68,22 @@ class LeaseTable {
     bool report_due : 1 = false;
     /// No other region has written a lease for this user since.
     bool written_last : 1 = false;
+    /// A plan has removed the lease. The entry remains until its grace period ends.
+    bool removed : 1 = false;
   };
 
   struct ActiveRestore {
     Restore restore;
     Time expiry{};
     std::uint32_t accepted_rate_bps = 0;  ///< What the lease reserved when the request arrived.
+  };
+
+  /// Protects a minimum's restore from the plans of a leader that does not know of the failure yet.
+  struct GracePeriod {
+    std::uint32_t reserved_rate_bps = 0;  ///< Of the lease before those plans.
+    /// A request that the planned floor satisfied when it arrived.
+    std::optional<Restore> deferred_restore;
+    int age_epochs = 0;
   };
 
   struct UnusedLease {
@@ -85,8 +98,17 @@ class LeaseTable {
     void end_restore(UserId user, Entry& entry);
     void clear_feedback(UserId user, Entry& entry);
 
+    // In grace_periods.cpp.
+    /// Returns the highest rate that a restore of `user` gets as a floor.
+    std::uint32_t get_restorable_rate_bps(UserId user, const Entry& entry) const;
+    /// Returns false, and starts none, if a restore could get no floor.
+    bool start_grace_period(UserId user, const Entry& entry);
+    /// Returns false, and changes nothing, unless the planned floor satisfies `restore`.
+    bool defer_restore(const Restore& restore, const Entry& entry);
+
     boost::unordered_flat_map<UserId, Entry> leases;
     boost::unordered_flat_map<UserId, ActiveRestore> restores;
+    boost::unordered_flat_map<UserId, GracePeriod> grace_periods;
     boost::unordered_flat_map<UserId, UnusedLease> unused_leases;
     std::array<std::uint16_t, beams_per_satellite> levels;
     std::array<int, beams_per_satellite> floor_units{};  ///< The region's part of each ledger.
@@ -111,8 +133,10 @@ class LeaseTable {
   LinkShare get_share(RegionId region, UserId user) const;
 
   void add_waiting_users(RegionId region, PlanOutcome& outcome) const;
+  void withdraw_lease(RegionLeases& table, UserId user);
   void remove_lease(RegionLeases& table, UserId user);
   void write_lease(RegionLeases& table, const UserLease& row);
+  bool start_restore(RegionId region, Entry& entry, const Restore& restore, Time now);
   void undo_restore(LeaseKey key);
   void refresh_floor(LeaseKey key, Entry& entry);
 

@@ -158,10 +158,12 @@ bool has_free_slot(const Terminal& terminal) {
   return std::ranges::count_if(terminal.links, &Link::held) < terminal.admission.terms.max_links;
 }
 
-/// Ascends from standbys over units from the terminal's previous region to units from its own.
+/// Ascends from standbys over those with a reservation, which have a CQI, and units from the
+/// terminal's previous region to units from its own.
 int get_retention_rank(const Terminal& terminal, const Link& link) {
-  if (!link.has_units()) return 0;
-  return link.grant.region == terminal.admission.region ? 2 : 1;
+  const bool is_own_region = link.grant.region == terminal.admission.region;
+  if (!link.has_units()) return is_own_region && link.grant.cqi > 0 ? 1 : 0;
+  return is_own_region ? 3 : 2;
 }
 
 /// Returns the oldest link of the lowest rank. The terminal holds at least one link.
@@ -183,7 +185,12 @@ void try_adopt(GroupState& state, Terminal& terminal, Link& link, bool has_new_u
   if (!has_free_slot(terminal)) end_unusable_links(state, terminal);
   if (!can_adopt(terminal, link, has_new_units)) return;
   if (!has_free_slot(terminal)) {
-    drop_link(state, terminal, select_link_to_evict(terminal), LinkEndReason::link_limit);
+    Link& evicted = select_link_to_evict(terminal);
+    // The leader would otherwise not learn that these units have failed.
+    const bool is_lost =
+        evicted.has_units() && state.get_node(evicted.node).map_overdue && !state.is_congested();
+    drop_link(state, terminal, evicted,
+              is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit);
   }
   link.held = true;
   link.start = std::max(state.now, terminal.last_link_end);

@@ -50,6 +50,10 @@ bool awaits_restored_minimum(const Terminal& terminal) {
          });
 }
 
+bool accepts_restores(const NodeState& node) {
+  return node.is_announcing() && !node.probe_missed && !node.beacon_missed;
+}
+
 Time get_repeat_time(const ActiveRestore& restore) {
   if (restore.attempt_count == 0) return restore.sent + refresh_interval;
   return restore.sent +
@@ -118,7 +122,7 @@ std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& termi
   std::tuple<bool, bool, bool, bool, Cqi> best_rank;
   for (const Link& link : terminal.links) {
     const NodeState& node = state_.get_node(link.node);
-    if (!link.held || !node.is_announcing() || node.probe_missed || node.beacon_missed) continue;
+    if (!link.held || !accepts_restores(node)) continue;
     const std::optional<Restore> request = make_request(terminal, link);
     if (!request) continue;
     const bool is_current = terminal.restore && terminal.restore->node == link.node;
@@ -183,6 +187,7 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
     const bool is_outdated =
         (!is_served && restore.attempt_count == 0) ||
         !state_.get_node(restore.node).is_announcing() ||
+        std::ranges::count(terminal.links, restore.node, &Link::node) == 0 ||
         state_.get_node(restore.node).beacon_missed ||
         restore.request.cap_units != get_cap_units(terminal, restore.request.cqi);
     if (!is_outdated && state_.now < get_repeat_time(restore)) {
@@ -225,12 +230,38 @@ void RestoreSender::report_failed_restore(Terminal& terminal, const Assessment& 
   terminal.mark_changed(Priority::urgent);
 }
 
+// A leader that does not know of the failure yet can withdraw the grant that carries the minimum,
+// because the demand has fallen or the floor is moving to the failed node. A request that repeats
+// the grant keeps it. The access node defers that request while a planned floor satisfies it.
+void RestoreSender::retain_planned_grant(const Terminal& terminal, const Assessment& assessment) {
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  if (min_rate_bps == 0 || !(assessment.has_suspected_link || terminal.recovery_epoch) ||
+      state_.is_congested()) {
+    return;
+  }
+  const Link* best = nullptr;
+  for (const Link& link : terminal.links) {
+    if (link.held && link.grant.origin == GrantOrigin::plan &&
+        get_rate_bps(link.grant) >= min_rate_bps && accepts_restores(state_.get_node(link.node)) &&
+        (!best || state_.has_floor(link.grant))) {
+      best = &link;
+    }
+  }
+  // The request for a floor was sent before the link dropped, and is still deferred.
+  if (!best || (state_.has_floor(best->grant) && !assessment.has_suspected_link)) return;
+  const Grant& grant = best->grant;
+  pending_rows_[best->node].push_back({terminal.user, grant.beam, grant.cqi,
+                                       get_unit_count(min_rate_bps, grant.cqi),
+                                       get_cap_units(terminal, grant.cqi)});
+}
+
 void RestoreSender::update_restore(Terminal& terminal, const Assessment& assessment) {
   if (needs_restore(terminal, assessment)) {
     maintain_restore(terminal, assessment);
     report_failed_restore(terminal, assessment);
   } else {
     undo_restore(terminal);
+    retain_planned_grant(terminal, assessment);
   }
   repeat_undo(terminal);
 }

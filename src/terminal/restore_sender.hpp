@@ -29,6 +29,7 @@ class RestoreSender {
   bool take_request_token(const Terminal& terminal);
   void maintain_restore(Terminal& terminal, const Assessment& assessment);
   void report_failed_restore(Terminal& terminal, const Assessment& assessment);
+  void retain_planned_grant(const Terminal& terminal, const Assessment& assessment);
   void undo_restore(Terminal& terminal);
   void repeat_undo(Terminal& terminal);
 

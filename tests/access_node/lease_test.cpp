@@ -208,6 +208,82 @@ TEST_F(RestoreTest, KeepsItsFloorWhenAPlanMovesOrDropsTheReservation) {
   EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
 }
 
+TEST_F(RestoreTest, GetsAReservationThatWasDroppedSinceTheLastMap) {
+  send_plan(leader, {make_standby(0, 0)});
+  send_restore(restore);
+  run_for(100ms);
+  EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
+}
+
+TEST_F(RestoreTest, GetsNoReservationThatWasDroppedBeforeTheLastMap) {
+  send_plan(leader, {make_standby(0, 0)});
+  run_for(100ms);
+  send_restore(restore);
+  run_for(100ms);
+  EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().best_effort_grant_epochs);
+}
+
+TEST_F(RestoreTest, OutlastsTheRemovalOfItsLeaseByOneSecond) {
+  send_restore(restore);
+  send_plan(leader, {}, {0});
+  open_session(successor);
+  EXPECT_FALSE(successor.leases.contains(UserId{0}));
+  run_for(900ms);
+  EXPECT_EQ(get_units(0), 30);
+  send_restore(restore);
+  run_for(200ms);
+  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
+}
+
+TEST_F(RestoreTest, RemovedLeaseCanBePlannedAgainDuringItsGracePeriod) {
+  send_restore(restore);
+  send_plan(leader, {}, {0});
+  run_for(200ms);
+  send_plan(leader, {make_lease(0, 35, 35)});
+  run_for(2s);
+  EXPECT_THAT(leader.rejections, IsEmpty());
+  EXPECT_EQ(get_units(0), 35);
+}
+
+TEST_F(RestoreTest, RemovedLeaseWithoutARestoreEndsWithTheNextMap) {
+  send_plan(leader, {}, {0});
+  run_for(100ms);
+  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
+}
+
+class DeferredRestoreTest : public RestoreTest {
+ protected:
+  DeferredRestoreTest() {
+    UserLease row = make_lease(0, 30, 30);
+    row.lease.restorable = true;
+    send_plan(leader, {row});
+    send_restore(restore);
+  }
+};
+
+TEST_F(DeferredRestoreTest, StartsWhenThePlannedFloorIsWithdrawn) {
+  run_for(300ms);
+  EXPECT_EQ(get_grant(0).origin, GrantOrigin::plan);
+  send_plan(leader, {}, {0});
+  run_for(100ms);
+  EXPECT_EQ(get_grant(0).origin, GrantOrigin::restore);
+  EXPECT_EQ(get_units(0), 30);
+}
+
+TEST_F(DeferredRestoreTest, EndsWithALeaseThatIsNoLongerRestorable) {
+  send_plan(leader, {make_lease(0, 30, 30)});
+  send_plan(leader, {}, {0});
+  run_for(100ms);
+  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
+}
+
+TEST_F(DeferredRestoreTest, ExpiresAfterOneSecond) {
+  run_for(1200ms);
+  send_plan(leader, {make_standby(0, 30)});
+  run_for(100ms);
+  EXPECT_EQ(get_units(0), 0);
+}
+
 TEST_F(RestoreTest, ExpiresAfterThirtySeconds) {
   send_restore(restore);
   for (int count = 0; count < 3; ++count) {

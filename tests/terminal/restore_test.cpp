@@ -193,6 +193,57 @@ TEST_F(Restores, IdleTerminalTakesOneUnitAfterALostLink) {
   EXPECT_EQ(restores.at(1).row.cap_units, 0);
 }
 
+TEST_F(Restores, FailureDuringAHandoverRetainsTheOldFloor) {
+  start_minimum();
+  renew_links({0, 2}, 6, 6);
+  send_map(1, 6, {{make_grant({0, 10}, 3)}});
+  renew_links({0, 2}, 7, 8);
+  ASSERT_EQ(restores.size(), 1);
+  EXPECT_EQ(restores[0].node, AccessNodeId{0});
+  EXPECT_THAT(restores[0].row,
+              FieldsAre(user, 0, granted_cqi, get_required_units(min_rate_bps, granted_cqi),
+                        get_required_units(demand_bps, granted_cqi)));
+}
+
+TEST_F(Restores, MinimumThatOnlyBestEffortUnitsCarryRequestsAFloor) {
+  start_minimum();
+  send_map(1, 6, {{make_grant({0, 50})}});
+  send_map(2, 6);
+  renew_links({1, 2}, 7, 7);
+  ASSERT_EQ(restores.size(), 1);
+  EXPECT_EQ(restores[0].node, AccessNodeId{1});
+  EXPECT_EQ(restores[0].row.floor_units, get_required_units(min_rate_bps, granted_cqi));
+}
+
+TEST_F(Restores, RequestMovesAtOnceWhenItsLinkIsRemoved) {
+  admit_user({}, 0, other_user);
+  start_minimum();
+  send_map(1, 6);
+  send_map(2, 6, {{{.user = other_user}}});
+  send_map(1, 7);
+  send_map(2, 7, {.removed_users = {user}});
+  run_until(get_epoch_start(7));
+  ASSERT_EQ(restores.size(), 2);
+  EXPECT_EQ(restores[1].node, AccessNodeId{1});
+}
+
+TEST_F(Restores, StandbyWithAReservationEvictsOneWithout) {
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 2}, demand_bps);
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  send_map(1, 1, {{make_standby()}});
+  send_map(2, 1, {{make_standby(granted_cqi)}});
+  renew_links({1, 2}, 2, 3);
+  EXPECT_EQ(restores.at(0).node, AccessNodeId{2});
+}
+
+TEST_F(Restores, EvictedLinkWithAnOverdueMapIsReportedAsLost) {
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 1}, demand_bps);
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  send_map(1, 3, {{make_grant({0, 50})}});
+  renew_links({1}, 4, 4);
+  EXPECT_THAT(reports.back().row.lost_nodes, testing::ElementsAre(AccessNodeId{0}));
+}
+
 class RestoresOfALargeHost : public GroupFixture {
  protected:
   static constexpr std::uint32_t user_count = 4000;
