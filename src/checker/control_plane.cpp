@@ -33,7 +33,7 @@ std::vector<TimeSpan> list_leader_failures(const RunContext& context, const Regi
         failures.push_back({fault->start, fault->end});
     }
   } else if (term.first_plan != infinite_time) {
-    // A power loss or an empty disk removed the leader's rows. A replaced machine's kill is
+    // A power loss or an empty disk removed the leader's rows. A replaced machine's kill can be
     // recorded from the start of the run, so the last plan is then the best estimate of the failure
     // time.
     for (const ControllerId replica : region.replicas) {

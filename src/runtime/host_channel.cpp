@@ -24,6 +24,7 @@ HostChannel::HostChannel(asio::io_context& io, const RunClock& clock, const File
       bundling_(bundling),
       receive_buffer_(max_udp_payload_bytes),
       clock_samples_(endpoints_.size()),
+      heartbeats_(endpoints_.size()),
       probe_timer_(io, clock, [this] { return send_clock_probes(); }) {
   socket_.non_blocking(true);
   receive_messages();
@@ -79,11 +80,20 @@ void HostChannel::handle_datagram(std::string_view bytes) {
   } else if (!message.clock_probe().has_response_us()) {
     message.mutable_clock_probe()->set_response_us(now.count());
     message.mutable_clock_probe()->set_accepts_bundles(bundling_ != nullptr);
+    merge_heartbeat(sender, message.clock_probe());
+    if (const std::optional<Time> time = heartbeats_[sender])
+      message.mutable_clock_probe()->set_heartbeat_us(time->count());
     send_message(sender, std::move(message));
   } else {
+    merge_heartbeat(own_index_, message.clock_probe());
     add_clock_sample(sender, message.clock_probe());
     if (bundling_) update_bundle_size(sender, message.clock_probe());
   }
+}
+
+void HostChannel::merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe) {
+  if (probe.has_heartbeat_us() && heartbeats_[host_index] < Time(probe.heartbeat_us()))
+    heartbeats_[host_index] = Time(probe.heartbeat_us());
 }
 
 void HostChannel::update_bundle_size(std::size_t host_index, const wire::ClockProbe& response) {
@@ -107,6 +117,8 @@ wire::HostMessage HostChannel::make_clock_probe() const {
   wire::HostMessage message;
   message.mutable_clock_probe()->set_request_us(
       clock_.to_instant(clock_.get_time()).time_since_epoch().count());
+  if (const std::optional<Time> time = get_last_heartbeat())
+    message.mutable_clock_probe()->set_heartbeat_us(time->count());
   return message;
 }
 

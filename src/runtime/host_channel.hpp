@@ -34,6 +34,11 @@ class HostChannel {
   void set_observation_handler(ObservationHandler handler) { handler_ = std::move(handler); }
   void send_observation(std::size_t host_index, const wire::Observation& observation);
 
+  /// Probes tell the other hosts that this host's nodes were running at `time`.
+  void set_heartbeat(Time time) { heartbeats_[own_index_] = time; }
+  /// Includes the heartbeats of earlier launchers of this host, as returned by the other hosts.
+  std::optional<Time> get_last_heartbeat() const { return heartbeats_[own_index_]; }
+
   /// Returns nothing if the host never answered.
   std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
   /// Returns 0 if the datagrams to that host are not bundled.
@@ -45,6 +50,7 @@ class HostChannel {
     Duration round_trip{};
   };
 
+  void merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe);
   void add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe);
   void update_bundle_size(std::size_t host_index, const wire::ClockProbe& response);
   wire::HostMessage make_clock_probe() const;
@@ -64,6 +70,7 @@ class HostChannel {
   ObservationHandler handler_;
   std::vector<char> receive_buffer_;
   std::vector<std::optional<ClockSample>> clock_samples_;
+  std::vector<std::optional<Time>> heartbeats_;
   std::size_t probed_index_ = 0;
   RepeatingTimer probe_timer_;
 };

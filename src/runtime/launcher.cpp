@@ -115,6 +115,8 @@ void Launcher::rejoin_run() {
   observer_.add_observations(history.observations);
   executor_.replay_steps(history.step_times, std::min(clock_.get_time(), end_));
 
+  // An empty disk has no journal.
+  if (!history.last_heartbeat) history.last_heartbeat = host_channel_->get_last_heartbeat();
   HostOutage outage{history.last_heartbeat.value_or(-startup_duration)};
   if (clock_.get_time() < end_) {
     outage.end = clock_.get_time();
@@ -137,6 +139,7 @@ void Launcher::run_until_time(Time time) {
 Time Launcher::record_heartbeat() {
   const Time now = clock_.get_time();
   journal_->record_heartbeat(now);
+  host_channel_->set_heartbeat(now);
   return now + heartbeat_interval;
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import subprocess
 import time
 
@@ -154,3 +155,19 @@ def test_first_host_without_roles_only_checks(program, make_arguments, tmp_path)
     assert json.loads((tmp_path / "checker/run.json").read_text())["process_count"] == 0
     report = json.loads((tmp_path / "checker/report.json").read_text())
     assert report["valid"] and report["admissions"]["admitted"] == 200
+
+
+def test_empty_host_counts_as_down_from_its_failure(program, make_arguments, tmp_path):
+    with contextlib.ExitStack() as stack:
+        launchers = {name: stack.enter_context(start_process(program, *make_arguments(name)))
+                     for name in HOST_NAMES}
+        read_until(launchers["b"], "fault ended")
+        launchers["b"].kill()
+        launchers["b"].wait()
+        wait_until(lambda: not find_node_processes(tmp_path / "b"))
+        shutil.rmtree(tmp_path / "b")
+        replacement = stack.enter_context(start_process(program, *make_arguments("b")))
+        assert replacement.wait(TIMEOUT_S) == 0, replacement.stdout.read()
+
+    # The outage is the last record. The scheduled kill lasted from 2 to 3 s.
+    assert read_faults(tmp_path / "b")[-1]["start_us"] > 2_000_000
