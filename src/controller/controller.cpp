@@ -128,7 +128,8 @@ class Controller final : public Node, private raft::Host {
     }
   }
 
-  std::string save_snapshot() override { return ledger_.encode_snapshot(); }
+  bool prepare_snapshot() override { return ledger_.continue_snapshot(); }
+  std::string save_snapshot() override { return ledger_.finish_snapshot(); }
 
   void load_snapshot(std::string_view snapshot) override {
     leadership_.reset();

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "controller/ledger.pb.h"
 #include "core/prefetch.hpp"
 #include "raft/host.hpp"
@@ -42,6 +44,8 @@ namespace controller {
 namespace {
 
 constexpr std::uint32_t format_version = 1;
+/// Several Raft entries, so that a snapshot overtakes an admission burst. It takes about 70 us.
+constexpr std::size_t entries_per_snapshot_step = 512;
 
 }  // namespace
 
@@ -89,6 +93,7 @@ std::vector<LedgerEntry> decode_ledger_batch(std::string_view bytes) {
 void Ledger::store_entry(const LedgerEntry& entry) {
   if (const auto index = indexes_.find_index(entry.user)) {
     entries_[*index] = entry;
+    if (*index < snapshot_.encoded_count) snapshot_.pending_rows.push_back(entry);
   } else {
     indexes_.set_index(entry.user, entries_.size());
     entries_.push_back(entry);
@@ -104,15 +109,28 @@ void Ledger::prefetch_entry(UserId user) const {
   if (const LedgerEntry* entry = find_entry(user)) prefetch_object(*entry);
 }
 
-std::string Ledger::encode_snapshot() const {
+bool Ledger::continue_snapshot() {
+  constexpr std::size_t reserved_bytes_per_entry = 48;
+  if (snapshot_.bytes.empty()) snapshot_.bytes.reserve(entries_.size() * reserved_bytes_per_entry);
   wire::LedgerBatch batch;
   batch.set_format_version(format_version);
-  std::string bytes = batch.SerializeAsString();
-  constexpr std::size_t reserved_bytes_per_entry = 36;
-  bytes.reserve(entries_.size() * reserved_bytes_per_entry);
-  // Concatenated messages parse as one, so the rows never exist unpacked all at once.
-  split_rows(entries_, *batch.mutable_entries(), [&] { batch.AppendToString(&bytes); });
-  return bytes;
+  for (const LedgerEntry& row : std::exchange(snapshot_.pending_rows, {})) {
+    append_row(*batch.mutable_entries(), row);
+  }
+  const std::size_t end_index =
+      std::min(entries_.size(), snapshot_.encoded_count + entries_per_snapshot_step);
+  while (snapshot_.encoded_count < end_index) {
+    append_row(*batch.mutable_entries(), entries_[snapshot_.encoded_count++]);
+  }
+  // Concatenated messages parse as one.
+  batch.AppendToString(&snapshot_.bytes);
+  return end_index == entries_.size();
+}
+
+std::string Ledger::finish_snapshot() {
+  while (!continue_snapshot()) {
+  }
+  return std::exchange(snapshot_, {}).bytes;
 }
 
 }  // namespace controller

@@ -56,11 +56,23 @@ class Ledger {
   const BlockDeque<LedgerEntry>& get_entries() const { return entries_; }
   void prefetch_entry(UserId user) const;
   std::vector<UserId> list_users() const { return indexes_.list_users(); }
-  std::string encode_snapshot() const;
+
+  /// Encodes a few more entries, and returns true if the snapshot is up to date. Encoding a million
+  /// at once would block a leader for longer than an epoch.
+  bool continue_snapshot();
+  /// Returns the snapshot of the current entries. Of several rows of one user, the last counts.
+  std::string finish_snapshot();
 
  private:
+  struct PartialSnapshot {
+    std::string bytes;
+    std::size_t encoded_count = 0;          ///< Of `entries_`.
+    std::vector<LedgerEntry> pending_rows;  ///< Later changes of the encoded entries.
+  };
+
   UserIndexMap indexes_;
   BlockDeque<LedgerEntry> entries_;
+  PartialSnapshot snapshot_;
 };
 
 }  // namespace controller

@@ -26,6 +26,9 @@ class Host {
   virtual void submit_write(DiskWrite write) = 0;
   /// Receives committed entries in log order. Entries internal to the protocol are left out.
   virtual void apply_entry(std::string_view entry) = 0;
+  /// Does a bounded part of the work of `save_snapshot`, and returns true if little remains. While
+  /// a snapshot is due, it is called after each event; entries are applied between the calls.
+  virtual bool prepare_snapshot() { return true; }
   /// Serialises the state that results from the entries applied so far.
   virtual std::string save_snapshot() = 0;
   /// Replaces all state. An empty `snapshot` is the initial state. Never called on a leader.

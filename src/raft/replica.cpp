@@ -119,7 +119,7 @@ void Replica::State::finish_event(Time now) {
   last_event_time = now;
   advance_roles(now);
   applier.apply_committed_entries();
-  if (applier.is_compaction_due()) {
+  if (applier.is_compaction_due() && member.host.prepare_snapshot()) {
     applier.compact_log(leader ? leader->get_retention_index(now) : applier.get_applied_index());
   }
   member.storage.flush_changes(now);

@@ -38,5 +38,28 @@ TEST(LedgerTest, RejectsAnUnknownVersionAndATruncatedBatch) {
   EXPECT_THROW(decode_ledger_batch(batch), std::runtime_error);
 }
 
+TEST(LedgerTest, ASnapshotInStepsIncludesTheChangesBetweenThem) {
+  constexpr std::uint32_t user_count = 20'000;
+  Ledger ledger;
+  for (std::uint32_t user = 0; user < user_count; ++user) ledger.store_entry({UserId{user}, 1});
+  for (std::uint32_t sequence = 2; sequence <= 3; ++sequence) {
+    std::uint32_t step_count = 0;
+    for (bool is_complete = false; !is_complete; ++step_count) {
+      is_complete = ledger.continue_snapshot();
+      for (const std::uint32_t first_user : {0U, user_count / 2, sequence * user_count}) {
+        ledger.store_entry({UserId{first_user + step_count}, sequence});
+      }
+    }
+    EXPECT_GT(step_count, user_count / 1000);
+    Ledger loaded;
+    for (const LedgerEntry& entry : decode_ledger_batch(ledger.finish_snapshot())) {
+      loaded.store_entry(entry);
+    }
+    EXPECT_TRUE(std::ranges::equal(loaded.get_entries(), ledger.get_entries(), {},
+                                   RowCodec<LedgerEntry>::encode_row,
+                                   RowCodec<LedgerEntry>::encode_row));
+  }
+}
+
 }  // namespace
 }  // namespace skylease::controller
