@@ -129,7 +129,7 @@ void Leadership::handle_timer() {
   sessions_.update_sessions(users_loaded_ ? environment_.get_time() + slice_duration : Time::min());
   run_pass(periodic);
   record_.compute_us += (environment_.get_time() - started).count();
-  if (periodic) record_epoch();
+  if (periodic) record_epoch(started);
 
   if (users_loaded_) uplinks_.process_queue(environment_.get_time() + admission_slice_duration);
   if (can_admit()) admissions_.process_queues(environment_.get_time() + admission_slice_duration);
@@ -211,15 +211,21 @@ void Leadership::run_pass(bool periodic) {
   for (const scheduler::UserEvent& event : result.events) admissions_.handle_planner_event(event);
 }
 
-void Leadership::record_epoch() {
+void Leadership::record_epoch(Time started) {
   record_.epoch = epoch_ + plan_lead_epochs;
   record_.term = term_;
   record_.region = environment_.region;
   record_.user_count = planner_.get_user_count();
   record_.missed =
       record_.missed || clock_.get_time() > get_epoch_start(epoch_) + latest_send_offset;
-  if (!sessions_.is_settling()) environment_.context.get_history().add_record(record_);
-  record_ = {};
+  const EpochRecord record = std::exchange(record_, {});
+  if (sessions_.is_settling()) return;
+  environment_.context.get_history().add_record(record);
+  if (!record.missed) return;
+  spdlog::info("missed epoch {}: the pass started {} ms late and took {} ms; input delay {} ms",
+               record.epoch, (started - next_timer_) / 1ms,
+               (environment_.get_time() - started) / 1ms,
+               environment_.context.get_input_delay() / 1ms);
 }
 
 }  // namespace skylease::controller

@@ -42,7 +42,7 @@ class Leadership {
   void advance_forecast(bool periodic);
   void begin_epoch(Epoch epoch);
   void run_pass(bool periodic);
-  void record_epoch();
+  void record_epoch(Time started);
 
   Environment& environment_;
   const EpochClock& clock_;
