@@ -11,6 +11,8 @@ constexpr Duration leader_timeout = 450ms;
 /// A receipt takes one round trip, which is at most 170 ms.
 constexpr Duration receipt_timeout = 250ms;
 constexpr Duration hello_interval = 200ms;
+/// Applies while a terminal without service waits for the leader.
+constexpr Duration urgent_hello_interval = 100ms;
 /// Bounds the traffic that a late leader causes on second paths.
 constexpr Duration copy_interval = 45ms;
 /// After this many Hellos no election is in progress, so the interval doubles unless a follower
@@ -42,7 +44,7 @@ void LeaderRoute::set_leader(const Envelope& envelope) {
   note_message(envelope);
   expire_uplinks();
   for (QueuedUplink& uplink : std::exchange(queued_uplinks_, {})) {
-    forward_uplink(std::move(uplink.payload));
+    forward_uplink(std::move(uplink.payload), false);
   }
 }
 
@@ -98,14 +100,14 @@ GatewayId LeaderRoute::select_gateway() const {
                                                                   : paths_.get_active_gateway();
 }
 
-void LeaderRoute::send_message(const std::string& payload) {
+void LeaderRoute::send_message(const std::string& payload, bool is_urgent) {
   const Time now = self_.context.get_time();
   const GatewayId gateway = select_gateway();
   self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
   // An idle session is quiet for longer than `detour_timeout`.
   if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);
-  } else if (is_path_in_doubt() && now >= next_copy_time_) {
+  } else if ((is_urgent || is_path_in_doubt()) && now >= next_copy_time_) {
     next_copy_time_ = now + copy_interval * get_backoff_factor(self_.network);
     send_copy(payload, gateway);
   }
@@ -117,14 +119,15 @@ void LeaderRoute::send_copy(const std::string& payload, GatewayId used_gateway) 
   self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
 }
 
-bool LeaderRoute::forward_uplink(std::string payload) {
+bool LeaderRoute::forward_uplink(std::string payload, bool is_urgent) {
   if (self_.context.get_input_delay() > uplink_lifetime) return false;
   const Time now = self_.context.get_time();
   last_uplink_time_ = now;
+  if (is_urgent) urgency_expiry_ = now + leader_timeout;
   if (!unanswered_since_) unanswered_since_ = now;
   if (leader_) {
     if (!awaiting_receipt_since_) awaiting_receipt_since_ = now;
-    send_message(payload);
+    send_message(payload, is_urgent && !has_input_backlog());
     if (queued_uplinks_.size() == max_retained_uplinks)
       queued_uplinks_.erase(queued_uplinks_.begin());
   } else if (queued_uplinks_.size() == max_queued_uplinks) {
@@ -163,6 +166,7 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session) {
   hello.set_region(to_index(region_));
   hello.set_incarnation(self_.incarnation);
   hello.set_term(term);
+  hello.set_urgent(now < urgency_expiry_);
   hello.set_session(session);
   std::erase_if(offer_expiries_, [&](const auto& entry) { return entry.second <= now; });
   const GatewayId gateway = paths_.get_gateway_for_attempt(hello_count_++);
@@ -174,7 +178,7 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session) {
   }
   int factor = hello_count_ < prompt_hello_count ? 1 : get_backoff_factor(self_.network);
   if (hello_count_ >= election_hello_count && offer_expiries_.empty()) factor *= 2;
-  next_hello_time_ = now + factor * hello_interval;
+  next_hello_time_ = now + factor * (hello.urgent() ? urgent_hello_interval : hello_interval);
 }
 
 }  // namespace skylease::access_node

@@ -28,10 +28,11 @@ class LeaderRoute {
   void note_downlink();
   void note_offer(ControllerId replica);
 
-  /// Requires a leader. While the path is in doubt, some messages also take a second one.
-  void send_message(const std::string& payload);
+  /// Requires a leader. Some messages also take a second path, if urgent or if the first is in
+  /// doubt.
+  void send_message(const std::string& payload, bool is_urgent = false);
   /// Returns false if the uplink expired unread, or no leader is known and the queue is full.
-  bool forward_uplink(std::string payload);
+  bool forward_uplink(std::string payload, bool is_urgent);
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }
 
@@ -71,6 +72,7 @@ class LeaderRoute {
   /// The time of the first uplink since the last downlink.
   std::optional<Time> awaiting_receipt_since_;
   std::optional<Time> last_uplink_time_;
+  Time urgency_expiry_ = Time::min();
   /// The time of the first uplink since the leader was last heard.
   std::optional<Time> unanswered_since_;
   std::size_t hello_count_ = 0;  ///< Since the leader was last heard.

@@ -179,8 +179,8 @@ bool RegionSession::accept_downlink(const Envelope& envelope, const wire::Downli
   return true;
 }
 
-void RegionSession::forward_uplink(std::string payload) {
-  if (!route_.forward_uplink(std::move(payload))) ++shared_.counters.dropped_uplinks;
+void RegionSession::forward_uplink(std::string payload, bool is_urgent) {
+  if (!route_.forward_uplink(std::move(payload), is_urgent)) ++shared_.counters.dropped_uplinks;
 }
 
 void RegionSession::send_heartbeat() {

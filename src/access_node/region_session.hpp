@@ -51,7 +51,7 @@ class RegionSession {
   /// Returns false, and answers the sender, if the term of `downlink` is stale.
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
-  void forward_uplink(std::string payload);
+  void forward_uplink(std::string payload, bool is_urgent);
   void send_heartbeat();
 
   /// Removes the region's leases and closes the session if no plan has renewed them in time.

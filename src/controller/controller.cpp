@@ -150,6 +150,10 @@ class Controller final : public Node, private raft::Host {
       return handle_controller_message(envelope.source, message);
     if (envelope.source.role != Role::access_node || !envelope.gateway) return false;
     const auto node = to_id<AccessNodeId>(envelope.source.index);
+    if (message.has_hello() && message.hello().term() == 0) {
+      environment_.incarnations.add_incarnation(node, message.hello().incarnation(),
+                                                replica_.get_term());
+    }
     if (leadership_) return leadership_->handle_node_message(node, *envelope.gateway, message);
     if (message.has_hello()) succession_.handle_hello(node, *envelope.gateway, message.hello());
     return true;
@@ -167,7 +171,7 @@ class Controller final : public Node, private raft::Host {
     // A leader's plans and timers depend on the epoch, so a step of its clock ends its term.
     if (leadership_ && clock_.is_calibrating() &&
         std::chrono::abs(clock_.get_time() - before) > epoch_duration) {
-      replica_.step_down();
+      replica_.step_down(environment_.get_time());
       leadership_.reset();
     }
     return true;

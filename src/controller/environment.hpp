@@ -1,6 +1,7 @@
 // What every part of one controller replica shares.
 #pragma once
 
+#include "controller/incarnation_table.hpp"
 #include "controller/ledger.hpp"
 #include "core/node.hpp"
 #include "protocol/messages.pb.h"
@@ -29,6 +30,7 @@ struct Environment {
   raft::Replica& replica;
   const Ledger& ledger;
   Counters counters;
+  IncarnationTable incarnations;
 
   Time get_time() const { return context.get_time(); }
   /// Timeouts use this time, up to which all datagrams that arrived have been handled.

@@ -25,7 +25,10 @@ GatewayMonitor::GatewayMonitor(const Environment& environment)
       gateway_(to_id<GatewayId>(environment.options.address.index %
                                 environment.network.gateways.size())),
       next_probe_time_(environment.get_time()),
-      last_reply_time_(environment.get_time()) {}
+      last_reply_time_(environment.get_time()) {
+  // A restarted replica searches at once, so that it notices its isolation before its candidacy.
+  if (!environment.options.first_start) last_reply_time_ -= search_threshold;
+}
 
 void GatewayMonitor::send_probes() {
   const Time now = environment_.get_time();

@@ -26,6 +26,9 @@ NodeSession::NodeSession(Environment& environment, scheduler::Planner& planner, 
       session_counter_(session_counter),
       ranked_gateways_(rank_gateways(environment.network, node, get_epoch_start(epoch))),
       gateway_(ranked_gateways_.front()),
+      seen_incarnation_(environment.incarnations.find_confirmed_incarnation(
+          node, environment.replica.get_term())),
+      confirmed_incarnation_(seen_incarnation_),
       state_{.number = ++session_counter} {}
 
 void NodeSession::restart_session() {

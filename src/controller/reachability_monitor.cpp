@@ -11,6 +11,8 @@ constexpr Duration min_unserved_duration = 180ms;
 /// evidence.
 constexpr Duration duration_per_responsive_node = 15ms;
 constexpr Duration observation_lifetime = 600ms;
+/// By this time after its vote, a new leader has planned the users that waited for it.
+constexpr Duration first_plans_duration = 500ms;
 
 }  // namespace
 
@@ -29,9 +31,12 @@ bool ReachabilityMonitor::add_unserved_node(const UnservedNodeEvidence& evidence
   const Duration min_duration =
       std::max(is_congested ? 2 * reply_timeout : min_unserved_duration,
                responsive_count * backoff_factor_ * duration_per_responsive_node);
-  // The previous leader may be cut off from other nodes, so it returns only for a majority.
+  // The previous leader may be cut off from other nodes, so it returns only for a majority, or for
+  // a terminal without service. Their leases outlast its turn.
+  const bool is_overdue = evidence.is_urgent && now >= start_time_ + first_plans_duration;
   return evidence.follower_reaches_node && now - observation.first >= min_duration &&
-         (!evidence.follower_just_led || observations_.size() > evidence.responsive_count);
+         (!evidence.follower_just_led || is_overdue ||
+          observations_.size() > evidence.responsive_count);
 }
 
 }  // namespace skylease::controller

@@ -17,6 +17,7 @@ struct UnservedNodeEvidence {
   bool has_late_replies = false;     ///< From any access node.
   bool follower_reaches_node = false;
   bool follower_just_led = false;
+  bool is_urgent = false;  ///< A terminal without service reports through `node`.
 };
 
 class ReachabilityMonitor {

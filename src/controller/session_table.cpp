@@ -117,7 +117,8 @@ void SessionTable::handle_unserved_node(const wire::UnservedNode& notice,
       .responsive_count = reached_count,
       .has_late_replies = has_late_replies,
       .follower_reaches_node = !notice.awaits_offer(),
-      .follower_just_led = environment_.replica.get_replaced_leader() == follower_index};
+      .follower_just_led = environment_.replica.get_replaced_leader() == follower_index,
+      .is_urgent = notice.urgent()};
   if (reachability_.add_unserved_node(evidence, now) && environment_.replica.can_propose()) {
     spdlog::info("cannot reach access node {}; handing leadership to replica {}",
                  environment_.network.get_access_node_name(node), follower_index);

@@ -69,6 +69,7 @@ void Succession::handle_hello(AccessNodeId node, GatewayId gateway, const wire::
   wire::Message notice;
   notice.mutable_unserved_node()->set_access_node(to_index(node));
   notice.mutable_unserved_node()->set_awaits_offer(hello.awaits_offer());
+  notice.mutable_unserved_node()->set_urgent(hello.urgent());
   deferred_notice_ = {std::move(notice), now + deferred_notice_lifetime};
   send_deferred_notice();
 }

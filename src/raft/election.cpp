@@ -130,6 +130,14 @@ std::vector<std::uint64_t> Election::list_voter_incarnations() const {
   return incarnations;
 }
 
+// The vote has measured a round trip. A fixed grace would keep a leader that hears nobody in
+// office.
+Duration Election::get_contact_grace(Time now) const {
+  constexpr int round_trip_count = 3;
+  return std::clamp<Duration>(round_trip_count * (now - vote_->start_time) - check_quorum_timeout,
+                              0ms, first_contact_grace);
+}
+
 Election::Ballot Election::make_ballot(Time now) {
   return {member_.random.draw_bits(), now, now, {}};
 }

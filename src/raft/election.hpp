@@ -39,6 +39,8 @@ class Election {
   bool is_won() const;
   /// Requires `is_won()`.
   std::vector<std::uint64_t> list_voter_incarnations() const;
+  /// Returns how much longer than usual the winner waits for its first acknowledgements.
+  Duration get_contact_grace(Time now) const;
   std::optional<std::size_t> get_replaced_leader(Time now) const {
     return now < leader_change_time_ + failed_leader_timeout ? previous_leader_index_
                                                              : std::nullopt;

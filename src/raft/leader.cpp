@@ -5,7 +5,7 @@
 
 namespace skylease::raft {
 
-Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now,
+Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now, Duration contact_grace,
                std::vector<std::uint64_t> voter_incarnations)
     : member_(member),
       rounds_(rounds),
@@ -19,7 +19,7 @@ Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now,
   const ReplicationStream stream(member.storage.get_state(), term_start_index_ - 1, now);
   for (std::size_t index = 0; index < member.options.member_count; ++index) {
     if (index == member.options.member_index) continue;
-    peers_.push_back({index, stream, now + first_contact_grace});
+    peers_.push_back({index, stream, now + contact_grace});
   }
   member.storage.append_entry({member.get_term(), {}});
 }
@@ -50,7 +50,7 @@ std::uint64_t Leader::request_confirmation() {
 
 void Leader::start_transfer(std::size_t member_index, Time now) {
   const Peer& peer = get_peer(member_index);
-  if (!transfer_ && peer.status.voting && peer.is_responsive(now)) {
+  if (!transfer_ && peer.status.voting && peer.can_succeed(now)) {
     transfer_ = {member_index, now + transfer_timeout};
     next_heartbeat_time_ = now;
   }
@@ -91,7 +91,10 @@ void Leader::handle_acknowledgement(std::size_t member_index, const MemberStatus
 }
 
 void Leader::handle_timer(Time now) {
-  if (transfer_ && now >= transfer_->deadline) transfer_.reset();
+  if (transfer_ &&
+      (now >= transfer_->deadline || !get_peer(transfer_->member_index).can_succeed(now))) {
+    transfer_.reset();
+  }
   // A successor that lacks the last entry would not get this member's vote.
   if (needs_barrier() && !transfer_) member_.storage.append_entry({member_.get_term(), {}});
   advance_commit_index();
@@ -132,12 +135,15 @@ void Leader::adopt_incarnation(Peer& peer, const MemberStatus& status, Index mat
     peer.stream = ReplicationStream(member_.storage.get_state(), matched_index, now);
   }
   peer.status = status;
-  peer.barrier_index = newest_barrier_index_ = member_.get_log().get_last_index() + 1;
   peer.durable_index = 0;
   peer.round = 0;
-  if (std::ranges::count(voter_incarnations_, status.incarnation) == 0) {
-    min_unanimous_round_ = rounds_.requested + 1;
+  // The term's first entry was appended after this member had seen the incarnations of its voters.
+  if (std::ranges::count(voter_incarnations_, status.incarnation) > 0) {
+    peer.barrier_index = term_start_index_;
+    return;
   }
+  peer.barrier_index = newest_barrier_index_ = member_.get_log().get_last_index() + 1;
+  min_unanimous_round_ = rounds_.requested + 1;
 }
 
 // Any entry can serve as a barrier, but a restarted member must also rejoin an idle group.

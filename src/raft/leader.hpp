@@ -18,7 +18,7 @@ struct ConfirmationRounds {
 class Leader {
  public:
   /// Appends the barrier that starts the term. `voter_incarnations` elected this member.
-  Leader(LocalMember& member, ConfirmationRounds& rounds, Time now,
+  Leader(LocalMember& member, ConfirmationRounds& rounds, Time now, Duration contact_grace,
          std::vector<std::uint64_t> voter_incarnations = {});
 
   Index get_term_start_index() const { return term_start_index_; }
@@ -51,6 +51,7 @@ class Leader {
     std::uint64_t round = 0;
     Time newest_send_time = Time::min();  ///< Of the datagrams that it has acknowledged.
 
+    bool can_succeed(Time now) const { return now < contact_time + leader_contact_timeout; }
     bool is_responsive(Time now) const { return now < contact_time + check_quorum_timeout; }
   };
 

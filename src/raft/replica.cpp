@@ -22,7 +22,9 @@ struct Replica::State {
         applier(member),
         group_view(options.member_count),
         last_event_time(now) {
-    if (member.voting && options.member_index == 0) leader.emplace(member, rounds, now);
+    if (member.voting && options.member_index == 0) {
+      leader.emplace(member, rounds, now, first_contact_grace);
+    }
   }
 
   bool is_peer(std::size_t member_index) const {
@@ -106,7 +108,10 @@ void Replica::State::advance_roles(Time now) {
     const Term previous_term = member.get_term();
     election.handle_timer(now);
     if (member.get_term() != previous_term) follower.reset();
-    if (election.is_won()) leader.emplace(member, rounds, now, election.list_voter_incarnations());
+    if (election.is_won()) {
+      leader.emplace(member, rounds, now, election.get_contact_grace(now),
+                     election.list_voter_incarnations());
+    }
   }
   if (leader) {
     election.handle_leader_contact(member.options.member_index, now);
@@ -244,7 +249,12 @@ bool Replica::is_disk_failing() const { return state_->member.storage.is_failing
 
 bool Replica::is_data_lost() const { return state_->member.storage.is_data_lost(); }
 
-void Replica::step_down() { state_->leader.reset(); }
+void Replica::step_down(Time now) {
+  if (!is_leader()) return;
+  state_->leader->announce_step_down(now);
+  state_->leader.reset();
+  state_->election.handle_step_down(state_->member.options.member_index, now);
+}
 
 std::string Replica::describe_status() const {
   const LocalMember& member = state_->member;

@@ -77,7 +77,7 @@ class Replica {
   bool is_data_lost() const;
   bool is_disk_failing() const;
   /// Stops leading. The group then holds an election, which this replica can win.
-  void step_down();
+  void step_down(Time now);
   /// Returns one line with the role, term and log indexes, and what the replica is waiting for.
   std::string describe_status() const;
 

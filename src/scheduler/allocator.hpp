@@ -43,10 +43,8 @@ struct Allocation {
 /// True shortly after a lost link, if restores are disabled. The standbys then get units too,
 /// because a replacement link that fails would cost another timeout and another plan.
 inline bool needs_redundant_units(const UserState& user, const Tunables& tunables, Epoch epoch) {
-  constexpr std::uint32_t idle_recovery_demand_bps = 1;
   return !tunables.restore_leases && user.phase == UserPhase::admitted &&
-         user.get_offered_rate_bps() > 0 &&
-         (user.demand_bps == idle_recovery_demand_bps || epoch < user.avoid_until_epoch);
+         user.get_offered_rate_bps() > 0 && user.is_recovering(epoch);
 }
 
 /// Places the user's minimum, then its further demand, then standbys. No floor exceeds the free

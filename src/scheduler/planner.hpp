@@ -11,6 +11,7 @@
 #include "core/token_bucket.hpp"
 #include "core/user_index_map.hpp"
 #include "scheduler/fast_path.hpp"
+#include "scheduler/hedging.hpp"
 #include "scheduler/review_schedule.hpp"
 #include "scheduler/user_queue.hpp"
 
@@ -157,6 +158,7 @@ class Planner {
   std::vector<NodeLoad> nodes_;
   CandidateFinder finder_;
   FastPath fast_path_{tunables_, policy_, finder_, nodes_};
+  Hedging hedging_{tunables_};
   std::vector<Epoch> needed_until_epochs_;
   std::set<AccessNodeId> needed_nodes_;  ///< Those for which `needs_node` is true.
   Epoch sweep_phase_ = 0;

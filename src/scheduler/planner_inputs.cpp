@@ -126,6 +126,7 @@ void Planner::remove_user(UserId id) {
   leave_tile(user);
   user = {};
   reviews_.cancel_review(*found);
+  hedging_.remove_user(id);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
 }

@@ -118,9 +118,10 @@ int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
   if (awaits_first_report(user)) return plan_unreported_user(user);
-  if (fast_path_.try_change_cap(user, epoch_)) return 0;
+  const bool has_hedges = hedging_.update_user(user, epoch_);
+  if (!has_hedges && fast_path_.try_change_cap(user, epoch_)) return 0;
   user.tile_table->update_view(coverage_, epoch_);
-  if (needs_redundant_units(user, tunables_, epoch_) ||
+  if (has_hedges || needs_redundant_units(user, tunables_, epoch_) ||
       !fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
     return plan_with_allocator(user);
   }
@@ -140,9 +141,10 @@ int Planner::plan_with_allocator(UserState& user) {
   if (awaits_inherited_state(user, epoch_)) return 1;
   user.inherited = false;
   if (std::ranges::any_of(user.links, has_confirmed_floor)) user.awaits_first_floor = false;
+  const bool is_hedged = hedging_.is_hedged(user.id);
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {
-    if (user.underserved && (link.carries_traffic() || user.links.size() == 1) &&
+    if ((user.underserved || is_hedged) && (link.carries_traffic() || user.links.size() == 1) &&
         get_node(link.node).status == NodeStatus::unresponsive) {
       avoid_node(user, link.node);
     }
@@ -151,7 +153,7 @@ int Planner::plan_with_allocator(UserState& user) {
   // Most changes fit the links that the user has, which are a tenth of the beams in view.
   std::span<Candidate> candidates;
   Allocation allocation{.robust = false};
-  if (!user.links.empty() && !user.underserved && !user.marginal) {
+  if (!user.links.empty() && !user.underserved && !user.marginal && !is_hedged) {
     candidates = finder_.find_candidates(user, SearchScope::linked_nodes, epoch_);
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
   }
@@ -188,6 +190,7 @@ int Planner::plan_with_allocator(UserState& user) {
   // The best-effort links of a suspended minimum must not take the slots of its new floors.
   const bool in_handover = !(was_suspended && allocation.minimum_met) &&
                            keep_links_until_confirmed(user, candidates, allocation.links);
+  if (is_hedged && allocation.minimum_met) add_hedges(user, candidates, allocation.links);
   replace_links(user, allocation.links);
   if (lacks_minimum && candidates.empty()) return 1;  // A session can open at any time.
   return in_handover || lacks_minimum || user.marginal
@@ -334,6 +337,7 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
       is_in_shortage(user.id)) {
     delay = std::min(delay, confirmation_timeout_epochs);
   }
+  if (hedging_.is_hedged(user.id)) delay = std::min(delay, confirmation_timeout_epochs);
   return std::max(delay, retry_epochs);
 }
 

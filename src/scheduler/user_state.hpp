@@ -102,6 +102,8 @@ struct alignas(64) UserState {
   bool avoids_node(AccessNodeId node, Epoch epoch) const {
     return epoch < avoid_until_epoch && std::ranges::count(avoided_nodes, node) > 0;
   }
+  /// It has just lost a link. An idle terminal then reports a demand of 1 bit/s.
+  bool is_recovering(Epoch epoch) const { return demand_bps == 1 || epoch < avoid_until_epoch; }
   bool has_minimum() const { return terms.min_rate_bps > 0 && !silent; }
   std::uint32_t get_offered_rate_bps() const {
     return silent ? 0 : std::max(demand_bps, terms.min_rate_bps);

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration first_retransmission_timeout = 450ms;
 constexpr Duration retransmission_timeout = 900ms;
 constexpr Duration answer_timeout = 1200ms;
-/// The next transmission and its answer are still within the 5 s in which an answer is owed.
-constexpr Duration overdue_request_age = 3300ms;
+/// Leaves time for further failures within the 5 s in which an answer is owed.
+constexpr Duration overdue_request_age = 2300ms;
 
 void record_event(GroupState& state, const Terminal& terminal, AdmissionEvent event) {
   state.context.get_history().add_record(

@@ -74,6 +74,12 @@ std::uint64_t get_rate_bps(const Grant& grant) {
   return unit_count * get_unit_rate_bps(grant.cqi);
 }
 
+bool is_decodable(const GroupState& state, const Link& link) {
+  const Grant& grant = link.grant;
+  return state.radio.get_cqi(grant.user, link.node, to_beam_mask(grant.beam),
+                             state.get_current_epoch() + 1) >= grant.cqi;
+}
+
 Assessment assess_links(GroupState& state, const Terminal& terminal) {
   Assessment assessment;
   Epoch horizon = horizon_epochs.front();

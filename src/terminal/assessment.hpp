@@ -34,5 +34,7 @@ Cqi get_sustained_cqi(GroupState& state, const Link& link, BeamIndex beam, Epoch
 
 /// Returns the rate of the units of `grant` at its modulation.
 std::uint64_t get_rate_bps(const Grant& grant);
+/// True if the channel supports the beam and modulation of the link in the next epoch.
+bool is_decodable(const GroupState& state, const Link& link);
 
 }  // namespace skylease::terminal

@@ -8,12 +8,6 @@
 namespace skylease::terminal {
 namespace {
 
-bool is_decodable(const GroupState& state, const Link& link) {
-  const Grant& grant = link.grant;
-  return state.radio.get_cqi(grant.user, link.node, to_beam_mask(grant.beam),
-                             state.get_current_epoch() + 1) >= grant.cqi;
-}
-
 /// True for a lease from before a release or a transfer, if the terminal does not hold its link.
 bool is_abandoned(const Terminal& terminal, const Link& link) {
   return !link.held && (!terminal.is_active() || link.grant.region != terminal.admission.region);

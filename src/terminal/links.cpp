@@ -6,6 +6,7 @@
 
 #include "core/hash_tables.hpp"
 #include "radio/link_budget.hpp"
+#include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -158,34 +159,45 @@ bool has_free_slot(const Terminal& terminal) {
   return std::ranges::count_if(terminal.links, &Link::held) < terminal.admission.terms.max_links;
 }
 
-/// Ascends from standbys over those with a reservation, which have a CQI, and units from the
-/// terminal's previous region to units from its own.
-int get_retention_rank(const Terminal& terminal, const Link& link) {
+enum class RetentionRank : std::uint8_t {
+  standby,
+  reserving_standby,
+  failing_units,
+  copy,
+  previous_region_units,
+  own_region_units
+};
+
+RetentionRank get_retention_rank(GroupState& state, const Terminal& terminal, const Link& link) {
+  using enum RetentionRank;
   const bool is_own_region = link.grant.region == terminal.admission.region;
-  if (!link.has_units()) return is_own_region && link.grant.cqi > 0 ? 1 : 0;
-  return is_own_region ? 3 : 2;
+  if (!link.has_units()) return is_own_region && link.grant.cqi > 0 ? reserving_standby : standby;
+  if (state.get_node(link.node).map_overdue || !is_decodable(state, link)) return failing_units;
+  if (link.grant.origin == GrantOrigin::protection) return copy;
+  return is_own_region ? own_region_units : previous_region_units;
 }
 
 /// Returns the oldest link of the lowest rank. The terminal holds at least one link.
-Link& select_link_to_evict(Terminal& terminal) {
+Link& select_link_to_evict(GroupState& state, Terminal& terminal) {
   return *std::ranges::min_element(terminal.links, {}, [&](const Link& link) {
-    return std::tuple(!link.held, get_retention_rank(terminal, link), link.start);
+    return std::tuple(!link.held, get_retention_rank(state, terminal, link), link.start);
   });
 }
 
 /// Only new units evict a link of the same rank; otherwise two such links would evict each other.
-bool can_adopt(Terminal& terminal, const Link& link, bool has_new_units) {
+bool can_adopt(GroupState& state, Terminal& terminal, const Link& link, bool has_new_units) {
   if (has_free_slot(terminal)) return true;
-  const int rank = get_retention_rank(terminal, link);
-  const int evicted_rank = get_retention_rank(terminal, select_link_to_evict(terminal));
+  const RetentionRank rank = get_retention_rank(state, terminal, link);
+  const RetentionRank evicted_rank =
+      get_retention_rank(state, terminal, select_link_to_evict(state, terminal));
   return rank > evicted_rank || (has_new_units && rank == evicted_rank);
 }
 
 void try_adopt(GroupState& state, Terminal& terminal, Link& link, bool has_new_units) {
   if (!has_free_slot(terminal)) end_unusable_links(state, terminal);
-  if (!can_adopt(terminal, link, has_new_units)) return;
+  if (!can_adopt(state, terminal, link, has_new_units)) return;
   if (!has_free_slot(terminal)) {
-    Link& evicted = select_link_to_evict(terminal);
+    Link& evicted = select_link_to_evict(state, terminal);
     // The leader would otherwise not learn that these units have failed.
     const bool is_lost =
         evicted.has_units() && state.get_node(evicted.node).map_overdue && !state.is_congested();
@@ -356,9 +368,16 @@ void recover_removed_links(GroupState& state, NodeState& node) {
 
 void register_waiting_links(GroupState& state, Terminal& terminal) {
   for (const Link& link : terminal.links) {
-    if (!link.held && can_adopt(terminal, link, false) &&
+    if (!link.held && can_adopt(state, terminal, link, false) &&
         find_end_reason(state, terminal, link) == LinkEndReason::none) {
-      state.get_node(link.node).waiting_users.insert(terminal.user);
+      NodeState& node = state.get_node(link.node);
+      if (link.has_units() && link.version_recorded &&
+          node.renewed_epoch > state.get_current_epoch()) {
+        adopt_waiting_link(state, terminal,
+                           {link.node, std::max(node.renewed_epoch, link.version)});
+      } else {
+        node.waiting_users.insert(terminal.user);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "terminal/link_feedback.hpp"
+#include "terminal/links.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -87,6 +88,23 @@ void update_recovery(GroupState& state, Terminal& terminal, const Assessment& as
   }
 }
 
+/// Without a restore, the leader must learn of a silent link before its timeout ends it.
+void report_suspected_links(GroupState& state, Terminal& terminal, const Assessment& assessment) {
+  const auto is_unreported = [&](const Link& link) {
+    const NodeState& node = state.get_node(link.node);
+    return link.held && node.map_overdue && !state.expects_lateness(node) &&
+           std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) == 0;
+  };
+  if (!assessment.has_suspected_link ||
+      assessment.renewed_rate_bps >= terminal.get_required_rate_bps() ||
+      std::ranges::none_of(terminal.links, is_unreported) || has_restorable_link(state, terminal)) {
+    return;
+  }
+  start_recovery(state, terminal);
+  report_silent_links(state, terminal);
+  terminal.mark_changed(Priority::urgent);
+}
+
 bool has_mismatch(const GroupState& state, const Terminal& terminal, const Assessment& assessment) {
   const std::uint32_t required_rate_bps = terminal.get_required_rate_bps();
   // A congested host keeps links that it has reported as lost. Their units are no service.
@@ -125,7 +143,11 @@ void update_underserved(GroupState& state, Terminal& terminal, const Assessment&
     report.underserved_time = infinite_time;
     return;
   }
-  if (state.now >= report.underserved_time) {
+  // A new leader has no plan under way. A repeated request can have been answered by one.
+  const bool expects_no_plan =
+      !terminal.minimum_served && !report.underserved &&
+      (report.term_changed || (!assessment.has_link && terminal.admission.transmission_count > 1));
+  if (state.now >= report.underserved_time || expects_no_plan) {
     report.underserved = true;
     terminal.reports_recovery = terminal.recovery_epoch.has_value();
     report.underserved_time = infinite_time;
@@ -161,6 +183,7 @@ void update_report(GroupState& state, Terminal& terminal, const Observation& obs
                    const Assessment& assessment) {
   update_location(terminal, observation);
   update_loss(state, terminal, observation);
+  report_suspected_links(state, terminal, assessment);
   update_recovery(state, terminal, assessment);
   update_underserved(state, terminal, assessment);
   update_shortfall(state, terminal, assessment);

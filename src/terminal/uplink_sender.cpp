@@ -175,14 +175,10 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   if (is_request) request = transmit_request(state_, terminal, report);
   ++(is_request ? state_.counters.request_count : state_.counters.report_count);
 
-  if (is_request) {
-    schedule_overdue_repeat(terminal);
-  } else {
-    schedule_early_repeat(terminal);
-  }
-
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
+  batch.is_urgent |=
+      is_request ? schedule_overdue_repeat(terminal) : schedule_early_repeat(terminal);
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
@@ -196,21 +192,22 @@ void UplinkSender::append_terminal(Terminal& terminal) {
 }
 
 // Near the 5 s limit, one lost datagram or failover must not cost a whole retransmission timeout.
-void UplinkSender::schedule_overdue_repeat(Terminal& terminal) {
+bool UplinkSender::schedule_overdue_repeat(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
   admission.transmission_count += admission.transmission_count < overdue_transmission_count;
   admission.repeats_early =
       admission.transmission_count == overdue_transmission_count &&
       state_.leader_backlogs[to_index(admission.region)] < overdue_repeat_interval &&
       overdue_repeats_.take_tokens(state_.now, 1);
-  if (!admission.repeats_early) return;
+  if (!admission.repeats_early) return false;
   admission.next_transmission = state_.now + overdue_repeat_interval;
   state_.schedule_review(terminal.user, admission.next_transmission);
+  return true;
 }
 
 // A user without service must not wait out a timeout for each dead node or leader. Every second
 // repeat tries another node. The bound on the rows in flight keeps these repeats out of a storm.
-void UplinkSender::schedule_early_repeat(Terminal& terminal) {
+bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
   const bool is_unserved = (terminal.recovery_epoch && !terminal.had_recovery_grant) ||
                            (!terminal.minimum_served && !terminal.admission.suspended);
   const bool awaits_plan =
@@ -220,7 +217,7 @@ void UplinkSender::schedule_early_repeat(Terminal& terminal) {
   const RegionQueues& region = regions_[terminal.admission.region];
   if (!is_unserved || (terminal.report.timeout_count == 0 && !awaits_plan) ||
       region.sent_rows >= max_early_repeat_rows) {
-    return;
+    return false;
   }
   terminal.mark_changed(Priority::routine);
   terminal.report.repeats_on_other_node = !used_other_node && !state_.is_congested();
@@ -228,6 +225,7 @@ void UplinkSender::schedule_early_repeat(Terminal& terminal) {
   terminal.report.backoff_end =
       state_.now + (has_room ? fast_repeat_interval : early_repeat_interval);
   state_.schedule_review(terminal.user, terminal.report.backoff_end);
+  return true;
 }
 
 void UplinkSender::send_batch(Destination destination, Batch& batch) {
@@ -237,6 +235,7 @@ void UplinkSender::send_batch(Destination destination, Batch& batch) {
   wire::Uplink& uplink = *message.mutable_uplink();
   uplink.set_region(to_index(region));
   uplink.set_terminal_host(state_.address.index);
+  uplink.set_urgent(batch.is_urgent && !state_.is_congested());
   uplink.set_batch(batch.rows.SerializeAsString());
   state_.send_message(node, message);
   ++state_.counters.batch_count;

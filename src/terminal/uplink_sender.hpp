@@ -71,6 +71,7 @@ class UplinkSender {
   struct Batch {
     wire::UplinkBatch rows;
     std::size_t byte_count = 0;
+    bool is_urgent = false;
     std::vector<UserId> users;
   };
 
@@ -86,8 +87,9 @@ class UplinkSender {
   void send_slice();
   int append_row_group(RegionQueues& region, RowClass row_class);
   void append_terminal(Terminal& terminal);
-  void schedule_overdue_repeat(Terminal& terminal);
-  void schedule_early_repeat(Terminal& terminal);
+  /// These two return true if they have scheduled a repeat.
+  bool schedule_overdue_repeat(Terminal& terminal);
+  bool schedule_early_repeat(Terminal& terminal);
   void send_batch(Destination destination, Batch& batch);
   Duration get_receipt_timeout(RegionId region);
   void expire_batches();

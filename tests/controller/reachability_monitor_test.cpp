@@ -46,5 +46,11 @@ TEST_F(ReachabilityMonitorTest, PreviousLeaderReturnsOnlyForAMajorityOfNodes) {
   EXPECT_EQ(find_handover_time(), 200ms);
 }
 
+TEST_F(ReachabilityMonitorTest, PreviousLeaderReturnsForAnUnservedTerminalAfterTheFirstPlans) {
+  evidence.follower_just_led = true;
+  evidence.is_urgent = true;
+  EXPECT_EQ(find_handover_time(0s), 600ms);
+}
+
 }  // namespace
 }  // namespace skylease::controller
