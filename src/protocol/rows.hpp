@@ -47,6 +47,8 @@ struct Restore {
   Cqi cqi = 0;
   std::uint16_t floor_units = 0;
   std::uint16_t cap_units = 0;
+
+  bool operator==(const Restore&) const = default;
 };
 
 struct UnusedLink {

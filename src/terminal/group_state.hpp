@@ -193,7 +193,7 @@ struct NodeState {
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   /// When the host noticed the last silence through which it kept the node's links.
   Time silence_time = initial_time;
-  Time last_map_time = initial_time;  ///< When the last usable map arrived.
+  Time return_time = initial_time;  ///< When such a silence last ended.
   Time lateness_end = initial_time;
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;

@@ -99,7 +99,7 @@ bool request_recovery(GroupState& state, Terminal& terminal) {
 /// True if an idle terminal has had its grant during the present silence of `node`.
 bool is_recovered_idle_user(const Terminal& terminal, const NodeState& node) {
   return terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0 &&
-         node.silence_time > node.last_map_time && terminal.recovery_time >= node.silence_time &&
+         node.silence_time > node.return_time && terminal.recovery_time >= node.silence_time &&
          terminal.had_recovery_grant;
 }
 

@@ -178,6 +178,7 @@ void MapReceiver::end_silence(Session& session) {
   NodeState& node = state_.get_node(session.node);
   const Epoch unserved_epochs = std::exchange(session.unserved_epochs, 0);
   if (!std::exchange(session.timeout_extended, false)) return;
+  node.return_time = state_.now;
   if (unserved_epochs == 0 ||
       (session.expected_lateness && unserved_epochs <= max_stall_epochs &&
        !stall_recoveries_.take_tokens(state_.now, std::ssize(node.users)))) {
@@ -299,7 +300,6 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   if (was_silent) note_false_alarm(session);
   end_silence(session);
   session.expected_lateness = state_.expects_lateness(node);
-  node.last_map_time = state_.now;
   node.end_reason = LinkEndReason::none;
   for (const UserId user : std::exchange(node.waiting_users, {})) {
     adopt_waiting_link(state_, state_.get_terminal(user), header);

@@ -10,7 +10,7 @@ namespace {
 /// Of the 2 s for a recovery, detection takes up to 0.6 s and a plan up to 0.5 s.
 constexpr Duration sweep_duration = 800ms;
 /// Best-effort users leave this many loss reports to minimums.
-constexpr int minimum_token_count = 512;
+constexpr int minimum_token_count = 128;
 
 }  // namespace
 
@@ -23,12 +23,14 @@ void RecoveryQueue::add_users(NodeState& node) {
 /// A leader can help only through a node that runs, so few terminals ask if they know of none.
 bool RecoveryQueue::should_ask_leader(const Terminal& terminal) {
   const int reserved_count = terminal.admission.terms.min_rate_bps > 0 ? 0 : minimum_token_count;
-  return loss_reports_.take_tokens(state_.now, 1, reserved_count) ||
-         std::ranges::any_of(state_.radio.find_candidate_nodes(terminal.user),
-                             [&](AccessNodeId node) {
-                               return state_.get_node(node).is_announcing() &&
-                                      state_.has_signal(terminal.user, node);
-                             });
+  // If a node has just returned from a silence, the terminal's own nodes are about to.
+  const auto is_alternative = [&](AccessNodeId node_id) {
+    const auto& node = state_.nodes[to_index(node_id)];
+    return node && node->is_announcing() && node->return_time < state_.now - 2 * epoch_duration &&
+           state_.has_signal(terminal.user, node_id);
+  };
+  return std::ranges::any_of(state_.radio.find_candidate_nodes(terminal.user), is_alternative) ||
+         loss_reports_.take_tokens(state_.now, 1, reserved_count);
 }
 
 void RecoveryQueue::try_recovery(Terminal& terminal) {

@@ -28,7 +28,7 @@ class RecoveryQueue {
   /// Lets the cursor run ahead of its schedule, so that a few recoveries start at once.
   TokenBucket early_recoveries_{512, 200us};
   /// Each report moves a user, needlessly if its access nodes were only late.
-  TokenBucket loss_reports_{1024, 2ms};
+  TokenBucket loss_reports_{512, 2ms};
 };
 
 }  // namespace skylease::terminal

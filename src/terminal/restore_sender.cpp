@@ -29,15 +29,19 @@ std::uint16_t get_cap_units(const Terminal& terminal, Cqi cqi) {
   return get_unit_count(std::max(terminal.demand_bps, terminal.get_required_rate_bps()), cqi);
 }
 
+bool has_restore_without_units(const Terminal& terminal) {
+  return std::ranges::any_of(terminal.links, [&](const Link& link) {
+    return link.node == terminal.restore->node && link.held && !link.has_units() &&
+           link.grant.origin == GrantOrigin::restore;
+  });
+}
+
 /// True if an idle terminal's restore has had a unit and waits for the next one on a full beam.
 /// Asking again, or elsewhere, would only add to the load that makes it wait.
 bool is_between_turns(const Terminal& terminal) {
   return terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0 &&
          terminal.had_recovery_grant && terminal.restore->attempt_count == 0 &&
-         std::ranges::any_of(terminal.links, [&](const Link& link) {
-           return link.node == terminal.restore->node && link.held && !link.has_units() &&
-                  link.grant.origin == GrantOrigin::restore;
-         });
+         has_restore_without_units(terminal);
 }
 
 /// True if the minimum is carried, but not by the link of the current restore alone. An earlier
@@ -52,6 +56,22 @@ bool awaits_restored_minimum(const Terminal& terminal) {
 
 bool accepts_restores(const NodeState& node) {
   return node.is_announcing() && !node.probe_missed && !node.beacon_missed;
+}
+
+/// True if the restore has slowed its attempts, and the terminal has since got a link to try.
+bool has_untried_link(const Terminal& terminal) {
+  return terminal.restore->attempt_count >= max_fast_attempt_count &&
+         std::ranges::any_of(terminal.links, [&](const Link& link) {
+           return link.held && link.start > terminal.restore->sent &&
+                  link.received > terminal.restore->sent;
+         });
+}
+
+/// True if `repeat` would only repeat a best-effort request that a map shows as accepted.
+bool is_awaiting_turn(const Terminal& terminal, const ActiveRestore& repeat) {
+  return repeat.attempt_count > 1 && repeat.node == terminal.restore->node &&
+         repeat.request == terminal.restore->request && repeat.request.floor_units == 0 &&
+         has_restore_without_units(terminal);
 }
 
 Time get_repeat_time(const ActiveRestore& restore) {
@@ -117,7 +137,8 @@ std::optional<Restore> RestoreSender::make_request(const Terminal& terminal, con
 
 std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& terminal) {
   const std::uint32_t attempt_count = terminal.restore ? terminal.restore->attempt_count : 0;
-  const bool changes_link = attempt_count > 0 && attempt_count % attempts_per_link == 0;
+  const bool changes_link =
+      attempt_count > 0 && (attempt_count % attempts_per_link == 0 || has_untried_link(terminal));
   std::optional<ActiveRestore> best;
   std::tuple<bool, bool, bool, bool, Cqi> best_rank;
   for (const Link& link : terminal.links) {
@@ -144,7 +165,8 @@ std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& termi
 }
 
 void RestoreSender::undo_restore(Terminal& terminal) {
-  if (terminal.restore && state_.get_node(terminal.restore->node).users.contains(terminal.user) &&
+  if (terminal.restore &&
+      std::ranges::count(terminal.links, terminal.restore->node, &Link::node) > 0 &&
       state_.has_signal(terminal.user, terminal.restore->node)) {
     pending_rows_[terminal.restore->node].push_back({.user = terminal.user});
   }
@@ -172,9 +194,20 @@ void RestoreSender::repeat_undo(Terminal& terminal) {
 }
 
 bool RestoreSender::take_request_token(const Terminal& terminal) {
+  // The start of a recovery has a deadline, and has been paced already.
   return terminal.admission.terms.min_rate_bps > 0 ||
+         (terminal.recovery_epoch && !terminal.restore) ||
          best_effort_requests_.take_tokens(state_.now, 1,
                                            terminal.demand_bps > 0 ? 0 : active_token_count);
+}
+
+/// Returns false if the request must wait for a token.
+bool RestoreSender::send_request(const Terminal& terminal, const ActiveRestore& restore) {
+  if (!take_request_token(terminal)) return false;
+  pending_rows_[restore.node].push_back(restore.request);
+  if (restore.request.floor_units > 0) next_flush_ = state_.now;
+  ++state_.counters.restore_count;
+  return true;
 }
 
 void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& assessment) {
@@ -185,7 +218,7 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
         is_between_turns(terminal);
     if (is_served) restore.attempt_count = 0;
     const bool is_outdated =
-        (!is_served && restore.attempt_count == 0) ||
+        (!is_served && restore.attempt_count == 0) || has_untried_link(terminal) ||
         !state_.get_node(restore.node).is_announcing() ||
         std::ranges::count(terminal.links, restore.node, &Link::node) == 0 ||
         state_.get_node(restore.node).beacon_missed ||
@@ -200,14 +233,11 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
     return;
   }
   // Only a request that is sent takes a token: terminals in tunnels would exhaust the bucket.
-  if (!take_request_token(terminal)) {
+  if (!is_awaiting_turn(terminal, *restore) && !send_request(terminal, *restore)) {
     return state_.schedule_review(terminal.user, state_.now + slow_grant_timeout);
   }
   // A restore on another link remains until `repeat_undo` ends it, so the two overlap.
   terminal.restore = restore;
-  pending_rows_[restore->node].push_back(restore->request);
-  if (restore->request.floor_units > 0) next_flush_ = state_.now;
-  ++state_.counters.restore_count;
   state_.schedule_review(terminal.user, get_repeat_time(*restore));
 }
 

@@ -27,6 +27,7 @@ class RestoreSender {
   std::optional<Restore> make_request(const Terminal& terminal, const Link& link);
   std::optional<ActiveRestore> select_restore(const Terminal& terminal);
   bool take_request_token(const Terminal& terminal);
+  bool send_request(const Terminal& terminal, const ActiveRestore& restore);
   void maintain_restore(Terminal& terminal, const Assessment& assessment);
   void report_failed_restore(Terminal& terminal, const Assessment& assessment);
   void retain_planned_grant(const Terminal& terminal, const Assessment& assessment);
