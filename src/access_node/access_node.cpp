@@ -269,7 +269,8 @@ class AccessNode final : public Node, public BeamInspector {
     if (const auto round_trip = clock_.get_round_trip(envelope.source, message.time_response())) {
       paths_.set_draining(to_id<GatewayId>(envelope.source.index),
                           message.time_response().draining());
-      paths_.handle_reply(to_id<GatewayId>(envelope.source.index), *round_trip);
+      paths_.handle_reply(to_id<GatewayId>(envelope.source.index), *round_trip,
+                          Time{message.time_response().time_us()});
     }
     handle_time_response(envelope, message);
     return true;

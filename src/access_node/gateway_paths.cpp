@@ -95,18 +95,24 @@ void GatewayPaths::update_ranking() {
 
 // Delayed replies that arrive during a cut shorten the silence, and a high mean round trip extends
 // the timeout. Either can hide a cut until the first reply after it.
-void GatewayPaths::detect_past_cut(Duration round_trip) {
+void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
   const Time now = self_.context.get_time();
+  // Paused gateways answer every probe in the end, so only the times in their replies show the gap.
+  const bool were_paused =
+      unanswered_rounds_.size() >= cut_round_count &&
+      gateway_time > last_gateway_time_ + min_disconnect_epochs * epoch_duration;
+  last_gateway_time_ = std::min(std::max(last_gateway_time_, gateway_time), clock_.get_time());
   const std::size_t round_count =
       std::erase_if(unanswered_rounds_, [&](Time sent) { return sent <= now - round_trip; });
   const bool was_silent = total_silence_.get_count() >= failover_epochs &&
                           now - last_reply_time_ > min_disconnect_epochs * epoch_duration;
-  has_unannounced_cut_ |= (round_count > cut_round_count || was_silent) && !is_reply_overdue();
+  has_unannounced_cut_ |=
+      (round_count > cut_round_count || was_silent || were_paused) && !is_reply_overdue();
   last_reply_time_ = now;
 }
 
-void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip) {
-  detect_past_cut(round_trip);
+void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gateway_time) {
+  detect_past_cut(round_trip, gateway_time);
   // The replies of a gateway that was paused must not delay the detection of the next cut.
   const Duration mean = mean_round_trip_.value_or(std::min<Duration>(round_trip, epoch_duration));
   mean_round_trip_ = (7 * mean + std::min(round_trip, 2 * mean)) / 8;

@@ -19,7 +19,8 @@ class GatewayPaths {
   void send_probes(bool samples_clock);
   /// A draining gateway ranks last, so it carries traffic only while no other replies.
   void set_draining(GatewayId gateway, bool is_draining);
-  void handle_reply(GatewayId gateway, Duration round_trip);
+  /// `gateway_time` is the cluster time at which the gateway replied.
+  void handle_reply(GatewayId gateway, Duration round_trip, Time gateway_time);
   /// Discards the counts of silent epochs, which say nothing about the time after a sleep.
   void suspend_probing();
 
@@ -51,7 +52,7 @@ class GatewayPaths {
   };
 
   Epoch get_disconnect_epochs() const;
-  void detect_past_cut(Duration round_trip);
+  void detect_past_cut(Duration round_trip, Time gateway_time);
   void update_ranking();
   std::size_t get_rank(GatewayId gateway) const;
   GatewayId find_backup_gateway() const;
@@ -72,6 +73,7 @@ class GatewayPaths {
   /// The times of the calls of `send_probes` after the newest one that got a reply.
   std::vector<Time> unanswered_rounds_;
   Time last_reply_time_{};
+  Time last_gateway_time_ = infinite_time;
   bool has_unannounced_cut_ = false;
   bool announces_past_cut_ = false;
   std::optional<Duration> mean_round_trip_;

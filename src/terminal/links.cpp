@@ -325,11 +325,10 @@ void start_recovery(GroupState& state, Terminal& terminal) {
   terminal.mark_changed(Priority::routine);
 }
 
-bool has_restorable_link(GroupState& state, const Terminal& terminal) {
-  return state.tunables.restore_leases &&
-         std::ranges::any_of(terminal.links, [&](const Link& link) {
-           return link.held && state.get_node(link.node).is_announcing();
-         });
+bool has_announcing_link(GroupState& state, const Terminal& terminal) {
+  return std::ranges::any_of(terminal.links, [&](const Link& link) {
+    return link.held && state.get_node(link.node).is_announcing();
+  });
 }
 
 void report_silent_links(GroupState& state, Terminal& terminal) {

@@ -31,8 +31,8 @@ void adopt_waiting_link(GroupState& state, Terminal& terminal, const MapHeader& 
 void drop_unusable_links(GroupState& state, Terminal& terminal);
 /// Makes the terminal ask for a grant, even if it is idle, until it has had one that works.
 void start_recovery(GroupState& state, Terminal& terminal);
-/// True if restores are enabled and the node of a held link sends maps.
-bool has_restorable_link(GroupState& state, const Terminal& terminal);
+/// True if the node of a held link sends maps.
+bool has_announcing_link(GroupState& state, const Terminal& terminal);
 /// Makes the next report name the held links whose nodes send no maps as lost, but keeps them.
 void report_silent_links(GroupState& state, Terminal& terminal);
 /// Starts a recovery if a held link's node stopped serving and returned since the last call.

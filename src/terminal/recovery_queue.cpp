@@ -41,10 +41,9 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
                                 std::ranges::none_of(terminal.links, is_unrecovered))) {
     return state_.clear_deferral(terminal.user);
   }
-  if (!has_restorable_link(state_, terminal)) {
-    if (!should_ask_leader(terminal)) return;
-    report_silent_links(state_, terminal);
-  }
+  const bool has_link = has_announcing_link(state_, terminal);
+  if (!has_link && !should_ask_leader(terminal)) return;
+  if (!has_link || !state_.tunables.restore_leases) report_silent_links(state_, terminal);
   start_recovery(state_, terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {

@@ -125,6 +125,23 @@ TEST_F(Restores, RepeatsAndThenChangesLinkIfNoGrantFollows) {
   EXPECT_EQ(restores[2].node, AccessNodeId{1});
 }
 
+TEST_F(Restores, AcceptedBestEffortRequestIsRepeatedOnlyOnANewLink) {
+  admit_user({}, demand_bps);
+  send_map(0, 1, {{make_grant()}});
+  send_map(1, 1, {{make_standby()}});
+  renew_links({1}, 2, 2);
+  run_until(250ms);
+  Grant accepted = make_restored_grant();
+  accepted.ranges.clear();
+  send_map(1, 3, {{accepted}});
+  renew_links({1}, 4, 12);
+  EXPECT_EQ(restores.size(), 1);
+  send_map(2, 12, {{make_standby()}});
+  renew_links({1, 2}, 13, 13);
+  ASSERT_EQ(restores.size(), 2);
+  EXPECT_EQ(restores[1].node, AccessNodeId{2});
+}
+
 TEST_F(Restores, ServedRestoreIsRefreshedAndStillReported) {
   start_minimum();
   send_map(0, 6, {.no_gateway = true});
