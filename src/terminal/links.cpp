@@ -331,6 +331,10 @@ bool has_announcing_link(GroupState& state, const Terminal& terminal) {
   });
 }
 
+bool has_restorable_link(GroupState& state, const Terminal& terminal) {
+  return state.tunables.restore_leases && has_announcing_link(state, terminal);
+}
+
 void report_silent_links(GroupState& state, Terminal& terminal) {
   for (const Link& link : terminal.links) {
     if (link.held && !state.get_node(link.node).is_announcing()) {

@@ -33,6 +33,8 @@ void drop_unusable_links(GroupState& state, Terminal& terminal);
 void start_recovery(GroupState& state, Terminal& terminal);
 /// True if the node of a held link sends maps.
 bool has_announcing_link(GroupState& state, const Terminal& terminal);
+/// True if, in addition, restores are enabled.
+bool has_restorable_link(GroupState& state, const Terminal& terminal);
 /// Makes the next report name the held links whose nodes send no maps as lost, but keeps them.
 void report_silent_links(GroupState& state, Terminal& terminal);
 /// Starts a recovery if a held link's node stopped serving and returned since the last call.

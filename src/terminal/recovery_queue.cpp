@@ -41,9 +41,8 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
                                 std::ranges::none_of(terminal.links, is_unrecovered))) {
     return state_.clear_deferral(terminal.user);
   }
-  const bool has_link = has_announcing_link(state_, terminal);
-  if (!has_link && !should_ask_leader(terminal)) return;
-  if (!has_link || !state_.tunables.restore_leases) report_silent_links(state_, terminal);
+  if (!has_announcing_link(state_, terminal) && !should_ask_leader(terminal)) return;
+  if (!has_restorable_link(state_, terminal)) report_silent_links(state_, terminal);
   start_recovery(state_, terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {
