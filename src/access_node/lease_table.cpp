@@ -27,6 +27,11 @@ bool only_adds_margin(const Restore& restore, const Lease& planned) {
   return planned.floor_units > 0 && restore.beam == planned.beam && restore.cqi + 1 == planned.cqi;
 }
 
+std::uint16_t get_minimum_units(const Lease& lease) {
+  if (lease.minimum_units == Lease::max_minimum_units) return units_per_beam + 1;
+  return std::max<std::uint16_t>({lease.minimum_units, lease.floor_units, lease.reserve_units});
+}
+
 }  // namespace
 
 Lease LeaseTable::RegionLeases::get_effective_lease(UserId user, const Entry& entry) const {
@@ -81,7 +86,11 @@ std::optional<PlanOutcome> LeaseTable::apply_plan(RegionId region, const Decoded
   if (starts_session) table.levels.fill(units_per_beam);
   for (const BeamLevel& level : plan.levels) table.levels[level.beam] = level.level_units;
   for (const UserId user : plan.removed_users) withdraw_lease(table, user);
-  for (const UserLease& row : plan.leases) write_lease(table, row);
+  for (const UserLease& row : plan.leases) {
+    const LeaseKey key{region, row.user};
+    if (row.lease.probationary && !is_probationary(key)) probationary_leases_.push_back(key);
+    write_lease(table, row);
+  }
 
   // The room that the plan frees goes to floors that already wait, then to its own rows in order.
   retry_waiting_leases();
@@ -94,6 +103,7 @@ std::optional<PlanOutcome> LeaseTable::apply_plan(RegionId region, const Decoded
     if (!reserve_floor({region, user}, entry)) outcome.unmet_users.push_back(user);
   }
   if (!outcome.unmet_users.empty() && !waiting_leases_.empty()) {
+    preempt_probationary_floors();
     preempt_restores();
     std::erase_if(outcome.unmet_users, [&](UserId user) {
       const Entry& entry = table.leases.at(user);
@@ -123,7 +133,7 @@ void LeaseTable::withdraw_lease(RegionLeases& table, UserId user) {
   if (stored == table.leases.end()) return;
   Entry& entry = stored->second;
   if (!table.start_grace_period(user, entry)) return remove_lease(table, user);
-  write_lease(table, {user, {.restorable = true}});
+  write_lease(table, {user, {.restorable = true, .probationary = entry.lease.probationary}});
   entry.removed = true;
   entry.written_last = false;
 }
@@ -328,6 +338,10 @@ void LeaseTable::preempt_restores() {
 
 void LeaseTable::retry_waiting_leases() {
   for (BeamLedger& ledger : ledgers_) ledger.unmet_units = 0;
+  if (!probationary_leases_.empty()) {
+    std::ranges::stable_partition(waiting_leases_,
+                                  [this](LeaseKey key) { return !is_probationary(key); });
+  }
   for (const LeaseKey key : std::exchange(waiting_leases_, {})) {
     auto& leases = regions_.at(key.region).leases;
     const auto stored = leases.find(key.user);
@@ -363,8 +377,11 @@ LinkShare LeaseTable::get_share(RegionId region, UserId user) const {
                   .cqi = lease.cqi,
                   .floor_units = entry.reserved_floor_units,
                   .requested_floor_units = lease.floor_units,
-                  .cap_units = lease.cap_units};
+                  .cap_units = lease.cap_units,
+                  .probationary = lease.probationary,
+                  .minimum_units = get_minimum_units(lease)};
   if (entry.restored) {
+    share.minimum_units = table.restores.at(user).restore.floor_units;
     share.origin = GrantOrigin::restore;
   } else if (lease.protection && lease.floor_units > 0) {
     share.origin = GrantOrigin::protection;
@@ -379,6 +396,7 @@ LinkShare LeaseTable::get_share(RegionId region, UserId user) const {
 std::vector<LinkUpdate> LeaseTable::take_updates() {
   if (updated_users_.empty()) return {};
   retry_waiting_leases();  // A restore that ended can have left room.
+  preempt_probationary_floors();
   for (auto& [region, table] : regions_) {
     shrink_if_sparse(table.leases);
     shrink_if_sparse(table.restores);

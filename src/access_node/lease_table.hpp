@@ -147,10 +147,17 @@ class LeaseTable {
   void retry_waiting_leases();
   void preempt_restores();
 
+  // Probationary leases, in probationary_leases.cpp.
+  bool is_probationary(LeaseKey key) const;
+  /// Requires exact `BeamLedger::unmet_units`.
+  void preempt_probationary_floors();
+
   std::map<RegionId, RegionLeases> regions_;
   std::array<BeamLedger, beams_per_satellite> ledgers_;
   /// Committed leases whose floor is unmet, oldest first.
   std::vector<LeaseKey> waiting_leases_;
+  /// Oldest first. It can also name leases whose probation has just ended.
+  std::vector<LeaseKey> probationary_leases_;
   std::vector<UserId> updated_users_;
   Time next_restore_expiry_ = infinite_time;
 };

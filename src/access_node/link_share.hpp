@@ -21,6 +21,9 @@ struct LinkShare {
   GrantOrigin origin = GrantOrigin::plan;
   /// The link gets `cap_units` while its beam has spare units, and otherwise nothing.
   bool is_copy = false;
+  bool probationary = false;
+  /// The units that would carry the user's whole minimum, or an upper bound. 0 without a minimum.
+  std::uint16_t minimum_units = 0;
 };
 
 struct LinkUpdate {

@@ -46,6 +46,7 @@ std::vector<GrantChange> Placement::place_epoch(const std::vector<LinkUpdate>& u
     }
   }
   complete_transitions();
+  update_probation_gate();
   shrink_if_sparse(links_);
   shrink_if_sparse(transitions_);
   return take_changes();
@@ -78,8 +79,12 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   Link& link = entry->second;
   const std::optional<Epoch> deadline = cancel_transition(user, link);
 
-  const auto renewal_epochs = get_renewal_epochs(share.beam, share.floor_units);
-  Link next{no_claim, share.region, share.beam, share.cqi, share.origin, renewal_epochs};
+  const auto renewal_epochs = get_renewal_epochs(share.beam, share.floor_units, share.probationary);
+  Link next{no_claim,     share.region,   share.beam,         share.cqi,
+            share.origin, renewal_epochs, share.probationary, share.minimum_units};
+  if (std::exchange(link.probationary, share.probationary) != share.probationary && !is_new) {
+    changes_.push_back({user, link.region, link.region});
+  }
   const Claim claim{share.region, share.floor_units, share.cap_units, renewal_epochs,
                     share.is_copy};
   if (share.cap_units > 0 && link.claim_index != no_claim && link.beam == share.beam) {
@@ -110,9 +115,11 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   }
 }
 
-/// Units that change users often must not wait in quarantine: those of large floors in a shortage,
-/// and the few that floors leave.
-std::uint8_t Placement::get_renewal_epochs(BeamIndex beam, int floor_units) const {
+/// Units that change users often must not wait in quarantine: those of probationary links, of
+/// large floors in a shortage, and the few that floors leave.
+std::uint8_t Placement::get_renewal_epochs(BeamIndex beam, int floor_units,
+                                           bool probationary) const {
+  if (probationary) return 1;
   const Scarcity scarcity = beams_[beam] ? beams_[beam]->scarcity : Scarcity{};
   if (floor_units == 0) return scarcity.mostly_reserved ? 1 : tunables_.best_effort_grant_epochs;
   return scarcity.shortage && floor_units >= large_floor_units ? 1
@@ -127,8 +134,8 @@ void Placement::update_renewals(BeamIndex beam) {
   if (std::exchange(beams_[beam]->scarcity, scarcity) == scarcity) return;
   for (auto& [user, link] : links_) {
     if (link.beam != beam || link.claim_index == no_claim) continue;
-    const auto renewal_epochs =
-        get_renewal_epochs(beam, allocator.get_claim(link.claim_index).floor_units);
+    const auto renewal_epochs = get_renewal_epochs(
+        beam, allocator.get_claim(link.claim_index).floor_units, link.probationary);
     if (std::exchange(link.renewal_epochs, renewal_epochs) == renewal_epochs) continue;
     allocator.set_renewal(link.claim_index, renewal_epochs);
     changes_.push_back({user, link.region, link.region});
@@ -157,7 +164,9 @@ void Placement::replace_link(UserId user, Link& link, const Link& next) {
     remove_claim(link);
   }
   link.claim_index = next.claim_index;
-  if (loses_units || link != next) changes_.push_back({user, link.region, next.region});
+  if (loses_units || link != next || link.minimum_units != next.minimum_units) {
+    changes_.push_back({user, link.region, next.region});
+  }
   link = next;
 }
 
@@ -182,6 +191,38 @@ void Placement::complete_transitions() {
   }
 }
 
+MinimumUse Placement::get_minimum_use(UserId user) const {
+  const auto entry = links_.find(user);
+  if (entry == links_.end()) return {};
+  const Link& link = entry->second;
+  if (link.minimum_units == 0 || link.claim_index == no_claim) return {};
+  const BeamAllocator& allocator = beams_[link.beam]->allocator;
+  const int unit_count = allocator.get_unit_count(link.claim_index);
+  return {.beam = link.beam,
+          .cqi = link.cqi,
+          .unit_count = std::min(limit_to_beam(unit_count), link.minimum_units),
+          .renewal_epochs = link.renewal_epochs,
+          .is_complete = unit_count >= link.minimum_units,
+          .is_copy = allocator.get_claim(link.claim_index).is_copy,
+          .probationary = link.probationary};
+}
+
+void Placement::update_probation_gate() {
+  for (const GrantChange& change : changes_) {
+    gate_.set_use(change.user, get_minimum_use(change.user), epoch_);
+  }
+  for (const UserId user : gate_.update_blocked_users(epoch_)) {
+    const RegionId region = links_.at(user).region;
+    changes_.push_back({user, region, region});
+  }
+}
+
+std::vector<UserId> Placement::list_newly_blocked_users(RegionId region) const {
+  std::vector<UserId> users = gate_.get_newly_blocked_users();
+  std::erase_if(users, [&](UserId user) { return links_.at(user).region != region; });
+  return users;
+}
+
 std::vector<GrantChange> Placement::take_changes() {
   std::ranges::stable_sort(changes_, {}, &GrantChange::user);
   std::vector<GrantChange> merged;
@@ -196,7 +237,7 @@ std::vector<GrantChange> Placement::take_changes() {
 Grant Placement::get_grant(UserId user) const {
   const Link& link = links_.at(user);
   Grant grant{user, link.region, link.beam, link.cqi, link.origin, link.renewal_epochs};
-  if (link.claim_index != no_claim) {
+  if (link.claim_index != no_claim && !(link.minimum_units > 0 && gate_.is_blocked(user))) {
     grant.ranges = beams_[link.beam]->allocator.get_ranges(link.claim_index);
   }
   return grant;

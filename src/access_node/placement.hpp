@@ -9,6 +9,7 @@
 
 #include "access_node/beam_allocator.hpp"
 #include "access_node/link_share.hpp"
+#include "access_node/probation_gate.hpp"
 
 namespace skylease::access_node {
 
@@ -35,6 +36,8 @@ class Placement {
   /// In a shortage, the grants of large floors last one epoch.
   void set_shortage(bool shortage) { shortage_ = shortage; }
 
+  /// Returns the probationary users whose units the last epoch began to block.
+  std::vector<UserId> list_newly_blocked_users(RegionId region) const;
   /// `user` has a link.
   Grant get_grant(UserId user) const;
   /// Returns every link as an addition, in ascending order of users.
@@ -62,7 +65,14 @@ class Placement {
     GrantOrigin origin = GrantOrigin::plan;
     std::uint8_t renewal_epochs = 1;
 
-    bool operator==(const Link&) const = default;
+    bool probationary = false;
+    std::uint16_t minimum_units = 0;
+
+    /// Compares what a map announces.
+    bool operator==(const Link& other) const {
+      return claim_index == other.claim_index && region == other.region && beam == other.beam &&
+             cqi == other.cqi && origin == other.origin && renewal_epochs == other.renewal_epochs;
+    }
   };
 
   /// A link's next state, which waits until its claim has `required_units`.
@@ -93,9 +103,11 @@ class Placement {
   void update_link(UserId user, const LinkShare& share);
   std::optional<Epoch> cancel_transition(UserId user, const Link& link);
   void replace_link(UserId user, Link& link, const Link& next);
-  std::uint8_t get_renewal_epochs(BeamIndex beam, int floor_units) const;
+  std::uint8_t get_renewal_epochs(BeamIndex beam, int floor_units, bool probationary) const;
   void update_renewals(BeamIndex beam);
   void complete_transitions();
+  MinimumUse get_minimum_use(UserId user) const;
+  void update_probation_gate();
   std::vector<GrantChange> take_changes();
 
   Tunables tunables_;
@@ -105,6 +117,7 @@ class Placement {
   boost::unordered_flat_map<UserId, Link> links_;
   boost::unordered_flat_map<UserId, Transition> transitions_;
   std::vector<GrantChange> changes_;
+  ProbationGate gate_;
 };
 
 }  // namespace skylease::access_node

@@ -203,7 +203,7 @@ void RegionSession::handle_epoch() {
   route_.expire_uplinks();
   if (!stream_) return;
   if (fence_reply_ && shared_.about_to_serve) send_segment(*fence_reply_);
-  report_unused_leases();
+  report_lease_states();
   // A leader in a shortage competes with other regions for each unit, so it needs their latest
   // loads.
   const bool heartbeat_due =
@@ -211,12 +211,14 @@ void RegionSession::handle_epoch() {
   flush_stream(heartbeat_due || stream_->owes_acknowledgement());
 }
 
-void RegionSession::report_unused_leases() {
+void RegionSession::report_lease_states() {
   if (!shared_.serving || stream_->get_backlog() > max_feedback_backlog_segments) return;
   wire::LeaseReport report;
-  split_rows(
-      shared_.leases.list_unused_users(region_), *report.mutable_unused_users(),
-      [&] { stream_->enqueue_payload(report.SerializeAsString()); }, report_budget_bytes);
+  const auto enqueue_report = [&] { stream_->enqueue_payload(report.SerializeAsString()); };
+  split_rows(shared_.placement.list_newly_blocked_users(region_), *report.mutable_unmet_users(),
+             enqueue_report, report_budget_bytes);
+  split_rows(shared_.leases.list_unused_users(region_), *report.mutable_unused_users(),
+             enqueue_report, report_budget_bytes);
 }
 
 bool RegionSession::has_shortage() const {

@@ -24,6 +24,13 @@ struct Lease {
   bool protection : 1 = false;
   /// The access node may serve a restore request on this link.
   bool restorable : 1 = false;
+  /// The minimum may not have had its first grant, so it yields to all others.
+  bool probationary : 1 = false;
+  /// The units that would carry the user's whole minimum, if they exceed `floor_units` and
+  /// `reserve_units`; otherwise 0. `max_minimum_units` stands for any higher count.
+  std::uint16_t minimum_units : 12 = 0;
+
+  static constexpr std::uint16_t max_minimum_units = (1 << 12) - 1;
 
   bool operator==(const Lease&) const = default;
 };

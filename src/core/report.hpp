@@ -38,6 +38,8 @@ struct TerminalReport {
   /// Working grants still lack the minimum, long enough after the leader had an `underserved`
   /// report.
   bool shortfall = false;
+  /// The user has asked for a minimum, and may not have had a working grant since.
+  bool probationary = false;
   /// Access nodes that cover the terminal, but whose maps stopped or announce no gateway.
   boost::container::static_vector<AccessNodeId, max_links_per_user> lost_nodes;
 };

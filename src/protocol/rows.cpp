@@ -16,6 +16,9 @@ constexpr std::uint32_t fine_steps_per_loss_step = 64;
 constexpr float fine_steps_per_db = loss_steps_per_db * fine_steps_per_loss_step;
 constexpr std::uint32_t shortfall_flag = 8;
 constexpr std::uint32_t report_flag_limit = 16;
+constexpr std::uint32_t probationary_report_flag = report_flag_limit * fine_steps_per_loss_step;
+constexpr std::uint32_t probationary_lease_flag = 8;
+constexpr std::uint32_t lease_flag_limit = 16;
 constexpr float max_loss_db = 60;
 
 std::uint32_t encode_angle(double angle_deg, double offset_deg) {
@@ -36,12 +39,12 @@ std::uint32_t encode_report_flags(const TerminalReport& row) {
   const std::uint32_t excess_steps = std::min(
       static_cast<std::uint32_t>(excess_db * fine_steps_per_db), fine_steps_per_loss_step - 1);
   return encode_flags(row.moving, row.underserved, row.suspended) +
-         (row.shortfall ? shortfall_flag : 0) +
+         (row.shortfall ? shortfall_flag : 0) + (row.probationary ? probationary_report_flag : 0) +
          (row.underserved || !row.lost_nodes.empty() ? excess_steps * report_flag_limit : 0);
 }
 
 float decode_satellite_loss(std::uint32_t loss_steps, std::uint32_t flags) {
-  const std::uint32_t excess_steps = flags / report_flag_limit;
+  const std::uint32_t excess_steps = flags % probationary_report_flag / report_flag_limit;
   return std::max(0.F, static_cast<float>(loss_steps) / loss_steps_per_db -
                            static_cast<float>(excess_steps) / fine_steps_per_db);
 }
@@ -76,7 +79,7 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
   const auto [user, demand_bps, tile, next_tile, latitude, longitude, satellite_loss, cell_loss,
               flags, first_lost, second_lost, third_lost] = values;
   if (tile >= tile_id_limit || next_tile > tile_id_limit || latitude > 180 * steps_per_degree ||
-      longitude > 360 * steps_per_degree || flags >= report_flag_limit * fine_steps_per_loss_step ||
+      longitude > 360 * steps_per_degree || flags >= 2 * probationary_report_flag ||
       std::max(satellite_loss, cell_loss) > encode_loss(max_loss_db)) {
     return std::nullopt;
   }
@@ -90,7 +93,8 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
                         .moving = (flags & 1) != 0,
                         .underserved = (flags & 2) != 0,
                         .suspended = (flags & 4) != 0,
-                        .shortfall = (flags & shortfall_flag) != 0};
+                        .shortfall = (flags & shortfall_flag) != 0,
+                        .probationary = (flags & probationary_report_flag) != 0};
   if (next_tile > 0) report.next_tile = to_id<TileId>(next_tile - 1);
   for (const std::uint32_t lost : {first_lost, second_lost, third_lost}) {
     if (lost > max_short_id) return std::nullopt;
@@ -180,14 +184,17 @@ auto RowCodec<UserLease>::encode_row(const UserLease& row) -> Values {
           lease.cap_units,
           lease.reserve_units,
           to_index(lease.protected_node),
-          encode_flags(lease.tentative, lease.protection, lease.restorable)};
+          encode_flags(lease.tentative, lease.protection, lease.restorable) +
+              (lease.probationary ? probationary_lease_flag : 0) +
+              lease.minimum_units * lease_flag_limit};
 }
 
 std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
   const auto [user, beam, cqi, floor_units, cap_units, reserve_units, protected_node, flags] =
       values;
   if (!is_valid_share(beam, cqi, floor_units, cap_units) ||
-      !is_valid_share(beam, cqi, 0, reserve_units) || protected_node > max_short_id || flags > 7) {
+      !is_valid_share(beam, cqi, 0, reserve_units) || protected_node > max_short_id ||
+      flags / lease_flag_limit > Lease::max_minimum_units) {
     return std::nullopt;
   }
   return UserLease{
@@ -195,7 +202,9 @@ std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
       Lease{static_cast<BeamIndex>(beam), static_cast<Cqi>(cqi),
             static_cast<std::uint16_t>(floor_units), static_cast<std::uint16_t>(cap_units),
             static_cast<std::uint16_t>(reserve_units), to_id<AccessNodeId>(protected_node),
-            (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0}};
+            (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0,
+            (flags & probationary_lease_flag) != 0,
+            static_cast<std::uint16_t>(flags / lease_flag_limit)}};
 }
 
 auto RowCodec<BeamLevel>::encode_row(const BeamLevel& row) -> Values {

@@ -79,26 +79,6 @@ class Allocator {
            std::ranges::find(candidates_, link.node, &Candidate::node)->shortage;
   }
 
-  /// A failure or a fade can void a reservation before the user has its first grant. Another floor
-  /// then needs room beside the shared copies, which can carry the minimums of a failed node.
-  bool yields_to_earlier_admissions(const Candidate& candidate, bool serving) const {
-    if (tentative_) return candidate.shortage;
-    if (!user_.newly_admitted) return false;
-    const PlannedLink* link = candidate.link;
-    if (serving && link->lease.cqi <= candidate.cqi) {
-      return (link->unconfirmed || link->lease.tentative) && candidate.shortage &&
-             !has_ample_room(candidate);
-    }
-    if (link && link->lease.reserve_units > 0 && link->lease.beam == candidate.beam) {
-      return !has_ample_room(candidate);
-    }
-    // Other regions are moving the minimums of the same failure, which no load shows yet.
-    const bool may_fill_up =
-        user_.awaits_first_floor && candidate.free_floor_units < units_per_beam - floor_slack_units;
-    const int copy_units = candidate.idle_units - candidate.free_copy_units;
-    return may_fill_up || !has_ample_room(candidate) || candidate.free_floor_units < copy_units;
-  }
-
   /// Sets each score, to 0 where the candidate cannot carry traffic.
   void score_candidates(const Policy& policy, Epoch epoch) {
     const auto hysteresis = static_cast<float>(1 + tunables_.move_hysteresis);
@@ -124,8 +104,7 @@ class Allocator {
       if (candidate.avoided) score /= tier_factor * tier_factor;
       const bool keeps_working = serving && !link->unconfirmed && !user_.underserved &&
                                  !user_.suspended && !candidate.avoided;
-      if ((!candidate.responsive && !keeps_working) ||
-          yields_to_earlier_admissions(candidate, serving))
+      if ((!candidate.responsive && !keeps_working) || (tentative_ && candidate.shortage))
         score = 0;
       candidate.score = score;
     }

@@ -266,12 +266,14 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   const BeamLoad& beam = node.get_beam(candidate.beam);
   candidate.share_units = beam.water.get_newcomer_share();
   candidate.free_floor_units = beam.get_free_floor_units();
+  const bool may_preempt = user_.suspended && !user_.probationary;
+  if (may_preempt) candidate.free_floor_units += beam.probationary_floor_units;
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
   candidate.node_minimum_count = node.get_minimum_count();
   if (candidate.link && candidate.link->lease.beam == candidate.beam) {
     const Lease& lease = candidate.link->lease;
-    candidate.free_floor_units += lease.floor_units;
+    if (!may_preempt || !lease.probationary) candidate.free_floor_units += lease.floor_units;
     if (lease.protection) candidate.free_copy_units += lease.reserve_units;
     if (lease.cap_units > 0) candidate.share_units = beam.water.get_level();
     if (candidate.share_units >= units_per_beam) candidate.idle_units += lease.cap_units;

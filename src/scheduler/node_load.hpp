@@ -30,6 +30,7 @@ struct BeamLoad {
   }
 
   ForeignLoad foreign;
+  int probationary_floor_units = 0;  ///< Of this region. Other minimums preempt them.
   int copy_units = 0;  ///< What the shared protection copies would take of the idle units.
   std::uint16_t planned_level_units = 0;  ///< As last sent. 0: not sent yet.
   WaterLevel water;
@@ -98,6 +99,7 @@ class NodeLoad {
     if (lease.cap_units > 0)
       beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, sign);
     if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
+    if (lease.probationary) beams_[lease.beam].probationary_floor_units += sign * lease.floor_units;
     lease_count_ += sign;
     if (lease.floor_units > 0 && !lease.protection) minimum_count_ += sign;
   }

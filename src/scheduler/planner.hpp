@@ -106,11 +106,6 @@ class Planner {
   std::size_t get_queued_review_count() const { return queues_[to_index(Priority::review)].size(); }
 
  private:
-  struct NewAdmission {
-    Epoch epoch = 0;
-    UserId user{};
-  };
-
   using UserIndex = std::uint32_t;
 
   /// GCC removes the call of a function that only prefetches, unless it is inlined first.
@@ -119,7 +114,6 @@ class Planner {
   }
   void prefetch_queue(const UserQueue& queue) const;
   void queue_user(UserIndex index, Priority priority);
-  void expire_new_admissions();
   void queue_urgent_user(UserIndex index);
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
@@ -174,8 +168,6 @@ class Planner {
   std::vector<UserIndex> free_indexes_;
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
-  /// Of the users that are `newly_admitted`, oldest first.
-  std::deque<NewAdmission> new_admissions_;
   TokenBucket prompt_reservation_tokens_{200, 25ms};
   ReviewSchedule reviews_;
   std::array<UserQueue, to_index(Priority::none)> queues_;

@@ -13,11 +13,6 @@ constexpr Epoch avoid_epochs = 15;
 constexpr std::size_t max_promoted_user_count = 128;
 /// Older feedback than this cannot have crossed a report in flight.
 constexpr std::uint16_t feedback_delay_epochs = 5;
-/// The minimums of a failed access node are moved or suspended, and the units that they lose
-/// leave quarantine, within this time.
-constexpr Epoch new_admission_epochs = 15;
-/// An unconfirmed floor times out, and the loads of other regions arrive, within this time.
-constexpr Epoch first_floor_epochs = 9;
 constexpr Epoch shortage_epochs = 30;
 /// Two plans in a row tell the access node, which tells the other regions.
 constexpr Epoch own_shortage_epochs = 4;
@@ -34,7 +29,7 @@ bool changes_only_demand(const UserState& user, const TerminalReport& report) {
   return user.report_version > 0 && report.demand_bps != user.demand_bps && !report.moving &&
          report.lost_nodes.empty() && report.tile == user.tile && report.lat_deg == user.lat_deg &&
          report.lon_deg == user.lon_deg && report.satellite_loss_db == user.satellite_loss_db &&
-         report.cell_loss_db == user.cell_loss_db;
+         report.cell_loss_db == user.cell_loss_db && report.probationary == user.probationary;
 }
 
 }  // namespace
@@ -92,30 +87,7 @@ void Planner::add_user(const TerminalReport& report, std::uint64_t report_versio
 void Planner::admit_user(UserId id) {
   const UserIndex index = indexes_.find_index(id).value();
   users_[index].phase = UserPhase::admitted;
-  users_[index].newly_admitted = users_[index].awaits_first_floor = true;
-  new_admissions_.push_back({epoch_, id});
   queue_user(index, Priority::handover);
-}
-
-void Planner::expire_new_admissions() {
-  for (const NewAdmission& admission : std::ranges::equal_range(
-           new_admissions_, epoch_ - first_floor_epochs, {}, &NewAdmission::epoch)) {
-    if (const auto found = indexes_.find_index(admission.user)) {
-      // Terminals report a fade at once, so only the minimums of a failed node need longer.
-      UserState& user = users_[*found];
-      user.newly_admitted = user.awaits_first_floor || !user.avoided_nodes.empty() ||
-                            std::ranges::any_of(user.links, [this](const PlannedLink& link) {
-                              return get_node(link.node).status != NodeStatus::responsive;
-                            });
-      user.awaits_first_floor = false;
-    }
-  }
-  for (; !new_admissions_.empty() && new_admissions_.front().epoch + new_admission_epochs <= epoch_;
-       new_admissions_.pop_front()) {
-    if (const auto found = indexes_.find_index(new_admissions_.front().user)) {
-      users_[*found].newly_admitted = false;
-    }
-  }
 }
 
 void Planner::remove_user(UserId id) {
@@ -164,6 +136,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.cell_loss_db = report.cell_loss_db;
   user.moving = report.moving;
   user.underserved = report.underserved;
+  user.probationary = user.terms.min_rate_bps > 0 && (report.probationary || version == 0);
   bool lost_link = user.silent;
   user.silent = false;
   user.shortfall = report.shortfall && user.has_minimum();
@@ -231,6 +204,8 @@ void Planner::assign_lease(AccessNodeId id, const UserLease& row) {
     return get_node(id).release_lease(user_id, lease);
   }
   user->links.push_back({id, lease});
+  if (user->report_version == 0 && !lease.probationary && !lease.tentative)
+    user->probationary = false;
   if (user->report_version == 0 && lease.cap_units > lease.floor_units) {
     user->demand_bps = std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi));
   }
@@ -328,7 +303,6 @@ void Planner::begin_epoch(Epoch epoch) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
   std::erase_if(needed_nodes_, [&](AccessNodeId node) { return !needs_node(node); });
-  expire_new_admissions();
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {
     __builtin_prefetch(

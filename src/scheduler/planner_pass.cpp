@@ -1,4 +1,5 @@
 // A planning pass: turns the allocation of each queued user into lease changes.
+#include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
 
 namespace skylease::scheduler {
@@ -28,8 +29,14 @@ bool has_unconfirmed_floor(const PlannedLink& link) {
   return link.unconfirmed && link.carries_traffic() && link.lease.floor_units > 0;
 }
 
-bool has_confirmed_floor(const PlannedLink& link) {
-  return !link.unconfirmed && !link.lease.tentative && link.lease.floor_units > 0;
+/// Tells access nodes which units carry a minimum, and whether that yields to the others.
+void describe_minimum(const UserState& user, Lease& lease) {
+  lease.probationary = user.probationary && !lease.tentative;
+  const std::uint32_t unit_count =
+      lease.cap_units > 0 ? get_required_units(user.terms.min_rate_bps, lease.cqi) : 0;
+  lease.minimum_units = unit_count > std::max(lease.floor_units, lease.reserve_units)
+                            ? std::min<std::uint32_t>(unit_count, Lease::max_minimum_units)
+                            : 0;
 }
 
 bool has_best_effort_room(const Candidate& candidate) {
@@ -140,7 +147,6 @@ int Planner::plan_with_allocator(UserState& user) {
 
   if (awaits_inherited_state(user, epoch_)) return 1;
   user.inherited = false;
-  if (std::ranges::any_of(user.links, has_confirmed_floor)) user.awaits_first_floor = false;
   const bool is_hedged = hedging_.is_hedged(user.id);
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {
@@ -191,6 +197,9 @@ int Planner::plan_with_allocator(UserState& user) {
   const bool in_handover = !(was_suspended && allocation.minimum_met) &&
                            keep_links_until_confirmed(user, candidates, allocation.links);
   if (is_hedged && allocation.minimum_met) add_hedges(user, candidates, allocation.links);
+  if (user.terms.min_rate_bps > 0) {
+    for (PlannedLink& link : allocation.links) describe_minimum(user, link.lease);
+  }
   replace_links(user, allocation.links);
   if (lacks_minimum && candidates.empty()) return 1;  // A session can open at any time.
   return in_handover || lacks_minimum || user.marginal

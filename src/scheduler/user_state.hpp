@@ -63,11 +63,8 @@ struct alignas(64) UserState {
   bool silent : 1 = false;
   /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
-  /// Admitted so recently that it gets no other floor on a beam that earlier admissions may need.
-  bool newly_admitted : 1 = false;
-  /// Just admitted, and no access node has confirmed a floor since, so it may never have had a
-  /// grant.
-  bool awaits_first_floor : 1 = false;
+  /// Neither a report nor a lease of an earlier leader shows that the minimum has had a grant.
+  bool probationary : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;

@@ -31,6 +31,8 @@ void start_sequence(AdmissionState& admission, Phase phase) {
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.suspended = false;
+  admission.probation.reset();
+  if (phase == Phase::requesting && admission.terms.min_rate_bps > 0) admission.probation.emplace();
 }
 
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {

@@ -51,8 +51,11 @@ Epoch assess_grant(GroupState& state, const Link& link, Assessment& assessment) 
   assessment.has_failed_grant |= grant.origin != GrantOrigin::protection &&
                                  link.start_epoch <= epoch &&
                                  (node.map_overdue || (!is_working && !works_in(epoch)));
-  assessment.has_started_grant |= is_working && !node.map_overdue && link.start_epoch <= epoch &&
-                                  epoch < state.get_expiry_epoch(link) && works_in(epoch);
+  if (is_working && !node.map_overdue && link.start_epoch <= epoch &&
+      epoch < state.get_expiry_epoch(link) && works_in(epoch)) {
+    assessment.has_started_grant = true;
+    assessment.started_grant_node = link.node;
+  }
   if (grant.origin == GrantOrigin::plan) {
     assessment.has_planned_units = true;
     assessment.has_failing_planned_units |= !is_durable;

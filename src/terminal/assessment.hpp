@@ -21,8 +21,9 @@ struct Assessment {
   bool has_suspected_link = false;
   bool has_planned_units = false;
   bool has_failing_planned_units = false;
-  bool has_failed_grant = false;   ///< A planned or restored grant has already stopped working.
-  bool has_started_grant = false;  ///< A working grant includes the current epoch.
+  bool has_failed_grant = false;      ///< A planned or restored grant has already stopped working.
+  bool has_started_grant = false;     ///< A working grant includes the current epoch.
+  AccessNodeId started_grant_node{};  ///< That of one such grant.
   /// Orbital motion does not change this assessment, or a link's signal, before this epoch.
   Epoch expiry_epoch = 0;
 };

@@ -68,10 +68,22 @@ struct Link {
 
 enum class Phase : std::uint8_t { inactive, requesting, refused, admitted, released };
 
+/// A grant carries nothing while its node has no gateway, which can go unnoticed for 3 epochs. Of
+/// two grants this far apart, one has worked.
+inline constexpr Epoch grant_confirmation_epochs = 4;
+
+/// The state of a minimum that may not have had a working grant since its request.
+struct Probation {
+  Time deadline = infinite_time;
+  Epoch grant_epoch = initial_epoch;  ///< When a grant of `grant_node` seems to have worked.
+  AccessNodeId grant_node{};
+};
+
 struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
   Time first_transmission = initial_time;
   Time last_transmission = initial_time;
+  std::optional<Probation> probation;
   ServiceTerms terms;
   std::uint32_t sequence = 0;
   /// Bit `i`: the first answer to `sequence - i` was a `commit_timeout`, or a committed one.

@@ -5,6 +5,7 @@
 
 #include "terminal/link_feedback.hpp"
 #include "terminal/links.hpp"
+#include "terminal/probation.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -18,9 +19,6 @@ constexpr Duration underserved_interval = 400ms;
 /// The plan that answers a report takes effect within this time of the receipt.
 constexpr Duration plan_timeout = 400ms;
 constexpr Duration suspended_interval = 1s;
-/// A grant carries nothing while its node has no gateway, which can go unnoticed for 3 epochs. Of
-/// two grants this far apart, one has worked.
-constexpr Epoch recovery_confirmation_epochs = 4;
 constexpr int max_backoff_exponent = 3;
 
 void update_location(Terminal& terminal, const Observation& observation) {
@@ -75,7 +73,7 @@ void update_recovery(GroupState& state, Terminal& terminal, const Assessment& as
   const Epoch epoch = state.get_current_epoch();
   const bool has_grant = assessment.has_started_grant && epoch >= *terminal.recovery_epoch;
   if (has_grant && !std::exchange(terminal.had_recovery_grant, true)) {
-    terminal.recovery_epoch = epoch + recovery_confirmation_epochs;
+    terminal.recovery_epoch = epoch + grant_confirmation_epochs;
     state.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
   } else if (has_grant) {
     terminal.recovery_epoch.reset();
@@ -185,6 +183,7 @@ void update_report(GroupState& state, Terminal& terminal, const Observation& obs
   update_loss(state, terminal, observation);
   report_suspected_links(state, terminal, assessment);
   update_recovery(state, terminal, assessment);
+  update_probation(state, terminal, assessment);
   update_underserved(state, terminal, assessment);
   update_shortfall(state, terminal, assessment);
   if (std::exchange(terminal.report.term_changed, false) &&
@@ -227,7 +226,8 @@ TerminalReport transmit_report(GroupState& state, Terminal& terminal) {
                      .moving = observation.moving,
                      .underserved = report.underserved,
                      .suspended = terminal.admission.suspended,
-                     .shortfall = report.shortfall_time <= state.now};
+                     .shortfall = report.shortfall_time <= state.now,
+                     .probationary = terminal.admission.probation.has_value()};
   for (const LostNode& lost : terminal.lost_nodes) row.lost_nodes.push_back(lost.node);
   return row;
 }

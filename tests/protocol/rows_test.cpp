@@ -56,6 +56,21 @@ TEST(Rows, RejectsIncompleteAndOutOfRangeLeases) {
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10, 10'001, 0, 0, 0}));
 }
 
+TEST(Rows, ProbationSurvivesEncodingBesideTheOtherFlags) {
+  const UserLease lease{
+      UserId{1},
+      {.restorable = true, .probationary = true, .minimum_units = Lease::max_minimum_units}};
+  EXPECT_EQ(RowCodec<UserLease>::decode_row(RowCodec<UserLease>::encode_row(lease)), lease);
+  EXPECT_FALSE(can_decode<UserLease>({1, 0, 0, 0, 0, 0, 0, 65'536}));
+
+  PackedValues packed;
+  append_row(packed, TerminalReport{
+                         .satellite_loss_db = 1.125F, .underserved = true, .probationary = true});
+  const TerminalReport report = decode_rows<TerminalReport>(packed).value().at(0);
+  EXPECT_TRUE(report.probationary);
+  EXPECT_EQ(report.satellite_loss_db, 1.125F);
+}
+
 TEST(Rows, RejectsEveryTruncationOfAGrant) {
   const Grant grant{.user = UserId{4}, .cqi = 9, .ranges = {{0, 10}, {500, 3}}};
   PackedValues packed;

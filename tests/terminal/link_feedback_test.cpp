@@ -65,7 +65,8 @@ TEST_F(LinkFeedback, NamesTheLinkOfAReleasedUser) {
 }
 
 TEST_F(LinkFeedback, LowerLossIsReportedWithoutDelayInAShortage) {
-  run_epochs(1, false);
+  run_epochs(6, false);
+  ASSERT_EQ(std::exchange(reports, {}).size(), 1);  // The end of the probation.
   radio.observation.satellite_loss_db = 0;
   run_epochs(3, false);
   EXPECT_THAT(reports, IsEmpty());

@@ -175,6 +175,7 @@ TEST_F(MinimumReports, RepeatWhileTheChannelDoesNotCarryTheGrant) {
   send_map(0, 1, {{make_grant()}});
   renew_links({0}, 2, 10);
   EXPECT_EQ(group.get_metrics().at("min_rate_users_served"), 1);
+  ASSERT_EQ(std::exchange(reports, {}).size(), 1);  // The end of the probation.
   radio.cqis[0] = granted_cqi - 1;
   renew_links({0}, 11, 31);
   EXPECT_EQ(group.get_metrics().at("min_rate_users_served"), 0);

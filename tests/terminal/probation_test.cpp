@@ -1,0 +1,48 @@
+#include "terminal/group_fixture.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+class ProbationTest : public GroupFixture {
+ protected:
+  ProbationTest() { admit_user({.min_rate_bps = 256'000}); }
+
+  bool is_probationary() const { return reports.empty() || reports.back().row.probationary; }
+};
+
+TEST_F(ProbationTest, OnlyTheRequestOfAMinimumIsProbationary) {
+  admit_user({}, 0, other_user);
+  run_until(200ms);
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_TRUE(requests[0].row.report.probationary);
+  EXPECT_FALSE(requests[1].row.report.probationary);
+}
+
+TEST_F(ProbationTest, EndsFourEpochsAfterTheFirstGrant) {
+  send_map(0, 1, {{make_grant()}});
+  renew_links({0}, 2, 5);
+  EXPECT_TRUE(is_probationary());
+  renew_links({0}, 6, 30);
+  EXPECT_FALSE(is_probationary());
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_LT(reports[0].time, 600ms);
+}
+
+TEST_F(ProbationTest, ContinuesIfTheNodeOfTheGrantFails) {
+  send_map(0, 1, {{make_grant()}});
+  send_map(1, 5, {{make_grant()}});
+  run_until(1500ms);
+  ASSERT_FALSE(reports.empty());
+  EXPECT_TRUE(is_probationary());
+}
+
+TEST_F(ProbationTest, TimesOutTwoSecondsAfterTheAcknowledgement) {
+  send_map(0, 1, {{make_standby()}});
+  renew_links({0}, 2, 19);
+  EXPECT_TRUE(is_probationary());
+  renew_links({0}, 20, 22);
+  EXPECT_FALSE(is_probationary());
+}
+
+}  // namespace
+}  // namespace skylease::terminal
