@@ -336,7 +336,10 @@ class AccessNode final : public Node, public BeamInspector {
   bool handle_feedback(TerminalHostId host, const wire::LinkFeedback& feedback) {
     const auto links = decode_unused_links(self_, host, feedback);
     if (!links) return false;
-    for (const UnusedLink& link : *links) shared_.leases.note_unused_link(link);
+    for (const UnusedLink& link : *links) {
+      shared_.leases.note_unused_link(link);
+      shared_.placement.note_unused_grant(link.user);
+    }
     return true;
   }
 

@@ -7,10 +7,9 @@
 
 #include "access_node/share_balancer.hpp"
 #include "access_node/unit_pool.hpp"
+#include "core/large_floor.hpp"
 
 namespace skylease::access_node {
-
-inline constexpr int large_floor_units = units_per_beam / 20;
 
 /// Gives the claims of one beam concrete units. It is the only writer of the beam: a unit is in the
 /// pool or in exactly one allocation, whatever the claims ask for.

@@ -22,9 +22,12 @@ bool ends_restore(const Restore& restore, const Lease& before, const Lease& afte
          (after.floor_units > before.floor_units && !after.protection);
 }
 
-/// Terminals ask for one CQI of margin. Without room for that, the planned floor serves better.
-bool only_adds_margin(const Restore& restore, const Lease& planned) {
-  return planned.floor_units > 0 && restore.beam == planned.beam && restore.cqi + 1 == planned.cqi;
+/// True if the planned floor serves better than an unmet `restore`. Only a modulation that is lower
+/// by more than the terminal's margin of one CQI shows that the planned grant fails. A request for
+/// another beam can have crossed the plan in flight.
+bool may_hide_working_floor(const Restore& restore, const Lease& planned) {
+  return planned.floor_units > 0 &&
+         (restore.beam != planned.beam || restore.cqi + 1 == planned.cqi);
 }
 
 std::uint16_t get_minimum_units(const Lease& lease) {
@@ -218,7 +221,7 @@ bool LeaseTable::start_restore(RegionId region, Entry& entry, const Restore& res
   table.clear_feedback(user, entry);
   refresh_floor({region, user}, entry);
   if (entry.reserved_floor_units < restore.floor_units && entry.waiting &&
-      only_adds_margin(restore, entry.lease)) {
+      may_hide_working_floor(restore, entry.lease)) {
     undo_restore({region, user});
     return false;
   }
@@ -313,13 +316,14 @@ bool LeaseTable::reserve_floor(LeaseKey key, Entry& entry) {
 // Leaders do not know the floors of restores. On a beam with an unmet floor, those therefore get
 // only what the planned floors leave.
 void LeaseTable::preempt_restores() {
-  std::vector<LeaseKey> margin_keys;
+  std::vector<LeaseKey> hiding_keys;
   for (auto& [region, table] : regions_) {
     for (const auto& [user, active] : table.restores) {
       if (active.restore.floor_units == 0 || ledgers_[active.restore.beam].unmet_units == 0)
         continue;
       Entry& entry = table.leases.at(user);
-      if (only_adds_margin(active.restore, entry.lease)) margin_keys.push_back({region, user});
+      if (may_hide_working_floor(active.restore, entry.lease))
+        hiding_keys.push_back({region, user});
       const BeamIndex beam = active.restore.beam;
       release_floor(table, entry, entry.lease.beam == beam ? entry.lease : Lease{.beam = beam});
       if (!entry.waiting) waiting_leases_.push_back({region, user});
@@ -331,7 +335,7 @@ void LeaseTable::preempt_restores() {
     return !regions_.at(key.region).restores.contains(key.user);
   });
   retry_waiting_leases();
-  for (const LeaseKey key : margin_keys) {
+  for (const LeaseKey key : hiding_keys) {
     if (regions_.at(key.region).leases.at(key.user).waiting) undo_restore(key);
   }
 }

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Epoch transition_timeout_epochs = 8;
 constexpr Epoch load_lifetime_epochs = 3;
+/// All regions have answered a fade or a failure within this time, even across a failover.
+constexpr Epoch rearrangement_epochs = 20;
 
 std::uint16_t limit_to_beam(int unit_count) { return std::min(unit_count, units_per_beam); }
 
@@ -62,7 +64,9 @@ BeamAllocator& Placement::modify_beam(BeamIndex beam) {
 }
 
 void Placement::remove_claim(const Link& link) {
-  if (link.claim_index != no_claim) modify_beam(link.beam).remove_claim(link.claim_index);
+  if (link.claim_index == no_claim) return;
+  note_floor_change(link.beam, get_floor_units(link), 0);
+  modify_beam(link.beam).remove_claim(link.claim_index);
 }
 
 void Placement::remove_link(UserId user) {
@@ -79,6 +83,8 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   Link& link = entry->second;
   const std::optional<Epoch> deadline = cancel_transition(user, link);
 
+  note_floor_change(share.beam, link.beam == share.beam ? get_floor_units(link) : 0,
+                    share.floor_units);
   const auto renewal_epochs = get_renewal_epochs(share.beam, share.floor_units, share.probationary);
   Link next{no_claim,     share.region,   share.beam,         share.cqi,
             share.origin, renewal_epochs, share.probationary, share.minimum_units};
@@ -116,34 +122,65 @@ void Placement::update_link(UserId user, const LinkShare& share) {
 }
 
 /// Units that change users often must not wait in quarantine: those of probationary links, of
-/// large floors in a shortage, and the few that floors leave.
+/// a beam whose large floors are being rearranged, and the few that floors leave.
 std::uint8_t Placement::get_renewal_epochs(BeamIndex beam, int floor_units,
                                            bool probationary) const {
   if (probationary) return 1;
   const Scarcity scarcity = beams_[beam] ? beams_[beam]->scarcity : Scarcity{};
-  if (floor_units == 0) return scarcity.mostly_reserved ? 1 : tunables_.best_effort_grant_epochs;
-  return scarcity.shortage && floor_units >= large_floor_units ? 1
-                                                               : tunables_.min_rate_grant_epochs;
+  if (scarcity.rearranging) return 1;
+  if (floor_units > 0) return tunables_.min_rate_grant_epochs;
+  return scarcity.mostly_reserved ? 1 : tunables_.best_effort_grant_epochs;
+}
+
+int Placement::get_floor_units(const Link& link) const {
+  return link.claim_index == no_claim
+             ? 0
+             : beams_[link.beam]->allocator.get_claim(link.claim_index).floor_units;
+}
+
+void Placement::note_floor_change(BeamIndex beam, int old_floor_units, int new_floor_units) {
+  if (shortage_ && old_floor_units != new_floor_units &&
+      std::max(old_floor_units, new_floor_units) >= large_floor_units) {
+    start_rearrangement(beam);
+    update_renewals(beam);  // A new claim must not start with the long renewal.
+  }
+}
+
+void Placement::note_unused_grant(UserId user) {
+  const auto entry = links_.find(user);
+  if (entry != links_.end() && get_floor_units(entry->second) >= large_floor_units) {
+    start_rearrangement(entry->second.beam);
+  }
+}
+
+void Placement::start_rearrangement(BeamIndex beam) {
+  modify_beam(beam);
+  beams_[beam]->rearrangement_end = epoch_ + rearrangement_epochs;
+}
+
+/// Returns true if the renewal of `link`, which has a claim, changed.
+bool Placement::update_renewal(Link& link) {
+  const auto renewal_epochs =
+      get_renewal_epochs(link.beam, get_floor_units(link), link.probationary);
+  if (std::exchange(link.renewal_epochs, renewal_epochs) == renewal_epochs) return false;
+  beams_[link.beam]->allocator.set_renewal(link.claim_index, renewal_epochs);
+  return true;
 }
 
 void Placement::update_renewals(BeamIndex beam) {
-  BeamAllocator& allocator = beams_[beam]->allocator;
+  const BeamAllocator& allocator = beams_[beam]->allocator;
   const Scarcity scarcity{
       .mostly_reserved = tunables_.best_effort_grant_epochs > 1 && allocator.is_mostly_reserved(),
-      .shortage = shortage_};
+      .rearranging = epoch_ < beams_[beam]->rearrangement_end};
   if (std::exchange(beams_[beam]->scarcity, scarcity) == scarcity) return;
   for (auto& [user, link] : links_) {
-    if (link.beam != beam || link.claim_index == no_claim) continue;
-    const auto renewal_epochs = get_renewal_epochs(
-        beam, allocator.get_claim(link.claim_index).floor_units, link.probationary);
-    if (std::exchange(link.renewal_epochs, renewal_epochs) == renewal_epochs) continue;
-    allocator.set_renewal(link.claim_index, renewal_epochs);
-    changes_.push_back({user, link.region, link.region});
-    // A transition within the beam shares the claim, whose renewal determines the quarantine.
-    const auto transition = transitions_.find(user);
-    if (transition != transitions_.end() && transition->second.link.beam == beam) {
-      transition->second.link.renewal_epochs = renewal_epochs;
+    if (link.beam == beam && link.claim_index != no_claim && update_renewal(link)) {
+      changes_.push_back({user, link.region, link.region});
     }
+  }
+  // The renewal of a claim determines its quarantine, so the next state must announce the same.
+  for (auto& [user, transition] : transitions_) {
+    if (transition.link.beam == beam) update_renewal(transition.link);
   }
 }
 

@@ -33,11 +33,15 @@ class Placement {
   std::vector<GrantChange> place_epoch(const std::vector<LinkUpdate>& updates,
                                        const PlanLevelGetter& get_plan_level);
 
-  /// In a shortage, the grants of large floors last one epoch.
+  /// In a shortage, a change of a large floor starts a *rearrangement* of its beam, during which
+  /// all grants of the beam last one epoch.
   void set_shortage(bool shortage) { shortage_ = shortage; }
 
   /// Returns the probationary users whose units the last epoch began to block.
   std::vector<UserId> list_newly_blocked_users(RegionId region) const;
+  /// The grant of `user` carries nothing. If it has a large floor, a rearrangement starts.
+  void note_unused_grant(UserId user);
+
   /// `user` has a link.
   Grant get_grant(UserId user) const;
   /// Returns every link as an addition, in ascending order of users.
@@ -84,7 +88,7 @@ class Placement {
 
   struct Scarcity {
     bool mostly_reserved = false;
-    bool shortage = false;
+    bool rearranging = false;
 
     bool operator==(const Scarcity&) const = default;
   };
@@ -94,6 +98,7 @@ class Placement {
     RegionLoads loads;
     Epoch loads_expiry = 0;
     bool loads_changed = true;
+    Epoch rearrangement_end = 0;
     Scarcity scarcity;  ///< What the renewals of the grants were chosen for.
   };
 
@@ -104,6 +109,10 @@ class Placement {
   std::optional<Epoch> cancel_transition(UserId user, const Link& link);
   void replace_link(UserId user, Link& link, const Link& next);
   std::uint8_t get_renewal_epochs(BeamIndex beam, int floor_units, bool probationary) const;
+  int get_floor_units(const Link& link) const;
+  void note_floor_change(BeamIndex beam, int old_floor_units, int new_floor_units);
+  void start_rearrangement(BeamIndex beam);
+  bool update_renewal(Link& link);
   void update_renewals(BeamIndex beam);
   void complete_transitions();
   MinimumUse get_minimum_use(UserId user) const;

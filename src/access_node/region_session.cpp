@@ -207,7 +207,7 @@ void RegionSession::handle_epoch() {
   // A leader in a shortage competes with other regions for each unit, so it needs their latest
   // loads.
   const bool heartbeat_due =
-      has_leases_ && (++epochs_since_segment_ >= heartbeat_epochs || has_shortage());
+      (has_leases_ && ++epochs_since_segment_ >= heartbeat_epochs) || has_shortage();
   flush_stream(heartbeat_due || stream_->owes_acknowledgement());
 }
 

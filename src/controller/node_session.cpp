@@ -220,8 +220,10 @@ void NodeSession::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool 
       enqueue_plans(levels, pass, plan_epoch);
     }
   }
-  // A leader that is still loading shows the access node that it is there.
-  send_segments(state_.stream.owes_acknowledgement() || !state_.connected);
+  // A leader that is still loading shows the access node that it is there. A shortage concerns
+  // nodes without leases too, which then report their loads in every epoch.
+  send_segments(state_.stream.owes_acknowledgement() || !state_.connected ||
+                (load.get_lease_count() == 0 && planner_.has_own_shortage(node_)));
 }
 
 void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::PassNumber pass,

@@ -53,8 +53,8 @@ class Allocator {
         result_.minimum_met = place_minimum_in_shortage() || place_minimum() ||
                               add_split(find_split(user_, candidates_));
       }
+      if (!result_.minimum_met && !tentative_) place_suspended_minimum();
       if (result_.links.empty()) place_best_effort();
-      if (!result_.minimum_met && !tentative_) keep_unresponsive_floors();
       result_.robust &= result_.minimum_met && !result_.links.empty();
       // A link that is chosen for its best-effort rate may have no room for the minimum.
       if (user_.has_minimum()) add_required_standbys();
@@ -68,15 +68,18 @@ class Allocator {
       link.lease.tentative = tentative_;
       // A restore takes a floor that no plan accounts for, and hides the planned grant.
       link.lease.restorable = tunables_.restore_leases && !tentative_ && result_.minimum_met &&
-                              !user_.shortfall && !is_floor_in_shortage(link);
+                              !user_.shortfall && !is_scarce_floor(link);
     }
     return result_;
   }
 
  private:
-  bool is_floor_in_shortage(const PlannedLink& link) const {
-    return link.lease.floor_units > 0 &&
-           std::ranges::find(candidates_, link.node, &Candidate::node)->shortage;
+  /// True for a floor on a node in a shortage, and for each part of a split minimum.
+  bool is_scarce_floor(const PlannedLink& link) const {
+    const Lease& lease = link.lease;
+    return lease.floor_units > 0 &&
+           (lease.floor_units < get_units(user_.terms.min_rate_bps, lease.cqi) ||
+            std::ranges::find(candidates_, link.node, &Candidate::node)->shortage);
   }
 
   /// Sets each score, to 0 where the candidate cannot carry traffic.
@@ -91,7 +94,7 @@ class Allocator {
         (policy.rebalances && resident_epochs >= tunables_.dwell_epochs);
     for (Candidate& candidate : candidates_) {
       const PlannedLink* link = candidate.link;
-      const bool serving = link && link->carries_traffic() && link->lease.beam == candidate.beam;
+      const bool serving = candidate.is_serving();
       float score = policy.score_candidate(candidate);
       if (user_.has_minimum()) score *= get_floor_weight(candidate) * get_node_weight(candidate);
       if (user_.has_minimum() && policy.follows_load) score *= get_margin_efficiency(candidate);
@@ -186,19 +189,11 @@ class Allocator {
       return candidate.shortage && holds_floor(candidate) &&
              candidate.free_floor_units - candidate.link->lease.floor_units < floor_slack_units;
     };
-    const auto excludes_equal_floor = [](const Candidate& candidate) {
-      return candidate.shortage && holds_floor(candidate) &&
-             candidate.free_floor_units < 2 * candidate.link->lease.floor_units;
-    };
-    if (std::ranges::none_of(candidates_, is_scarce)) {
-      return std::ranges::any_of(candidates_, excludes_equal_floor) &&
-             add_split(find_split_onto_best_effort_links(user_, candidates_));
-    }
+    if (std::ranges::none_of(candidates_, is_scarce)) return false;
     const Candidate* best = find_best([&](const Candidate& candidate) {
       return has_ample_room(candidate) ? candidate.score : 0;
     });
-    return add_minimum_link(best) ||
-           add_split(find_split_onto_best_effort_links(user_, candidates_));
+    return add_minimum_link(best);
   }
 
   bool has_ample_room(const Candidate& candidate) const {
@@ -227,15 +222,44 @@ class Allocator {
            (vacate_scarce_beam() || add_split(find_split_in_place(user_, candidates_)));
   }
 
-  /// Returns false if `split` is absent.
+  /// Returns false if `split` is absent. Several parts are scarce floors, so each is also a cap.
   bool add_split(const std::optional<MinimumSplit>& split) {
     if (!split) return false;
-    const std::uint32_t excess_bps = user_.get_offered_rate_bps() - user_.terms.min_rate_bps;
+    const std::uint32_t excess_bps =
+        split->size() > 1 ? 0 : user_.get_offered_rate_bps() - user_.terms.min_rate_bps;
     for (const auto& [candidate, floor_units] : *split) {
       add_traffic_link(*candidate, candidate->cqi, floor_units,
                        floor_units + get_units(excess_bps, candidate->cqi));
     }
     return true;
+  }
+
+  /// Every link of a suspended minimum carries traffic. Units that become free on its beams then
+  /// serve it from the next map, without a plan.
+  void place_suspended_minimum() {
+    if (!add_link_with_most_room()) place_best_effort();
+    keep_unresponsive_floors();
+    while (result_.links.size() < user_.terms.max_links) {
+      if (!add_link_with_most_room()) break;
+    }
+  }
+
+  /// Returns false if floors fill every beam of the unused access nodes.
+  bool add_link_with_most_room() {
+    const Candidate* best = find_best([](const Candidate& candidate) {
+      const float free_rate_bps = static_cast<float>(candidate.free_floor_units) *
+                                  static_cast<float>(get_unit_rate_bps(candidate.cqi));
+      if (candidate.score == 0) return 0.0F;
+      if (candidate.avoided || !candidate.is_durable()) return free_rate_bps / tier_factor;
+      return candidate.is_serving() ? 2 * free_rate_bps : free_rate_bps;
+    });
+    if (best) add_best_effort_link(*best);
+    return best != nullptr;
+  }
+
+  void add_best_effort_link(const Candidate& candidate) {
+    add_traffic_link(candidate, candidate.cqi, 0,
+                     get_units(user_.get_offered_rate_bps(), candidate.cqi));
   }
 
   /// An access node is often unresponsive for one lost datagram, and its floors then work on.
@@ -256,8 +280,7 @@ class Allocator {
       return candidate.free_floor_units > 0 ? candidate.score
                                             : candidate.score / (tier_factor * tier_factor);
     });
-    if (!best) return;
-    add_traffic_link(*best, best->cqi, 0, get_units(user_.get_offered_rate_bps(), best->cqi));
+    if (best) add_best_effort_link(*best);
   }
 
   /// Returns the rate that a further link may take without lowering the sum of log rates: idle
@@ -269,9 +292,18 @@ class Allocator {
                              candidate.share_units * unit_rate_bps - expected_rate_bps_));
   }
 
+  /// Units above a floor on another beam would carry part of the minimum, and leave units of the
+  /// scarce floor unneeded while a suspended user waits for them.
+  bool holds_scarce_floor() const {
+    return result_.minimum_met &&
+           std::ranges::any_of(result_.links,
+                               [this](const PlannedLink& link) { return is_scarce_floor(link); });
+  }
+
   /// Returns by how much a split onto `candidate` exceeds the least gain that justifies it.
   float get_split_surplus_bps(const Candidate& candidate) const {
     if (candidate.score == 0 || candidate.avoided || !candidate.is_durable()) return 0;
+    if (holds_scarce_floor()) return 0;
     const double gain = min_split_gain + (candidate.link ? 0 : tunables_.move_hysteresis / 2);
     return static_cast<float>(get_split_rate_bps(candidate) - expected_rate_bps_ * gain);
   }

@@ -50,6 +50,7 @@ struct Candidate {
   float score = 0;
 
   bool is_available() const { return responsive && !avoided; }
+  bool is_serving() const { return link && link->carries_traffic() && link->lease.beam == beam; }
   /// Positive even on a beam that floors fill.
   float get_share_rate_bps() const {
     return static_cast<float>(get_unit_rate_bps(cqi)) * std::max(share_units, 0.01F);

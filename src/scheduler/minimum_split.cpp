@@ -83,16 +83,11 @@ std::optional<MinimumSplit> split_minimum(const UserState& user,
   return std::nullopt;
 }
 
-bool has_working_link(const Candidate& candidate) {
-  const PlannedLink* link = candidate.link;
-  return link && link->carries_traffic() && link->lease.beam == candidate.beam &&
-         candidate.is_durable() && !candidate.avoided && candidate.score > 0;
-}
-
 }  // namespace
 
 bool holds_floor(const Candidate& candidate) {
-  return has_working_link(candidate) && candidate.link->lease.floor_units > 0;
+  return candidate.is_serving() && candidate.link->lease.floor_units > 0 &&
+         candidate.is_durable() && !candidate.avoided && candidate.score > 0;
 }
 
 std::optional<MinimumSplit> find_split_in_place(const UserState& user,
@@ -101,31 +96,6 @@ std::optional<MinimumSplit> find_split_in_place(const UserState& user,
   return split_minimum(user, candidates, [](const Candidate& candidate) {
     return candidate.shortage && holds_floor(candidate);
   });
-}
-
-std::optional<MinimumSplit> find_split_onto_best_effort_links(
-    const UserState& user, std::span<const Candidate> candidates) {
-  const auto can_take_floor = [&](const Candidate& candidate) {
-    if (!has_working_link(candidate) || candidate.link->unconfirmed) return false;
-    // A move is planned again at the end of its handover, when the link has the whole floor.
-    const int floor_units = candidate.link->lease.floor_units;
-    return candidate.free_floor_units - floor_units >= floor_slack_units &&
-           (floor_units == 0 || std::int64_t{floor_units} * get_unit_rate_bps(candidate.cqi) >=
-                                    user.terms.min_rate_bps);
-  };
-  if (user.underserved || std::ranges::none_of(candidates, can_take_floor)) return std::nullopt;
-  SplitBuilder builder(user.terms);
-  for (const Candidate& candidate : candidates) {
-    if (can_take_floor(candidate) && builder.can_add_part(candidate)) {
-      builder.add_part(candidate, candidate.free_floor_units - turn_units);
-    }
-  }
-  for (const Candidate& candidate : candidates) {
-    if (holds_floor(candidate) && builder.can_add_part(candidate)) {
-      builder.add_part(candidate, candidate.link->lease.floor_units);
-    }
-  }
-  return builder.get_split();
 }
 
 std::optional<MinimumSplit> find_split(const UserState& user,

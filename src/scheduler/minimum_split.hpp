@@ -32,8 +32,4 @@ std::optional<MinimumSplit> find_split_in_place(const UserState& user,
 std::optional<MinimumSplit> find_split(const UserState& user,
                                        std::span<const Candidate> candidates);
 
-/// Moves as much of the minimum as fits to the links on which `user` has only best-effort units.
-std::optional<MinimumSplit> find_split_onto_best_effort_links(
-    const UserState& user, std::span<const Candidate> candidates);
-
 }  // namespace skylease::scheduler

@@ -58,8 +58,9 @@ class NodeLoad {
     queue_change(user, lease, std::nullopt);
     count_lease(lease, -1);
   }
-  /// Beams that `loads` does not name have no foreign load.
-  void set_foreign_loads(std::span<const ForeignLoad> loads);
+  /// Beams that `loads` does not name have no foreign load. Returns true if the floors of a beam
+  /// fell.
+  bool set_foreign_loads(std::span<const ForeignLoad> loads);
 
   const BeamLoad& get_beam(BeamIndex beam) const { return beams_[beam]; }
   std::size_t get_beam_count() const { return beams_.size(); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
 #include <set>
@@ -123,6 +124,7 @@ class Planner {
   void leave_tile(const UserState& user);
   void declare_own_shortage(AccessNodeId id);
   void queue_users_of_changed_nodes();
+  void queue_unplaced_users();
   void assign_lease(AccessNodeId id, const UserLease& row);
 
   /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
@@ -169,6 +171,10 @@ class Planner {
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
   TokenBucket prompt_reservation_tokens_{200, 25ms};
+  /// The admitted users whose last plan found no room for their minimum.
+  boost::unordered_flat_set<UserId> unplaced_users_;
+  /// One of those may fit now, so the end of the next pass queues them.
+  bool may_have_new_room_ = false;
   ReviewSchedule reviews_;
   std::array<UserQueue, to_index(Priority::none)> queues_;
 };

@@ -97,6 +97,7 @@ void Planner::remove_user(UserId id) {
   replace_links(user, {});
   leave_tile(user);
   user = {};
+  unplaced_users_.erase(id);
   reviews_.cancel_review(*found);
   hedging_.remove_user(id);
   free_indexes_.push_back(*found);
@@ -180,6 +181,7 @@ void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
   NodeLoad& node = get_node(id);
   node.connect(network_.get_beam_count(id));
   node.confirmed_pass = result_.pass;
+  queue_unplaced_users();
   for (std::size_t index = 0; index < leases.size(); ++index) {
     if (index % prefetch_batch_size == 0) {
       for (const UserLease& next : leases.subspan(index) | std::views::take(prefetch_batch_size)) {
@@ -243,6 +245,7 @@ void Planner::confirm_pass(AccessNodeId id, PassNumber pass) {
 void Planner::set_responsive(AccessNodeId id, bool responsive) {
   NodeLoad& node = get_node(id);
   if (node.status == NodeStatus::disconnected) return;
+  if (responsive && node.status == NodeStatus::unresponsive) queue_unplaced_users();
   node.status = responsive ? NodeStatus::responsive : NodeStatus::unresponsive;
 }
 
@@ -252,7 +255,7 @@ void Planner::set_draining(AccessNodeId id, bool draining) {
 
 void Planner::set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads) {
   NodeLoad& node = get_node(id);
-  node.set_foreign_loads(loads);
+  if (node.set_foreign_loads(loads) && has_own_shortage(id)) queue_unplaced_users();
   for (const ForeignLoad& load : loads) {
     if (load.beam < node.get_beam_count() &&
         node.get_beam(load.beam).get_free_floor_units() < shortage_threshold_units) {
@@ -328,6 +331,11 @@ void Planner::queue_user(UserIndex index, Priority priority) {
 
 void Planner::queue_urgent_user(UserIndex index) {
   queue_user(index, users_[index].has_minimum() ? Priority::lost_minimum : Priority::lost_link);
+}
+
+void Planner::queue_unplaced_users() {
+  if (unplaced_users_.size() > max_promoted_user_count) return;
+  for (const UserId id : unplaced_users_) queue_urgent_user(indexes_.find_index(id).value());
 }
 
 void Planner::avoid_node(UserState& user, AccessNodeId node) const {

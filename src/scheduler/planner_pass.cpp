@@ -39,6 +39,11 @@ void describe_minimum(const UserState& user, Lease& lease) {
                             : 0;
 }
 
+bool frees_floor_units(const Lease& before, const PlannedLink* after) {
+  return before.floor_units >
+         (after && after->lease.beam == before.beam ? after->lease.floor_units : 0);
+}
+
 bool has_best_effort_room(const Candidate& candidate) {
   return candidate.is_available() && candidate.free_floor_units >= units_per_beam / 100;
 }
@@ -97,6 +102,8 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
       }
     }
   }
+  // No plan may name a user twice, so those users wait for the next pass.
+  if (std::exchange(may_have_new_room_, false)) queue_unplaced_users();
   return result_;
 }
 
@@ -187,6 +194,12 @@ int Planner::plan_with_allocator(UserState& user) {
   if (was_suspended != suspended) {
     result_.events.push_back(
         {user.id, user.suspended ? UserEvent::Kind::suspended : UserEvent::Kind::resumed});
+  }
+  if (allocation.minimum_met) {
+    if (was_suspended) unplaced_users_.erase(user.id);
+  } else {
+    // The second attempt has the exact signals.
+    may_have_new_room_ |= unplaced_users_.insert(user.id).second;
   }
   const bool lacks_minimum = user.suspended && !user.silent;
   if (lacks_minimum || lacks_turns) {
@@ -307,7 +320,9 @@ bool Planner::keep_links_until_confirmed(const UserState& user,
 
 void Planner::replace_links(UserState& user, const PlannedLinks& links) {
   for (const PlannedLink& before : user.links) {
-    if (!find_link(links, before.node)) get_node(before.node).release_lease(user.id, before.lease);
+    const PlannedLink* after = find_link(links, before.node);
+    if (!after) get_node(before.node).release_lease(user.id, before.lease);
+    may_have_new_room_ |= frees_floor_units(before.lease, after) && has_own_shortage(before.node);
   }
   for (const PlannedLink& after : links) {
     const PlannedLink* before = find_link(user.links, after.node);
@@ -339,11 +354,6 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
   if (has_demand && !is_served(user)) delay = 0;
   // A terminal cannot report the loss of a node that fails before its first map.
   if (std::ranges::any_of(user.links, has_unconfirmed_floor)) {
-    delay = std::min(delay, confirmation_timeout_epochs);
-  }
-  // In a shortage, a further link takes part of the floor once it is confirmed.
-  if (user.has_minimum() && std::ranges::any_of(user.links, &PlannedLink::unconfirmed) &&
-      is_in_shortage(user.id)) {
     delay = std::min(delay, confirmation_timeout_epochs);
   }
   if (hedging_.is_hedged(user.id)) delay = std::min(delay, confirmation_timeout_epochs);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/large_floor.hpp"
+#include "radio/link_budget.hpp"
 #include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
@@ -29,6 +31,22 @@ bool is_superseded(const GroupState& state, const Terminal& terminal, const Link
   return planned_rate_bps >= terminal.admission.terms.min_rate_bps;
 }
 
+void send_feedback(GroupState& state, AccessNodeId node, const std::vector<UnusedLink>& rows) {
+  wire::Message message;
+  split_rows(rows, *message.mutable_link_feedback()->mutable_unused_links(),
+             [&] { state.send_message(node, message); });
+}
+
+/// The access node then shortens its renewals, so that they have ended when the new plans arrive.
+void report_failed_large_floor(GroupState& state, const Terminal& terminal, const Link& link) {
+  const Grant& grant = link.grant;
+  if (link.has_units() && grant.cqi > 0 && grant.renewal_epochs > 1 &&
+      get_required_units(terminal.admission.terms.min_rate_bps, grant.cqi) >= large_floor_units &&
+      !is_decodable(state, link)) {
+    send_feedback(state, link.node, {{terminal.user, grant.beam, grant.cqi}});
+  }
+}
+
 }  // namespace
 
 void handle_shortage_flag(GroupState& state, AccessNodeId node, bool shortage) {
@@ -43,16 +61,17 @@ void handle_shortage_flag(GroupState& state, AccessNodeId node, bool shortage) {
   if (node_state.unused_links.empty()) return;
   std::vector<UnusedLink> rows;
   for (const auto& [user, row] : node_state.unused_links) rows.push_back(row);
-  wire::Message message;
-  split_rows(rows, *message.mutable_link_feedback()->mutable_unused_links(),
-             [&] { state.send_message(node, message); });
+  send_feedback(state, node, rows);
 }
 
 void update_unused_links(GroupState& state, const Terminal& terminal) {
   if (terminal.admission.terms.min_rate_bps == 0) return;
   for (const Link& link : terminal.links) {
     NodeState& node = state.get_node(link.node);
-    if (!node.shortage) continue;
+    if (!node.shortage) {
+      report_failed_large_floor(state, terminal, link);
+      continue;
+    }
     if (link.grant.cqi > 0 && (!is_decodable(state, link) || is_abandoned(terminal, link) ||
                                is_superseded(state, terminal, link))) {
       node.unused_links[terminal.user] = {terminal.user, link.grant.beam, link.grant.cqi};

@@ -141,10 +141,12 @@ void update_underserved(GroupState& state, Terminal& terminal, const Assessment&
     report.underserved_time = infinite_time;
     return;
   }
-  // A new leader has no plan under way. A repeated request can have been answered by one.
+  // A new leader has no plan under way. A repeated request can have been answered by one. A
+  // suspended minimum may fit with the exact loss, which only such a report has.
   const bool expects_no_plan =
       !terminal.minimum_served && !report.underserved &&
-      (report.term_changed || (!assessment.has_link && terminal.admission.transmission_count > 1));
+      (report.term_changed || terminal.admission.suspended ||
+       (!assessment.has_link && terminal.admission.transmission_count > 1));
   if (state.now >= report.underserved_time || expects_no_plan) {
     report.underserved = true;
     terminal.reports_recovery = terminal.recovery_epoch.has_value();

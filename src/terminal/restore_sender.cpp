@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/large_floor.hpp"
 #include "radio/link_budget.hpp"
 #include "terminal/links.hpp"
 
@@ -125,9 +126,12 @@ std::optional<Restore> RestoreSender::make_request(const Terminal& terminal, con
     }
     if (request.cqi == 0) continue;
     // One CQI is a margin of 2 dB for a fade that deepens. A link that is planned without it has
-    // no room for the further units.
+    // no room for the further units, and a large floor would take them from other minimums.
     const bool is_planned = request.beam == link.grant.beam && request.cqi == link.grant.cqi;
-    if (request.cqi > 1 && !is_planned) --request.cqi;
+    if (request.cqi > 1 && !is_planned &&
+        get_unit_count(terminal.admission.terms.min_rate_bps, request.cqi) < large_floor_units) {
+      --request.cqi;
+    }
     request.floor_units = get_unit_count(terminal.admission.terms.min_rate_bps, request.cqi);
     request.cap_units = get_cap_units(terminal, request.cqi);
     return request;

@@ -275,30 +275,43 @@ TEST_F(PlacementTest, RestoreWithoutRoomForItsFloorChangesModulationAtOnce) {
   EXPECT_EQ(get_grant(0).cqi, 6);
 }
 
-TEST_F(PlacementTest, LargeFloorLeavesNoQuarantineInAShortage) {
-  updates = {{0, make_share(9000, 9000)}, {1, make_share(499, 499)}};
-  run_epochs();
+TEST_F(PlacementTest, RearrangementInAShortageLeavesNoQuarantineAndEndsAfterTwoSeconds) {
   placement.set_shortage(true);
-  run_epochs(2);
-  EXPECT_EQ(get_grant(1).renewal_epochs, 3);
+  updates = {{0, make_share(9000, 9000)}, {1, make_share(499, 499)}, {3, make_share(499, 499, 1)}};
+  run_epochs();
+  EXPECT_EQ(get_grant(1).renewal_epochs, 1);
+  EXPECT_EQ(get_grant(3).renewal_epochs, 3);
   updates = {{0, std::nullopt}, {2, make_share(9000, 9000)}};
   run_epochs();
   EXPECT_EQ(get_units(2), 9000);
-  placement.set_shortage(false);
-  run_epochs();
+  run_epochs(20);
+  EXPECT_EQ(get_grant(1).renewal_epochs, 3);
   EXPECT_EQ(get_grant(2).renewal_epochs, 3);
 }
 
-TEST_F(PlacementTest, ShortageDuringATransitionShortensTheNewGrant) {
-  updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}};
+TEST_F(PlacementTest, UnusedLargeFloorLeavesNoQuarantineWhenItsPlanArrives) {
+  updates = {{0, make_share(9000, 9000)}};
   run_epochs();
-  updates = {{0, make_share(900, 900)}, {1, std::nullopt}};
-  updates[0]->cqi = 6;
-  run_epochs();
-  placement.set_shortage(true);
+  EXPECT_EQ(get_grant(0).renewal_epochs, 3);
+  placement.note_unused_grant(UserId{0});
   run_epochs(2);
-  EXPECT_EQ(get_grant(0).cqi, 6);
-  EXPECT_EQ(get_grant(0).renewal_epochs, 1);
+  updates = {{0, std::nullopt}, {1, make_share(9000, 9000)}};
+  run_epochs();
+  EXPECT_EQ(get_units(1), 9000);
+}
+
+TEST_F(PlacementTest, RearrangementDuringATransitionShortensTheNewGrant) {
+  updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}, {2, make_share(9, 9, 1)}};
+  run_epochs();
+  updates = {{0, make_share(900, 900)}, {1, std::nullopt}, {2, make_share(900, 900)}};
+  updates[0]->cqi = updates[2]->cqi = 6;
+  run_epochs();
+  placement.note_unused_grant(UserId{0});
+  run_epochs(2);
+  for (const int user : {0, 2}) {
+    EXPECT_EQ(get_grant(user).cqi, 6);
+    EXPECT_EQ(get_grant(user).renewal_epochs, 1);
+  }
 }
 
 TEST(PlacementRenewalTest, BestEffortGrantsLastOneEpochWhileFloorsHoldMostOfTheBeam) {

@@ -36,6 +36,27 @@ TEST_F(UnusedLeaseTest, MapsAnnounceAShortageForOneSecond) {
   EXPECT_FALSE(hosts.at(0).maps.back().shortage());
 }
 
+TEST_F(UnusedLeaseTest, RegionInAShortageGetsTheLoadsAlthoughItHasNoLease) {
+  wire::Message plan = make_plan(neighbour, {});
+  plan.mutable_session_segment()->set_shortage(true);
+  deliver_message(get_address(neighbour), plan);
+  run_for(300ms);
+  ASSERT_EQ(neighbour.foreign_loads.at(0).floor_units, 6000);
+  send_plan(leader, {make_lease(0, 1000, 1000)});
+  run_for(100ms);
+  EXPECT_EQ(neighbour.foreign_loads.at(0).floor_units, 1000);
+}
+
+TEST_F(UnusedLeaseTest, UnmetRestoreOnAnotherBeamDoesNotHideAPlannedFloor) {
+  UserLease moved = make_lease(1, 6000, 6000, 1);
+  moved.lease.restorable = true;
+  send_plan(leader, {moved});
+  send_restore({moved.user, 0, moved.lease.cqi, 6000, 6000});
+  run_for(100ms);
+  EXPECT_EQ(get_grant(1).beam, 1);
+  EXPECT_EQ(get_units(1), 6000);
+}
+
 TEST_F(UnusedLeaseTest, FloorGoesToAnotherRegionWithoutAPlanOfItsOwn) {
   send_plan(neighbour, {make_lease(1, 6000, 6000)});
   send_feedback(4, held_lease.lease.cqi);

@@ -68,6 +68,13 @@ class PlannerTest : public testing::TestWithParam<std::string> {
     return nodes;
   }
 
+  /// Sets the floors that other regions hold on each beam of `node`.
+  void set_foreign_floors(AccessNodeId node, std::uint16_t floor_units) {
+    std::vector<ForeignLoad> loads(network.get_beam_count(node), {0, floor_units, floor_units});
+    for (std::size_t beam = 0; beam < loads.size(); ++beam) loads[beam].beam = beam;
+    planner->set_foreign_loads(node, loads);
+  }
+
   /// Visits the leases on beams that cover the user when the last plan takes effect.
   template <typename Visitor>
   void visit_covering_leases(UserId user, Visitor visit) {
@@ -255,6 +262,46 @@ TEST_P(PlannerTest, SuspendsWhatDoesNotFitAndResumesItBeforeANewcomer) {
     std::ranges::copy(run_epoch().events, std::back_inserter(events));
   EXPECT_THAT(events, testing::Contains(testing::Field(&UserEvent::kind, Kind::resumed)));
   EXPECT_THAT(events, testing::Contains(UserEvent{UserId{500}, Kind::reservation_failed}));
+}
+
+TEST_P(PlannerTest, SuspendedMinimumUsesAllItsLinksAndResumesInThePassAfterALoadFalls) {
+  add_user(0, 0);
+  run_epoch();
+  for (const auto& [node, stored] : leases) set_foreign_floors(node, units_per_beam - 100);
+  add_user(1, 40'000'000);
+  ASSERT_THAT(run_epoch().events, ElementsAre(UserEvent{UserId{1}, Kind::suspended}));
+  run_epoch();
+  const PlannedLinks links = planner->find_user(UserId{1})->links;
+  ASSERT_EQ(links.size(), max_links_per_user);
+  for (const PlannedLink& link : links) {
+    EXPECT_GE(link.lease.cap_units * get_unit_rate_bps(link.lease.cqi), 40'000'000);
+  }
+  set_foreign_floors(links.front().node, 0);
+  EXPECT_THAT(planner->run_pass([] { return false; }, Priority::lost_link).events,
+              ElementsAre(UserEvent{UserId{1}, Kind::resumed}));
+}
+
+TEST_P(PlannerTest, MinimumInAShortageHasNoTrafficBesideItsFloor) {
+  add_user(0, 40'000'000, 2'000'000'000);
+  run_epoch();
+  const PlannedLinks& links = planner->find_user(UserId{0})->links;
+  ASSERT_GT(std::ranges::count_if(links, &PlannedLink::carries_traffic), 1);
+  planner->declare_shortage(*find_nodes(0, 1).begin());
+  run_epoch();
+  for (const PlannedLink& link : links) {
+    EXPECT_EQ(link.lease.cap_units > 0, link.lease.floor_units > 0);
+  }
+}
+
+TEST_P(PlannerTest, PartsOfASplitMinimumAreCapsAndNotRestorable) {
+  add_user(0, 700'000'000, 2'000'000'000);
+  run_epoch();
+  ASSERT_GT(find_nodes(0, 1).size(), 1);
+  for (const AccessNodeId node : find_nodes(0, 1)) {
+    const Lease& lease = leases[node][UserId{0}];
+    EXPECT_EQ(lease.cap_units, lease.floor_units);
+    EXPECT_FALSE(lease.restorable);
+  }
 }
 
 TEST_P(PlannerTest, ShortageOutlastsTheRestartOfAnAccessNode) {

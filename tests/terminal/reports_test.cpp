@@ -188,5 +188,16 @@ TEST_F(MinimumReports, RepeatWhileTheChannelDoesNotCarryTheGrant) {
   EXPECT_TRUE(reports.back().row.suspended);
 }
 
+TEST_F(MinimumReports, SuspensionCausesAReportWithTheExactLossAtOnce) {
+  radio.observation.satellite_loss_db = 12.3F;
+  admit_user({.min_rate_bps = 256'000});
+  send_map(0, 1, {{make_grant()}});
+  renew_links({0}, 2, 10);
+  radio.cqis[0] = granted_cqi - 1;
+  send_answer({.user = user, .sequence = 1, .kind = AnswerKind::suspended});
+  renew_links({0}, 11, 12);
+  EXPECT_NEAR(reports.back().row.satellite_loss_db, 12.3, 0.01);
+}
+
 }  // namespace
 }  // namespace skylease::terminal

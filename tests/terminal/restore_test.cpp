@@ -43,6 +43,19 @@ TEST_F(Restores, FirstMissingMapRestoresOnTheReservedStandby) {
                                          get_required_units(demand_bps, 9)));
 }
 
+TEST_F(Restores, FailedLargeFloorIsNamedAtOnceAndRestoredWithoutAMargin) {
+  admit_user({.min_rate_bps = 40'000'000});
+  send_map(0, 1, {{make_grant({0, 2000}, 3)}});
+  renew_links({0}, 2, 5);
+  radio.cqis.fill(5);
+  group.request_review(user);
+  run_until(context.now + 20ms);
+  ASSERT_EQ(restores.size(), 1);
+  EXPECT_EQ(restores[0].row.cqi, 5);
+  ASSERT_FALSE(unused_links.empty());
+  EXPECT_THAT(unused_links[0].row, FieldsAre(user, 0, granted_cqi));
+}
+
 TEST_F(Restores, MapThatIsLateByJitterStartsNoRestore) {
   start_minimum();
   renew_links({1, 2}, 6, 6);
