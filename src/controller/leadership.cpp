@@ -126,7 +126,9 @@ void Leadership::handle_timer() {
   const bool periodic = epoch > epoch_;
   if (periodic) begin_epoch(epoch);
   planner_.resolve_unknown_leases(!environment_.replica.has_applied_earlier_terms());
-  sessions_.update_sessions(users_loaded_ ? environment_.get_time() + slice_duration : Time::min());
+  const Duration budget =
+      std::min(slice_duration, schedule_.get_budget(periodic, clock_.get_time()));
+  sessions_.update_sessions(users_loaded_ ? environment_.get_time() + budget : Time::min());
   run_pass(periodic);
   record_.compute_us += (environment_.get_time() - started).count();
   if (periodic) record_epoch(started);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/timer_gate.hpp"
+
 namespace skylease::controller {
 namespace {
 
@@ -49,7 +51,19 @@ TEST_F(PassScheduleTest, OnlyAFewUrgentUsersArePlannedWhileSettling) {
 TEST_F(PassScheduleTest, ALatePassEndsBeforeThePeriodicPlansAreDue) {
   EXPECT_EQ(schedule.get_budget(true, get_epoch_start(10) + 15ms), 20ms);
   EXPECT_EQ(schedule.get_budget(true, get_epoch_start(10) + 50ms), 5ms);
-  EXPECT_EQ(schedule.get_budget(false, get_epoch_start(11) + 12ms), 3ms);
+  EXPECT_EQ(schedule.get_budget(false, get_epoch_start(11) + 12ms), 1500us);
+}
+
+TEST_F(PassScheduleTest, MessagesAfterAnExtraPassLeaveTimeForThePeriodicOne) {
+  // Sending the plans and deciding admissions, in a region with a million users.
+  constexpr Duration call_overhead = 18ms;
+  const Time due_time = get_epoch_start(11) + planning_offset;
+  for (Time start = due_time - 60ms; start < due_time; start += 1ms) {
+    runtime::TimerGate gate(start);
+    Time now = start + schedule.get_budget(false, start) + call_overhead;
+    while (!gate.should_fire_timer(now, now >= due_time, Time::min())) now += 1ms;
+    ASSERT_LT(now - due_time, 40ms) << "start " << start.count() << " us";
+  }
 }
 
 }  // namespace
