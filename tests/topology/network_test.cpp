@@ -11,9 +11,9 @@ namespace skylease {
 namespace {
 
 /// 2 million users in 40 clusters of towns, with 40 gateways that have no zones.
-Network make_global_network(std::uint64_t seed = 1) {
+Network make_global_network(std::uint64_t seed = 1, std::vector<TileSubscribers> added_tiles = {}) {
   Random random(seed);
-  NetworkInputs inputs{.start = UtcTime(480'000h)};
+  NetworkInputs inputs{.start = UtcTime(480'000h), .subscribers = std::move(added_tiles)};
   inputs.satellites = make_walker_satellites("main", TestNetworkOptions{}.shell);
   inputs.satellites.push_back(
       {"25544", ElementSet{25544, inputs.start, 15.5, 0.001, 51, 1, 2, 3, 1e-4}});
@@ -87,6 +87,30 @@ TEST(NetworkBuilder, MakesContiguousBalancedRegions) {
     }
     EXPECT_EQ(network.zones.size(), 10U);
     EXPECT_EQ(network.get_terminal_host_count(), 40U);
+  }
+}
+
+TEST(NetworkBuilder, SizesRegionsBySubscribersAroundDenseTiles) {
+  const auto region_user_count = static_cast<std::uint32_t>(Tunables{}.region_user_count);
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Random random(seed, 1);
+    std::vector<TileSubscribers> dense_tiles;
+    for (const std::uint32_t count : {1'000'000, 600'000, 400'000}) {
+      dense_tiles.push_back({get_tile(to_position(draw_lat_lon(random))), count});
+    }
+    const Network network = make_global_network(seed, dense_tiles);
+    std::vector<Region> regions = network.regions;
+    ASSERT_EQ(regions.size(), 20U);
+    std::set<RegionId> dense_regions;
+    for (const auto& [tile, count] : dense_tiles) {
+      const RegionId region = network.get_tile_region(tile);
+      EXPECT_TRUE(dense_regions.insert(region).second) << "seed " << seed;
+      regions[to_index(region)].subscriber_count -= count;
+      EXPECT_LT(regions[to_index(region)].subscriber_count, region_user_count / 10);
+    }
+    for (const Region& region : regions) {
+      EXPECT_LE(region.subscriber_count, region_user_count * 3 / 2) << "seed " << seed;
+    }
   }
 }
 
