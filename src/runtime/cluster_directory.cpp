@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr std::uint32_t file_version = 1;
 constexpr std::string_view network_name = "network.bin";
+constexpr std::string_view world_name = "world.bin";
 constexpr std::string_view config_name = "config.bin";
 constexpr std::string_view keys_name = "keys";
 constexpr std::string_view faults_name = "faults";
@@ -134,6 +135,19 @@ Network ClusterDirectory::read_network(NodeAddress reader) const {
   if (reader.role != Role::access_node) return read_network();
   return parse_network_excerpt(history::read_file(get_cluster_path() / network_name),
                                to_id<AccessNodeId>(reader.index));
+}
+
+void ClusterDirectory::write_world(const Scenario& scenario) const {
+  const Scenario excerpt{
+      .run = scenario.run, .populations = scenario.populations, .fades = scenario.fades};
+  history::replace_file(get_cluster_path() / world_name, serialize_scenario(excerpt));
+}
+
+World ClusterDirectory::read_world() const {
+  // During an upgrade the launcher can be of a version that does not write this file.
+  const fs::path path = get_cluster_path() / world_name;
+  return make_world(deserialize_scenario(fs::exists(path) ? history::read_file(path)
+                                                          : read_serialized_scenario()));
 }
 
 void ClusterDirectory::write_config(wire::ClusterConfig config) const {

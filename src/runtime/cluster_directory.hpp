@@ -9,6 +9,7 @@
 #include "history/output_directory.hpp"
 #include "runtime/cluster.pb.h"
 #include "runtime/udp_socket.hpp"
+#include "scenario/scenario.hpp"
 #include "topology/network.hpp"
 
 namespace skylease::runtime {
@@ -42,6 +43,9 @@ class ClusterDirectory : public OutputDirectory {
   Network read_network() const;
   /// Returns an excerpt to an access node.
   Network read_network(NodeAddress reader) const;
+  /// Stores only the seed, populations and fades, which is all that a terminal host needs.
+  void write_world(const Scenario& scenario) const;
+  World read_world() const;
   void write_config(wire::ClusterConfig config) const;
   wire::ClusterConfig read_config() const;
   void write_credential(NodeAddress node, wire::Credential credential) const;

@@ -190,6 +190,7 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
     if (!options.state) directory.create_exclusively(serialize_scenario(deployment.scenario));
   }
   directory.write_network(deployment.network);
+  directory.write_world(deployment.scenario);
   std::vector<NodeAddress> local_nodes;
   for (const auto& [node, socket] : setup.sockets) local_nodes.push_back(node);
   write_peer_files(deployment, options, setup, local_nodes);

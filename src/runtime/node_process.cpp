@@ -17,7 +17,6 @@
 #include "runtime/heap_reserve.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/node_loop.hpp"
-#include "scenario/scenario.hpp"
 #include "terminal_host/terminal_host.hpp"
 
 namespace skylease::runtime {
@@ -51,8 +50,7 @@ FileDescriptor open_node_socket(const NodeProcessOptions& options,
 /// Only terminal hosts may know the scenario.
 std::unique_ptr<World> load_world(const ClusterDirectory& directory, Role role) {
   if (role != Role::terminal_host) return nullptr;
-  return std::make_unique<World>(
-      make_world(deserialize_scenario(directory.read_serialized_scenario())));
+  return std::make_unique<World>(directory.read_world());
 }
 
 wire::NodeStart wait_for_start(ControlChannel& launcher) {
