@@ -51,10 +51,15 @@ bool is_valid(const StoredAdmission& row, const Network& network) {
 AdmissionState decode_admission(const StoredAdmission& row, bool is_final, Time now) {
   const bool is_settled =
       row.phase == Phase::inactive || (row.phase == Phase::admitted && is_final);
+  const bool is_answered =
+      is_final && (row.phase == Phase::admitted || row.phase == Phase::refused);
+  const bool is_timeout = row.reason == AdmissionReason::commit_timeout;
   return {.next_transmission = is_settled ? infinite_time : now,
           .last_transmission = row.was_transmitted != 0 ? now : initial_time,
           .terms = {row.min_rate_bps, row.max_links, row.protection, row.require_protection != 0},
           .sequence = row.sequence,
+          .timeout_mask = is_answered && is_timeout,
+          .committed_mask = is_answered && !is_timeout,
           .region = to_id<RegionId>(row.region.value()),
           .phase = row.phase,
           .reason = row.reason,

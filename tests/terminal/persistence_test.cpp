@@ -31,6 +31,13 @@ TEST_F(Restart, AfterAStopReportsToTheServingRegionWithoutARequest) {
   EXPECT_EQ(context.admissions.at(0).sequence, 1);
 }
 
+TEST_F(Restart, TimeoutRefusalOfAnAcknowledgedRequestIsStillVoid) {
+  group.restore_admissions(EarlierIncarnation().encode_admissions(/*is_final=*/true));
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  EXPECT_EQ(context.admissions.back().event, AdmissionEvent::voided);
+  EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
+}
+
 TEST_F(Restart, AfterACrashRequestsAboveEveryUnsavedSequence) {
   group.restore_admissions(EarlierIncarnation().encode_admissions(/*is_final=*/false));
   run_until(100ms);
