@@ -165,11 +165,31 @@ void check_link_limit(const UserTimeline& user, ViolationLog& log) {
   }
 }
 
+/// Finds units that precede or outlast the row of their link, and so evade `check_link_limit`.
+void check_link_slot(const UserTimeline& user, const GrantRecord& grant, ViolationLog& log) {
+  if (!grant.adopted || grant.units.unit_count == 0 || grant.end_epoch <= grant.start_epoch) return;
+  for (const Epoch epoch : {grant.start_epoch, grant.end_epoch - 1}) {
+    const Time time = get_epoch_start(epoch);
+    const auto link_count = std::ranges::count_if(user.records.links, [&](const LinkRecord& link) {
+      return link.access_node != grant.access_node && link.start <= time && time < link.end;
+    });
+    if (link_count < user.profile.terms.max_links) continue;
+    return log.add_violation(
+        ViolationKind::link_limit,
+        make_violation(
+            grant, fmt::format("has units in epoch {} and holds {} other links; max_links is {}",
+                               epoch, link_count, user.profile.terms.max_links)));
+  }
+}
+
 }  // namespace
 
 void check_grants(const UserTimeline& user, const AcceptedTerms& terms, ViolationLog& log) {
   check_versions(user, terms, log);
-  for (const GrantRecord& grant : user.records.grants) check_entitlement(user, grant, log);
+  for (const GrantRecord& grant : user.records.grants) {
+    check_entitlement(user, grant, log);
+    check_link_slot(user, grant, log);
+  }
   check_link_limit(user, log);
 }
 

@@ -201,11 +201,13 @@ void try_adopt(GroupState& state, Terminal& terminal, Link& link, bool has_new_u
     // The leader would otherwise not learn that these units have failed.
     const bool is_lost =
         evicted.has_units() && state.get_node(evicted.node).map_overdue && !state.is_congested();
-    drop_link(state, terminal, evicted,
-              is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit);
+    end_link(state, terminal, evicted,
+             is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit, link.start_epoch);
   }
   link.held = true;
+  // A map that was sent early can have ended the slot's previous link after `start_epoch`.
   link.start = std::max(state.now, terminal.last_link_end);
+  link.start_epoch = get_first_usable_epoch(link.start_epoch, link.start);
 }
 
 Link& find_or_add_link(GroupState& state, Terminal& terminal, AccessNodeId node) {
@@ -223,7 +225,7 @@ void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time 
   link.term = term;
   link.sent = map.sent;
   link.received = now;
-  link.start_epoch = get_first_usable_epoch(map.epoch, now);
+  link.start_epoch = get_first_usable_epoch(map.epoch, std::max(now, link.start));
   link.version_recorded = false;
   if (link.grant.origin == GrantOrigin::restore) return;
   link.planned_beam = link.grant.beam;
@@ -252,7 +254,7 @@ void apply_grant(GroupState& state, const MapHeader& map, Grant grant, Term term
   const Epoch start_epoch = get_first_usable_epoch(map.epoch, state.now);
   if (link.held && had_units) {
     close_grant(state, link, start_epoch);
-    link.min_end = get_epoch_start(std::min(start_epoch, state.get_current_epoch() + 1));
+    link.min_end = get_epoch_start(start_epoch);
   }
   set_version(link, map, std::move(grant), term, state.now);
   auto& users_with_units = state.get_node(map.node).users_with_units;

@@ -215,6 +215,15 @@ TEST_F(SafetyTest, LinkLimitAllowsAReplacementAtTheSameInstant) {
   EXPECT_EQ(count_violations(), (Counts{{"link_limit", 1}}));
 }
 
+TEST_F(SafetyTest, UnitsBeforeTheStartOfTheirLinkCountTowardTheLinkLimit) {
+  add_link(0, cell_b, 1s, 10s, LinkEndReason::removed);
+  add_link(0, cell_c, 10s);
+  GrantRecord& grant = add_grant(0, cell_c, {99, 110}, 5000);
+  EXPECT_EQ(count_violations(), (Counts{{"link_limit", 1}}));
+  grant.start_epoch = 100;
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
 TEST_F(SafetyTest, MissingFileOfAGrantingAccessNodeInvalidatesTheRun) {
   RecordedRun run = record_run();
   std::erase_if(run.history.files,

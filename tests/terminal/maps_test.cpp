@@ -355,6 +355,33 @@ TEST_F(Maps, SingleLinkHandsOverWithoutAGapAndDoesNotReturn) {
   EXPECT_EQ(get_peak_link_count(), 1);
 }
 
+TEST_F(Maps, EarlyRemovalFreesTheSlotOnlyFromItsEpoch) {
+  admit_user({.max_links = 1});
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  send_map(0, 2);
+  deliver_message(sessions[0].make_map(3, {.removed_users = {user}}));
+  send_map(1, 2, {{make_grant({0, 20}, 3)}});
+  EXPECT_THAT(get_grant_rows(), ElementsAre(FieldsAre(1, 1, 3, 10), FieldsAre(2, 3, 5, 20)));
+}
+
+TEST_F(Maps, EarlyGrantEvictsALinkOnlyFromItsEpoch) {
+  admit_user({.max_links = 1});
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  send_map(0, 2);
+  deliver_message(sessions[1].make_map(3, {{make_grant({0, 20}, 3)}}));
+  EXPECT_THAT(get_grant_rows(), ElementsAre(FieldsAre(1, 1, 3, 10), FieldsAre(3, 3, 6, 20)));
+}
+
+TEST_F(Maps, EvictionAfterAnEarlyChangeKeepsTheLinkLimit) {
+  admit_user({.max_links = 1});
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  send_map(0, 2);
+  deliver_message(sessions[0].make_map(3, {{make_standby()}}));
+  send_map(1, 2, {{make_grant({0, 20}, 3)}});
+  EXPECT_THAT(get_grant_rows(),
+              ElementsAre(FieldsAre(1, 1, 3, 10), FieldsAre(3, 3, 3, 0), FieldsAre(2, 3, 5, 20)));
+}
+
 TEST_F(Maps, RandomMapsAndSignalLossKeepTheLinkLimitAndGrantOrder) {
   admit_user({.max_links = 2});
   Random random(1);
