@@ -304,6 +304,40 @@ TEST_P(PlannerTest, PartsOfASplitMinimumAreCapsAndNotRestorable) {
   }
 }
 
+TEST_P(PlannerTest, ProbationEndsWithAReportAndNoFailoverChangesIt) {
+  const auto count_probationary_leases = [&] {
+    return std::ranges::count_if(
+        find_nodes(0), [&](AccessNodeId node) { return leases[node].at(UserId{0}).probationary; });
+  };
+  const auto run_failover = [&] {
+    restart_planner();
+    planner->add_user(make_report(0), 0, {}, {256'000}, UserPhase::admitted);
+    for (int count = 0; count < 12; ++count) run_epoch();
+  };
+  TerminalReport request = make_report(0);
+  request.probationary = true;
+  planner->add_user(request, 1, {}, {256'000}, UserPhase::admitted);
+  run_epoch();
+  EXPECT_EQ(count_probationary_leases(), 2);
+  run_failover();
+  EXPECT_EQ(count_probationary_leases(), 2);
+
+  planner->apply_report(make_report(0), 1, {});
+  run_epoch();
+  EXPECT_EQ(count_probationary_leases(), 0);
+  run_failover();
+  EXPECT_EQ(count_probationary_leases(), 0);
+}
+
+TEST_P(PlannerTest, LeaseOfASuspendedMinimumStatesItsUnits) {
+  run_epoch();
+  for (const auto& [node, stored] : leases) set_foreign_floors(node, units_per_beam - 1);
+  add_user(0, 2'000'000);
+  ASSERT_THAT(run_epoch().events, ElementsAre(UserEvent{UserId{0}, Kind::suspended}));
+  const Lease& lease = planner->find_user(UserId{0})->links.front().lease;
+  EXPECT_EQ(lease.minimum_units, get_required_units(2'000'000, lease.cqi));
+}
+
 TEST_P(PlannerTest, ShortageOutlastsTheRestartOfAnAccessNode) {
   add_user(0, 256'000);
   run_epoch();
