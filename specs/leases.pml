@@ -8,6 +8,10 @@
 #ifndef GRANT_EPOCHS
 #define GRANT_EPOCHS 3
 #endif
+/* A clock that is ahead by more than this shortens its renewals by the excess. */
+#ifndef UNSHORTENED_LEAD
+#define UNSHORTENED_LEAD 1
+#endif
 #ifndef MAX_TIME
 #define MAX_TIME 6
 #endif
@@ -18,13 +22,19 @@
 #define MAX_INCARNATION 1
 #define EPOCHS (MAX_TIME + 2 * MAX_CLOCK_ERROR + GRANT_EPOCHS)
 
+#if GRANT_EPOCHS + UNSHORTENED_LEAD > MAX_CLOCK_ERROR
+#define HORIZON_EPOCHS (GRANT_EPOCHS + UNSHORTENED_LEAD)
+#else
+#define HORIZON_EPOCHS (1 + MAX_CLOCK_ERROR)
+#endif
+
 /* A restart comes at least one epoch after the last map. */
 #ifdef WEAKEN_NO_RESTART_SILENCE
 #define SILENCE_EPOCHS 0
 #elif defined(WEAKEN_SILENCE_IGNORES_CLOCK_ERROR)
 #define SILENCE_EPOCHS (GRANT_EPOCHS - 1)
 #else
-#define SILENCE_EPOCHS (GRANT_EPOCHS - 1 + MAX_CLOCK_ERROR)
+#define SILENCE_EPOCHS (HORIZON_EPOCHS - 1)
 #endif
 
 /* An exact clock reads `time + MAX_CLOCK_ERROR`, so that no epoch is negative. */
@@ -32,6 +42,13 @@
 #define LAG_EPOCHS 0
 #else
 #define LAG_EPOCHS (next.epoch < time + MAX_CLOCK_ERROR -> time + MAX_CLOCK_ERROR - next.epoch : 0)
+#endif
+
+#define MAX_RENEWAL_EPOCHS (HORIZON_EPOCHS + time + MAX_CLOCK_ERROR - next.epoch)
+#ifdef WEAKEN_NO_SHORTENED_RENEWAL
+#define RENEWAL_EPOCHS GRANT_EPOCHS
+#else
+#define RENEWAL_EPOCHS (MAX_RENEWAL_EPOCHS < GRANT_EPOCHS -> MAX_RENEWAL_EPOCHS : GRANT_EPOCHS)
 #endif
 
 #ifdef WEAKEN_NO_REUSE_WAIT
@@ -49,6 +66,7 @@
 typedef GrantMap {
   byte incarnation;
   byte epoch;
+  byte renewal_epochs;
   byte owner = NOBODY;
   bool changed[USERS];
   byte sequence
@@ -82,7 +100,7 @@ inline receive_map(map, user) {
   terminal[user].sequence = (terminal[user].has_grant -> map.sequence : 0);
   if
   :: terminal[user].has_grant ->
-    for (e : map.epoch .. map.epoch + GRANT_EPOCHS - 1) {
+    for (e : map.epoch .. map.epoch + map.renewal_epochs - 1) {
       assert(holder[e] == NOBODY || holder[e] == user);
       holder[e] = user
     }
@@ -99,6 +117,7 @@ inline change_grant(user, new_owner) {
 inline hold_map() {
   held.incarnation = next.incarnation;
   held.epoch = next.epoch;
+  held.renewal_epochs = next.renewal_epochs;
   held.sequence = next.sequence;
   held.owner = next.owner;
   for (u : 0 .. USERS - 1) { held.changed[u] = next.changed[u] }
@@ -106,7 +125,7 @@ inline hold_map() {
 
 inline announce_map() {
   next.sequence++;
-  announced_end = (next.owner == NOBODY -> announced_end : next.epoch + GRANT_EPOCHS);
+  announced_end = (next.owner == NOBODY -> announced_end : next.epoch + next.renewal_epochs);
   if
   :: hold_map()
   :: skip
@@ -134,6 +153,7 @@ inline restart_node() {
 inline draw_clock_error() {
   select (e : 0 .. 2 * MAX_CLOCK_ERROR);
   next.epoch = time + e;
+  next.renewal_epochs = RENEWAL_EPOCHS;
   e = 0
 }
 

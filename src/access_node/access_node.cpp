@@ -7,6 +7,7 @@
 #include <map>
 
 #include "access_node/announcer.hpp"
+#include "access_node/grant_horizon.hpp"
 #include "access_node/map_advance.hpp"
 #include "access_node/region_session.hpp"
 #include "core/random.hpp"
@@ -32,11 +33,9 @@ Duration get_map_lead(AccessNodeId id) {
 }
 
 /// Returns how long a starting node with an exact clock announces nothing. The previous incarnation
-/// can have sent a map just before, with a longer lead and its clock ahead of cluster time.
+/// can have sent a map just before, with a longer lead.
 Duration get_startup_silence(const Tunables& tunables) {
-  const Epoch renewal_epochs =
-      std::max(tunables.min_rate_grant_epochs, tunables.best_effort_grant_epochs);
-  return max_map_lead - min_map_lead + renewal_epochs * epoch_duration + EpochClock::max_error;
+  return max_map_lead - min_map_lead + get_grant_horizon(tunables);
 }
 
 class AccessNode final : public Node, public BeamInspector {
@@ -44,6 +43,7 @@ class AccessNode final : public Node, public BeamInspector {
   AccessNode(const Network& network, const NodeOptions& options, NodeContext& context)
       : self_{network, context, to_id<AccessNodeId>(options.address.index),
               context.draw_random() | 1},
+        tunables_(options.tunables),
         map_lead_(get_map_lead(self_.id)),
         beacon_link_count_(options.tunables.restore_leases ? options.tunables.beacon_link_count
                                                            : SIZE_MAX),
@@ -119,7 +119,7 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
  private:
-  /// The start-up silence of the next incarnation allows for a clock that is `max_error` ahead, so
+  /// The grant horizon allows for a renewal of one epoch from a clock that is `max_error` ahead, so
   /// an advance can use only the part of that bound that this clock provably does not.
   Duration get_advance() const {
     return std::min(map_advance_.get_advance(), EpochClock::max_error - clock_.get_max_lead());
@@ -166,6 +166,9 @@ class AccessNode final : public Node, public BeamInspector {
     const bool shortage = std::ranges::any_of(
         sessions_, [](const auto& entry) { return entry.second.has_shortage(); });
     shared_.placement.set_shortage(shortage);
+    // A late timer does not count, so that its jitter changes no grant.
+    const Duration earliness = clock_.get_max_lead() + std::max(get_advance(), lead - map_lead_);
+    shared_.placement.set_max_renewal(get_max_renewal_epochs(tunables_, earliness));
     const std::vector<GrantChange> changes = shared_.placement.place_epoch(
         shared_.leases.take_updates(),
         [this](RegionId region, BeamIndex beam) { return shared_.leases.get_level(region, beam); });
@@ -280,10 +283,13 @@ class AccessNode final : public Node, public BeamInspector {
     const std::uint64_t step_count = clock_.get_step_count();
     clock_.handle_message(envelope, message);
     // After a step, the earlier grants must expire, as must those of an earlier incarnation. The
-    // clock's bounds have just proved wrong, so the silence has a further `max_error`.
+    // clock's bounds have just proved wrong, so the silence has a further `max_error`, and allows
+    // for renewals that were not shortened.
     if (clock_.get_step_count() > step_count) {
       last_epoch_ = no_epoch;
-      if (has_announced_) silence_start_ = self_.context.get_time() + EpochClock::max_error;
+      if (has_announced_)
+        silence_start_ =
+            self_.context.get_time() + 2 * EpochClock::max_error - max_unshortened_earliness;
     }
     if (next_epoch_) next_epoch_ = std::min(*next_epoch_, get_due_epoch() + 1);
   }
@@ -344,6 +350,7 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   Identity self_;
+  Tunables tunables_;
   Duration map_lead_;
   MapAdvance map_advance_{map_lead_};
   std::size_t beacon_link_count_;

@@ -126,10 +126,11 @@ void Placement::update_link(UserId user, const LinkShare& share) {
 std::uint8_t Placement::get_renewal_epochs(BeamIndex beam, int floor_units,
                                            bool probationary) const {
   if (probationary) return 1;
-  const Scarcity scarcity = beams_[beam] ? beams_[beam]->scarcity : Scarcity{};
-  if (scarcity.rearranging) return 1;
-  if (floor_units > 0) return tunables_.min_rate_grant_epochs;
-  return scarcity.mostly_reserved ? 1 : tunables_.best_effort_grant_epochs;
+  const RenewalLimits limits = beams_[beam] ? beams_[beam]->limits : RenewalLimits{};
+  if (floor_units == 0 && limits.mostly_reserved) return 1;
+  return std::min<std::uint8_t>(limits.max_epochs, floor_units > 0
+                                                       ? tunables_.min_rate_grant_epochs
+                                                       : tunables_.best_effort_grant_epochs);
 }
 
 int Placement::get_floor_units(const Link& link) const {
@@ -169,10 +170,11 @@ bool Placement::update_renewal(Link& link) {
 
 void Placement::update_renewals(BeamIndex beam) {
   const BeamAllocator& allocator = beams_[beam]->allocator;
-  const Scarcity scarcity{
+  const RenewalLimits limits{
       .mostly_reserved = tunables_.best_effort_grant_epochs > 1 && allocator.is_mostly_reserved(),
-      .rearranging = epoch_ < beams_[beam]->rearrangement_end};
-  if (std::exchange(beams_[beam]->scarcity, scarcity) == scarcity) return;
+      .max_epochs =
+          epoch_ < beams_[beam]->rearrangement_end ? std::uint8_t{1} : max_renewal_epochs_};
+  if (std::exchange(beams_[beam]->limits, limits) == limits) return;
   for (auto& [user, link] : links_) {
     if (link.beam == beam && link.claim_index != no_claim && update_renewal(link)) {
       changes_.push_back({user, link.region, link.region});

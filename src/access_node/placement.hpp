@@ -36,6 +36,8 @@ class Placement {
   /// In a shortage, a change of a large floor starts a *rearrangement* of its beam, during which
   /// all grants of the beam last one epoch.
   void set_shortage(bool shortage) { shortage_ = shortage; }
+  /// Limits the renewal of every grant, from the next map on.
+  void set_max_renewal(std::uint8_t epoch_count) { max_renewal_epochs_ = epoch_count; }
 
   /// Returns the probationary users whose units the last epoch began to block.
   std::vector<UserId> list_newly_blocked_users(RegionId region) const;
@@ -86,11 +88,11 @@ class Placement {
     Epoch deadline = 0;
   };
 
-  struct Scarcity {
+  struct RenewalLimits {
     bool mostly_reserved = false;
-    bool rearranging = false;
+    std::uint8_t max_epochs = UINT8_MAX;
 
-    bool operator==(const Scarcity&) const = default;
+    bool operator==(const RenewalLimits&) const = default;
   };
 
   struct Beam {
@@ -99,7 +101,7 @@ class Placement {
     Epoch loads_expiry = 0;
     bool loads_changed = true;
     Epoch rearrangement_end = 0;
-    Scarcity scarcity;  ///< What the renewals of the grants were chosen for.
+    RenewalLimits limits;  ///< What the renewals of the grants were chosen for.
   };
 
   BeamAllocator& modify_beam(BeamIndex beam);
@@ -122,6 +124,7 @@ class Placement {
   Tunables tunables_;
   Epoch epoch_ = 0;
   bool shortage_ = false;
+  std::uint8_t max_renewal_epochs_ = UINT8_MAX;
   std::array<std::unique_ptr<Beam>, beams_per_satellite> beams_;
   boost::unordered_flat_map<UserId, Link> links_;
   boost::unordered_flat_map<UserId, Transition> transitions_;

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "deployment/nodes.hpp"
+#include "runtime/node_process.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -71,6 +74,7 @@ double LauncherBase::get_clock_error_ms() const {
 }
 
 void LauncherBase::load_nodes(bool first_start) {
+  if (!first_start) std::this_thread::sleep_for(upgrade_delay);
   const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
   const Time spawn_time = clock_.get_time();
   for (const NodeAddress node : nodes) supervisor_.spawn_node(node, first_start);

@@ -7,6 +7,7 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
@@ -131,6 +132,8 @@ void run_node_process(const NodeProcessOptions& options) {
     launcher = std::make_unique<ControlChannel>(FileDescriptor(inherited_channel_descriptor));
     start = wait_for_start(*launcher);
     if (!options.first_start) discard_datagrams(socket);
+  } else if (!options.first_start && address.role == Role::access_node) {
+    std::this_thread::sleep_for(upgrade_delay);
   }
   const RunClock clock = make_clock(options, start);
   const Time min_arrival = options.first_start ? Time::min() : clock.get_time();

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/identifiers.hpp"
+#include "core/time.hpp"
 #include "orbit/orbit.hpp"
 
 namespace skylease::runtime {
@@ -11,6 +12,10 @@ namespace skylease::runtime {
 /// The descriptors that a supervised node inherits from its launcher.
 inline constexpr int inherited_socket_descriptor = 3;
 inline constexpr int inherited_channel_descriptor = 4;
+
+/// A launcher restarts only its own program, but its first nodes, and a node that runs alone, can
+/// follow the previous release. Its grants outlast the start-up silence by up to this much.
+inline constexpr Duration upgrade_delay = 150ms;
 
 struct NodeProcessOptions {
   std::filesystem::path output_directory;

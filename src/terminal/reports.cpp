@@ -163,6 +163,13 @@ void update_shortfall(GroupState& state, Terminal& terminal, const Assessment& a
   // A new leader, or one that has just got a path to the terminal again, needs its time to plan.
   if (assessment.working_rate_bps < terminal.admission.terms.min_rate_bps && assessment.has_link &&
       !terminal.report.term_changed) {
+    const Time shortfall_time = terminal.report.shortfall_time;
+    if (shortfall_time > state.now) {
+      if (shortfall_time != infinite_time) state.schedule_review(terminal.user, shortfall_time);
+    } else if (terminal.report.last_transmission < shortfall_time &&
+               !terminal.admission.suspended) {
+      terminal.mark_changed(Priority::urgent);
+    }
     return;
   }
   if (std::exchange(terminal.report.shortfall_time, infinite_time) <= state.now) {

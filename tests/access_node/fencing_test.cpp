@@ -1,10 +1,16 @@
+#include "access_node/grant_horizon.hpp"
 #include "access_node/node_fixture.hpp"
-#include "protocol/epoch_clock.hpp"
 
 namespace skylease {
 namespace {
 
 using FencingTest = AccessNodeTest;
+
+/// Returns the first epoch that no map from before `time` can grant. `GrantHorizonTest` checks
+/// that.
+Epoch get_first_free_epoch(Time time, const Tunables& tunables) {
+  return get_epoch(time + 45ms + access_node::get_grant_horizon(tunables));
+}
 
 TEST_F(FencingTest, FirstTermMustBeConfirmedForTheIncarnation) {
   send_fence(leader);
@@ -228,10 +234,8 @@ TEST_P(RestartTest, KeepsThePromisesOfThePreviousIncarnation) {
   EXPECT_NE(hosts[0].incarnation, old_incarnation);
   EXPECT_THAT(hosts[0].grants, testing::ElementsAre(testing::Key(UserId{1})));
   const ObservedMessage first_map = select_messages(wire::Message::kMapSegment).at(0);
-  // The last map of a previous incarnation whose clock was ahead by the whole error bound.
-  const Epoch last_epoch = get_epoch(restart_time + EpochClock::max_error + 45ms);
   EXPECT_GE(first_map.message.map_segment().session(),
-            last_epoch + Tunables{}.min_rate_grant_epochs);
+            get_first_free_epoch(restart_time, tunables));
   const Duration lead = get_epoch_start(first_map.message.map_segment().session()) - first_map.time;
   EXPECT_GT(lead, 15ms);
   EXPECT_LT(lead, 60ms);
@@ -240,9 +244,49 @@ TEST_P(RestartTest, KeepsThePromisesOfThePreviousIncarnation) {
 INSTANTIATE_TEST_SUITE_P(WallClockErrorMs, RestartTest,
                          testing::Values(0, -550, 550, -3'600'000, 3'600'000));
 
+/// The parameters are `min_rate_grant_epochs`, and whether stalls make the node advance its maps.
+class GrantHorizonTest : public AccessNodeTest,
+                         public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  /// Restarts the node with a plan that gives `user` a whole beam, and waits for its maps.
+  void serve_user(int user, Duration request_delay) {
+    // A delay of the requests alone sets the clock ahead by half of that delay.
+    gateway_clock_error = extra_reply_delay = request_delay;
+    restart_node();
+    open_session(leader);
+    send_plan(leader, {make_lease(user, units_per_beam, units_per_beam)});
+    run_for(2s);
+  }
+};
+
+// The fixture also audits the grants across the restarts.
+TEST_P(GrantHorizonTest, HoldsForEveryLeadOfTheClock) {
+  const auto [renewal_epochs, has_stalls] = GetParam();
+  tunables.min_rate_grant_epochs = renewal_epochs;
+  Duration max_lead{};
+  for (Duration request_delay = 0ms; request_delay <= 440ms; request_delay += 20ms) {
+    serve_user(0, request_delay);
+    for (int step = 0; step < 3000; ++step) {
+      if (has_stalls && step % 1000 == 0) true_time += 200ms;
+      const std::size_t map_count = hosts[0].maps.size();
+      run_for(1ms);
+      if (hosts[0].maps.size() == map_count) continue;
+      const Epoch epoch = hosts[0].maps.back().epoch();
+      ASSERT_LE(epoch + get_grant(0).renewal_epochs, get_first_free_epoch(true_time, tunables))
+          << request_delay.count();
+      max_lead = std::max(max_lead, get_epoch_start(epoch) - true_time);
+    }
+    serve_user(1, 0ms);
+    EXPECT_EQ(get_grant(1).renewal_epochs, renewal_epochs);
+  }
+  EXPECT_GT(max_lead, 220ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, GrantHorizonTest,
+                         testing::Combine(testing::Values(1, 2, 3, 5), testing::Bool()));
+
 TEST_F(FencingTest, StartupSilenceCoversEveryEarlierGrantWhenTheClockLags) {
-  const Duration grant_lifetime =
-      EpochClock::max_error + Tunables{}.min_rate_grant_epochs * epoch_duration;
+  const Duration grant_lifetime = access_node::get_grant_horizon(tunables);
   for (Duration lag = 0ms; lag <= 300ms; lag += 5ms) {
     run_for(from_seconds(random.draw_uniform(0, 0.1)));
     restart_node(-lag);
@@ -255,14 +299,14 @@ TEST_F(FencingTest, StartupSilenceCoversEveryEarlierGrantWhenTheClockLags) {
 TEST_F(FencingTest, StartupSilenceCoversTheLagFromOneWayDelays) {
   for (extra_reply_delay = 0ms; extra_reply_delay <= 300ms; extra_reply_delay += 10ms) {
     run_for(from_seconds(random.draw_uniform(0, 0.1)));
-    const Epoch last_epoch = get_epoch(true_time + EpochClock::max_error + 45ms);
+    const Epoch first_free_epoch = get_first_free_epoch(true_time, tunables);
     restart_node(-1s);
     messages.clear();
     open_session(leader);
     send_plan(leader, {make_lease(0, 10, 10)});
     run_for(2s);
     EXPECT_GE(select_messages(wire::Message::kMapSegment).at(0).message.map_segment().session(),
-              last_epoch + Tunables{}.min_rate_grant_epochs)
+              first_free_epoch)
         << extra_reply_delay.count();
   }
 }

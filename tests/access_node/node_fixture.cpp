@@ -34,7 +34,7 @@ void AccessNodeTest::TearDown() {
 void AccessNodeTest::restart_node(Duration wall_clock_error) {
   clock_error_ = wall_clock_error;
   context.now = true_time + clock_error_;
-  node = make_access_node(network, {.address = to_address(node_id)}, context);
+  node = make_access_node(network, {.address = to_address(node_id), .tunables = tunables}, context);
 }
 
 void AccessNodeTest::run_for(Duration duration) {

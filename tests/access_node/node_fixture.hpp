@@ -73,6 +73,7 @@ class AccessNodeTest : public testing::Test {
   std::vector<ObservedMessage> select_messages(wire::Message::BodyCase body) const;
 
   Network network;
+  Tunables tunables;  ///< Those of the next `restart_node`.
   FakeContext context;
   std::unique_ptr<Node> node;
   Time true_time = -1500ms;

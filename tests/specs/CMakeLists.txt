@@ -18,5 +18,9 @@ skylease_add_model_test(recovery_of_five_members recovery
 skylease_add_model_test(leases leases
   WEAKENED NO_REUSE_WAIT NO_RESTART_SILENCE SILENCE_IGNORES_CLOCK_ERROR SILENCE_IGNORES_LAG
     RENEW_ANY_INCARNATION)
+skylease_add_model_test(shortened_leases leases BOUNDS UNSHORTENED_LEAD=0
+  WEAKENED NO_SHORTENED_RENEWAL)
+skylease_add_model_test(leases_of_one_epoch leases BOUNDS UNSHORTENED_LEAD=0 GRANT_EPOCHS=1
+  WEAKENED SILENCE_IGNORES_CLOCK_ERROR)
 skylease_add_model_test(fencing fencing
   WEAKENED NO_TERM_CHECK NO_INCARNATION_CHECK CONFIRM_BEFORE_INCARNATION NO_RESTAMP)
