@@ -163,6 +163,12 @@ class Allocator {
 
   /// True if a shared copy would get units, or the user needs none. A new link needs ample room.
   bool can_carry_copy(const Candidate& candidate) const {
+    // A copy also gets units above the copy level. Among sampled candidates one nearly always has
+    // idle units, and following those would change the link about once per minute.
+    if (candidate.link && SatelliteSampler::is_sampled(*user_.tile_table) &&
+        candidate.share_units >= static_cast<float>(2 * tunables_.copy_level_units)) {
+      return true;
+    }
     const int free_units = candidate.free_copy_units - (candidate.link ? 0 : floor_slack_units);
     return !tunables_.protection_grants || user_.terms.protection == Protection::dedicated ||
            std::int64_t{free_units} * get_unit_rate_bps(candidate.margin_cqi) >=

@@ -14,12 +14,15 @@ inline std::uint16_t clamp_to_beam(std::int64_t units) {
 }
 
 /// Returns the factor on the score of a link that the user holds. That of a best-effort user is
-/// below one step of modulation, so a burst starts on the beam that suits its signal best.
+/// below one step of modulation, so a burst starts on the beam that suits its signal best. A
+/// sampled search has other candidates each time, so one would usually exceed so small a factor.
 /// See journal/association.md.
 inline float get_link_preference(const UserState& user, const Tunables& tunables) {
   constexpr double best_effort_fraction = 1.0 / 3;
+  const bool has_full_hysteresis =
+      user.has_minimum() || SatelliteSampler::is_sampled(*user.tile_table);
   return static_cast<float>(1 + tunables.move_hysteresis *
-                                    (user.has_minimum() ? 1 : best_effort_fraction));
+                                    (has_full_hysteresis ? 1 : best_effort_fraction));
 }
 
 struct LeaseValidity {

@@ -1,5 +1,8 @@
 #include "scheduler/fast_path.hpp"
 
+#include <cmath>
+#include <limits>
+
 namespace skylease::scheduler {
 namespace {
 
@@ -40,6 +43,17 @@ bool needs_one_beam(const WaterLevel& water, std::int64_t demand_units) {
 bool fits_idle_units(const WaterLevel& water, const Lease& lease, std::int64_t cap_units) {
   return water.get_level() >= units_per_beam &&
          water.get_idle_units() + lease.cap_units >= cap_units;
+}
+
+/// Returns the share rate above which a new link raises the sum of log rates by over
+/// `log(preference)`, compared with a held link that offers `held_rate_bps`. A user whose demand is
+/// below its share gains nothing itself, and costs the others `demand / share`.
+float get_break_even_rate_bps(float held_rate_bps, float demand_bps, float preference) {
+  if (held_rate_bps * preference <= demand_bps) return held_rate_bps * preference;
+  const float demand_ratio = demand_bps / held_rate_bps;
+  const float held_cost = demand_ratio > 1 ? 1 + std::log(demand_ratio) : demand_ratio;
+  const float max_cost = held_cost - std::log(preference);
+  return max_cost > 0 ? demand_bps / max_cost : std::numeric_limits<float>::infinity();
 }
 
 }  // namespace
@@ -195,8 +209,10 @@ class FastPath::Attempt {
       serving_ = score > best_score ? &option : serving_;
       best_score = std::max(best_score, score);
     }
-    if (const Candidate* best =
-            find_new_link(best_score * get_link_preference(user_, path_.tunables_))) {
+    const float min_score =
+        get_break_even_rate_bps(best_score, static_cast<float>(user_.demand_bps),
+                                get_link_preference(user_, path_.tunables_));
+    if (const Candidate* best = std::isinf(min_score) ? nullptr : find_new_link(min_score)) {
       serving_ = find_option(best->node);
       if (!serving_) serving_ = &choose_option_slot();
       *serving_ = make_option(*best);

@@ -24,10 +24,8 @@ class DenseSkyTest : public testing::Test {
   std::set<AccessNodeId> plan_users(std::uint32_t count, std::uint32_t min_rate_bps,
                                     std::uint32_t demand_bps) {
     for (std::uint32_t user = 0; user < count; ++user) {
-      planner.add_user({.user = to_id<UserId>(user),
-                        .demand_bps = demand_bps,
-                        .tile = network.subscribers.front().tile},
-                       1, {}, {min_rate_bps}, UserPhase::admitted);
+      planner.add_user(make_report(user_count++, demand_bps), 1, {}, {min_rate_bps},
+                       UserPhase::admitted);
     }
     const PassResult result = planner.run_pass([] { return false; });
     EXPECT_THAT(result.events, testing::IsEmpty());
@@ -37,6 +35,27 @@ class DenseSkyTest : public testing::Test {
     return nodes;
   }
 
+  /// Reports `demand_bps` for the first `count` users. Returns the number of links that they add.
+  int replan_users(std::uint32_t count, std::uint32_t demand_bps) {
+    ++report_version;
+    for (std::uint32_t user = 0; user < count; ++user) {
+      planner.apply_report(make_report(user, demand_bps), report_version, {});
+    }
+    int added_count = 0;
+    deliver_changes(
+        planner, network, planner.run_pass([] { return false; }).pass,
+        [&](AccessNodeId, const LeaseChange& change) { added_count += !change.before; });
+    return added_count;
+  }
+
+  TerminalReport make_report(std::uint32_t user, std::uint32_t demand_bps) const {
+    return {.user = to_id<UserId>(user),
+            .demand_bps = demand_bps,
+            .tile = network.subscribers.front().tile};
+  }
+
+  std::uint32_t user_count = 0;
+  std::uint64_t report_version = 1;
   const Network network = make_test_network(
       {.shell = {.satellite_count = 12'000, .plane_count = 120, .phasing = 1}, .cell_count = 0});
   Tunables tunables;
@@ -81,6 +100,55 @@ TEST_F(DenseSkyTest, BestEffortLoadExtendsThePrefixUpToItsLimit) {
 
 TEST_F(DenseSkyTest, MinimumsUseSatellitesBeyondThePrefixInsteadOfBeingSuspended) {
   EXPECT_GT(plan_users(5000, 10'000'000, 0).size(), 100);
+}
+
+TEST_F(DenseSkyTest, DemandFarBelowTheShareOfAFullBeamAddsNoLink) {
+  plan_users(200, 0, 0);
+  plan_users(3000, 0, 50'000'000);
+  EXPECT_EQ(replan_users(200, 100'000), 0);
+}
+
+Candidate make_candidate(const UserState& user, AccessNodeId node, float share_units,
+                         int idle_units = 0) {
+  return {.node = node,
+          .cqi = 10,
+          .margin_cqi = 9,
+          .responsive = true,
+          .share_units = share_units,
+          .free_floor_units = units_per_beam,
+          .idle_units = idle_units,
+          .free_copy_units = idle_units,
+          .valid_epochs = 60,
+          .visible_epochs = 3000,
+          .link = find_link(user.links, node)};
+}
+
+/// Returns whether the only user of `planner` prefers a beam of another satellite, with
+/// `new_share_units` and `new_idle_units`, to its own full beams with `held_share_units`.
+bool adds_link(const Planner& planner, float held_share_units, float new_share_units,
+               int new_idle_units) {
+  constexpr AccessNodeId new_node{12'000};
+  const UserState& user = *planner.find_user(UserId{0});
+  std::vector candidates{make_candidate(user, new_node, new_share_units, new_idle_units)};
+  for (const PlannedLink& link : user.links) {
+    candidates.emplace_back(make_candidate(user, link.node, held_share_units)).beam =
+        link.lease.beam;
+  }
+  const Allocation allocation = allocate_links(user, candidates, get_policy("price"), {}, 1);
+  return find_link(allocation.links, new_node) != nullptr;
+}
+
+TEST_F(DenseSkyTest, ProtectionCopyLeavesAFullBeamOnlyBelowTwiceTheCopyLevel) {
+  plan_users(1, 256'000, 0);
+  EXPECT_FALSE(adds_link(planner, 200, 5000, 5000));
+  EXPECT_TRUE(adds_link(planner, 199, 5000, 5000));
+}
+
+TEST_F(DenseSkyTest, BurstAddsALinkOnlyForTheFullHysteresis) {
+  plan_users(1, 0, 0);
+  planner.apply_report(make_report(0, 1'000'000), 2, {});
+  EXPECT_FALSE(adds_link(planner, 100, 125, 0));
+  EXPECT_TRUE(adds_link(planner, 100, 135, 0));
 }
 
 TEST(ForeignBlocks, MergesLightTilesAndMovesAHeavyTileToItsOwnAccount) {
