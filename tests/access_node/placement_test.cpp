@@ -395,6 +395,39 @@ void expect_shares_served(const PlacementHarness& harness, const std::map<int, L
   }
 }
 
+TEST(PlacementPropertyTest, NeverOverlapsWhileProbationsAndRearrangementsChangeRenewals) {
+  for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Tunables tunables;
+    tunables.min_rate_grant_epochs = 1 + random.draw_index(5);
+    tunables.best_effort_grant_epochs = 1 + random.draw_index(3);
+    PlacementHarness harness(tunables);
+    const int user_count = 4 << random.draw_index(4);
+    for (int round = 0; round < 120; ++round) {
+      for (int count = random.draw_index(3); count > 0; --count) {
+        std::optional<LinkShare> share = draw_share(random, user_count);
+        if (share && (share->floor_units > 0 || share->is_copy)) {
+          share->cqi = 9 + random.draw_index(2);
+          share->probationary = random.draw_bernoulli(0.3);
+          share->minimum_units = share->cap_units;
+        }
+        harness.updates[random.draw_index(user_count)] = share;
+      }
+      if (random.draw_bernoulli(0.05)) {
+        harness.placement.note_unused_grant(to_id<UserId>(random.draw_index(user_count)));
+      }
+      harness.placement.set_shortage(random.draw_bernoulli(0.05));
+      harness.run_epochs();
+      for (const auto& [user, grant] : harness.grants) {
+        const Grant placed_grant = harness.placement.get_grant(user);
+        ASSERT_TRUE(grant.ranges == placed_grant.ranges);
+        ASSERT_TRUE(grant.ranges.empty() || grant.renewal_epochs == placed_grant.renewal_epochs);
+      }
+    }
+  }
+}
+
 TEST(PlacementPropertyTest, NeverOverlapsAndServesAllFloorsThatFit) {
   for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
