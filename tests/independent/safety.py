@@ -71,11 +71,15 @@ def pack_keys(table, keys):
 
 
 def find_stale_terms(history):
+    """A grant also proves that its term was accepted, if a kill has lost the row in `plans`."""
     keys = ["access_node", "region"]
     accepted = history.plans[history.plans.result == "accepted"]
     versions = select_versions(history.grants, "sent_ms", "region", "term")
+    terms = pd.concat(
+        [rows[[*keys, "time_ms", "term"]] for rows in (accepted, versions)], ignore_index=True
+    )
     return pd.concat(
-        [find_regressions(events, accepted, keys, "term") for events in (accepted, versions)]
+        [find_regressions(events, terms, keys, "term") for events in (accepted, versions)]
     )
 
 

@@ -135,6 +135,12 @@ def test_accepted_plan_of_a_lower_term(run, excess):
     run.assert_counters("stale_term", is_broken=excess)
 
 
+def test_lower_term_after_a_grant_whose_plan_row_was_lost(run, excess):
+    run.best_effort_grant["term"] += excess
+    run.add_plan(2000, term=2)
+    run.assert_counters("stale_term", is_broken=excess)
+
+
 def test_grant_first_sent_under_a_lower_term(run, excess):
     run.add_plan(run.minimum_grant["sent_ms"] - excess, term=3)
     run.assert_counters("stale_term", is_broken=excess)
