@@ -79,12 +79,13 @@ bool EpochClock::is_synchronized() const {
 
 Duration EpochClock::get_max_lag() const {
   if (!consensus_ || is_provisional_) return max_error;
-  return std::clamp(consensus_->high - get_offset(context_.get_time()), Duration{}, max_error);
+  return std::clamp(proven_consensus_.high - get_offset(context_.get_time()), Duration{},
+                    max_error);
 }
 
 Duration EpochClock::get_max_lead() const {
   if (!consensus_ || is_provisional_) return max_error;
-  return std::clamp(get_offset(context_.get_time()) - consensus_->low, Duration{}, max_error);
+  return std::clamp(get_offset(context_.get_time()) - proven_consensus_.low, Duration{}, max_error);
 }
 
 Metrics EpochClock::get_metrics() const {
@@ -182,6 +183,7 @@ void EpochClock::Source::add_sample(Interval sample) {
        ++older) {
     bounds = {std::max(bounds.low, older->low), std::min(bounds.high, older->high)};
   }
+  proven_bounds = bounds;
   samples.erase(samples.begin(), older.base());
   samples.push_back(sample);
   if (samples.size() > max_sample_count) samples.erase(samples.begin());
@@ -211,32 +213,35 @@ EpochClock::Quality EpochClock::get_required_quality() const {
   return has_source(Quality::calibrating) ? Quality::calibrating : Quality::provisional;
 }
 
-std::vector<EpochClock::Interval> EpochClock::collect_votes(Time now) const {
+std::vector<EpochClock::Interval> EpochClock::collect_votes(Time now,
+                                                            Interval Source::*bounds) const {
   const Quality required_quality = get_required_quality();
   std::vector<Interval> votes;
   votes.reserve(sources_.size() + 1);
   for (const Source& source : sources_) {
-    if (source.quality == required_quality) votes.push_back(source.bounds);
+    if (source.quality == required_quality) votes.push_back(source.*bounds);
   }
   const bool awaits_gateways =
       is_calibrating() && self_.role != Role::gateway && now < gateway_wait_end_;
   if (votes.empty() && !consensus_ && !awaits_gateways) {
     // The whole cluster is starting, so all wall clocks vote, including this node's.
     votes.emplace_back();
-    for (const Source& source : sources_) votes.push_back(source.bounds);
+    for (const Source& source : sources_) votes.push_back(source.*bounds);
   }
   return votes;
 }
 
+// A strict majority supports each bound, so a minority of wrong peers cannot move either.
+EpochClock::Interval EpochClock::find_majority(std::vector<Interval> votes) {
+  return {select_ranked(votes, (votes.size() - 1) / 2, &Interval::low),
+          select_ranked(votes, votes.size() / 2, &Interval::high)};
+}
+
 void EpochClock::update_estimate(Time now) {
-  std::vector<Interval> votes = collect_votes(now);
+  std::vector<Interval> votes = collect_votes(now, &Source::bounds);
   if (votes.empty() || now - *first_response_time_ < settling_time) return;
 
-  // A strict majority supports each bound, so a minority of wrong peers cannot move either.
-  const std::size_t lower_median = (votes.size() - 1) / 2;
-  const std::size_t upper_median = votes.size() / 2;
-  const Interval majority{select_ranked(votes, lower_median, &Interval::low),
-                          select_ranked(votes, upper_median, &Interval::high)};
+  const Interval majority = find_majority(votes);
   const Duration offset = get_offset(now);
   contradicted_ =
       std::ranges::any_of(votes, [&](const Interval& vote) { return !vote.contains(offset); });
@@ -247,8 +252,9 @@ void EpochClock::update_estimate(Time now) {
   }
 
   // Of two medians, the one nearer to the offset is taken: the other can be a wrong peer's.
-  const Duration lower_midpoint = select_ranked(votes, lower_median, &Interval::get_midpoint);
-  const Duration upper_midpoint = select_ranked(votes, upper_median, &Interval::get_midpoint);
+  const Duration lower_midpoint =
+      select_ranked(votes, (votes.size() - 1) / 2, &Interval::get_midpoint);
+  const Duration upper_midpoint = select_ranked(votes, votes.size() / 2, &Interval::get_midpoint);
   const Duration estimate = std::clamp(offset, lower_midpoint, upper_midpoint);
   const bool follows_peers =
       is_calibrating() ? !majority.contains(0us) || std::chrono::abs(estimate) > max_midpoint_error
@@ -264,6 +270,7 @@ void EpochClock::update_estimate(Time now) {
   slew_start_ = now;
   follows_peers_ = follows_peers;
   consensus_ = majority;
+  proven_consensus_ = find_majority(collect_votes(now, &Source::proven_bounds));
   is_provisional_ &= get_required_quality() <= Quality::calibrating;
   // Gateways follow only a calibrated clock.
   if (get_required_quality() == Quality::terminal) calibration_end_ = now;

@@ -85,7 +85,8 @@ class EpochClock {
     Quality quality = Quality::unsynchronized;
     Time updated{};
     std::vector<Interval> samples;
-    Interval bounds;
+    Interval proven_bounds;
+    Interval bounds;  ///< Narrower once the midpoint is trusted.
 
     void add_sample(Interval sample);
   };
@@ -95,7 +96,8 @@ class EpochClock {
   Source& touch_source(NodeAddress peer, Time now);
   bool has_source(Quality quality) const;
   Quality get_required_quality() const;
-  std::vector<Interval> collect_votes(Time now) const;
+  std::vector<Interval> collect_votes(Time now, Interval Source::*bounds) const;
+  static Interval find_majority(std::vector<Interval> votes);
   void update_estimate(Time now);
 
   NodeContext& context_;
@@ -115,6 +117,7 @@ class EpochClock {
   Duration target_offset_{};
   /// What a majority of the sources allows. Set once the clock has been synchronized.
   std::optional<Interval> consensus_;
+  Interval proven_consensus_;   ///< Likewise, however the delays divide between the directions.
   bool is_provisional_ = true;  ///< Every consensus so far came from restarted clocks.
   bool follows_peers_ = false;
   bool contradicted_ = false;

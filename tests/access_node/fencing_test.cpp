@@ -257,29 +257,51 @@ class GrantHorizonTest : public AccessNodeTest,
     send_plan(leader, {make_lease(user, units_per_beam, units_per_beam)});
     run_for(2s);
   }
+
+  /// Compares the maps of one second with the horizon.
+  void check_maps_after_stall(Duration stall) {
+    true_time += stall;
+    for (int step = 0; step < 1000; ++step) {
+      const std::size_t map_count = hosts[0].maps.size();
+      run_for(1ms);
+      if (hosts[0].maps.size() == map_count) continue;
+      const Epoch epoch = hosts[0].maps.back().epoch();
+      ASSERT_LE(epoch + get_grant(0).renewal_epochs, get_first_free_epoch(true_time, tunables));
+      max_lead = std::max(max_lead, get_epoch_start(epoch) - true_time);
+    }
+  }
+
+  Duration max_lead{};
 };
 
 // The fixture also audits the grants across the restarts.
 TEST_P(GrantHorizonTest, HoldsForEveryLeadOfTheClock) {
   const auto [renewal_epochs, has_stalls] = GetParam();
   tunables.min_rate_grant_epochs = renewal_epochs;
-  Duration max_lead{};
   for (Duration request_delay = 0ms; request_delay <= 440ms; request_delay += 20ms) {
     serve_user(0, request_delay);
-    for (int step = 0; step < 3000; ++step) {
-      if (has_stalls && step % 1000 == 0) true_time += 200ms;
-      const std::size_t map_count = hosts[0].maps.size();
-      run_for(1ms);
-      if (hosts[0].maps.size() == map_count) continue;
-      const Epoch epoch = hosts[0].maps.back().epoch();
-      ASSERT_LE(epoch + get_grant(0).renewal_epochs, get_first_free_epoch(true_time, tunables))
-          << request_delay.count();
-      max_lead = std::max(max_lead, get_epoch_start(epoch) - true_time);
-    }
+    SCOPED_TRACE(request_delay.count());
+    for (int round = 0; round < 3; ++round) check_maps_after_stall(has_stalls ? 200ms : 0ms);
     serve_user(1, 0ms);
     EXPECT_EQ(get_grant(1).renewal_epochs, renewal_epochs);
   }
   EXPECT_GT(max_lead, 220ms);
+}
+
+TEST_P(GrantHorizonTest, HoldsAfterManyFastAsymmetricRoundTrips) {
+  const auto [renewal_epochs, has_stalls] = GetParam();
+  tunables.min_rate_grant_epochs = renewal_epochs;
+  max_gateway_delay_s = 0.021;
+  serve_user(0, 120ms);
+  // These stop counting after 60 s. The clock then trusts the midpoint of the remaining gateway.
+  for (std::size_t index = 1; index < network.gateways.size(); ++index) {
+    dead_gateways.insert(to_id<GatewayId>(index));
+  }
+  for (Duration stall = 0ms; stall < 160ms; stall += 1ms) {
+    send_plan(leader, {});
+    check_maps_after_stall(has_stalls ? stall : 0ms);
+  }
+  EXPECT_GT(max_lead, 75ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(, GrantHorizonTest,

@@ -80,7 +80,9 @@ void AccessNodeTest::route_output() {
 void AccessNodeTest::answer_probe(NodeAddress gateway, const wire::TimeRequest& request) {
   if (gateway.role != Role::gateway) return;
   if (dead_gateways.contains(to_id<GatewayId>(gateway.index))) return;
-  const auto draw_delay = [&] { return from_seconds(random.draw_uniform(0.02, 0.08)); };
+  const auto draw_delay = [&] {
+    return from_seconds(random.draw_uniform(0.02, max_gateway_delay_s));
+  };
   const Time reply_time = true_time + draw_delay();
   wire::Message reply;
   reply.mutable_time_response()->set_nonce(request.nonce());

@@ -85,6 +85,7 @@ class AccessNodeTest : public testing::Test {
   GatewayId leader_gateway{};
   std::set<GatewayId> dead_gateways;
   Duration gateway_clock_error{};
+  double max_gateway_delay_s = 0.08;
   Duration extra_reply_delay{};  ///< Of the gateways' time responses.
   bool gateways_calibrating = false;
   double radio_loss = 0;
