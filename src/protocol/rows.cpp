@@ -15,8 +15,11 @@ constexpr double steps_per_degree = 1e4;
 constexpr std::uint32_t fine_steps_per_loss_step = 64;
 constexpr float fine_steps_per_db = loss_steps_per_db * fine_steps_per_loss_step;
 constexpr std::uint32_t shortfall_flag = 8;
-constexpr std::uint32_t report_flag_limit = 16;
-constexpr std::uint32_t probationary_report_flag = report_flag_limit * fine_steps_per_loss_step;
+constexpr std::uint32_t satellite_excess_factor = 16;
+constexpr std::uint32_t probationary_report_flag =
+    satellite_excess_factor * fine_steps_per_loss_step;
+constexpr std::uint32_t cell_excess_factor = 2 * probationary_report_flag;
+constexpr std::uint32_t report_flag_limit = cell_excess_factor * fine_steps_per_loss_step;
 constexpr std::uint32_t probationary_lease_flag = 8;
 constexpr std::uint32_t lease_flag_limit = 16;
 constexpr float max_loss_db = 60;
@@ -34,17 +37,24 @@ std::uint32_t encode_flags(bool first, bool second, bool third) {
   return (first ? 1U : 0U) | (second ? 2U : 0U) | (third ? 4U : 0U);
 }
 
-std::uint32_t encode_report_flags(const TerminalReport& row) {
-  const float excess_db = round_up_loss(row.satellite_loss_db) - row.satellite_loss_db;
-  const std::uint32_t excess_steps = std::min(
-      static_cast<std::uint32_t>(excess_db * fine_steps_per_db), fine_steps_per_loss_step - 1);
-  return encode_flags(row.moving, row.underserved, row.suspended) +
-         (row.shortfall ? shortfall_flag : 0) + (row.probationary ? probationary_report_flag : 0) +
-         (row.underserved || !row.lost_nodes.empty() ? excess_steps * report_flag_limit : 0);
+/// Returns the fine steps by which `encode_loss` rounds up.
+std::uint32_t encode_loss_excess(float loss_db) {
+  const float excess_db = round_up_loss(loss_db) - loss_db;
+  return std::min(static_cast<std::uint32_t>(excess_db * fine_steps_per_db),
+                  fine_steps_per_loss_step - 1);
 }
 
-float decode_satellite_loss(std::uint32_t loss_steps, std::uint32_t flags) {
-  const std::uint32_t excess_steps = flags % probationary_report_flag / report_flag_limit;
+std::uint32_t encode_report_flags(const TerminalReport& row) {
+  const std::uint32_t flags = encode_flags(row.moving, row.underserved, row.suspended) +
+                              (row.shortfall ? shortfall_flag : 0) +
+                              (row.probationary ? probationary_report_flag : 0);
+  if (!row.underserved && row.lost_nodes.empty()) return flags;
+  return flags + encode_loss_excess(row.satellite_loss_db) * satellite_excess_factor +
+         encode_loss_excess(row.cell_loss_db) * cell_excess_factor;
+}
+
+float decode_loss(std::uint32_t loss_steps, std::uint32_t flags, std::uint32_t excess_factor) {
+  const std::uint32_t excess_steps = flags / excess_factor % fine_steps_per_loss_step;
   return std::max(0.F, static_cast<float>(loss_steps) / loss_steps_per_db -
                            static_cast<float>(excess_steps) / fine_steps_per_db);
 }
@@ -79,22 +89,23 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
   const auto [user, demand_bps, tile, next_tile, latitude, longitude, satellite_loss, cell_loss,
               flags, first_lost, second_lost, third_lost] = values;
   if (tile >= tile_id_limit || next_tile > tile_id_limit || latitude > 180 * steps_per_degree ||
-      longitude > 360 * steps_per_degree || flags >= 2 * probationary_report_flag ||
+      longitude > 360 * steps_per_degree || flags >= report_flag_limit ||
       std::max(satellite_loss, cell_loss) > encode_loss(max_loss_db)) {
     return std::nullopt;
   }
-  TerminalReport report{.user = to_id<UserId>(user),
-                        .demand_bps = demand_bps,
-                        .tile = to_id<TileId>(tile),
-                        .lat_deg = static_cast<float>(latitude / steps_per_degree - 90),
-                        .lon_deg = static_cast<float>(longitude / steps_per_degree - 180),
-                        .satellite_loss_db = decode_satellite_loss(satellite_loss, flags),
-                        .cell_loss_db = static_cast<float>(cell_loss) / loss_steps_per_db,
-                        .moving = (flags & 1) != 0,
-                        .underserved = (flags & 2) != 0,
-                        .suspended = (flags & 4) != 0,
-                        .shortfall = (flags & shortfall_flag) != 0,
-                        .probationary = (flags & probationary_report_flag) != 0};
+  TerminalReport report{
+      .user = to_id<UserId>(user),
+      .demand_bps = demand_bps,
+      .tile = to_id<TileId>(tile),
+      .lat_deg = static_cast<float>(latitude / steps_per_degree - 90),
+      .lon_deg = static_cast<float>(longitude / steps_per_degree - 180),
+      .satellite_loss_db = decode_loss(satellite_loss, flags, satellite_excess_factor),
+      .cell_loss_db = decode_loss(cell_loss, flags, cell_excess_factor),
+      .moving = (flags & 1) != 0,
+      .underserved = (flags & 2) != 0,
+      .suspended = (flags & 4) != 0,
+      .shortfall = (flags & shortfall_flag) != 0,
+      .probationary = (flags & probationary_report_flag) != 0};
   if (next_tile > 0) report.next_tile = to_id<TileId>(next_tile - 1);
   for (const std::uint32_t lost : {first_lost, second_lost, third_lost}) {
     if (lost > max_short_id) return std::nullopt;

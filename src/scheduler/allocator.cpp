@@ -404,7 +404,8 @@ class Allocator {
         continue;
       }
       if (link->lease.cqi == 0) link->lease = {candidate.beam, candidate.margin_cqi};
-      link->lease.cap_units = std::max<std::uint16_t>(link->lease.reserve_units, 1);
+      link->lease.cap_units =
+          holds_scarce_floor() ? 1 : std::max<std::uint16_t>(link->lease.reserve_units, 1);
     }
   }
 

@@ -9,6 +9,8 @@ namespace {
 /// How far a user can be from its reported position: rounding on the wire, or travel.
 constexpr double fixed_position_error_km = 0.02;
 constexpr double moving_position_error_km = 0.6;
+/// Half the diagonal of the 1e-4 degrees to which reports round positions.
+constexpr double max_rounding_error_km = 0.008;
 constexpr int moving_cell_visible_epochs = 600;
 /// The validity of a beam that the user is about to leave at an unknown time.
 constexpr int uncertain_valid_epochs = 3;
@@ -244,7 +246,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   // A minimum in a shortage gives up the allowance for travel. It reports a grant that fails.
   if (scope_ == SearchScope::exact_signals && user_.has_minimum() && !may_be_outside) {
     const double exact_snr_db =
-        get_cell_snr_db(distance_km + fixed_position_error_km, cell.radius_km);
+        get_cell_snr_db(distance_km + max_rounding_error_km, cell.radius_km);
     raise_signal(*end_, static_cast<float>(exact_snr_db) - user_.cell_loss_db);
   }
   complete_candidate();

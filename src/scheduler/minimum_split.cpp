@@ -67,6 +67,22 @@ std::optional<MinimumSplit> fill_beams(const UserState& user, std::span<const Ca
   }
 }
 
+/// New sizes take effect in different epochs on different access nodes, which leaves a gap.
+template <typename Predicate>
+std::optional<MinimumSplit> keep_fitting_floors(const UserState& user,
+                                                std::span<const Candidate> candidates,
+                                                Predicate is_eligible) {
+  SplitBuilder builder(user.terms);
+  for (const Candidate& candidate : candidates) {
+    const int floor_units = candidate.is_serving() ? candidate.link->lease.floor_units : 0;
+    if (floor_units > 0 && floor_units <= candidate.free_floor_units && candidate.is_durable() &&
+        is_eligible(candidate) && builder.can_add_part(candidate)) {
+      builder.add_part(candidate, floor_units);
+    }
+  }
+  return builder.get_split();
+}
+
 /// Uses the units for turns, and then avoided access nodes, only if the minimum needs them.
 std::optional<MinimumSplit> split_minimum(const UserState& user,
                                           std::span<const Candidate> candidates,
@@ -75,6 +91,7 @@ std::optional<MinimumSplit> split_minimum(const UserState& user,
     const auto is_usable = [&](const Candidate& candidate) {
       return candidate.score > 0 && is_eligible(candidate) && (uses_avoided || !candidate.avoided);
     };
+    if (auto split = keep_fitting_floors(user, candidates, is_usable)) return split;
     for (const int unused_units : {turn_units, 0}) {
       if (auto split = fill_beams(user, candidates, is_usable, unused_units)) return split;
     }

@@ -25,6 +25,11 @@ constexpr Epoch needed_epochs = 4 * tile_sweep_epochs;
 constexpr int initial_tile_count = 1000;
 constexpr int prefetch_batch_size = 64;
 
+/// Only some reports have the exact loss, and a rounded one must not replace it.
+float merge_loss(float stored_db, float reported_db) {
+  return reported_db == round_up_loss(stored_db) ? stored_db : reported_db;
+}
+
 bool changes_only_demand(const UserState& user, const TerminalReport& report) {
   return user.report_version > 0 && report.demand_bps != user.demand_bps && !report.moving &&
          report.lost_nodes.empty() && report.tile == user.tile && report.lat_deg == user.lat_deg &&
@@ -116,9 +121,6 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   UserState& user = users_[index];
   const bool only_demand_changed =
       user.queued_priority == Priority::none && changes_only_demand(user, report);
-  // Only some reports have the exact loss, and a rounded one must not replace it.
-  const bool loss_changed = report.satellite_loss_db != user.satellite_loss_db &&
-                            report.satellite_loss_db != round_up_loss(user.satellite_loss_db);
   const bool channel_worsened =
       user.report_version > 0 && (report.satellite_loss_db > user.satellite_loss_db ||
                                   report.next_tile || report.tile != user.tile);
@@ -133,8 +135,8 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.uplink_node = uplink_node;
   user.demand_bps = report.demand_bps;
   user.next_tile = report.next_tile.value_or(report.tile);
-  if (loss_changed) user.satellite_loss_db = report.satellite_loss_db;
-  user.cell_loss_db = report.cell_loss_db;
+  user.satellite_loss_db = merge_loss(user.satellite_loss_db, report.satellite_loss_db);
+  user.cell_loss_db = merge_loss(user.cell_loss_db, report.cell_loss_db);
   user.moving = report.moving;
   user.underserved = report.underserved;
   user.probationary = user.terms.min_rate_bps > 0 && (report.probationary || version == 0);
@@ -289,9 +291,8 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
   PlannedLink* unused_link = find_link(user.links, node);
   if (!unused_link || !unused_link->carries_traffic() || user.phase != UserPhase::admitted) return;
   const auto report_age_epochs = static_cast<std::uint16_t>(epoch_ - user.report_epoch);
-  const bool has_recent_report = report_age_epochs < feedback_delay_epochs;
-  unused_link->unused = !has_recent_report || user.shortfall;
-  if (has_recent_report) return;
+  unused_link->unused = true;
+  if (report_age_epochs < feedback_delay_epochs) return;
   user.silent = std::ranges::all_of(user.links, [this](const PlannedLink& link) {
     return link.unused || !link.carries_traffic() ||
            get_node(link.node).status != NodeStatus::responsive;

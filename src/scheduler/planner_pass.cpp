@@ -25,9 +25,11 @@ bool is_served(const UserState& user) {
   return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);
 }
 
-bool has_unconfirmed_floor(const PlannedLink& link) {
-  return link.unconfirmed && link.carries_traffic() && link.lease.floor_units > 0;
+bool has_floor(const PlannedLink& link) {
+  return link.carries_traffic() && link.lease.floor_units > 0;
 }
+
+bool has_unconfirmed_floor(const PlannedLink& link) { return link.unconfirmed && has_floor(link); }
 
 /// Tells access nodes which units carry a minimum, and whether that yields to the others.
 void describe_minimum(const UserState& user, Lease& lease) {
@@ -54,9 +56,7 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
   if (!user.inherited || !user.has_minimum() || user.underserved || !user.avoided_nodes.empty()) {
     return false;
   }
-  const auto has_floor = [](const PlannedLink& link) {
-    return link.carries_traffic() && link.lease.floor_units > 0;
-  };
+
   return epoch < user.last_move_epoch + inherited_state_timeout_epochs &&
          (user.report_version == 0 || std::ranges::none_of(user.links, has_floor));
 }
@@ -290,6 +290,9 @@ bool Planner::keep_links_until_confirmed(const UserState& user,
       })) {
     return false;
   }
+  // Beside a split over all of the user's links, an old link would take the slot of a part.
+  if (std::ranges::count_if(links, has_floor) >= std::max<int>(user.terms.max_links, 2))
+    return false;
   const auto is_serving = [&](const PlannedLink& link) {
     const AccessNodeId node = link.lease.protected_node;
     return link.carries_traffic() ||

@@ -163,7 +163,7 @@ enum class RetentionRank : std::uint8_t {
   standby,
   reserving_standby,
   failing_units,
-  copy,
+  copy_or_partial_restore,
   previous_region_units,
   own_region_units
 };
@@ -173,7 +173,10 @@ RetentionRank get_retention_rank(GroupState& state, const Terminal& terminal, co
   const bool is_own_region = link.grant.region == terminal.admission.region;
   if (!link.has_units()) return is_own_region && link.grant.cqi > 0 ? reserving_standby : standby;
   if (state.get_node(link.node).map_overdue || !is_decodable(state, link)) return failing_units;
-  if (link.grant.origin == GrantOrigin::protection) return copy;
+  const bool is_partial_restore = link.grant.origin == GrantOrigin::restore &&
+                                  get_rate_bps(link.grant) < terminal.admission.terms.min_rate_bps;
+  if (link.grant.origin == GrantOrigin::protection || is_partial_restore)
+    return copy_or_partial_restore;
   return is_own_region ? own_region_units : previous_region_units;
 }
 

@@ -177,8 +177,9 @@ void UplinkSender::append_terminal(Terminal& terminal) {
 
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
-  batch.is_urgent |=
-      is_request ? schedule_overdue_repeat(terminal) : schedule_early_repeat(terminal);
+  // A suspended minimum may need a node that only another replica reaches.
+  batch.is_urgent |= is_request ? schedule_overdue_repeat(terminal)
+                                : schedule_early_repeat(terminal) || terminal.admission.suspended;
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);

@@ -338,6 +338,19 @@ TEST_P(PlannerTest, LeaseOfASuspendedMinimumStatesItsUnits) {
   EXPECT_EQ(lease.minimum_units, get_required_units(2'000'000, lease.cqi));
 }
 
+TEST_P(PlannerTest, SplitKeepsItsSizesWhileTheyFit) {
+  add_user(0, 700'000'000);
+  run_epoch();
+  const AccessNodeId node = planner->find_user(UserId{0})->links.front().node;
+  const Lease lease = leases[node][UserId{0}];
+  for (const AccessNodeId part_node : find_nodes(0, 1)) set_foreign_floors(part_node, 1);
+  TerminalReport report = make_report(0);
+  report.underserved = report.shortfall = true;
+  planner->apply_report(report, 2, {});
+  run_epoch();
+  EXPECT_EQ(leases[node][UserId{0}].floor_units, lease.floor_units);
+}
+
 TEST_P(PlannerTest, ShortageOutlastsTheRestartOfAnAccessNode) {
   add_user(0, 256'000);
   run_epoch();
@@ -357,7 +370,7 @@ TEST_P(PlannerTest, RemovesAnUnusedFloorAtTheEdgeOfACellAlthoughItsUserReports) 
   const TerminalReport report{.tile = get_tile(to_position(position)),
                               .lat_deg = static_cast<float>(position.lat_deg),
                               .lon_deg = static_cast<float>(position.lon_deg),
-                              .shortfall = true};
+                              .underserved = true};
   Planner cell_planner(cell_network, tunables, get_policy(GetParam()), RegionId{}, 0);
   cell_planner.connect_node(cell, {});
   cell_planner.add_user(report, 1, {}, {256'000}, UserPhase::admitted);

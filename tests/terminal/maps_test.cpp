@@ -345,6 +345,16 @@ TEST_F(Maps, UnitsFromAnotherRegionDoNotEvictThoseOfTheOwnRegion) {
   EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{1});
 }
 
+TEST_F(Maps, PartialRestoreDoesNotEvictAPlannedGrant) {
+  admit_user({.min_rate_bps = 256'000, .max_links = 1});
+  send_map(0, 1, {{make_grant({0, 10}, 3)}});
+  Grant restored_grant = make_grant({0, 1}, 3);
+  restored_grant.origin = GrantOrigin::restore;
+  send_map(1, 1, {{restored_grant}});
+  renew_links({0, 1}, 2, 3);
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{0});
+}
+
 TEST_F(Maps, SingleLinkHandsOverWithoutAGapAndDoesNotReturn) {
   admit_user({.max_links = 1});
   send_map(0, 1, {{make_grant({0, 10}, 3)}});
