@@ -54,7 +54,8 @@ void LeaseTable::advance_grace_periods(Time now) {
         const Restore restore = *std::exchange(period.deferred_restore, std::nullopt);
         if (!entry.restored) start_restore(region, entry, restore, now);
       }
-      const bool is_needed = entry.restored || period.deferred_restore;
+      // A removed link occupies a slot of the terminal, so only a restore prolongs it.
+      const bool is_needed = entry.restored || !entry.removed;
       if (is_needed && ++period.age_epochs <= max_grace_period_epochs) continue;
       if (entry.removed) remove_lease(table, user);
       table.grace_periods.erase(user);

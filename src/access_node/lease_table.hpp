@@ -31,7 +31,7 @@ class LeaseTable {
   bool apply_restore(const Restore& restore, Time now);
   void expire_restores(Time now);
   /// Called once per epoch, before `take_updates`. Starts the deferred restores whose planned floor
-  /// has been withdrawn, and ends the grace periods that no restore needs.
+  /// has been withdrawn, and ends the grace periods that have expired or are not needed.
   void advance_grace_periods(Time now);
 
   // Unused leases, in unused_leases.cpp.
