@@ -197,8 +197,9 @@ void FaultSchedule::start_relay_entry(std::size_t index, Time time) {
   const NodeSet targets = resolver_.resolve_selectors(spec.target, time);
   *condition.mutable_targets() = make_node_filter(targets);
   if (targets.empty()) {
-    missed_faults_.push_back(fmt::format("relay entry {} at {} s: target = {} matched no node",
-                                         index + 1, to_seconds(time), spec.target));
+    add_miss(fmt::format("relay entry {} at {} s: target = {} matched no node", index + 1,
+                         to_seconds(time), spec.target),
+             resolver_.find_candidates(spec.target, time));
   }
 }
 
@@ -281,9 +282,21 @@ bool FaultSchedule::resolve_peers(Fault& fault, const NodeSet& targets) {
 void FaultSchedule::report_miss(const Fault& fault, std::string_view key,
                                 const SelectorList& selectors) {
   if (fault.index >= deployment_.scenario.faults.size()) return;
-  missed_faults_.push_back(fmt::format("fault {} ({} at {} s): {} = {} matched no node",
-                                       fault.index + 1, get_action_name(fault.spec.action),
-                                       to_seconds(fault.spec.at), key, selectors));
+  add_miss(
+      fmt::format("fault {} ({} at {} s): {} = {} matched no node", fault.index + 1,
+                  get_action_name(fault.spec.action), to_seconds(fault.spec.at), key, selectors),
+      resolver_.find_candidates(fault.spec.target, fault.spec.at));
+}
+
+void FaultSchedule::add_miss(const std::string& description, const NodeSet& candidates) {
+  std::set<std::size_t> host_indexes = {0};
+  for (const NodeAddress node : candidates) host_indexes.insert(deployment_.get_host_index(node));
+  for (const std::size_t index : host_indexes) missed_faults_[index].push_back(description);
+}
+
+std::vector<std::string> FaultSchedule::list_missed_faults(std::size_t host_index) const {
+  const auto entry = missed_faults_.find(host_index);
+  return entry == missed_faults_.end() ? std::vector<std::string>{} : entry->second;
 }
 
 void FaultSchedule::begin_effect(const Fault& fault, NodeAddress node, Time scheduled_end) {

@@ -55,7 +55,9 @@ class FaultSchedule {
   /// Returns the rows of the `faults` table so far.
   const std::vector<FaultRecord>& get_records() const { return records_; }
   /// Describes each fault that missed its target. One of these makes the run invalid.
-  const std::vector<std::string>& get_missed_faults() const { return missed_faults_; }
+  /// The first host reports all of them. Another host reports those that could have affected its
+  /// nodes, because a partitioned host observes nothing while the others apply the fault.
+  std::vector<std::string> list_missed_faults(std::size_t host_index = 0) const;
 
  private:
   struct Fault {
@@ -81,6 +83,7 @@ class FaultSchedule {
   Fault& append_fault(FaultSpec spec, Time now);
   NodeSet start_fault(Fault& fault, const NodeSet& targets);
   bool resolve_peers(Fault& fault, const NodeSet& targets);
+  void add_miss(const std::string& description, const NodeSet& candidates);
   void report_miss(const Fault& fault, std::string_view key, const SelectorList& selectors);
   void begin_effect(const Fault& fault, NodeAddress node, Time scheduled_end);
   void end_effect(const Fault& fault, NodeAddress node);
@@ -104,7 +107,8 @@ class FaultSchedule {
   Time now_{};
   std::vector<FaultCommand> commands_;
   std::vector<FaultRecord> records_;
-  std::vector<std::string> missed_faults_;
+  /// Descriptions, by the index of the host that reports them.
+  std::map<std::size_t, std::vector<std::string>> missed_faults_;
 };
 
 }  // namespace skylease

@@ -173,7 +173,8 @@ std::vector<std::string> Launcher::list_invalid_reasons(Duration elapsed) const 
   std::vector<std::string> reasons = supervisor_.get_failures();
   // A machine that rejoined has not observed the cluster at the time of every fault.
   if (setup_.is_first_start) {
-    std::ranges::copy(schedule_.get_missed_faults(), std::back_inserter(reasons));
+    const std::size_t host_index = setup_.host ? setup_.host->host_index : 0;
+    std::ranges::copy(schedule_.list_missed_faults(host_index), std::back_inserter(reasons));
   }
   if (interrupt_.is_interrupted()) reasons.emplace_back("the run was interrupted by a signal");
   if (!setup_.host || !setup_.is_first_start || elapsed < min_contact_duration) return reasons;

@@ -78,7 +78,7 @@ SimulationResult simulate_deployment(const Deployment& deployment,
       .summary = {.end = scenario.run.duration,
                   .simulated = true,
                   .policy = options.policy,
-                  .invalid_reasons = schedule.get_missed_faults(),
+                  .invalid_reasons = schedule.list_missed_faults(),
                   .process_count = static_cast<std::uint32_t>(deployment.nodes.size()),
                   .faults = schedule.get_records()},
       .files = cluster.stop_nodes()};

@@ -121,7 +121,18 @@ TEST_F(FaultScheduleTest, BusiestSkipsDeadSatellitesAndMissesWhenNoneCarriesUser
   EXPECT_EQ(schedule->get_records()[0].node_name, "satellite:main.0.2");
   EXPECT_EQ(schedule->get_records()[1].node_name, "satellite:main.0.1");
   EXPECT_EQ(schedule->get_records()[1].end, infinite_time);
-  EXPECT_THAT(schedule->get_missed_faults(), ElementsAre(HasSubstr("fault 3 (kill at 3 s)")));
+  EXPECT_THAT(schedule->list_missed_faults(), ElementsAre(HasSubstr("fault 3 (kill at 3 s)")));
+}
+
+TEST_F(FaultScheduleTest, OnlyTheFirstHostAndHostsOfPossibleTargetsReportAMiss) {
+  user_counts = {};
+  run_schedule(R"(faults = [{ at_s = 1, action = "kill", target = "busiest:town" }]
+    hosts = [{ name = "first", roles = ["terminal-host"] },
+             { name = "space", roles = ["access-node"] },
+             { name = "ground", roles = ["controller", "gateway"] }])");
+  EXPECT_EQ(schedule->list_missed_faults(0).size(), 1);
+  EXPECT_EQ(schedule->list_missed_faults(1).size(), 1);
+  EXPECT_TRUE(schedule->list_missed_faults(2).empty());
 }
 
 TEST_F(FaultScheduleTest, ConditionsCombineAndSurviveARestart) {
