@@ -42,6 +42,8 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   const scheduler::UserState* user = planner_.find_user(entry.user);
   const bool keeps_state = user && needs_service && user->terms == entry.terms &&
                            (!user->links.empty() || user->report_version > 0);
+  if (early_sequences_.erase(entry.user) > 0 && keeps_state)
+    unregistered_users_.push_back(entry.user);
   if (user && !keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
@@ -163,9 +165,27 @@ bool AdmissionService::try_decide_admission(Proposal& proposal) {
   return true;
 }
 
+void AdmissionService::serve_unapplied_admission(UserId user) {
+  if (!unapplied_entries_) {
+    unapplied_entries_.emplace();
+    for (const std::string_view batch : environment_.replica.list_unapplied_entries()) {
+      for (const LedgerEntry& entry : decode_ledger_batch(batch))
+        unapplied_entries_->store_entry(entry);
+    }
+  }
+  const LedgerEntry* entry = unapplied_entries_->find_entry(user);
+  if (!entry || !entry->is_served()) return;
+  early_sequences_[user] = entry->sequence;
+  planner_.add_user(entry->make_report(), 0, AccessNodeId{}, entry->terms, UserPhase::admitted);
+}
+
 void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t version,
                                      AccessNodeId node) {
   const scheduler::UserState* user = planner_.find_user(report.user);
+  if (!user && !environment_.replica.has_applied_earlier_terms()) {
+    serve_unapplied_admission(report.user);
+    user = planner_.find_user(report.user);
+  }
   if (user) {
     const TileId previous_tile = user->tile;
     planner_.apply_report(report, version, node);
@@ -241,6 +261,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
 
 void AdmissionService::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
+  if (environment_.replica.is_ready()) unapplied_entries_.reset();
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
     downlinks_.add_answer(delayed_answers_.front().node, delayed_answers_.front().answer);
@@ -293,11 +314,15 @@ Answer AdmissionService::make_answer(const LedgerEntry& entry) {
 }
 
 void AdmissionService::send_notice(const scheduler::UserState& user) {
-  downlinks_.add_answer(user.uplink_node,
-                        {user.id, environment_.ledger.find_entry(user.id)->sequence,
-                         user.suspended ? AnswerKind::suspended : AnswerKind::resumed,
-                         user.suspended ? AdmissionReason::no_capacity : AdmissionReason::none,
-                         user.terms.min_rate_bps});
+  const auto early = early_sequences_.find(user.id);
+  const std::uint32_t sequence = early != early_sequences_.end()
+                                     ? early->second
+                                     : environment_.ledger.find_entry(user.id)->sequence;
+  downlinks_.add_answer(
+      user.uplink_node,
+      {user.id, sequence, user.suspended ? AnswerKind::suspended : AnswerKind::resumed,
+       user.suspended ? AdmissionReason::no_capacity : AdmissionReason::none,
+       user.terms.min_rate_bps});
 }
 
 }  // namespace skylease::controller

@@ -50,6 +50,9 @@ class AdmissionService {
 
   bool has_expired(UserId user, std::uint32_t sequence) const;
   void send_timeout_refusal(UserId user, std::uint32_t sequence, AccessNodeId node);
+  /// Serves a user that has reported, if its admission awaits the term's first commit. Only an
+  /// acknowledged terminal reports, so an earlier leader has committed that entry.
+  void serve_unapplied_admission(UserId user);
   void process_next_user();
   void register_load(UserId id);
   /// Returns false if the decision needs another call.
@@ -72,6 +75,10 @@ class AdmissionService {
   NewcomerQueue newcomers_;
   /// The sequence numbers that were refused without a commit.
   std::map<UserId, std::uint32_t> expired_sequences_;
+  /// The entries of earlier terms that await the first commit, once a report has needed them.
+  std::optional<Ledger> unapplied_entries_;
+  /// The sequence numbers of the users that are served from those entries.
+  std::map<UserId, std::uint32_t> early_sequences_;
   std::deque<DelayedAnswer> delayed_answers_;
   std::deque<Departure> departures_;
 };

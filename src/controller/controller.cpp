@@ -4,6 +4,7 @@
 
 #include "controller/gateway_monitor.hpp"
 #include "controller/leadership.hpp"
+#include "controller/peer_router.hpp"
 #include "controller/succession.hpp"
 
 namespace skylease {
@@ -29,8 +30,9 @@ class Controller final : public Node, private raft::Host {
                       static_cast<std::size_t>(options_.tunables.snapshot_threshold_kib) << 10},
                  std::exchange(options_.disk, {}), *this, context.get_time()),
         environment_{network, options_, context, region_, replica_, ledger_},
+        peers_(environment_, find_member_index(options_.address).value(), members_.size()),
         gateways_(environment_),
-        succession_(environment_, gateways_),
+        succession_(environment_, peers_, gateways_),
         next_clock_sample_time_(context.get_time()),
         next_status_log_time_(context.get_time() + status_log_interval) {}
 
@@ -111,7 +113,7 @@ class Controller final : public Node, private raft::Host {
   void send_to_member(std::size_t member_index, std::string_view payload) override {
     wire::Message message;
     message.set_raft(payload.data(), payload.size());
-    environment_.send_to_controller(members_[member_index], message);
+    peers_.send_message(member_index, message);
   }
 
   void submit_write(DiskWrite write) override {
@@ -177,18 +179,24 @@ class Controller final : public Node, private raft::Host {
     return true;
   }
 
+  bool handle_member_message(std::size_t member_index, const wire::Message& message) {
+    if (message.has_raft()) {
+      return replica_.handle_message(member_index, message.raft(), environment_.get_time());
+    }
+    if (succession_.handle_message(member_index, message)) return true;
+    const std::uint32_t node_index = message.unserved_node().access_node();
+    if (!message.has_unserved_node() || node_index >= environment_.network.get_access_node_count())
+      return false;
+    if (leadership_) leadership_->handle_unserved_node(message.unserved_node(), member_index);
+    return true;
+  }
+
   bool handle_controller_message(NodeAddress source, const wire::Message& message) {
     if (const std::optional<std::size_t> member_index = find_member_index(source)) {
-      if (message.has_raft()) {
-        return replica_.handle_message(*member_index, message.raft(), environment_.get_time());
-      }
-      if (succession_.handle_message(*member_index, message)) return true;
-      const std::uint32_t node_index = message.unserved_node().access_node();
-      if (!message.has_unserved_node() ||
-          node_index >= environment_.network.get_access_node_count())
-        return false;
-      if (leadership_) leadership_->handle_unserved_node(message.unserved_node(), *member_index);
-      return true;
+      return peers_.handle_message(*member_index, message,
+                                   [this](std::size_t index, const wire::Message& payload) {
+                                     return handle_member_message(index, payload);
+                                   });
     }
     if (message.has_border_loads()) return handle_border_loads(message.border_loads());
     if (!message.has_transfer() && !message.has_transfer_receipt()) return false;
@@ -242,6 +250,7 @@ class Controller final : public Node, private raft::Host {
   Ledger ledger_;
   raft::Replica replica_;
   Environment environment_;
+  PeerRouter peers_;
   GatewayMonitor gateways_;
   Succession succession_;
   ForeignTileLoads foreign_loads_;

@@ -17,6 +17,7 @@ constexpr Duration admission_slice_duration = 4ms;
 constexpr Duration time_per_queued_user = 8us;
 /// The plans of a small, urgent pass take two paths, so that a failed gateway costs no timeout.
 constexpr std::size_t max_duplicated_user_count = 256;
+constexpr std::size_t max_unapplied_entry_count = 64;
 constexpr Duration stall_threshold = 150ms;
 
 }  // namespace
@@ -106,11 +107,12 @@ void Leadership::load_users(Time deadline) {
         environment_.get_time() >= deadline)
       return;
   }
-  // A replica that did not restart has applied all but the last few entries, so it plans at once.
+  // A leader plans as soon as it has applied all but the last few entries, as every voter has.
   // Those can be acknowledged admissions, whose leases the planner keeps until the first commit.
   const raft::Replica& replica = environment_.replica;
   users_loaded_ =
-      (replica.is_leader() && replica.is_voting()) || replica.has_applied_earlier_terms();
+      replica.is_leader() &&
+      (replica.is_voting() || replica.list_unapplied_entries().size() <= max_unapplied_entry_count);
   if (users_loaded_)
     spdlog::info("leading term {} with {} users", term_, planner_.get_user_count());
 }

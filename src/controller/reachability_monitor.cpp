@@ -24,12 +24,14 @@ bool ReachabilityMonitor::add_unserved_node(const UnservedNodeEvidence& evidence
   const Time first = now - start_time_ < observation_lifetime ? start_time_ : now;
   Observation& observation =
       observations_.try_emplace(evidence.node, Observation{first, now}).first->second;
-  if (evidence.last_reply_time > observation.first - reply_timeout) observation.first = now;
+  // A terminal without service cannot wait for the margins against a merely slow node.
+  const Duration margin = evidence.is_urgent ? 0ms : reply_timeout;
+  if (evidence.last_reply_time > observation.first - margin) observation.first = now;
   observation.last = now;
   const auto responsive_count = static_cast<int>(evidence.responsive_count);
   const bool is_congested = evidence.has_late_replies && responsive_count > 0;
   const Duration min_duration =
-      std::max(is_congested ? 2 * reply_timeout : min_unserved_duration,
+      std::max(is_congested ? reply_timeout + margin : min_unserved_duration,
                responsive_count * backoff_factor_ * duration_per_responsive_node);
   // The previous leader may be cut off from other nodes, so it returns only for a majority, or for
   // a terminal without service. Their leases outlast its turn.

@@ -119,10 +119,10 @@ void SessionTable::handle_unserved_node(const wire::UnservedNode& notice,
       .follower_reaches_node = !notice.awaits_offer(),
       .follower_just_led = environment_.replica.get_replaced_leader() == follower_index,
       .is_urgent = notice.urgent()};
-  if (reachability_.add_unserved_node(evidence, now) && environment_.replica.can_propose()) {
+  if (reachability_.add_unserved_node(evidence, now) && environment_.replica.is_ready() &&
+      environment_.replica.transfer_leadership(follower_index, now)) {
     spdlog::info("cannot reach access node {}; handing leadership to replica {}",
                  environment_.network.get_access_node_name(node), follower_index);
-    environment_.replica.transfer_leadership(follower_index, now);
   }
 }
 

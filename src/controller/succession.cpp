@@ -27,20 +27,19 @@ void Succession::check_gateway_contact() {
   if (!replica.is_leader() || !gateways_.is_reply_overdue()) return;
   wire::Message query;
   query.mutable_successor_query();
-  for (const ControllerId member : get_members()) {
-    if (to_address(member) != environment_.options.address)
-      environment_.send_to_controller(member, query);
+  for (std::size_t index = 0; index < get_members().size(); ++index) {
+    if (to_address(get_members()[index]) != environment_.options.address)
+      peers_.send_message(index, query);
   }
 }
 
 bool Succession::handle_message(std::size_t member_index, const wire::Message& message) {
   if (message.has_successor_query() && gateways_.has_stable_contact() && !is_draining_) {
-    environment_.send_to_controller(get_members()[member_index], make_offer());
+    peers_.send_message(member_index, make_offer());
   }
   if (message.has_successor_offer() && !gateways_.has_contact() &&
-      environment_.replica.can_propose()) {
+      environment_.replica.transfer_leadership(member_index, environment_.get_time())) {
     spdlog::info("cannot reach a gateway; handing leadership to replica {}", member_index);
-    environment_.replica.transfer_leadership(member_index, environment_.get_time());
   }
   return message.has_successor_query() || message.has_successor_offer();
 }
@@ -51,7 +50,7 @@ void Succession::send_deferred_notice() {
   last_leader_time_ = environment_.get_time();
   const std::optional<DeferredNotice> notice = std::exchange(deferred_notice_, std::nullopt);
   if (notice && last_leader_time_ < notice->expiry && !environment_.replica.is_leader()) {
-    environment_.send_to_controller(get_members()[*leader_index], notice->message);
+    peers_.send_message(*leader_index, notice->message);
   }
 }
 

@@ -2,14 +2,15 @@
 #pragma once
 
 #include "controller/gateway_monitor.hpp"
+#include "controller/peer_router.hpp"
 #include "core/token_bucket.hpp"
 
 namespace skylease::controller {
 
 class Succession {
  public:
-  Succession(Environment& environment, const GatewayMonitor& gateways)
-      : environment_(environment), gateways_(gateways) {}
+  Succession(Environment& environment, PeerRouter& peers, const GatewayMonitor& gateways)
+      : environment_(environment), peers_(peers), gateways_(gateways) {}
 
   /// Ranks an isolated replica last, and makes an isolated leader search for a successor.
   void check_gateway_contact();
@@ -34,6 +35,7 @@ class Succession {
   }
 
   Environment& environment_;
+  PeerRouter& peers_;
   const GatewayMonitor& gateways_;
   bool is_draining_ = false;
   std::optional<DeferredNotice> deferred_notice_;

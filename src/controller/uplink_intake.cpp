@@ -1,5 +1,7 @@
 #include "controller/uplink_intake.hpp"
 
+#include <utility>
+
 namespace skylease::controller {
 namespace {
 
@@ -45,14 +47,9 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
   }
   if (!knows_all_users && proposals_.has_recent_stall()) repeat_answers(source, uplink.batch());
   // Reports can be urgent, so they do not wait with the requests.
-  if (users_loaded_ && !outline.reports().empty()) {
-    wire::UplinkBatchOutline reports;
-    reports.set_batch_id(outline.batch_id());
-    reports.set_reports(outline.reports());
-    // The first commit can add users, whose reports are then applied from the queue.
-    if (knows_all_users) outline.clear_reports();
-    if (!apply_batch(source, reports.SerializeAsString(), true)) return false;
-  }
+  if (users_loaded_ && !apply_only_reports(source, outline)) return false;
+  // The first commit can add users, whose reports are then applied from the queue.
+  if (knows_all_users) outline.clear_reports();
   if (queued_byte_count_ + queue_.size() * sizeof(QueuedBatch) >= max_queued_bytes) {
     ++environment_.counters.dropped_uplinks;
     return true;
@@ -61,6 +58,14 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
   queue_.push_back({source, users_loaded_, outline.SerializeAsString()});
   queued_byte_count_ += queue_.back().bytes.size();
   return true;
+}
+
+bool UplinkIntake::apply_only_reports(Source source, const wire::UplinkBatchOutline& outline) {
+  if (outline.reports().empty()) return true;
+  wire::UplinkBatchOutline reports;
+  reports.set_batch_id(outline.batch_id());
+  reports.set_reports(outline.reports());
+  return apply_batch(source, reports.SerializeAsString(), true);
 }
 
 void UplinkIntake::repeat_answers(Source source, const std::string& bytes) {
@@ -79,12 +84,19 @@ void UplinkIntake::repeat_answers(Source source, const std::string& bytes) {
 }
 
 void UplinkIntake::process_queue(Time deadline) {
-  users_loaded_ = true;
+  if (!std::exchange(users_loaded_, true)) early_batch_count_ = queue_.size();
   recent_request_bytes_ = 0;
   for (; has_queued_batches() && environment_.get_time() < deadline; queue_.pop_front()) {
     const auto& [source, has_receipt, bytes] = queue_.front();
     queued_byte_count_ -= bytes.size();
     if (!apply_batch(source, bytes, has_receipt)) ++environment_.counters.malformed_messages;
+    if (early_batch_count_ > 0) --early_batch_count_;
+  }
+  // The reports that arrived during the vote do not wait for the first commit either.
+  for (; early_batch_count_ > 0 && environment_.get_time() < deadline; --early_batch_count_) {
+    const QueuedBatch& batch = queue_[early_batch_count_ - 1];
+    wire::UplinkBatchOutline outline;
+    if (outline.ParseFromString(batch.bytes)) apply_only_reports(batch.source, outline);
   }
 }
 

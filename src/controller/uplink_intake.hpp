@@ -37,7 +37,8 @@ class UplinkIntake {
   bool is_user_of_host(UserId user, TerminalHostId host) const;
   /// Answers the requests of a waiting batch that need not wait for a stalled first commit.
   void repeat_answers(Source source, const std::string& bytes);
-  /// Returns false if the batch is malformed.
+  /// These two return false if the batch is malformed.
+  bool apply_only_reports(Source source, const wire::UplinkBatchOutline& outline);
   bool apply_batch(Source source, const std::string& bytes, bool has_receipt);
   void apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,
                       AccessNodeId node);
@@ -53,6 +54,8 @@ class UplinkIntake {
   wire::UplinkBatch batch_;  ///< Keeps its buffers between batches.
   std::deque<QueuedBatch> queue_;
   std::size_t queued_byte_count_ = 0;
+  /// The reports of this many batches at the front of `queue_` have not been applied.
+  std::size_t early_batch_count_ = 0;
   /// Of the requests that were applied on arrival since the last tick.
   std::size_t recent_request_bytes_ = 0;
   bool users_loaded_ = false;

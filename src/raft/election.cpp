@@ -49,7 +49,7 @@ void Election::handle_step_down(std::size_t leader_index, Time now) {
 void Election::handle_request(std::size_t member_index, const wire::Message& message, Time now) {
   const wire::VoteRequest& request = message.vote_request();
   const LogPosition candidate_position{request.last_term(), request.last_index()};
-  const bool has_leader = now < contact_time_ + leader_contact_timeout;
+  const bool has_leader = now < contact_time_ + leader_contact_timeout || expects_to_win(now);
   bool granted = false;
   if (message.term() < member_.get_term() || (request.pre_vote() && has_leader)) {
     // The refusal still tells the candidate this member's term and status.

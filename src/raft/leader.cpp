@@ -48,12 +48,15 @@ std::uint64_t Leader::request_confirmation() {
   return ++rounds_.requested;
 }
 
-void Leader::start_transfer(std::size_t member_index, Time now) {
+bool Leader::start_transfer(std::size_t member_index, Time now) {
   const Peer& peer = get_peer(member_index);
-  if (!transfer_ && peer.status.voting && peer.can_succeed(now)) {
-    transfer_ = {member_index, now + transfer_timeout};
-    next_heartbeat_time_ = now;
-  }
+  // A successor with a slow or full disk must not block one that is ready.
+  const bool is_preferred =
+      !transfer_ || (has_synced_log(peer) && !has_synced_log(get_peer(transfer_->member_index)));
+  if (!is_preferred || !peer.status.voting || !peer.can_succeed(now)) return false;
+  transfer_ = {member_index, now + transfer_timeout};
+  next_heartbeat_time_ = now;
+  return true;
 }
 
 void Leader::announce_step_down(Time now) {
@@ -161,9 +164,12 @@ bool Leader::is_caught_up(Index durable_index, Index barrier_index) const {
   return std::min(durable_index, member_.get_commit_index()) >= barrier_index;
 }
 
+bool Leader::has_synced_log(const Peer& peer) const {
+  return peer.durable_index == member_.get_log().get_last_index();
+}
+
 bool Leader::is_ready_successor(const Peer& peer) const {
-  return transfer_ && transfer_->member_index == peer.member_index &&
-         peer.durable_index == member_.get_log().get_last_index();
+  return transfer_ && transfer_->member_index == peer.member_index && has_synced_log(peer);
 }
 
 void Leader::advance_commit_index() {

@@ -31,7 +31,7 @@ class Leader {
   std::uint64_t request_confirmation();
   /// Followers that still hear this leader then need not wait for their election timeout.
   void announce_step_down(Time now);
-  void start_transfer(std::size_t member_index, Time now);
+  bool start_transfer(std::size_t member_index, Time now);
   void handle_acknowledgement(std::size_t member_index, const MemberStatus& status,
                               const wire::Acknowledgement& acknowledgement, Time now);
   /// Evaluates the quorums and sends what is due.
@@ -64,6 +64,7 @@ class Leader {
   void adopt_incarnation(Peer& peer, const MemberStatus& status, Index matched_index, Time now);
   bool needs_barrier() const;
   bool is_caught_up(Index durable_index, Index barrier_index) const;
+  bool has_synced_log(const Peer& peer) const;
   bool is_ready_successor(const Peer& peer) const;
   void advance_commit_index();
   void advance_confirmed_round();

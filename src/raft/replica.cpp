@@ -183,6 +183,16 @@ bool Replica::has_applied_earlier_terms() const {
   return true;
 }
 
+std::vector<std::string_view> Replica::list_unapplied_entries() const {
+  std::vector<std::string_view> entries;
+  const Log& log = state_->member.get_log();
+  for (Index index = state_->applier.get_applied_index() + 1; index <= log.get_last_index();
+       ++index) {
+    if (!log.get_entry(index).data.empty()) entries.emplace_back(log.get_entry(index).data);
+  }
+  return entries;
+}
+
 bool Replica::is_voting() const { return state_->member.voting; }
 
 Term Replica::get_term() const { return state_->member.get_term(); }
@@ -218,10 +228,9 @@ std::uint64_t Replica::request_confirmation(Time now) {
 
 std::uint64_t Replica::get_confirmed_round() const { return state_->rounds.confirmed; }
 
-void Replica::transfer_leadership(std::size_t member_index, Time now) {
-  if (is_leader() && state_->is_peer(member_index)) {
-    state_->leader->start_transfer(member_index, now);
-  }
+bool Replica::transfer_leadership(std::size_t member_index, Time now) {
+  return is_leader() && state_->is_peer(member_index) &&
+         state_->leader->start_transfer(member_index, now);
 }
 
 void Replica::resign_leadership(Time now) {

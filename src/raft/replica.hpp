@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "raft/host.hpp"
 
@@ -37,6 +38,8 @@ class Replica {
   /// True for a leader whose log has no unapplied data of an earlier term, so that its first commit
   /// will not change the host's state. It usually precedes `is_ready()` by a round trip and a sync.
   bool has_applied_earlier_terms() const;
+  /// In log order. The views are valid until the next event.
+  std::vector<std::string_view> list_unapplied_entries() const;
   /// True while this member collects votes for the current term, unless they are overdue.
   bool is_candidate() const;
   /// False from a restart until this replica has caught up.
@@ -60,9 +63,9 @@ class Replica {
   std::uint64_t get_confirmed_round() const;
 
   /// Hands leadership to `member_index` once it has the whole log. Abandoned after a timeout.
-  /// Has no effect during a transfer, or unless this replica leads and the target is a responsive
-  /// voter.
-  void transfer_leadership(std::size_t member_index, Time now);
+  /// Returns false, without effect, unless this replica leads and the target is a responsive voter.
+  /// During a transfer, the target must also have synced the log before the present one.
+  bool transfer_leadership(std::size_t member_index, Time now);
   /// As `transfer_leadership`, to the best-ranked member that can take over.
   void resign_leadership(Time now);
   /// Adds `delay` to this member's election timeout, so that others are elected in preference.

@@ -65,6 +65,15 @@ TEST_F(GatewayPathTest, SendsHelloThroughSeveralGatewaysWhenTheLeaderIsSilent) {
   EXPECT_EQ(gateways.size(), 3);
 }
 
+TEST_F(GatewayPathTest, CopiesOneOfABurstOfUrgentUplinksToAnotherGateway) {
+  wire::Message message;
+  message.mutable_uplink()->set_urgent(true);
+  for (int count = 0; count < 10; ++count) deliver_message({Role::terminal_host, 1}, message);
+  const std::vector<ObservedMessage> uplinks = select_messages(wire::Message::kUplink);
+  ASSERT_EQ(uplinks.size(), 11);
+  EXPECT_NE(uplinks[0].envelope.gateway, uplinks[1].envelope.gateway);
+}
+
 TEST_F(GatewayPathTest, HelloShowsWhichReplicaReachesTheNode) {
   run_for(500ms);
   wire::Message offer;

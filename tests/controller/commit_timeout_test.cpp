@@ -127,6 +127,19 @@ TEST_F(CommitTimeoutTest, LeaderAnswersARepeatedRequestBeforeItsFirstCommit) {
   EXPECT_EQ(host->take_answers().at(0).kind, AnswerKind::admitted);
 }
 
+TEST_F(CommitTimeoutTest, LeaderServesAnAcknowledgedUserBeforeItsFirstCommit) {
+  elect_stalled_leader(request);
+  EXPECT_EQ(count_occupied_units(), 0);
+  TerminalReport report = request.report;
+  report.underserved = true;
+  wire::UplinkBatch batch;
+  append_row(*batch.mutable_reports(), report);
+  host->enqueue_batch(home_region, batch);
+  run_for(500ms);
+  ASSERT_EQ(get_metric(find_leader(), "ledger_entries"), 0);
+  EXPECT_GT(count_occupied_units(), 0);
+}
+
 TEST_F(CommitTimeoutTest, OverdueRequestIsAdmittedWhileCommitsAreTimely) {
   send_overdue_request(request);
   run_for(1s);

@@ -140,6 +140,28 @@ TEST_F(ElectionTest, TransferToDeadMemberIsAbandoned) {
   EXPECT_TRUE(get_replica(0).can_propose());
 }
 
+TEST_F(ElectionTest, TransferEndsSoonAfterItsTargetFallsSilent) {
+  get_member(0).transfer_leadership(3);
+  get_member(3).kill_process();
+  EXPECT_TRUE(run_until([&] { return get_replica(0).can_propose(); }, 350ms));
+}
+
+TEST_F(ElectionTest, TransferMovesFromASlowDiskToAReadyMember) {
+  get_member(3).sync_delay = 60s;
+  ASSERT_TRUE(commit_entries(1));
+  run_for(200ms);
+  get_member(0).transfer_leadership(3);
+  get_member(0).transfer_leadership(2);
+  EXPECT_TRUE(run_until_leader(2, 500ms));
+}
+
+TEST_F(ElectionTest, ElectedLeaderThatNeverGetsAnAcknowledgementStepsDown) {
+  get_member(0).kill_process();
+  ASSERT_TRUE(run_until([&] { return get_replica(1).is_leader(); }, 1s));
+  set_filter([](const Datagram& datagram) { return datagram.destination != 1; });
+  EXPECT_TRUE(run_until([&] { return !get_replica(1).is_leader(); }, 550ms));
+}
+
 TEST_F(ElectionTest, TransferToInvalidOrSilentMemberHasNoEffect) {
   get_member(3).kill_process();
   run_for(1s);

@@ -1,0 +1,65 @@
+#include "controller/peer_router.hpp"
+
+namespace skylease::controller {
+namespace {
+
+constexpr Duration direct_path_lifetime = 200ms;
+/// Longer than a round trip through a relay, which has four hops.
+constexpr Duration detour_lifetime = 500ms;
+constexpr std::size_t min_relaying_member_count = 3;
+
+}  // namespace
+
+void PeerRouter::send_message(std::size_t member_index, const wire::Message& message) {
+  send_directly(member_index, message);
+  const std::optional<std::size_t> relay_index = select_relay(member_index);
+  if (!relay_index) return;
+  wire::Message copy;
+  wire::RelayedMessage& relayed = *copy.mutable_relayed_message();
+  relayed.set_source(own_index_);
+  relayed.set_destination(member_index);
+  relayed.set_hears_destination(environment_.get_time() < peers_[member_index].direct_expiry);
+  relayed.set_payload(message.SerializeAsString());
+  send_directly(*relay_index, copy);
+}
+
+void PeerRouter::send_directly(std::size_t member_index, const wire::Message& message) const {
+  const Region& region = environment_.network.get_region(environment_.region);
+  environment_.send_to_controller(region.replicas[member_index], message);
+}
+
+std::optional<std::size_t> PeerRouter::select_relay(std::size_t member_index) {
+  Peer& peer = peers_[member_index];
+  if (environment_.get_time() < peer.detour_expiry) return peer.relay_index;
+  if (environment_.replica.get_leader() || peers_.size() < min_relaying_member_count) {
+    return std::nullopt;
+  }
+  do {
+    peer.relay_index = (peer.relay_index + 1) % peers_.size();
+  } while (peer.relay_index == own_index_ || peer.relay_index == member_index);
+  return peer.relay_index;
+}
+
+bool PeerRouter::handle_message(std::size_t sender_index, const wire::Message& message,
+                                const Handler& handler) {
+  const Time now = environment_.get_time();
+  peers_[sender_index].direct_expiry = now + direct_path_lifetime;
+  if (!message.has_relayed_message()) return handler(sender_index, message);
+  const wire::RelayedMessage& relayed = message.relayed_message();
+  if (relayed.source() >= peers_.size() || relayed.destination() >= peers_.size()) return false;
+  const bool is_first_hop = relayed.source() == sender_index;
+  if (is_first_hop == (relayed.destination() == own_index_)) return false;
+  if (is_first_hop) {
+    send_directly(relayed.destination(), message);
+    return true;
+  }
+  if (Peer& peer = peers_[relayed.source()];
+      !relayed.hears_destination() || now >= peer.direct_expiry) {
+    peer.detour_expiry = now + detour_lifetime;
+    peer.relay_index = sender_index;
+  }
+  wire::Message payload;
+  return payload.ParseFromString(relayed.payload()) && handler(relayed.source(), payload);
+}
+
+}  // namespace skylease::controller

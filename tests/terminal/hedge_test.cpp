@@ -1,0 +1,39 @@
+#include "terminal/group_fixture.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+/// A user with one link has planned units on node 0 and a hedge on node 1.
+class Hedge : public GroupFixture {
+ protected:
+  Hedge() {
+    admit_user({.max_links = 1}, 1000);
+    Grant hedge = make_grant({0, 1}, 3);
+    hedge.cqi = 1;
+    hedge.origin = GrantOrigin::protection;
+    send_map(0, 1, {{make_grant()}});
+    send_map(1, 1, {{hedge}});
+    renew_links({0, 1}, 2, 3);
+  }
+
+  AccessNodeId get_held_node() const { return group.get_links(user).at(0).node; }
+};
+
+TEST_F(Hedge, DoesNotEvictAWorkingLink) { EXPECT_EQ(get_held_node(), AccessNodeId{0}); }
+
+TEST_F(Hedge, ReplacesALinkWhoseModulationFails) {
+  radio.cqis.fill(granted_cqi - 1);
+  renew_links({0, 1}, 4, 4);
+  EXPECT_EQ(get_held_node(), AccessNodeId{1});
+}
+
+TEST_F(Hedge, ReplacesAndReportsALinkBeforeItsMapTimeout) {
+  renew_links({1}, 4, 5);
+  run_until(490ms);
+  EXPECT_EQ(get_held_node(), AccessNodeId{1});
+  ASSERT_FALSE(reports.empty());
+  EXPECT_THAT(reports.back().row.lost_nodes, testing::ElementsAre(AccessNodeId{0}));
+}
+
+}  // namespace
+}  // namespace skylease::terminal
