@@ -33,8 +33,9 @@ AdmissionService::AdmissionService(Environment& environment, scheduler::Planner&
       random_(environment.context.draw_random()) {}
 
 void AdmissionService::load_entry(const LedgerEntry& entry) {
-  // The previous leader can have acknowledged the entry, which voids a refusal at the terminal.
-  if (!has_expired(entry.user, entry.sequence + 1)) expired_sequences_.erase(entry.user);
+  if (const auto found = timeout_refusals_.find(entry.user); found != timeout_refusals_.end()) {
+    found->second.is_contested = found->second.sequence <= entry.sequence;
+  }
   // The redirect can have been lost with the previous leader, so the departure starts again.
   const bool departs = entry.state == LedgerState::transferred;
   const bool needs_service = entry.is_served() || departs;
@@ -75,13 +76,13 @@ void AdmissionService::register_load(UserId id) {
   loads_.move_user(id, user->tile);
 }
 
-bool AdmissionService::try_repeat_answer(const AdmissionRequest& request, std::uint64_t version,
-                                         AccessNodeId node) {
+bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
+                                         const RequestOrigin& origin) {
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
   if (committed && request.sequence < committed->sequence) return true;
   if (has_expired(user, request.sequence)) {
-    send_timeout_refusal(user, request.sequence, node);
+    send_timeout_refusal(user, request.sequence, origin.node);
     return true;
   }
   // A redirect is not final, because the user can return.
@@ -89,28 +90,38 @@ bool AdmissionService::try_repeat_answer(const AdmissionRequest& request, std::u
       committed->state == LedgerState::transferred) {
     return false;
   }
-  planner_.apply_report(request.report, version, node);
-  downlinks_.add_answer(node, make_answer(*committed));
+  const scheduler::UserState* state = planner_.find_user(user);
+  const auto has_units = [](const scheduler::PlannedLink& link) {
+    return link.lease.cap_units > 0 && !link.lease.tentative;
+  };
+  const bool may_be_refused = origin.predates_term || timeout_refusals_.contains(user);
+  if (state && (!may_be_refused || std::ranges::any_of(state->links, has_units))) {
+    apply_report(request.report, origin.version, origin.node);
+  }
+  downlinks_.add_answer(origin.node, make_answer(*committed));
   return true;
 }
 
-void AdmissionService::handle_request(const AdmissionRequest& request, std::uint64_t version,
-                                      AccessNodeId node) {
-  if (try_repeat_answer(request, version, node)) return;
+void AdmissionService::handle_request(const AdmissionRequest& request,
+                                      const RequestOrigin& origin) {
+  if (try_repeat_answer(request, origin)) return;
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
   if (committed && committed->state == LedgerState::transferred) {
-    return downlinks_.add_answer(node, make_answer(*committed));
+    return downlinks_.add_answer(origin.node, make_answer(*committed));
   }
   if (proposals_.contains(user)) {
     Proposal& pending = proposals_.get_proposal(user);
-    if (pending.uplink_node) pending.uplink_node = node;
+    if (pending.uplink_node) pending.uplink_node = origin.node;
+    pending.predates_term &= origin.predates_term || request.sequence != pending.entry.sequence;
     return;
   }
 
-  Proposal proposal{committed ? *committed : LedgerEntry{user}, node, request.report, version};
+  Proposal proposal{committed ? *committed : LedgerEntry{user}, origin.node, request.report,
+                    origin.version};
   proposal.entry.sequence = request.sequence;
   proposal.request_epoch = epoch_;
+  proposal.predates_term = origin.predates_term;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
   } else if (request.release) {
@@ -132,14 +143,15 @@ void AdmissionService::handle_overdue_request(const OverdueRequest& request, Acc
   const bool is_decided = committed && (committed->sequence >= request.sequence ||
                                         committed->state == LedgerState::transferred);
   if (is_decided || !proposals_.has_recent_stall()) return;
-  std::uint32_t& expired_sequence = expired_sequences_[request.user];
-  expired_sequence = std::max(expired_sequence, request.sequence);
+  TimeoutRefusal& refusal = timeout_refusals_[request.user];
+  refusal = {std::max(refusal.sequence, request.sequence)};
   send_timeout_refusal(request.user, request.sequence, node);
 }
 
 bool AdmissionService::has_expired(UserId user, std::uint32_t sequence) const {
-  const auto found = expired_sequences_.find(user);
-  return found != expired_sequences_.end() && sequence <= found->second;
+  const auto found = timeout_refusals_.find(user);
+  return found != timeout_refusals_.end() && !found->second.is_contested &&
+         sequence <= found->second.sequence;
 }
 
 void AdmissionService::send_timeout_refusal(UserId user, std::uint32_t sequence,
@@ -179,6 +191,16 @@ void AdmissionService::serve_unapplied_admission(UserId user) {
   planner_.add_user(entry->make_report(), 0, AccessNodeId{}, entry->terms, UserPhase::admitted);
 }
 
+void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t version,
+                                    AccessNodeId node) {
+  const scheduler::UserState& user = *planner_.find_user(report.user);
+  if (user.phase == UserPhase::reserved && version > user.report_version &&
+      !proposals_.contains(user.id)) {
+    planner_.admit_user(user.id);
+  }
+  planner_.apply_report(report, version, node);
+}
+
 void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t version,
                                      AccessNodeId node) {
   const scheduler::UserState* user = planner_.find_user(report.user);
@@ -188,7 +210,7 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
   }
   if (user) {
     const TileId previous_tile = user->tile;
-    planner_.apply_report(report, version, node);
+    apply_report(report, version, node);
     if (user->tile != previous_tile) loads_.move_user(user->id, user->tile);
     if (user->suspended != report.suspended && user->phase == UserPhase::admitted)
       send_notice(*user);
@@ -227,7 +249,13 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   if (proposal.uplink_node) {
     // The user keeps its reservation without units, until its next request or release commits.
     if (entry.state == LedgerState::admitted && has_expired(entry.user, entry.sequence)) return;
-    if (!has_expired(entry.user, entry.sequence)) expired_sequences_.erase(entry.user);
+    if (!has_expired(entry.user, entry.sequence)) timeout_refusals_.erase(entry.user);
+  }
+  if (entry.state == LedgerState::admitted && proposal.predates_term) {
+    // Like an inherited user, it gets no units before its next report or request.
+    if (!planner_.find_user(entry.user))
+      start_serving({entry, proposal.uplink_node, entry.make_report()});
+    return downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
   }
   const scheduler::UserState* user = planner_.find_user(entry.user);
   if (entry.state == LedgerState::admitted && user && user->phase == UserPhase::reserved) {

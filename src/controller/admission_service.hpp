@@ -10,6 +10,13 @@
 
 namespace skylease::controller {
 
+struct RequestOrigin {
+  std::uint64_t version = 0;  ///< Of the request's report.
+  AccessNodeId node{};
+  /// The host did not know this term yet, so an earlier leader can have refused the request since.
+  bool predates_term = false;
+};
+
 class AdmissionService {
  public:
   AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads,
@@ -24,8 +31,8 @@ class AdmissionService {
   bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
 
   /// Returns false unless the request is obsolete or has an answer that no later entry changes.
-  bool try_repeat_answer(const AdmissionRequest& request, std::uint64_t version, AccessNodeId node);
-  void handle_request(const AdmissionRequest& request, std::uint64_t version, AccessNodeId node);
+  bool try_repeat_answer(const AdmissionRequest& request, const RequestOrigin& origin);
+  void handle_request(const AdmissionRequest& request, const RequestOrigin& origin);
   /// Refuses the request if commits have stalled. The ledger does not change, because only the
   /// terminal knows whether another leader's acknowledgement reached it first.
   void handle_overdue_request(const OverdueRequest& request, AccessNodeId node);
@@ -42,6 +49,14 @@ class AdmissionService {
     Answer answer;
   };
 
+  /// The last `commit_timeout` that this leader has sent to a user.
+  struct TimeoutRefusal {
+    std::uint32_t sequence = 0;
+    /// An earlier leader's entry for the request has committed, so the terminal can have either
+    /// answer.
+    bool is_contested = false;
+  };
+
   struct Departure {
     Epoch start_epoch = 0;
     UserId user{};
@@ -53,6 +68,8 @@ class AdmissionService {
   /// Serves a user that has reported, if its admission awaits the term's first commit. Only an
   /// acknowledged terminal reports, so an earlier leader has committed that entry.
   void serve_unapplied_admission(UserId user);
+  /// Requires that the terminal has not taken a refusal, so a committed user can be served.
+  void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   void process_next_user();
   void register_load(UserId id);
   /// Returns false if the decision needs another call.
@@ -73,8 +90,7 @@ class AdmissionService {
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;
-  /// The sequence numbers that were refused without a commit.
-  std::map<UserId, std::uint32_t> expired_sequences_;
+  std::map<UserId, TimeoutRefusal> timeout_refusals_;
   /// The entries of earlier terms that await the first commit, once a report has needed them.
   std::optional<Ledger> unapplied_entries_;
   /// The sequence numbers of the users that are served from those entries.

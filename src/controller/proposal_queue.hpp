@@ -15,6 +15,7 @@ struct Proposal {
   TerminalReport report;
   std::uint64_t report_version = 0;
   Epoch request_epoch = 0;
+  bool predates_term = false;  ///< True of every copy of the request; see `RequestOrigin`.
 };
 
 class ProposalQueue {

@@ -78,7 +78,7 @@ void UplinkIntake::repeat_answers(Source source, const std::string& bytes) {
   recent_request_bytes_ += requests->size() * typical_row_bytes;
   for (const AdmissionRequest& request : *requests) {
     if (is_user_of_host(request.report.user, source.host)) {
-      admissions_.try_repeat_answer(request, batch_.batch_id(), source.node);
+      admissions_.try_repeat_answer(request, make_origin(source));
     }
   }
 }
@@ -109,6 +109,11 @@ bool UplinkIntake::is_user_of_host(UserId user, TerminalHostId host) const {
   return to_index(user) < network.user_count && network.get_terminal_host(user) == host;
 }
 
+RequestOrigin UplinkIntake::make_origin(Source source) const {
+  return {batch_.batch_id(), source.node,
+          batch_.known_term() > 0 && batch_.known_term() < environment_.replica.get_term()};
+}
+
 bool UplinkIntake::apply_batch(Source source, const std::string& bytes, bool has_receipt) {
   const auto belongs_to_host = [&](const TerminalReport& report) {
     return is_user_of_host(report.user, source.host);
@@ -121,19 +126,18 @@ bool UplinkIntake::apply_batch(Source source, const std::string& bytes, bool has
     return false;
   }
   if (!has_receipt) downlinks_.add_receipt(source.node, source.host, batch_.batch_id());
-  apply_requests(*requests, batch_.batch_id(), source.node);
+  apply_requests(*requests, make_origin(source));
   apply_reports(*reports, batch_.batch_id(), source.node);
   return true;
 }
 
-void UplinkIntake::apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,
-                                  AccessNodeId node) {
+void UplinkIntake::apply_requests(std::span<const AdmissionRequest> requests,
+                                  const RequestOrigin& origin) {
   for (const AdmissionRequest& request : requests) {
     environment_.ledger.prefetch_index(request.report.user);
     proposals_.prefetch_index(request.report.user);
   }
-  for (const AdmissionRequest& request : requests)
-    admissions_.handle_request(request, version, node);
+  for (const AdmissionRequest& request : requests) admissions_.handle_request(request, origin);
 }
 
 void UplinkIntake::apply_reports(std::span<const TerminalReport> reports, std::uint64_t version,

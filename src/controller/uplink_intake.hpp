@@ -34,14 +34,15 @@ class UplinkIntake {
     std::string bytes;
   };
 
+  /// Describes the requests of `batch_`.
+  RequestOrigin make_origin(Source source) const;
   bool is_user_of_host(UserId user, TerminalHostId host) const;
   /// Answers the requests of a waiting batch that need not wait for a stalled first commit.
   void repeat_answers(Source source, const std::string& bytes);
   /// These two return false if the batch is malformed.
   bool apply_only_reports(Source source, const wire::UplinkBatchOutline& outline);
   bool apply_batch(Source source, const std::string& bytes, bool has_receipt);
-  void apply_requests(std::span<const AdmissionRequest> requests, std::uint64_t version,
-                      AccessNodeId node);
+  void apply_requests(std::span<const AdmissionRequest> requests, const RequestOrigin& origin);
   void apply_reports(std::span<const TerminalReport> reports, std::uint64_t version,
                      AccessNodeId node);
 

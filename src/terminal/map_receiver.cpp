@@ -334,7 +334,7 @@ void MapReceiver::review_alerted_nodes() {
     }
   }
   for (const AccessNodeId node_id : std::exchange(alerted_nodes_, {})) {
-    if (state_.tunables.restore_leases) review_active_users(state_, get_node(node_id));
+    review_active_users(state_, get_node(node_id));
   }
 }
 

@@ -196,7 +196,7 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
   Term& highest_term = terms_[to_index(region)];
   if (term <= highest_term) return;
   const bool is_first_term = std::exchange(highest_term, term) == 0;
-  uplink_.reset_window(region);
+  uplink_.begin_term(region, term);
   for (Terminal& terminal : state_.terminals) {
     if (terminal.admission.phase == Phase::inactive || terminal.admission.region != region)
       continue;

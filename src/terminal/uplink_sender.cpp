@@ -232,6 +232,7 @@ bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
 void UplinkSender::send_batch(Destination destination, Batch& batch) {
   const auto [node, region] = destination;
   batch.rows.set_batch_id(++last_batch_id_);
+  batch.rows.set_known_term(regions_[region].term);
   wire::Message message;
   wire::Uplink& uplink = *message.mutable_uplink();
   uplink.set_region(to_index(region));

@@ -27,7 +27,8 @@ class UplinkSender {
   void expedite_request(Terminal& terminal);
   void handle_receipt(AccessNodeId node, std::uint64_t batch_id);
   /// A new leader has no backlog, and needs the reports at once.
-  void reset_window(RegionId region) {
+  void begin_term(RegionId region, Term term) {
+    regions_[region].term = term;
     regions_[region].window_rows = max_window_rows;
     next_flush_ = state_.now;
     mean_receipt_delay_ = {};
@@ -61,6 +62,7 @@ class UplinkSender {
     }
 
     std::array<RowQueue, class_count> queues;
+    Term term = 1;
     std::size_t sent_rows = 0;
     std::size_t window_rows = max_window_rows;
     Time last_decrease = initial_time;

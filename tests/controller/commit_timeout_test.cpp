@@ -1,3 +1,5 @@
+#include <set>
+
 #include "controller/scripted_cluster.hpp"
 
 namespace skylease::controller {
@@ -96,6 +98,28 @@ TEST_F(CommitTimeoutTest, SuccessorGivesARefusedUserNoUnitsUntilItsNextRequest) 
   ASSERT_EQ(get_metric(find_leader(), "ledger_entries"), 1);
   EXPECT_EQ(count_occupied_units(), 0);
   EXPECT_EQ(request_answer(make_request(0, 2, min_rate_bps)).kind, AnswerKind::admitted);
+  EXPECT_GT(count_occupied_units(), 0);
+}
+
+TEST_F(CommitTimeoutTest, RequestThatPredatesTheTermGetsNoUnitsUntilTheTerminalAsksAgain) {
+  stall_and_refuse_request();
+  run_for(1s);
+  apply_operation(FaultCommand::Operation::kill, find_leader());
+  run_for(10s);
+  const AdmissionRequest unlogged_request = make_request(1, 1, min_rate_bps);
+  wire::UplinkBatch batch;
+  batch.set_known_term(1);
+  for (const AdmissionRequest& row : {request, unlogged_request})
+    append_row(*batch.mutable_requests(), row);
+  host->enqueue_batch(home_region, batch);
+  run_for(3s);
+  std::set<UserId> admitted_users;
+  for (const Answer& answer : host->take_answers()) {
+    if (answer.kind == AnswerKind::admitted) admitted_users.insert(answer.user);
+  }
+  EXPECT_EQ(admitted_users.size(), 2);
+  EXPECT_EQ(count_occupied_units(), 0);
+  EXPECT_EQ(request_answer(unlogged_request).kind, AnswerKind::admitted);
   EXPECT_GT(count_occupied_units(), 0);
 }
 
