@@ -358,13 +358,13 @@ void LeaseTable::retry_waiting_leases() {
 
 std::optional<RegionId> LeaseTable::find_region_in_force(UserId user) const {
   std::optional<RegionId> best_region;
-  std::tuple<int, bool, bool> best_rank;
+  std::tuple<int, int, bool, bool> best_rank;
   for (const auto& [region, table] : regions_) {
     const auto stored = table.leases.find(user);
     if (stored == table.leases.end() || stored->second.lease.tentative) continue;
     const Lease lease = table.get_effective_lease(user, stored->second);
-    const std::tuple rank{int{lease.floor_units}, lease.cap_units > 0,
-                          bool{stored->second.written_last}};
+    const std::tuple rank{int{stored->second.reserved_floor_units}, int{lease.floor_units},
+                          lease.cap_units > 0, bool{stored->second.written_last}};
     if (best_region && rank <= best_rank) continue;
     best_region = region;
     best_rank = rank;

@@ -236,7 +236,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km);
   // A position this near the edge can be on either side of it.
   const bool may_be_outside = distance_km > cell.radius_km - fixed_position_error_km;
-  if (may_be_outside && link && link->unused) return;
+  if (may_be_outside && (user_.misses_cell || (link && link->unused))) return;
   *end_ = {.node = node,
            .avoided = may_be_outside && (user_.moving || user_.underserved),
            .snr_db = static_cast<float>(snr_db) - user_.cell_loss_db,

@@ -128,6 +128,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
     leave_tile(user);
     enter_tile(user, report.tile);
   }
+  user.misses_cell &= report.lat_deg == user.lat_deg && report.lon_deg == user.lon_deg;
   user.lat_deg = report.lat_deg;
   user.lon_deg = report.lon_deg;
   user.report_version = version;
@@ -291,8 +292,14 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
   PlannedLink* unused_link = find_link(user.links, node);
   if (!unused_link || !unused_link->carries_traffic() || user.phase != UserPhase::admitted) return;
   const auto report_age_epochs = static_cast<std::uint16_t>(epoch_ - user.report_epoch);
+  if (report_age_epochs < feedback_delay_epochs) {
+    if (!network_.is_satellite(node) && !user.misses_cell) {
+      user.misses_cell = true;
+      queue_urgent_user(*found);
+    }
+    return;
+  }
   unused_link->unused = true;
-  if (report_age_epochs < feedback_delay_epochs) return;
   user.silent = std::ranges::all_of(user.links, [this](const PlannedLink& link) {
     return link.unused || !link.carries_traffic() ||
            get_node(link.node).status != NodeStatus::responsive;

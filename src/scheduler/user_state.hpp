@@ -61,6 +61,8 @@ struct alignas(64) UserState {
   bool marginal : 1 = false;
   /// No access node hears the user. It is planned as an idle one until it reports again.
   bool silent : 1 = false;
+  /// A cell has not heard the user at its present position, although another access node has.
+  bool misses_cell : 1 = false;
   /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
   /// Neither a report nor a lease of an earlier leader shows that the minimum has had a grant.

@@ -13,6 +13,8 @@ constexpr Duration failure_penalty_duration = 3s;
 /// A receipt shows for this long that a node without maps works.
 constexpr Duration receipt_lifetime = 2s;
 constexpr Duration probe_interval = 280ms;
+/// Probes of nodes that seem to work leave this many tokens to terminals without a path.
+constexpr int reserved_probe_count = 16;
 constexpr std::size_t max_compared_node_count = 64;
 /// Answers return through the node that carried the request. A power of two.
 constexpr Epoch answer_epochs = 8;
@@ -43,10 +45,10 @@ bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
   return state_.radio.get_cqi(user, node, all_beams, test_epoch) > 0;
 }
 
-void UplinkRouter::request_probe(Path path) {
+void UplinkRouter::request_probe(Path path, int reserved_token_count) {
   Time& probe_time = paths_[path].probe_time;
   if (state_.now - probe_time < probe_interval) return;
-  if (!probe_tokens_.take_tokens(state_.now, 1)) return;
+  if (!probe_tokens_.take_tokens(state_.now, 1, reserved_token_count)) return;
   probe_time = state_.now;
   probes_.push_back(path);
 }
@@ -106,16 +108,17 @@ std::optional<AccessNodeId> UplinkRouter::find_best_node(
 
 /// A restarted node has no leases, so only an uplink makes it search for a leader that it cannot
 /// hear.
-bool UplinkRouter::probe_failed_nodes(UserId user, RegionId region) {
-  if (!failed_node_searches_.take_tokens(state_.now, 1)) return false;
+bool UplinkRouter::probe_nodes_in_view(UserId user, RegionId region) {
+  if (!node_searches_.take_tokens(state_.now, 1)) return false;
   bool has_failed_node = false;
   for (const AccessNodeId node : state_.radio.find_candidate_nodes(user)) {
+    if (!state_.has_signal(user, node)) continue;
     const NodeState& node_state = state_.get_node(node);
-    if (node_state.failure_time != initial_time && !node_state.is_serving() &&
-        state_.has_signal(user, node)) {
-      request_probe({node, region});
-      has_failed_node = true;
+    const bool has_failed = node_state.failure_time != initial_time && !node_state.is_serving();
+    if (has_failed || !state_.is_congested()) {
+      request_probe({node, region}, has_failed ? 0 : reserved_probe_count);
     }
+    has_failed_node |= has_failed;
   }
   return has_failed_node;
 }

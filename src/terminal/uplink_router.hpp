@@ -26,8 +26,9 @@ class UplinkRouter {
   std::optional<AccessNodeId> select_node(const Terminal& terminal);
   /// Returns the nodes in view other than `preferred` in turn, or `preferred` if there is none.
   AccessNodeId select_other_node(const Terminal& terminal, AccessNodeId preferred);
+  /// For a suspended minimum, which may need a node that only another replica reaches.
   /// Returns true if it found a node in view of `user` that failed and has sent no map since.
-  bool probe_failed_nodes(UserId user, RegionId region);
+  bool probe_nodes_in_view(UserId user, RegionId region);
   void handle_receipt(Path path) { paths_[path].receipt_time = state_.now; }
   void handle_timeout(Path path);
   std::vector<Path> take_probes() { return std::exchange(probes_, {}); }
@@ -57,7 +58,7 @@ class UplinkRouter {
   std::optional<AccessNodeId> find_best_node(UserId user, RegionId region,
                                              std::optional<AccessNodeId> best_satellite);
   void limit_candidates(std::vector<AccessNodeId>& nodes, UserId user, RegionId region);
-  void request_probe(Path path);
+  void request_probe(Path path, int reserved_token_count = 0);
 
   GroupState& state_;
   /// Makes hosts rank equivalent nodes differently.
@@ -68,7 +69,7 @@ class UplinkRouter {
   std::vector<Path> probes_;
   /// A search has had more access nodes in view than it compared.
   bool has_dense_sky_ = false;
-  TokenBucket failed_node_searches_{10, 20ms};
+  TokenBucket node_searches_{10, 20ms};
   TokenBucket probe_tokens_{32, 10ms};
 };
 

@@ -46,7 +46,7 @@ UplinkSender::RowClass UplinkSender::classify_row(const Terminal& terminal, bool
 
 void UplinkSender::schedule_transmission(Terminal& terminal) {
   if (terminal.admission.suspended &&
-      router_.probe_failed_nodes(terminal.user, terminal.admission.region)) {
+      router_.probe_nodes_in_view(terminal.user, terminal.admission.region)) {
     may_have_due_rows_ = true;
     state_.schedule_review(terminal.user, state_.now + signal_search_interval);
   }
@@ -136,7 +136,7 @@ void UplinkSender::send_slice() {
     }
   }
   may_have_due_rows_ = is_slice_full;
-  for (const Destination& probe : router_.take_probes()) open_batches_.try_emplace(probe);
+  for (const Destination& probe : router_.take_probes()) open_batches_[probe].is_urgent = true;
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
   open_batches_.clear();
 }
@@ -177,9 +177,8 @@ void UplinkSender::append_terminal(Terminal& terminal) {
 
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
-  // A suspended minimum may need a node that only another replica reaches.
-  batch.is_urgent |= is_request ? schedule_overdue_repeat(terminal)
-                                : schedule_early_repeat(terminal) || terminal.admission.suspended;
+  batch.is_urgent |=
+      is_request ? schedule_overdue_repeat(terminal) : schedule_early_repeat(terminal);
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);

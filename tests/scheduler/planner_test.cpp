@@ -407,6 +407,9 @@ TEST_P(PlannerTest, RemovesAnUnusedFloorAtTheEdgeOfACellAlthoughItsUserReports) 
   cell_planner.handle_unused_lease(cell, report.user);
   cell_planner.run_pass([] { return false; });
   EXPECT_EQ(cell_planner.get_node(cell).get_lease_count(), 0);
+  cell_planner.apply_report(report, 3, {});
+  cell_planner.run_pass([] { return false; });
+  EXPECT_TRUE(cell_planner.find_user(report.user)->suspended);
 }
 
 TEST_P(PlannerTest, MovesANewFloorThatItsAccessNodeNeverConfirms) {
