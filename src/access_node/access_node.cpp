@@ -341,7 +341,10 @@ class AccessNode final : public Node, public BeamInspector {
 
   bool handle_feedback(TerminalHostId host, const wire::LinkFeedback& feedback) {
     const auto links = decode_unused_links(self_, host, feedback);
-    if (!links) return false;
+    const auto users = decode_faded_users(self_, host, feedback);
+    if (!links || !users) return false;
+    if (next_epoch_ && feedback.map_epoch() == *next_epoch_ - 1)
+      shared_.placement.dismiss_withdrawals(*users);
     for (const UnusedLink& link : *links) {
       shared_.leases.note_unused_link(link);
       shared_.placement.note_unused_grant(link.user);

@@ -39,7 +39,11 @@ class Placement {
   /// Limits the renewal of every grant, from the next map on.
   void set_max_renewal(std::uint8_t epoch_count) { max_renewal_epochs_ = epoch_count; }
 
-  /// Returns the probationary users whose units the last epoch began to block.
+  /// Blocks no link for the units that the last epoch took from `users`.
+  void dismiss_withdrawals(std::span<const UserId> users) {
+    gate_.dismiss_withdrawals(users, epoch_);
+  }
+  /// Returns the probationary users of `region` whose floor has just become unmet by a block.
   std::vector<UserId> list_newly_blocked_users(RegionId region) const;
   /// The grant of `user` carries nothing. If it has a large floor, a rearrangement starts.
   void note_unused_grant(UserId user);

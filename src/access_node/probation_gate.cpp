@@ -9,6 +9,9 @@
 namespace skylease::access_node {
 namespace {
 
+/// A shorter block can still end by `dismiss_withdrawals`, sooner than a move of the floor would.
+constexpr int min_reported_epochs = 2;
+
 std::int64_t get_rate_bps(const MinimumUse& use) {
   return std::int64_t{use.unit_count} * get_unit_rate_bps(use.cqi);
 }
@@ -30,7 +33,7 @@ void ProbationGate::set_use(UserId user, const MinimumUse& use, Epoch epoch) {
     if (!entry.blocked) entry.extend_grant(epoch - 1 + before.renewal_epochs);
     if (is_withdrawal(before, use)) {
       withdrawals_.push_back(
-          {*entry.grant_expiry + reclaim_epochs, user, before.beam, before.unit_count});
+          {epoch, *entry.grant_expiry + reclaim_epochs, user, before.beam, before.unit_count});
     }
   }
   if (use.unit_count == 0) {
@@ -43,6 +46,13 @@ void ProbationGate::set_use(UserId user, const MinimumUse& use, Epoch epoch) {
   if (deferred || !use.probationary) entry.blocked = deferred;
   if (!deferred && !use.probationary) entry.extend_grant(epoch);
   count_entry(entry, 1);
+}
+
+void ProbationGate::dismiss_withdrawals(std::span<const UserId> users, Epoch epoch) {
+  if (users.empty()) return;
+  std::erase_if(withdrawals_, [&](const Withdrawal& withdrawal) {
+    return withdrawal.epoch == epoch && std::ranges::count(users, withdrawal.user) > 0;
+  });
 }
 
 void ProbationGate::count_entry(const Entry& entry, int sign) {
@@ -110,10 +120,10 @@ void ProbationGate::block_probationary_links(Epoch epoch, std::vector<UserId>& c
       announced_units[beam] += entry.use.unit_count;
       entry.extend_grant(epoch + 1);
     }
-    const bool has_changed = std::exchange(entry.blocked, blocked) != blocked;
-    if (has_changed) changed_users.push_back(user);
+    if (std::exchange(entry.blocked, blocked) != blocked) changed_users.push_back(user);
+    entry.blocked_epochs = blocked ? entry.blocked_epochs + 1 : 0;
     if (entry.use.is_copy) continue;
-    if (blocked && has_changed) newly_blocked_users_.push_back(user);
+    if (entry.blocked_epochs == min_reported_epochs) newly_blocked_users_.push_back(user);
     if (blocked || (was_contended[beam] && withdrawn_units[beam] > 0)) contended_beams_.set(beam);
   }
   std::ranges::stable_partition(probationary_users_,

@@ -6,6 +6,7 @@
 #include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "core/identifiers.hpp"
@@ -36,16 +37,19 @@ class ProbationGate {
   static constexpr Epoch reclaim_epochs = 6;
 
   void set_use(UserId user, const MinimumUse& use, Epoch epoch);
+  /// Forgets what `users` lost in `epoch`.
+  void dismiss_withdrawals(std::span<const UserId> users, Epoch epoch);
   /// Called once per epoch, after `set_use`. Returns the users whose `is_blocked` can have changed.
   std::vector<UserId> update_blocked_users(Epoch epoch);
   bool is_blocked(UserId user) const;
-  /// Returns the probationary users, without copies, that the last update began to block.
+  /// Returns the probationary users, without copies, whose block has just lasted two epochs.
   const std::vector<UserId>& get_newly_blocked_users() const { return newly_blocked_users_; }
 
  private:
   struct Entry {
     MinimumUse use;
     bool blocked = false;
+    int blocked_epochs = 0;  ///< In a row, while probationary.
     /// A new copy on a contended beam. If it were announced, its eviction would prolong the block.
     bool deferred = false;
     /// When the grants that preceded `use` or the block expire. Absent if none was announced.
@@ -55,6 +59,7 @@ class ProbationGate {
   };
 
   struct Withdrawal {
+    Epoch epoch = 0;
     Epoch expiry = 0;
     UserId user{};
     BeamIndex beam = 0;

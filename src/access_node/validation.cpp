@@ -11,13 +11,14 @@ bool are_beams_valid(const Identity& self, const Rows& rows) {
   return std::ranges::all_of(rows, [&](const auto& row) { return row.beam < beam_count; });
 }
 
+bool is_user_of_host(const Identity& self, TerminalHostId host, UserId user) {
+  return to_index(user) < self.network.user_count && self.network.get_terminal_host(user) == host;
+}
+
 template <typename Row>
 std::optional<std::vector<Row>> decode_host_rows(const Identity& self, TerminalHostId host,
                                                  const PackedValues& values) {
-  const auto is_own_user = [&](const Row& row) {
-    return to_index(row.user) < self.network.user_count &&
-           self.network.get_terminal_host(row.user) == host;
-  };
+  const auto is_own_user = [&](const Row& row) { return is_user_of_host(self, host, row.user); };
   auto rows = decode_rows<Row>(values);
   if (!rows || !are_beams_valid(self, *rows) || !std::ranges::all_of(*rows, is_own_user)) {
     return std::nullopt;
@@ -62,6 +63,14 @@ std::optional<std::vector<UnusedLink>> decode_unused_links(const Identity& self,
                                                            TerminalHostId host,
                                                            const wire::LinkFeedback& feedback) {
   return decode_host_rows<UnusedLink>(self, host, feedback.unused_links());
+}
+
+std::optional<std::vector<UserId>> decode_faded_users(const Identity& self, TerminalHostId host,
+                                                      const wire::LinkFeedback& feedback) {
+  auto users = decode_rows<UserId>(feedback.faded_users());
+  const auto is_own_user = [&](UserId user) { return is_user_of_host(self, host, user); };
+  if (!users || !std::ranges::all_of(*users, is_own_user)) return std::nullopt;
+  return users;
 }
 
 bool is_from_replica(const Network& network, const Envelope& envelope, std::uint32_t region_index) {

@@ -215,6 +215,8 @@ struct NodeState {
   boost::unordered_flat_set<UserId> waiting_users;
   boost::unordered_flat_map<UserId, UnusedLink> unused_links;  ///< Empty unless `shortage`.
 
+  std::vector<UserId> faded_users;  ///< Of the map that is being applied.
+
   bool is_serving() const { return end_reason == LinkEndReason::none; }
   /// The node has probably failed, so its terminals restore elsewhere.
   bool is_suspected() const { return map_overdue || beacon_missed; }

@@ -81,6 +81,22 @@ void update_unused_links(GroupState& state, const Terminal& terminal) {
   }
 }
 
+void note_link_change(GroupState& state, const Terminal& terminal, AccessNodeId node) {
+  if (terminal.admission.terms.min_rate_bps > 0 &&
+      state.radio.get_observation(terminal.user).faded) {
+    state.get_node(node).faded_users.push_back(terminal.user);
+  }
+}
+
+void send_faded_users(GroupState& state, AccessNodeId node, Epoch map_epoch) {
+  std::vector<UserId>& users = state.get_node(node).faded_users;
+  if (users.empty()) return;
+  wire::Message message;
+  message.mutable_link_feedback()->set_map_epoch(map_epoch);
+  split_rows(std::exchange(users, {}), *message.mutable_link_feedback()->mutable_faded_users(),
+             [&] { state.send_message(node, message); });
+}
+
 bool is_in_shortage(GroupState& state, const Terminal& terminal) {
   return std::ranges::any_of(terminal.links,
                              [&](const Link& link) { return state.get_node(link.node).shortage; });

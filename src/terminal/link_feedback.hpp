@@ -14,6 +14,11 @@ void handle_shortage_flag(GroupState& state, AccessNodeId node, bool shortage);
 /// Updates `NodeState::unused_links` for the links of `terminal`.
 void update_unused_links(GroupState& state, const Terminal& terminal);
 
+/// A fade voids the grants of a minimum, so their replacement need not block a probationary link.
+/// This queues such a user, and `send_faded_users` answers the map with them.
+void note_link_change(GroupState& state, const Terminal& terminal, AccessNodeId node);
+void send_faded_users(GroupState& state, AccessNodeId node, Epoch map_epoch);
+
 /// True if the terminal has a link on an access node in a shortage.
 bool is_in_shortage(GroupState& state, const Terminal& terminal);
 

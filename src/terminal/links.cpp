@@ -7,6 +7,7 @@
 #include "core/hash_tables.hpp"
 #include "radio/link_budget.hpp"
 #include "terminal/assessment.hpp"
+#include "terminal/link_feedback.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -253,6 +254,7 @@ void apply_grant(GroupState& state, const MapHeader& map, Grant grant, Term term
 
   const LinkEndReason end_reason = find_end_reason(state, terminal, link);
   if (link.held && end_reason != LinkEndReason::none) drop_link(state, terminal, link, end_reason);
+  note_link_change(state, terminal, map.node);
   const bool had_units = link.has_units();
   const Epoch start_epoch = get_first_usable_epoch(map.epoch, state.now);
   if (link.held && had_units) {
@@ -278,6 +280,7 @@ void apply_grant(GroupState& state, const MapHeader& map, Grant grant, Term term
 void remove_link(GroupState& state, Terminal& terminal, const MapHeader& map) {
   const auto link = find_link(terminal, map.node);
   if (link == terminal.links.end()) return;
+  note_link_change(state, terminal, map.node);
   if (link->held && state.has_signal(terminal.user, map.node)) {
     end_link(state, terminal, *link, LinkEndReason::removed,
              get_first_usable_epoch(map.epoch, state.now));

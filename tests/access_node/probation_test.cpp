@@ -53,8 +53,9 @@ TEST_F(ProbationTest, FirstGrantWaitsSixEpochsAfterItEvictsASharedCopy) {
   run_plan(leader, make_shared_copy(established_user, 6000));
   run_plan(neighbour, make_probationary_lease(new_user, 6000));
   EXPECT_EQ(get_units(established_user), 0);
+  run_for(epoch_duration);
   EXPECT_THAT(neighbour.last_report.unmet_users(), ElementsAre(new_user));
-  run_for(5 * epoch_duration);
+  run_for(4 * epoch_duration);
   EXPECT_EQ(get_units(new_user), 0);
   run_for(epoch_duration);
   EXPECT_EQ(get_units(new_user), 6000);
@@ -100,6 +101,27 @@ TEST_F(ProbationTest, WithdrawalBlocksOnlyLinksThatLeaveNoRoomForIt) {
   EXPECT_EQ(get_units(third_user), 0);
   run_for(epoch_duration);
   EXPECT_EQ(get_units(third_user), 1);
+}
+
+TEST_F(ProbationTest, OnlyFeedbackOfItsHostOnTheLastMapDismissesAWithdrawal) {
+  const auto send_feedback = [&](std::uint32_t host_index, Epoch age_epochs) {
+    wire::Message message;
+    message.mutable_link_feedback()->add_faded_users(established_user);
+    message.mutable_link_feedback()->set_map_epoch(hosts.at(0).maps.back().epoch() - age_epochs);
+    deliver_message({Role::terminal_host, host_index}, message);
+  };
+  for (const bool is_valid : {false, true}) {
+    send_plan(neighbour, {}, {new_user});
+    run_plan(leader, make_shared_copy(established_user, 6000));
+    run_for(1s);
+    run_plan(neighbour, make_probationary_lease(new_user, 6000));
+    ASSERT_EQ(get_units(new_user), 0);
+    send_feedback(1, 0);
+    send_feedback(0, is_valid ? 0 : 1);
+    run_for(epoch_duration);
+    EXPECT_EQ(get_units(new_user), is_valid ? 6000 : 0);
+  }
+  EXPECT_EQ(get_metric("malformed_messages_total"), 2);
 }
 
 TEST_F(ProbationTest, NewCopiesDoNotProlongABlock) {

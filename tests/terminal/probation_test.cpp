@@ -36,6 +36,16 @@ TEST_F(ProbationTest, ContinuesIfTheNodeOfTheGrantFails) {
   EXPECT_TRUE(is_probationary());
 }
 
+TEST_F(ProbationTest, HostReportsAChangedLinkOnlyInAFade) {
+  send_map(0, 1, {{make_grant()}});
+  EXPECT_THAT(faded_users, testing::IsEmpty());
+  radio.observation.faded = true;
+  send_map(0, 2, {{make_standby()}});
+  renew_links({0}, 3, 5);
+  ASSERT_EQ(faded_users.size(), 1);
+  EXPECT_EQ(faded_users[0].row, user);
+}
+
 TEST_F(ProbationTest, TimesOutTwoSecondsAfterTheAcknowledgement) {
   send_map(0, 1, {{make_standby()}});
   renew_links({0}, 2, 19);
