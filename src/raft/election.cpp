@@ -73,7 +73,9 @@ void Election::handle_request(std::size_t member_index, const wire::Message& mes
 }
 
 void Election::handle_response(std::size_t member_index, const MemberStatus& status,
-                               const wire::VoteResponse& response) {
+                               const wire::VoteResponse& response, Time now) {
+  if (vote_ && vote_->id == response.ballot_id())
+    vote_->first_response_time = std::min(vote_->first_response_time, now);
   if (!response.granted()) return;
   if (pre_vote_ && pre_vote_->id == response.ballot_id()) pre_vote_->grants[member_index] = status;
   if (vote_ && vote_->id == response.ballot_id()) vote_->grants.try_emplace(member_index, status);
@@ -134,8 +136,10 @@ std::vector<std::uint64_t> Election::list_voter_incarnations() const {
 // office.
 Duration Election::get_contact_grace(Time now) const {
   constexpr int round_trip_count = 3;
-  return std::clamp<Duration>(round_trip_count * (now - vote_->start_time) - check_quorum_timeout,
-                              0ms, first_contact_grace);
+  return std::clamp<Duration>(
+      round_trip_count * (std::min(now, vote_->first_response_time) - vote_->start_time) -
+          check_quorum_timeout,
+      0ms, first_contact_grace);
 }
 
 Election::Ballot Election::make_ballot(Time now) {

@@ -23,7 +23,7 @@ class Election {
   void set_candidacy_delay(Duration delay) { candidacy_delay_ = delay; }
   void handle_request(std::size_t member_index, const wire::Message& message, Time now);
   void handle_response(std::size_t member_index, const MemberStatus& status,
-                       const wire::VoteResponse& response);
+                       const wire::VoteResponse& response, Time now);
   /// Moves to a new term and requests votes, with or without a preceding pre-vote.
   void start_vote(Time now);
 
@@ -54,6 +54,7 @@ class Election {
     Time start_time;
     Time next_request_time;
     Grants grants;
+    Time first_response_time = infinite_time;
   };
 
   /// This member's vote for another, which is sent once the term is synced.

@@ -68,7 +68,7 @@ void Replica::State::dispatch_message(std::size_t sender_index, const wire::Mess
   } else if (message.has_vote_request()) {
     election.handle_request(sender_index, message, now);
   } else if (message.has_vote_response()) {
-    election.handle_response(sender_index, status, message.vote_response());
+    election.handle_response(sender_index, status, message.vote_response(), now);
   } else if (message.has_acknowledgement() && leader && message.term() == member.get_term()) {
     leader->handle_acknowledgement(sender_index, status, message.acknowledgement(), now);
   }

@@ -156,8 +156,9 @@ TEST_F(ElectionTest, TransferMovesFromASlowDiskToAReadyMember) {
 }
 
 TEST_F(ElectionTest, ElectedLeaderThatNeverGetsAnAcknowledgementStepsDown) {
+  for (const std::size_t index : {1, 2, 3, 4}) get_member(index).sync_delay = 300ms;
   get_member(0).kill_process();
-  ASSERT_TRUE(run_until([&] { return get_replica(1).is_leader(); }, 1s));
+  ASSERT_TRUE(run_until([&] { return get_replica(1).is_leader(); }, 2s));
   set_filter([](const Datagram& datagram) { return datagram.destination != 1; });
   EXPECT_TRUE(run_until([&] { return !get_replica(1).is_leader(); }, 550ms));
 }
