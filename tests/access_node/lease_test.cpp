@@ -246,8 +246,10 @@ TEST_F(RestoreTest, RemovedLeaseCanBePlannedAgainDuringItsGracePeriod) {
   EXPECT_EQ(get_units(0), 35);
 }
 
-TEST_F(RestoreTest, RemovedLeaseWithoutARestoreEndsWithTheNextMap) {
+TEST_F(RestoreTest, RemovedLeaseWithoutARestoreEndsWithTheSecondMap) {
   send_plan(leader, {}, {0});
+  run_for(100ms);
+  EXPECT_TRUE(hosts[0].grants.contains(UserId{0}));
   run_for(100ms);
   EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
 }
