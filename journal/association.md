@@ -130,6 +130,43 @@ Those draws waste a fifth of a link's possible lifetime. Replacements at a setti
 With 31,000 users in 1,000 towns, the longest view of 1, 4, 8, 16 and 32 draws gave 0.342, 0.289, 0.275, 0.269 and 0.268 links per
 user-minute. With 8, the busiest satellite held 777 links instead of 698.
 
+## Link changes at ten times the size
+
+`zanthe-10x.toml` had 0.38 link changes per user-minute, where orbits force 0.21. The guess was that the sampled satellites
+set too soon. But in a simulation of its 2 million users in India, standbys of best-effort users were 2% of the added links.
+Bursts that left a full beam were 78%, and protection copies that followed idle units 10%.
+
+A burst moved for a 10% higher share, even if its demand was far below the share. Such a user gains nothing, and costs the
+others only demand / share in the sum of log rates. The threshold now applies to that gain.
+
+The rows are from `scheduler_benchmark` on those users, seed 1, seconds 20 to 40. It was patched to use each region's own order
+of satellites; with one order and no limit on the prefix, it showed only 0.14.
+
+| Change | Links per user-minute | Gbit/s | Pairs of a host and a node | Kept |
+|---|---|---|---|---|
+| None | 0.436 | 486.8 | 5,320 | |
+| The threshold applies to the gain in log rates | 0.378 | 486.5 | 5,305 | yes |
+| Preference for a held link 30% | 0.409 | 486.9 | 5,331 | in sampled searches |
+| A prefix of up to 72 satellites, not 48 | 0.244 | 490.4 | 6,387 | no: 20% more map sessions |
+| **The threshold and 30%: base of the next rows** | 0.338 | 484.7 | 5,299 | |
+| Preference 60% | 0.326 | 481.3 | 5,287 | no: traffic |
+| Cost of a new link 600 epochs | 0.317 | 484.4 | 5,284 | no: it gains only 0.005 after 200 s |
+| A new copy prefers a beam with many idle units | 0.340 | 484.9 | 5,304 | no |
+| A copy stays at a share of once the copy level; twice | 0.305; 0.320 | 484.6; 484.5 | 5,272; 5,289 | twice, in sampled searches |
+
+| All kept changes, in `simulate` | Links per user-minute | Gbit/s | Other |
+|---|---|---|---|
+| India, seconds 20 to 50 | 0.56 to 0.39 | 461.3 to 458.2 | Pairs 5,339 to 5,318; busiest satellite 61,652 to 61,604 links |
+| 500,000 users in central India, 9 kills | 0.45 to 0.36 | 114.9 to 114.0 | Lost user-epochs 1,356 to 2,068, probably from copies without units |
+| `zanthe-faults.toml`, seed 21, with other changes | 0.36 to 0.31 | 415.8 to 415.6 | |
+
+On `zanthe.toml`, the threshold alone lowers the benchmark's link changes from 0.327 to 0.287 in the first 15 s, and its
+geometric mean by 0.04%.
+
+A run of 130 s has few settings. From 200 to 600 s, the 500,000 users changed 0.415 links per user-minute before and 0.367
+after, which is still **1.6 times** the 0.23 that orbits force there. A lightly loaded area had 0.31 even before. Where beams
+are full, users need third links and short passes, and the bound counts neither.
+
 ## Speed
 
 One core, 2 million users, 5% changed, mean milliseconds per epoch. The four builds ran side by side on a machine with
