@@ -46,7 +46,10 @@ bool PeerRouter::handle_message(std::size_t sender_index, const wire::Message& m
   peers_[sender_index].direct_expiry = now + direct_path_lifetime;
   if (!message.has_relayed_message()) return handler(sender_index, message);
   const wire::RelayedMessage& relayed = message.relayed_message();
-  if (relayed.source() >= peers_.size() || relayed.destination() >= peers_.size()) return false;
+  if (relayed.source() >= peers_.size() || relayed.destination() >= peers_.size() ||
+      relayed.source() == own_index_ || relayed.source() == relayed.destination()) {
+    return false;
+  }
   const bool is_first_hop = relayed.source() == sender_index;
   if (is_first_hop == (relayed.destination() == own_index_)) return false;
   if (is_first_hop) {
