@@ -74,6 +74,10 @@ void RegionSession::handle_fence(const Envelope& envelope, const wire::Fence& fe
     send_rejection(envelope, fence.term(), fence.session(), result);
     return;
   }
+  // A repeat that waited in this node's queue was sent before the reply could have arrived.
+  if (is_open(fence.term(), fence.session()) && !is_provisional() &&
+      self_.context.get_input_delay() > epoch_duration)
+    return;
   // The fence of a candidate that has just won is no sign of a lost reply.
   if (!fence.provisional() && is_provisional()) fence_repeat_count_ = -1;
   if (!is_open(fence.term(), fence.session())) {
@@ -143,6 +147,8 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
       return;
     }
   }
+  // Behind a backlog, the epoch's heartbeat acknowledges all segments together.
+  if (has_leases_ && self_.context.get_input_delay() > epoch_duration) return;
   // Without leases no heartbeat follows that could carry the acknowledgement.
   flush_stream(has_leases_ ? stream_->owes_urgent_acknowledgement()
                            : stream_->owes_acknowledgement());

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration fence_interval = 170ms;
 /// A plan is acknowledged within one round trip and one epoch, which is at most 260 ms.
 constexpr Duration unresponsive_timeout = 330ms;
+/// With this many unacknowledged passes, a node gets only periodic plans.
+constexpr std::size_t max_pending_pass_count = 8;
 constexpr Duration session_timeout = 2500ms;
 /// Slightly less than 2 epochs and 1 s, so that timer jitter never skips a renewal.
 constexpr Duration renewal_interval = 150ms;
@@ -202,8 +206,16 @@ void NodeSession::send_fence() {
   state_.next_fence_time = environment_.get_time() + factor * fence_interval;
 }
 
+/// A plan per urgent pass would keep a late node late, so it gets all changes once per epoch.
+bool NodeSession::hold_changes() {
+  const bool is_late = state_.pending_passes.size() >= max_pending_pass_count;
+  state_.has_held_changes |= is_late;
+  return is_late;
+}
+
 void NodeSession::enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch) {
-  if (!planner_.get_node(node_).get_changes().empty()) enqueue_plans({}, pass, plan_epoch);
+  if (!planner_.get_node(node_).get_changes().empty() && !hold_changes())
+    enqueue_plans({}, pass, plan_epoch);
 }
 
 void NodeSession::duplicate_next_plan() {
@@ -213,7 +225,7 @@ void NodeSession::duplicate_next_plan() {
 void NodeSession::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic) {
   scheduler::NodeLoad& load = planner_.get_node(node_);
   const bool has_changes = !load.get_changes().empty();
-  if (!state_.incarnation || (!has_changes && !periodic)) return;
+  if (!state_.incarnation || (!periodic && (!has_changes || hold_changes()))) return;
   if (state_.connected) {
     const std::vector<BeamLevel> levels = load.take_level_changes();
     if (has_changes || !levels.empty() || environment_.get_time() >= state_.next_renewal_time) {
@@ -231,6 +243,7 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
   scheduler::NodeLoad& load = planner_.get_node(node_);
   PendingPass pending{.pass = pass, .sent = environment_.get_time()};
   wire::Plan plan;
+  boost::unordered_flat_set<UserId> users;
   std::size_t byte_count = 0;
   const auto close_plan = [&] {
     plan.set_epoch(plan_epoch);
@@ -239,12 +252,15 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
     environment_.counters.plan_bytes += payload.size();
     state_.enqueued_sequence = state_.stream.enqueue_payload(std::move(payload));
     plan.Clear();
+    users.clear();
     byte_count = 0;
   };
 
   for (const BeamLevel& level : levels) byte_count += append_row(*plan.mutable_levels(), level);
   for (const scheduler::LeaseChange& change : load.get_changes()) {
-    if (byte_count >= row_budget_bytes) close_plan();
+    // The changes of several passes can name a user twice, which one plan must not.
+    if (byte_count >= row_budget_bytes || users.contains(change.user)) close_plan();
+    if (state_.has_held_changes) users.insert(change.user);
     if (change.before) state_.digest -= hash_lease({change.user, *change.before});
     if (change.after) {
       const UserLease lease{change.user, *change.after};
@@ -259,6 +275,7 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
 
   environment_.counters.lease_changes += load.get_changes().size();
   load.clear_changes();
+  state_.has_held_changes = false;
   pending.last_sequence = state_.enqueued_sequence;
   state_.pending_passes.push_back(pending);
   state_.next_renewal_time =
@@ -280,7 +297,10 @@ void NodeSession::send_segments(bool acknowledge) {
   segment.set_term(environment_.replica.get_term());
   segment.set_session(state_.number);
   segment.set_incarnation(*state_.incarnation);
-  const bool path_in_doubt = state_.connected && !is_responsive(environment_.get_input_time());
+  // A late acknowledgement shows that the path works, and duplicates would delay the node further.
+  const Time input_time = environment_.get_input_time();
+  const bool path_in_doubt = state_.connected && !is_responsive(input_time) &&
+                             late_reply_time_ < input_time - unresponsive_timeout;
   segment.set_reply_overdue(path_in_doubt);
   segment.set_shortage(planner_.has_own_shortage(node_));
   bool uses_two_paths = std::exchange(state_.duplicates_next_segment, false) || path_in_doubt;

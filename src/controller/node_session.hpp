@@ -57,6 +57,7 @@ class NodeSession {
     std::vector<UserLease> reported_leases;
     bool leases_complete = false;
     bool connected = false;
+    bool has_held_changes = false;
     bool duplicates_next_segment = false;
     bool provisional = false;  ///< The access node has only had fences of a candidate.
     std::vector<ForeignLoad> foreign_loads;
@@ -72,6 +73,8 @@ class NodeSession {
   void restart_session();
   void confirm_incarnation(std::uint64_t incarnation);
   void update_confirmation();
+  /// Returns true if the changes of this pass wait for the periodic one.
+  bool hold_changes();
   bool has_just_won() const;
   void send_fence();
   void enqueue_plans(std::span<const BeamLevel> levels, scheduler::PassNumber pass,

@@ -97,11 +97,8 @@ bool request_recovery(GroupState& state, Terminal& terminal) {
   return !is_deferred;
 }
 
-/// True if an idle terminal has had its grant during the present silence of `node`.
-bool is_recovered_idle_user(const Terminal& terminal, const NodeState& node) {
-  return terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0 &&
-         node.silence_time > node.return_time && terminal.recovery_time >= node.silence_time &&
-         terminal.had_recovery_grant;
+bool is_interrupted_since(GroupState& state, const Link& link, Time time) {
+  return state.get_node(link.node).interruption_time > time;
 }
 
 /// Ends a held link, whose units are usable until `end_epoch`.
@@ -122,14 +119,14 @@ void end_link(GroupState& state, Terminal& terminal, Link& link, LinkEndReason r
   terminal.last_link_end = std::max(terminal.last_link_end, end);
   const bool is_lost = reason == LinkEndReason::no_signal || reason == LinkEndReason::map_timeout ||
                        reason == LinkEndReason::no_gateway;
-  if (!is_lost) return;
+  if (!is_lost) {
+    // The review that the interruption has scheduled will not find this link.
+    if (is_interrupted_since(state, link, terminal.last_review)) request_recovery(state, terminal);
+    return;
+  }
   add_lost_node(state, terminal, link.node);
   if (reason == LinkEndReason::no_signal) start_recovery(state, terminal);
-  if (is_recovered_idle_user(terminal, state.get_node(link.node))) {
-    terminal.mark_changed(Priority::routine);
-  } else if (request_recovery(state, terminal)) {
-    terminal.mark_changed(Priority::urgent);
-  }
+  if (request_recovery(state, terminal)) terminal.mark_changed(Priority::urgent);
   ++state.counters.lost_link_count;
 }
 
@@ -355,7 +352,7 @@ void report_silent_links(GroupState& state, Terminal& terminal) {
 void recover_interrupted_links(GroupState& state, Terminal& terminal) {
   const Time previous_review = std::exchange(terminal.last_review, state.now);
   for (const Link& link : terminal.links) {
-    if (link.held && state.get_node(link.node).interruption_time > previous_review) {
+    if (link.held && is_interrupted_since(state, link, previous_review)) {
       request_recovery(state, terminal);
     }
   }

@@ -42,7 +42,15 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
     return state_.clear_deferral(terminal.user);
   }
   if (!has_announcing_link(state_, terminal) && !should_ask_leader(terminal)) return;
-  if (!has_restorable_link(state_, terminal)) report_silent_links(state_, terminal);
+  // Restored floors can fill a beam, and only the leader can spread them.
+  const auto has_silent_floor = [&](const Link& link) {
+    return terminal.admission.terms.min_rate_bps > 0 && link.held && link.planned_cqi > 0 &&
+           !state_.get_node(link.node).is_announcing();
+  };
+  if (!has_restorable_link(state_, terminal) ||
+      (std::ranges::any_of(terminal.links, has_silent_floor) && should_ask_leader(terminal))) {
+    report_silent_links(state_, terminal);
+  }
   start_recovery(state_, terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {

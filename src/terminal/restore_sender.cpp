@@ -245,25 +245,6 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
   state_.schedule_review(terminal.user, get_repeat_time(*restore));
 }
 
-// A congested host reports no silent link of a terminal that can restore. If the restore does not
-// get the minimum, only the leader can move or suspend it.
-void RestoreSender::report_failed_restore(Terminal& terminal, const Assessment& assessment) {
-  const auto is_unreported = [&](const Link& link) {
-    const NodeState& node = state_.get_node(link.node);
-    return link.held && link.has_units() && node.has_caused_recoveries && !node.is_announcing() &&
-           std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) == 0;
-  };
-  if (!terminal.restore || terminal.restore->attempt_count <= attempts_per_link ||
-      assessment.renewed_rate_bps >= terminal.admission.terms.min_rate_bps ||
-      std::ranges::none_of(terminal.links, is_unreported) ||
-      !failure_reports_.take_tokens(state_.now, 1)) {
-    return;
-  }
-  start_recovery(state_, terminal);
-  report_silent_links(state_, terminal);
-  terminal.mark_changed(Priority::urgent);
-}
-
 // A leader that does not know of the failure yet can withdraw the grant that carries the minimum,
 // because the demand has fallen or the floor is moving to the failed node. A request that repeats
 // the grant keeps it. The access node defers that request while a planned floor satisfies it.
@@ -292,7 +273,6 @@ void RestoreSender::retain_planned_grant(const Terminal& terminal, const Assessm
 void RestoreSender::update_restore(Terminal& terminal, const Assessment& assessment) {
   if (needs_restore(terminal, assessment)) {
     maintain_restore(terminal, assessment);
-    report_failed_restore(terminal, assessment);
   } else {
     undo_restore(terminal);
     retain_planned_grant(terminal, assessment);

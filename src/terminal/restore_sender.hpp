@@ -29,7 +29,6 @@ class RestoreSender {
   bool take_request_token(const Terminal& terminal);
   bool send_request(const Terminal& terminal, const ActiveRestore& restore);
   void maintain_restore(Terminal& terminal, const Assessment& assessment);
-  void report_failed_restore(Terminal& terminal, const Assessment& assessment);
   void retain_planned_grant(const Terminal& terminal, const Assessment& assessment);
   void undo_restore(Terminal& terminal);
   void repeat_undo(Terminal& terminal);
@@ -37,8 +36,6 @@ class RestoreSender {
   GroupState& state_;
   /// Suffices for the loss of one node that all terminals of a host have a link to.
   TokenBucket best_effort_requests_{60'000, 200us};
-  /// Under a CPU shortage all restores are late, and reporting them would add to the load.
-  TokenBucket failure_reports_{128, 20ms};
   std::map<AccessNodeId, std::vector<Restore>> pending_rows_;
   Time next_flush_ = initial_time;
 };

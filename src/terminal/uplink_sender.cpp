@@ -138,6 +138,11 @@ void UplinkSender::send_slice() {
   may_have_due_rows_ = is_slice_full;
   for (const Destination& probe : router_.take_probes()) open_batches_[probe].is_urgent = true;
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
+  // Access nodes spend their time per datagram, so fuller ones relieve them.
+  if (!is_slice_full && state_.is_congested() &&
+      !partial_batches_.take_tokens(state_.now, std::ssize(open_batches_))) {
+    next_slice_ = get_next_uplink_instant(state_.now);
+  }
   open_batches_.clear();
 }
 

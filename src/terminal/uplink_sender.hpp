@@ -99,6 +99,8 @@ class UplinkSender {
 
   GroupState& state_;
   UplinkRouter router_;
+  /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
+  TokenBucket partial_batches_{96, 40ms};
   TokenBucket overdue_repeats_{1000, 2ms};
   TokenBucket expedited_requests_{128, 20ms};
   std::map<RegionId, RegionQueues> regions_;

@@ -155,6 +155,25 @@ TEST_F(Restores, AcceptedBestEffortRequestIsRepeatedOnlyOnANewLink) {
   EXPECT_EQ(restores[1].node, AccessNodeId{2});
 }
 
+TEST_F(Restores, CongestedHostReportsTheSilentLinkOfAMinimumThatCanRestore) {
+  start_minimum();
+  context.now = 620ms;
+  renew_links({1, 2}, 6, 10);
+  EXPECT_THAT(context.links, IsEmpty());
+  ASSERT_FALSE(reports.empty());
+  EXPECT_THAT(reports.back().row.lost_nodes, testing::ElementsAre(AccessNodeId{0}));
+}
+
+TEST_F(Restores, IdleUserRecoversIfTheFirstMapAfterAPauseRemovesItsLink) {
+  admit_user();
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
+  renew_links({1}, 2, 3);
+  send_map(0, 3, {.removed_users = {user}});
+  renew_links({1}, 4, 4);
+  ASSERT_EQ(restores.size(), 1);
+  EXPECT_EQ(restores[0].node, AccessNodeId{1});
+}
+
 TEST_F(Restores, ServedRestoreIsRefreshedAndStillReported) {
   start_minimum();
   send_map(0, 6, {.no_gateway = true});
