@@ -113,7 +113,7 @@ void Transport::receive_datagram(std::string_view bytes, Time now) {
   const std::optional<Datagram> datagram = authenticator_.open_datagram(bytes, now);
   if (!datagram) return;
   const std::uint32_t source = to_filter_key(datagram->envelope.source);
-  if (arrivals_.size() < max_queued_messages &&
+  if (get_arrival_queue(datagram->envelope).size() < max_queued_messages &&
       queued_counts_by_source_[source] < max_queued_messages_per_source) {
     queue_arrival(*datagram, datagram->arrival, /*is_replayed=*/false);
   } else {
@@ -121,14 +121,22 @@ void Transport::receive_datagram(std::string_view bytes, Time now) {
   }
 }
 
+DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Envelope& envelope) {
+  const bool has_priority =
+      address_.role == Role::controller && envelope.source.role != Role::access_node;
+  return has_priority ? priority_arrivals_ : arrivals_;
+}
+
 void Transport::queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed) {
   ++queued_counts_by_source_[to_filter_key(datagram.envelope.source)];
-  arrivals_.push_item(arrival, {datagram.envelope, std::string(datagram.payload), is_replayed});
+  get_arrival_queue(datagram.envelope)
+      .push_item(arrival, {datagram.envelope, std::string(datagram.payload), is_replayed});
 }
 
 std::optional<ReceivedMessage> Transport::take_message(Time now) {
-  while (arrivals_.get_next_time() <= now) {
-    ReceivedMessage message = arrivals_.pop_item();
+  while (get_next_arrival() <= now) {
+    ReceivedMessage message =
+        (priority_arrivals_.get_next_time() <= now ? priority_arrivals_ : arrivals_).pop_item();
     --queued_counts_by_source_[to_filter_key(message.envelope.source)];
     if (message.is_replayed) return message;
     if (impairments_.is_cut_on_arrival(message.envelope)) {

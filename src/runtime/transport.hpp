@@ -59,9 +59,13 @@ class Transport {
   /// Moves a bounded number of datagrams from the socket to the queue. Returns true if the socket
   /// is empty afterwards.
   bool drain_socket(Time now);
-  /// Returns the next message whose arrival time is at most `now`.
+  /// Returns the next message whose arrival time is at most `now`. A controller gets those of
+  /// controllers and gateways first. A new leader's lease reports would otherwise delay votes and
+  /// acknowledgements beyond the election timeout.
   std::optional<ReceivedMessage> take_message(Time now);
-  Time get_next_arrival() const { return arrivals_.get_next_time(); }
+  Time get_next_arrival() const {
+    return std::min(arrivals_.get_next_time(), priority_arrivals_.get_next_time());
+  }
   /// Queues again the captured messages that were delivered during `window`.
   void replay_messages(const wire::TimeWindow& window, Time now);
 
@@ -70,6 +74,7 @@ class Transport {
  private:
   void dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now);
   void receive_datagram(std::string_view bytes, Time now);
+  DelayQueue<ReceivedMessage>& get_arrival_queue(const Envelope& envelope);
   void queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed);
   void flush_captures();
 
@@ -84,6 +89,7 @@ class Transport {
   Impairments impairments_;
   DelayQueue<OutgoingDatagram> departures_;
   DelayQueue<ReceivedMessage> arrivals_;
+  DelayQueue<ReceivedMessage> priority_arrivals_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> queued_counts_by_source_;
   std::string unwritten_captures_;
 };

@@ -77,6 +77,22 @@ TEST_F(TransportTest, RelayedMessageHasTheConfiguredDelayAndOutlivesItsSender) {
   EXPECT_EQ(receiver.take_message(50ms).value().envelope.source, controller);
 }
 
+TEST_F(TransportTest, ControllerTakesDueMessagesOfAccessNodesLast) {
+  Transport relay = make_transport(gateway);
+  Transport receiver = make_transport(controller);
+  const auto relay_message = [&](const Envelope& envelope, std::string_view payload, Time now) {
+    relay.send_message(envelope, payload, now);
+    relay.flush_output(now + 100ms);
+    receive_datagrams(receiver, now);
+  };
+  relay_message({satellite, controller, plan.gateway}, "leases", 0s);
+  relay_message({gateway, controller}, "due reply", 1s);
+  relay_message({gateway, controller}, "later reply", 3s);
+  EXPECT_LT(receiver.get_next_arrival(), 1s);
+  EXPECT_THAT(take_payloads(receiver, 2s), ElementsAre("due reply", "leases"));
+  EXPECT_THAT(take_payloads(receiver, 4s), ElementsAre("later reply"));
+}
+
 TEST_F(TransportTest, UplinkLeavesTheHostWhenItIsDue) {
   Transport sender = make_transport(host);
   Transport receiver = make_transport(satellite);
