@@ -71,7 +71,63 @@ stale there until it learned of a term that perhaps no running replica has. The 
 - **Probing all idle sessions when one becomes unresponsive.** It should keep users from being moved to dead nodes in
   turn. It improved none of three scenarios with mass failures, and was removed.
 
+## Hedging
+
+One fresh seed in 100,000 still failed, and about half of the near misses at one limit also failed at the next 5%. To move
+that whole tail, a second temporary generator drew 5 to 8 faults at most 0.7 s apart, in runs of 11 s without 40 Mbit/s
+minimums. Cells are seeds that miss a 2 s limit at the given percentage. Each range after the first was fresh.
+
+| Code | Seeds | 70% | 80% | 100% |
+|---|---|---|---|---|
+| `ab50ae9` | 12,000 from 7,000,000 | 11 | 7 | 1 |
+| Hedges, urgent uplinks and the first failover changes | 30,000 from 7,012,000 | 11 | 7 | 2 |
+| Also the relay, and service before the first commit | 40,000 from 7,050,000 | 9 | 0 | 0, and [one `overcommit`](stalled-commits.md) |
+| Also `known_term`, and reviews on overdue maps without restores | 60,000 from 7,100,000 | 8 | 2 | 0 |
+
+The later rows include concurrent changes to shortages, probation and the start-up silence. Each change was then
+disabled by itself, on 97 minimized near misses with four new values of `run.seed` each. Those scenarios guided the changes,
+so they are no unbiased sample. Cells are failures in 388 runs.
+
+| Disabled | 60% | 70% | 80% | 100% |
+|---|---|---|---|---|
+| Nothing | 103 | 34 | 5 | 0 |
+| Hedges | 119 | 51 | 12 | 0 |
+| An overdue map is reported as a loss | 129 | 52 | 8 | 0 |
+| Urgent uplinks take two gateways | 108 | 35 | 4 | 0 |
+| Urgent `Hello`s | 120 | 43 | 2 | 0 |
+| An elected leader's grace follows its vote | 106 | 38 | 9 | 0 |
+| A transfer leaves a silent or slow successor | 104 | 35 | 6 | 0 |
+| The vote confirms incarnations | 107 | 42 | 9 | 0 |
+| Replicas relay for each other | 107 | 36 | 6 | 4 |
+| Reports from during the vote do not wait for the first commit | 109 | 35 | 6 | 0 |
+| Service from unapplied entries | 101 | 33 | 5 | 0 |
+| `underserved` at once after a new term | 104 | 33 | 5 | 0 |
+| A restarted leader plans before its first commit | 103 | 33 | 5 | 0 |
+| The term's first entry is the voters' barrier | 104 | 35 | 5 | 0 |
+| A candidate refuses pre-votes | 103 | 34 | 5 | 0 |
+| All of these | 211 | 125 | 33 | 4 |
+| `ab50ae9` | 225 | 144 | 41 | 4 |
+
+The last five single changes show no gain here. Each removes a wait seen in one trace, whose timing other seeds do not repeat.
+The first of them fixes `acknowledged_user_waits_for_a_slow_first_commit`, which broke the full limit.
+
+The far tail came less from long chains than from single long waits:
+
+| Wait | Cause |
+|---|---|
+| Until a cut healed | The only replica that reached a majority had an older log. Copying logs to a candidate would change Raft's rules, so messages are relayed instead |
+| Two slow syncs | A new leader ignored the reports of an acknowledged user whose entry it had not applied |
+| 2 s | The only replica that reached an access node had just led, and could not return |
+| 1 s each | An elected leader that heard nobody had the grace of a first start. A transfer waited for a dead successor, or one with a full disk |
+| 0.6 s | A terminal with one link held units that a fade had voided, while working ones waited |
+
+Without any grace, a group at five times the design delay elected no stable leader. The first hedges were floors for all users,
+so best-effort users got none on beams that minimums had half filled; within the link limit they now take a turn instead.
+
+At full size, with restores and protection grants off (`zanthe-faults`, seed 14, one run on a busy machine), the longest unplanned
+restore fell from 555 to 506 ms, and from 1,131 to 992 ms with the leader dead. Controllers used 1.25 cores.
+
 ## What remains
 
-No bound holds for an unlimited chain of faults. A user with one link loses 450 to 600 ms for each replacement
-that fails in its first epoch, and about 600 ms for each leader that dies before its first plan.
+No bound holds for an unlimited chain of faults. At 80 ms of delay, each leader that dies before its first plan costs about
+500 ms, and each one that is cut from a user's last access node about 850 ms. A minimum gets no hedge on a beam that is over half reserved.

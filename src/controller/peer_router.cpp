@@ -7,6 +7,9 @@ constexpr Duration direct_path_lifetime = 200ms;
 /// Longer than a round trip through a relay, which has four hops.
 constexpr Duration detour_lifetime = 500ms;
 constexpr std::size_t min_relaying_member_count = 3;
+/// The tags, lengths and fields of a RelayedMessage, and of the Messages inside and around it.
+constexpr std::size_t relay_overhead_bytes = 16;
+static_assert(raft::max_message_bytes + relay_overhead_bytes <= max_payload_bytes);
 
 }  // namespace
 
