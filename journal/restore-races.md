@@ -11,7 +11,7 @@ simulator. The first guess was a missing standby, but 24 kills of a city's satel
 The 30 slow users had just ended their demand, and shared one terminal host with the Alpine trains. A terminal without a
 link took a restore token in every epoch, although it sent nothing. The idle users of that host then found the bucket
 empty, and waited for the new leader. Now only a request that is sent takes a token. The slowest best-effort restore after a
-kill or pause with seed 21 is 326 ms.
+kill or pause with seed 21 is 326 ms. That run also had other changes; a unit test isolates this one.
 
 ## Minimums: plans that precede the news of a failure
 
@@ -60,5 +60,5 @@ load's restores took up to 243 ms, apart from the following case.
 
 A grant with a floor is renewed for 3 epochs, its units above the floor included. Where such grants hold nearly a whole beam,
 a restored floor waits up to two more epochs for their quarantine. Two runs of the test load had that: 90 restores of up to
-344 ms, and 4 of 259 ms. In the kill that was examined, minimums held 90% of the beam. Keeping the headroom out of those grants would
+344 ms, and probably 4 of 259 ms. In the one kill that was examined, minimums held 90% of the beam. Keeping the headroom out of those grants would
 leave it unused wherever best-effort demand is low, so it was not built.

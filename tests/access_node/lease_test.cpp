@@ -208,17 +208,14 @@ TEST_F(RestoreTest, KeepsItsFloorWhenAPlanMovesOrDropsTheReservation) {
   EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
 }
 
-TEST_F(RestoreTest, GetsAReservationThatWasDroppedWithinOneSecond) {
+TEST_F(RestoreTest, GetsADroppedReservationForOneSecond) {
   send_plan(leader, {make_standby(0, 0)});
   run_for(900ms);
   send_restore(restore);
   run_for(100ms);
   EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
-}
-
-TEST_F(RestoreTest, GetsNoReservationThatWasDroppedEarlier) {
-  send_plan(leader, {make_standby(0, 0)});
-  run_for(1100ms);
+  send_restore({UserId{0}});
+  run_for(100ms);
   send_restore(restore);
   run_for(100ms);
   EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().best_effort_grant_epochs);
