@@ -119,6 +119,8 @@ The far tail came less from long chains than from single long waits:
 | Two slow syncs | A new leader ignored the reports of an acknowledged user whose entry it had not applied |
 | 2 s | The only replica that reached an access node had just led, and could not return |
 | 1 s each | An elected leader that heard nobody had the grace of a first start. A transfer waited for a dead successor, or one with a full disk |
+| 3 s | A held time response from before a gateway's restart marked the samples of its new, wrong clock as calibrated. Access nodes fell silent |
+| 0.8 s | Feedback on a superseded copy crossed the plan that moved the minimum onto it, and the leader took the user for silent |
 | 0.6 s | A terminal with one link held units that a fade had voided, while working ones waited |
 
 Without any grace, a group at five times the design delay elected no stable leader. The first hedges were floors for all users,

@@ -142,12 +142,15 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
   if (context_.get_input_delay() > max_midpoint_error && !needs_samples()) return;
 
   Source& source = touch_source(peer, now);
+  const Quality previous_quality = source.quality;
   source.quality = !response.synchronized() ? Quality::unsynchronized
                    : response.provisional() ? Quality::provisional
                    : response.calibrating() ? Quality::calibrating
                                             : Quality::calibrated;
   if (peer.role == Role::terminal_host) source.quality = Quality::terminal;
   if (source.quality == Quality::calibrated) {
+    // A delayed response from before the peer's restart must not vouch for its new clock.
+    if (previous_quality != Quality::calibrated) source.samples.clear();
     calibration_end_ = std::min(calibration_end_, now + calibration_duration);
   }
   const Duration low = Time{response.time_us()} - now;

@@ -13,6 +13,8 @@ constexpr Epoch avoid_epochs = 15;
 constexpr std::size_t max_promoted_user_count = 128;
 /// Older feedback than this cannot have crossed a report in flight.
 constexpr std::uint16_t feedback_delay_epochs = 5;
+/// For this long after a plan, feedback can still describe the previous grant.
+constexpr Epoch plan_feedback_epochs = 4;
 constexpr Epoch shortage_epochs = 30;
 /// Two plans in a row tell the access node, which tells the other regions.
 constexpr Epoch own_shortage_epochs = 4;
@@ -299,6 +301,8 @@ void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
     }
     return;
   }
+  // The feedback can describe a superseded copy, which has since become the link with traffic.
+  if (epoch_ < user.last_move_epoch + plan_feedback_epochs) return;
   unused_link->unused = true;
   user.silent = std::ranges::all_of(user.links, [this](const PlannedLink& link) {
     return link.unused || !link.carries_traffic() ||

@@ -252,6 +252,9 @@ void apply_grant(GroupState& state, const MapHeader& map, Grant grant, Term term
   const LinkEndReason end_reason = find_end_reason(state, terminal, link);
   if (link.held && end_reason != LinkEndReason::none) drop_link(state, terminal, link, end_reason);
   note_link_change(state, terminal, map.node);
+  if (grant.origin != link.grant.origin && state.get_node(map.node).shortage) {
+    state.get_node(map.node).unused_links.erase(terminal.user);
+  }
   const bool had_units = link.has_units();
   const Epoch start_epoch = get_first_usable_epoch(map.epoch, state.now);
   if (link.held && had_units) {

@@ -239,6 +239,18 @@ TEST_P(PlannerTest, RemovesTheFloorOfASilentUserUntilItReports) {
   EXPECT_GE(get_floor_rate_bps(0), 256'000);
 }
 
+TEST_P(PlannerTest, IgnoresFeedbackThatCrossesAMoveOfTheMinimum) {
+  add_user(0, 256'000);
+  for (int count = 0; count < 10; ++count) run_epoch();
+  const AccessNodeId previous_node = *find_nodes(0, 1).begin();
+  planner->set_draining(previous_node, true);
+  for (int count = 0; count < 3; ++count) run_epoch();
+  ASSERT_THAT(find_nodes(0, 1), ElementsAre(testing::Ne(previous_node)));
+  planner->handle_unused_lease(*find_nodes(0, 1).begin(), UserId{0});
+  run_epoch();
+  EXPECT_GE(get_floor_rate_bps(0), 256'000);
+}
+
 TEST(MinimumSplitTest, UsesAnAvoidedNodeOnlyIfTheOthersDoNotSuffice) {
   std::vector<Candidate> candidates;
   for (const int free_units : {100, 200, 900}) {
