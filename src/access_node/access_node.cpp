@@ -341,10 +341,13 @@ class AccessNode final : public Node, public BeamInspector {
 
   bool handle_feedback(TerminalHostId host, const wire::LinkFeedback& feedback) {
     const auto links = decode_unused_links(self_, host, feedback);
-    const auto users = decode_faded_users(self_, host, feedback);
-    if (!links || !users) return false;
-    if (next_epoch_ && feedback.map_epoch() == *next_epoch_ - 1)
-      shared_.placement.dismiss_withdrawals(*users);
+    const auto faded_users = decode_host_users(self_, host, feedback.faded_users());
+    const auto recovering_users = decode_host_users(self_, host, feedback.recovering_users());
+    if (!links || !faded_users || !recovering_users) return false;
+    for (const UserId user : *recovering_users) shared_.placement.allow_loan(user);
+    if (next_epoch_ && feedback.map_epoch() == *next_epoch_ - 1) {
+      shared_.placement.dismiss_withdrawals(*faded_users);
+    }
     for (const UnusedLink& link : *links) {
       shared_.leases.note_unused_link(link);
       shared_.placement.note_unused_grant(link.user);

@@ -230,6 +230,12 @@ void Placement::complete_transitions() {
   }
 }
 
+void Placement::allow_loan(UserId user) {
+  const auto entry = links_.find(user);
+  if (entry == links_.end() || entry->second.claim_index == no_claim) return;
+  modify_beam(entry->second.beam).allow_loan(entry->second.claim_index);
+}
+
 MinimumUse Placement::get_minimum_use(UserId user) const {
   const auto entry = links_.find(user);
   if (entry == links_.end()) return {};

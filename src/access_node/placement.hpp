@@ -39,6 +39,8 @@ class Placement {
   /// Limits the renewal of every grant, from the next map on.
   void set_max_renewal(std::uint8_t epoch_count) { max_renewal_epochs_ = epoch_count; }
 
+  /// Lets a floor lend a unit to `user`, if its lease has none.
+  void allow_loan(UserId user);
   /// Blocks no link for the units that the last epoch took from `users`.
   void dismiss_withdrawals(std::span<const UserId> users) {
     gate_.dismiss_withdrawals(users, epoch_);

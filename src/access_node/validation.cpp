@@ -65,9 +65,9 @@ std::optional<std::vector<UnusedLink>> decode_unused_links(const Identity& self,
   return decode_host_rows<UnusedLink>(self, host, feedback.unused_links());
 }
 
-std::optional<std::vector<UserId>> decode_faded_users(const Identity& self, TerminalHostId host,
-                                                      const wire::LinkFeedback& feedback) {
-  auto users = decode_rows<UserId>(feedback.faded_users());
+std::optional<std::vector<UserId>> decode_host_users(const Identity& self, TerminalHostId host,
+                                                     const PackedValues& values) {
+  auto users = decode_rows<UserId>(values);
   const auto is_own_user = [&](UserId user) { return is_user_of_host(self, host, user); };
   if (!users || !std::ranges::all_of(*users, is_own_user)) return std::nullopt;
   return users;

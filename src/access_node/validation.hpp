@@ -30,8 +30,8 @@ std::optional<std::vector<Restore>> decode_restores(const Identity& self, Termin
 std::optional<std::vector<UnusedLink>> decode_unused_links(const Identity& self,
                                                            TerminalHostId host,
                                                            const wire::LinkFeedback& feedback);
-std::optional<std::vector<UserId>> decode_faded_users(const Identity& self, TerminalHostId host,
-                                                      const wire::LinkFeedback& feedback);
+std::optional<std::vector<UserId>> decode_host_users(const Identity& self, TerminalHostId host,
+                                                     const PackedValues& values);
 
 /// True if the message came through a gateway from a replica of `region_index`.
 bool is_from_replica(const Network& network, const Envelope& envelope, std::uint32_t region_index);

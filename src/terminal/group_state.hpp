@@ -215,7 +215,8 @@ struct NodeState {
   boost::unordered_flat_set<UserId> waiting_users;
   boost::unordered_flat_map<UserId, UnusedLink> unused_links;  ///< Empty unless `shortage`.
 
-  std::vector<UserId> faded_users;  ///< Of the map that is being applied.
+  std::vector<UserId> faded_users;       ///< Of the map that is being applied.
+  std::vector<UserId> recovering_users;  ///< For the answer to the next map.
 
   bool is_serving() const { return end_reason == LinkEndReason::none; }
   /// The node has probably failed, so its terminals restore elsewhere.

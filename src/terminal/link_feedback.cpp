@@ -88,13 +88,25 @@ void note_link_change(GroupState& state, const Terminal& terminal, AccessNodeId 
   }
 }
 
-void send_faded_users(GroupState& state, AccessNodeId node, Epoch map_epoch) {
-  std::vector<UserId>& users = state.get_node(node).faded_users;
-  if (users.empty()) return;
+void request_loan(GroupState& state, const Terminal& terminal) {
+  for (const Link& link : terminal.links) {
+    NodeState& node = state.get_node(link.node);
+    if (link.held && link.grant.cqi > 0 && node.shortage)
+      node.recovering_users.push_back(terminal.user);
+  }
+}
+
+void send_queued_feedback(GroupState& state, AccessNodeId node, Epoch map_epoch) {
+  NodeState& node_state = state.get_node(node);
+  if (node_state.faded_users.empty() && node_state.recovering_users.empty()) return;
   wire::Message message;
-  message.mutable_link_feedback()->set_map_epoch(map_epoch);
-  split_rows(std::exchange(users, {}), *message.mutable_link_feedback()->mutable_faded_users(),
-             [&] { state.send_message(node, message); });
+  wire::LinkFeedback& feedback = *message.mutable_link_feedback();
+  feedback.set_map_epoch(map_epoch);
+  const auto send_message = [&] { state.send_message(node, message); };
+  split_rows(std::exchange(node_state.faded_users, {}), *feedback.mutable_faded_users(),
+             send_message);
+  split_rows(std::exchange(node_state.recovering_users, {}), *feedback.mutable_recovering_users(),
+             send_message);
 }
 
 bool is_in_shortage(GroupState& state, const Terminal& terminal) {

@@ -15,9 +15,11 @@ void handle_shortage_flag(GroupState& state, AccessNodeId node, bool shortage);
 void update_unused_links(GroupState& state, const Terminal& terminal);
 
 /// A fade voids the grants of a minimum, so their replacement need not block a probationary link.
-/// This queues such a user, and `send_faded_users` answers the map with them.
+/// This queues such a user for the answer to the map.
 void note_link_change(GroupState& state, const Terminal& terminal, AccessNodeId node);
-void send_faded_users(GroupState& state, AccessNodeId node, Epoch map_epoch);
+/// Asks the terminal's access nodes in a shortage for one unit, even if floors fill the beam.
+void request_loan(GroupState& state, const Terminal& terminal);
+void send_queued_feedback(GroupState& state, AccessNodeId node, Epoch map_epoch);
 
 /// True if the terminal has a link on an access node in a shortage.
 bool is_in_shortage(GroupState& state, const Terminal& terminal);

@@ -256,7 +256,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   for (const std::uint32_t user : map.removed_users()) {
     remove_link(state_, state_.get_terminal(to_id<UserId>(user)), header);
   }
-  send_faded_users(state_, session.node, map.epoch());
+  send_queued_feedback(state_, session.node, map.epoch());
   for (const wire::RegionTerm& entry : map.terms()) {
     observe_term_(to_id<RegionId>(entry.region()), entry.term());
   }

@@ -150,6 +150,10 @@ void update_underserved(GroupState& state, Terminal& terminal, const Assessment&
   if (state.now >= report.underserved_time || expects_no_plan) {
     report.underserved = true;
     terminal.reports_recovery = terminal.recovery_epoch.has_value();
+    if (terminal.recovery_epoch && !terminal.had_recovery_grant &&
+        assessment.working_rate_bps == 0) {
+      request_loan(state, terminal);
+    }
     report.underserved_time = infinite_time;
     if (report.underserved_count < max_backoff_exponent) ++report.underserved_count;
     terminal.mark_changed(Priority::routine);

@@ -67,6 +67,26 @@ TEST_F(UnusedLeaseTest, FloorGoesToAnotherRegionWithoutAPlanOfItsOwn) {
   EXPECT_EQ(get_units(1), 6000);
 }
 
+TEST_F(UnusedLeaseTest, FloorLendsToARecoveringUserWhoseLeaseOnceHadUnits) {
+  send_plan(leader, {make_lease(1, 0, 50)});
+  run_for(epoch_duration);
+  send_plan(leader, {make_lease(2, 4000, 4000)});
+  const auto count_served_epochs = [&] {
+    int epoch_count = 0;
+    for (int count = 0; count < 10; ++count) {
+      run_for(epoch_duration);
+      epoch_count += get_units(1) > 0;
+    }
+    return epoch_count;
+  };
+  EXPECT_EQ(count_served_epochs(), 0);
+  wire::Message message;
+  message.mutable_link_feedback()->add_recovering_users(1);
+  deliver_message({Role::terminal_host, 0}, message);
+  EXPECT_GT(count_served_epochs(), 0);
+  EXPECT_EQ(count_served_epochs(), 0);
+}
+
 TEST_F(UnusedLeaseTest, FloorReturnsWhenFeedbackEnds) {
   send_feedback(6, held_lease.lease.cqi);
   EXPECT_EQ(get_units(0), 0);

@@ -120,6 +120,7 @@ class GroupFixture : public testing::Test {
   std::vector<Transmission<Restore>> restores;
   std::vector<Transmission<UnusedLink>> unused_links;
   std::vector<Transmission<UserId>> faded_users;
+  std::vector<Transmission<UserId>> recovering_users;
   std::vector<wire::MapSegment> map_replies;
 
  private:
@@ -136,6 +137,8 @@ class GroupFixture : public testing::Test {
                 decode_rows<UnusedLink>(decoded.message.link_feedback().unused_links()).value());
     append_rows(faded_users,
                 decode_rows<UserId>(decoded.message.link_feedback().faded_users()).value());
+    append_rows(recovering_users,
+                decode_rows<UserId>(decoded.message.link_feedback().recovering_users()).value());
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts) {
       deliver_message(make_downlink(

@@ -57,6 +57,16 @@ TEST_F(LinkFeedback, NamesADedicatedCopyOnlyWhileThePlannedGrantWorks) {
   EXPECT_EQ(unused_links[1].node, AccessNodeId{0});
 }
 
+TEST_F(LinkFeedback, UserWithoutUnitsRequestsALoanAfterItLosesAStandby) {
+  send_map(0, epoch, {.grants = {make_standby(granted_cqi)}, .shortage = true});
+  send_map(1, epoch++);
+  run_epochs(10, true);
+  EXPECT_THAT(recovering_users, IsEmpty());
+  for (int count = 0; count < 8; ++count) send_map(0, epoch++, {.shortage = true});
+  ASSERT_FALSE(recovering_users.empty());
+  EXPECT_EQ(recovering_users[0].node, AccessNodeId{0});
+}
+
 TEST_F(LinkFeedback, NamesTheLinkOfAReleasedUser) {
   group.release_admission(user);
   run_epochs(2, true);
