@@ -105,7 +105,7 @@ path with a smaller MTU, so each launcher probes.
 |---|---|---|
 | Every process held all orbits, cells and tiles | A fork server changes how nodes are named, restarted and upgraded. A shared mapping needs a network without pointers. | Access nodes, 91% of the processes, decode an excerpt. |
 | A leader held 33 snapshots of all satellite frames | | Frames on demand. With the excerpt, peak memory fell from 109 GiB (run 16) to 83 GiB (run 21). |
-| Leaders and hosts propagate every orbit once per 6.4 s | A coarse index would have to follow orbit updates. | Kept: propagation was below 0.25% of the samples of two machines in run 16. |
+| Leaders and hosts propagate every orbit once per 6.4 s | A coarse index would have to follow orbit updates. | Kept at first: propagation was below 0.25% of the samples of two machines in run 16. [Removed later](locality.md). |
 | A launcher placed all users on one thread | A stored network would not help an empty machine. | All cores: a rejoin takes 3 to 4 s instead of 8.7 s. |
 
 Frames on demand caused the needless elections of runs 17 to 23: the search for passes read all 400,000 frames in one
