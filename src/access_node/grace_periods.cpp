@@ -54,9 +54,10 @@ void LeaseTable::advance_grace_periods(Time now) {
         const Restore restore = *std::exchange(period.deferred_restore, std::nullopt);
         if (!entry.restored) start_restore(region, entry, restore, now);
       }
-      // A removed link occupies a slot of the terminal, so without a restore it lasts only for
-      // the one epoch by which the plan for its replacement can be later.
-      const bool is_needed = entry.restored || !entry.removed || period.age_epochs == 0;
+      // A removed link occupies a slot of the terminal, so without a restore that fits it lasts
+      // only for the one epoch by which the plan for its replacement can be later.
+      const bool is_needed =
+          (entry.restored && !entry.waiting) || !entry.removed || period.age_epochs == 0;
       if (is_needed && ++period.age_epochs <= max_grace_period_epochs) continue;
       if (entry.removed) remove_lease(table, user);
       table.grace_periods.erase(user);

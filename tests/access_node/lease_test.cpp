@@ -233,6 +233,14 @@ TEST_F(RestoreTest, OutlastsTheRemovalOfItsLeaseByOneSecond) {
   EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
 }
 
+TEST_F(RestoreTest, EndsWithTheRemovalOfItsLeaseIfItsFloorIsUnmet) {
+  send_plan(leader, {make_lease(1, units_per_beam - 1, units_per_beam - 1)});
+  send_restore(restore);
+  send_plan(leader, {}, {0});
+  run_for(200ms);
+  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
+}
+
 TEST_F(RestoreTest, RemovedLeaseCanBePlannedAgainDuringItsGracePeriod) {
   send_restore(restore);
   send_plan(leader, {}, {0});
