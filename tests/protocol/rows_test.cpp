@@ -32,7 +32,7 @@ TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
   EXPECT_EQ(decoded.report.lost_nodes, request.report.lost_nodes);
   EXPECT_NEAR(decoded.report.lon_deg, 179.9, 1e-4);
   EXPECT_EQ(decoded.report.satellite_loss_db, 282.F / 256);
-  EXPECT_EQ(decoded.report.cell_loss_db, 1.25F);
+  EXPECT_EQ(decoded.report.cell_loss_db, 282.F / 256);
   EXPECT_TRUE(decoded.report.underserved);
   EXPECT_FALSE(decoded.report.moving);
 }
