@@ -89,12 +89,13 @@ for 5 s after the leader's kill, on a busy machine.
 
 ### Other runs
 
-These ran on a busy machine, and are invalid by lag.
+These ran on a busy machine. The first two are invalid by lag.
 
 | Run | Result |
 |---|---|
 | Five leader kills: two with the busiest satellite, one with all users asking again | Failovers up to 1,044 ms, answers within 2.3 s, restores within 161 and 561 ms, 1 missed epoch |
 | The plain scenario at 89c6ccc, seed 14 | 99.988%, failover 734 ms, restores within 214 and 514 ms, 1 missed epoch |
+| The same, seed 15 | 99.991%, failover 734 ms, restores within 170 and 270 ms, no missed epoch |
 
 The profile of a failover is flat: no function has over 6%. Most of the 2.3 million leases are idle users' standbys, so reading
 those last is the next step. It needs a change of the plan digest, and was not built.
