@@ -26,6 +26,7 @@ struct Schedule {
   Time disk_stall_start = infinite_time;
   /// The first leader stops. From then on, disks sync once per `slow_sync_interval`.
   Time leader_failure = infinite_time;
+  Time cell_failure = infinite_time;
   Time end = 1500ms;
 
   bool is_sync_due(Time now) const {
@@ -33,9 +34,18 @@ struct Schedule {
   }
 };
 
-struct RowCounts {
+struct EventCounts {
   std::size_t grant_count = 0;
   std::size_t commit_timeout_count = 0;
+  std::size_t relayed_message_count = 0;
+  std::size_t faded_user_count = 0;
+
+  void add_message(const std::string& payload) {
+    wire::Message message;
+    if (!message.ParseFromString(payload)) return;
+    relayed_message_count += message.has_relayed_message();
+    faded_user_count += message.link_feedback().faded_users_size();
+  }
 };
 
 /// Two terminal hosts, with minimums, changes of demand, and releases until `last_departure_s`.
@@ -62,6 +72,22 @@ Scenario make_scenario(int last_departure_s) {
     departure_s = [0.7, )" +
                         std::to_string(last_departure_s) + "]");
 }
+
+/// The large minimums do not fit on the satellite alone once it rains.
+constexpr const char* shortage_scenario_toml = R"(
+  run = { duration_s = 6, users_per_host = 10 }
+  shells = [{ satellites = 1, inclination_deg = 0 }]
+  gateways = [{ lat_deg = 0, lon_deg = 0 }]
+  ground_cells = [{ lat_deg = 0, lon_deg = 0, radius_km = 50 }]
+  fades = [{ start_s = 1, end_s = 6, area = { lat_deg = 0, lon_deg = 0, radius_km = 50 }, loss_db = 12 }]
+
+  [[populations]]
+  count = 20
+  area = { lat_deg = 0, lon_deg = 0, radius_km = 20 }
+  min_rate_share = 0.9
+  min_rate_kbps = 40000
+  arrival_s = [0, 1]
+)";
 
 /// Raft tolerates no Byzantine member: a replica stops rather than skip a committed entry that it
 /// cannot decode. So edits must not change the replicated log.
@@ -118,7 +144,7 @@ class Cluster {
     }
   }
 
-  RowCounts run_schedule() try {
+  EventCounts run_schedule() try {
     for (Time now = start_time; now < schedule_.end; now += hop_delay) run_step(now);
     return stop_nodes();
   } catch (const InputError& error) {
@@ -134,6 +160,7 @@ class Cluster {
 
   void run_step(Time now) {
     if (now >= schedule_.leader_failure) processes_.erase({Role::controller, 0});
+    if (now >= schedule_.cell_failure) processes_.erase({Role::access_node, 1});
     for (auto& [address, process] : processes_) process.context.now = now;
     for (const auto& [sender, message] : std::exchange(in_flight_, {})) {
       deliver_message(sender, message);
@@ -153,8 +180,8 @@ class Cluster {
     }
   }
 
-  RowCounts stop_nodes() {
-    RowCounts counts;
+  EventCounts stop_nodes() {
+    EventCounts counts = message_counts_;
     for (auto& [address, process] : processes_) {
       process.node->get_metrics();
       process.node->handle_stop();
@@ -174,6 +201,7 @@ class Cluster {
         receiver->second.context.now < schedule_.edit_start) {
       return node.handle_message(envelope, message.payload);
     }
+    message_counts_.add_message(message.payload);
     for (const std::string& payload : editor_.edit_payload(message.payload)) {
       node.handle_message(envelope, payload);
     }
@@ -182,6 +210,7 @@ class Cluster {
   Schedule schedule_;
   Role edited_role_;
   MessageEditor editor_;
+  EventCounts message_counts_;  ///< Of the messages that the input can edit.
   std::map<NodeAddress, Process> processes_;
   std::vector<std::pair<NodeAddress, SentMessage>> in_flight_;
 };
@@ -190,7 +219,7 @@ class Cluster {
 
 void fuzz_messages(Role role, std::string_view input) {
   static const Deployment deployment(make_scenario(/*last_departure_s=*/3));
-  const RowCounts counts = Cluster(deployment, {}, role, input).run_schedule();
+  const EventCounts counts = Cluster(deployment, {}, role, input).run_schedule();
   SKYLEASE_ASSERT(counts.grant_count > 0 || !input.empty());
 }
 
@@ -198,8 +227,16 @@ void fuzz_stalled_controller(std::string_view input) {
   static const Deployment deployment(make_scenario(/*last_departure_s=*/20));
   const Schedule schedule{
       .edit_start = 3400ms, .disk_stall_start = 200ms, .leader_failure = 4s, .end = 5s};
-  const RowCounts counts = Cluster(deployment, schedule, Role::controller, input).run_schedule();
-  SKYLEASE_ASSERT(counts.commit_timeout_count > 0 || !input.empty());
+  const EventCounts counts = Cluster(deployment, schedule, Role::controller, input).run_schedule();
+  SKYLEASE_ASSERT((counts.commit_timeout_count > 0 && counts.relayed_message_count > 0) ||
+                  !input.empty());
+}
+
+void fuzz_full_access_node(std::string_view input) {
+  static const Deployment deployment(parse_scenario(shortage_scenario_toml));
+  const Schedule schedule{.edit_start = 1s, .cell_failure = 1200ms, .end = 2500ms};
+  const EventCounts counts = Cluster(deployment, schedule, Role::access_node, input).run_schedule();
+  SKYLEASE_ASSERT(counts.faded_user_count > 0 || !input.empty());
 }
 
 std::string make_messages_seed() {
