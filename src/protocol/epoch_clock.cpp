@@ -272,8 +272,8 @@ void EpochClock::update_estimate(Time now) {
   if (start_offset_ != offset) ++step_count_;
   slew_start_ = now;
   follows_peers_ = follows_peers;
-  consensus_ = majority;
   proven_consensus_ = find_majority(collect_votes(now, &Source::proven_bounds));
+  consensus_ = majority;  // This changes which sources `collect_votes` selects.
   is_provisional_ &= get_required_quality() <= Quality::calibrating;
   // Gateways follow only a calibrated clock.
   if (get_required_quality() == Quality::terminal) calibration_end_ = now;
