@@ -46,6 +46,14 @@ bool frees_floor_units(const Lease& before, const PlannedLink* after) {
          (after && after->lease.beam == before.beam ? after->lease.floor_units : 0);
 }
 
+/// That is a last resort, so no available access node had room for the floor.
+bool has_floor_on_avoided_node(const PlannedLinks& links, std::span<const Candidate> candidates) {
+  return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    const PlannedLink* link = candidate.avoided ? find_link(links, candidate.node) : nullptr;
+    return link && has_floor(*link);
+  });
+}
+
 bool has_best_effort_room(const Candidate& candidate) {
   return candidate.is_available() && candidate.free_floor_units >= units_per_beam / 100;
 }
@@ -202,8 +210,13 @@ int Planner::plan_with_allocator(UserState& user) {
     may_have_new_room_ |= unplaced_users_.insert(user.id).second;
   }
   const bool lacks_minimum = user.suspended && !user.silent;
-  if (lacks_minimum || lacks_turns) {
-    for (const Candidate& candidate : candidates) declare_own_shortage(candidate.node);
+  const bool lacks_room =
+      user.has_minimum() && has_floor_on_avoided_node(allocation.links, candidates);
+  if (lacks_minimum || lacks_turns || lacks_room) {
+    for (const Candidate& candidate : candidates) {
+      if (lacks_minimum || lacks_turns || candidate.is_available())
+        declare_own_shortage(candidate.node);
+    }
   }
   mark_unconfirmed_links(user, allocation.links);
   // The best-effort links of a suspended minimum must not take the slots of its new floors.

@@ -390,6 +390,22 @@ TEST_P(PlannerTest, SplitKeepsItsSizesWhileTheyFit) {
   EXPECT_EQ(leases[node][UserId{0}].floor_units, lease.floor_units);
 }
 
+TEST_P(PlannerTest, DeclaresAShortageIfOnlyALostNodeHasRoom) {
+  add_user(0, 256'000);
+  run_epoch();
+  TerminalReport report = make_report(0);
+  report.lost_nodes = {*find_nodes(0, 1).begin()};
+  for (const auto& [node, stored] : leases) {
+    if (node != report.lost_nodes[0]) set_foreign_floors(node, units_per_beam);
+  }
+  planner->apply_report(report, 2, {});
+  EXPECT_THAT(run_epoch().events, testing::IsEmpty());
+  ASSERT_GT(find_nodes(0).size(), 1);
+  for (const AccessNodeId node : find_nodes(0)) {
+    EXPECT_EQ(planner->has_own_shortage(node), node != report.lost_nodes[0]);
+  }
+}
+
 TEST_P(PlannerTest, ShortageOutlastsTheRestartOfAnAccessNode) {
   add_user(0, 256'000);
   run_epoch();
