@@ -163,6 +163,9 @@ of satellites; with one order and no limit on the prefix, it showed only 0.14.
 On `zanthe.toml`, the threshold alone lowers the benchmark's link changes from 0.327 to 0.287 in the first 15 s, and its
 geometric mean by 0.04%.
 
+On real machines, `zanthe-10x.toml` went from 0.38 link changes and 90.8% of the traffic bound (seed 41, commit 420ddf4) to 0.26
+and 90.1% (seed 44, commit c72d582).
+
 A run of 130 s has few settings. From 200 to 600 s, the 500,000 users changed 0.415 links per user-minute before and 0.367
 after, which is still **1.6 times** the 0.23 that orbits force there. A lightly loaded area had 0.31 even before. Where beams
 are full, users need third links and short passes, and the bound counts neither.

@@ -1,6 +1,6 @@
 # The slowest restores
 
-All figures are from `simulate`, one run per seed.
+Figures are from `simulate` unless stated otherwise, one run per seed.
 
 ## Best effort: terminals in tunnels emptied the rate limit
 
@@ -57,6 +57,10 @@ Traffic stayed at 8.9 Gbit/s and the lost user-epochs at 114,000: the changes on
 
 With `kano` under 12,000 satellites, the slowest of 13,964 restores after 20 kills took 228 ms. Without beacons, the test
 load's restores took up to 243 ms, apart from the following case.
+
+On real machines, `zanthe-10x.toml` with seed 44 at commit c72d582 had a p99.9 of 199 ms. One minimum took 375 ms, after the
+pause of a satellite over `manaus`: its restore got half of the units that it needed, so apparently no floor. The cause is
+unknown. Eight simulated pauses over that city took at most 175 ms.
 
 A grant with a floor is renewed for 3 epochs, its units above the floor included. Where such grants hold nearly a whole beam,
 a restored floor waits up to two more epochs for their quarantine. Two runs of the test load had that: 90 restores of up to
