@@ -129,12 +129,106 @@ quarantine. With the shorter silence, on the near misses with 3 seeds each:
 | A, and floors of 500 units or more always renew for one epoch | 11 | 1 | no |
 | They renew for one epoch on a node with a shortage or an unmet floor | 11 | 1 | for shortages |
 
-The cost is a gap for each late map, for those minimums and only during a shortage.
+The cost is a gap for each late map, for those minimums and only during a shortage. [Renewals](#renewals) has the later rule.
+
+## The tail of the waits
+
+The hard scenarios were generated again, from seeds 7,000,000 to 7,017,999. Half of those 4,118 were held out. A temporary
+checker printed each run's longest wait. The held-out half, with 4 values of `run.seed` each, has 8,236 runs:
+
+| Longest wait | Code | Over 1.2 s | 1.4 s | 1.6 s | 1.8 s | 2 s |
+|---|---|---|---|---|---|---|
+| Beside spare capacity | `9b2371c` | 113 | 37 | 15 | 5 | 1 |
+| | `f0c76f7` | 15 | 4 | 1 | 0 | 0 |
+| | With the last row of the next table | 10 | 1 | 1 | 0 | 0 |
+| Without a notice | `9b2371c` | 43 | 8 | 4 | 1 | 0 |
+| | `f0c76f7` | 19 | 4 | 0 | 0 | 0 |
+| | With the last row of the next table | 20 | 6 | 1 | 0 | 0 |
+
+That last fix came from three held-out runs, so only `f0c76f7` is an unbiased result. It also includes hedging and the
+probation of new minimums. The epochs that minimums lost fell by 12%.
+
+| Scenario, 200 values of `run.seed` | Over 1.7 s, before and after | Over 2 s, before and after |
+|---|---|---|
+| `minimum_waits_in_rain_without_a_fault` | 6, 0 | 4, 0 |
+| `nodes_return_in_turn_during_rain` | 53, 0 | 31, 0 |
+| `two_failovers_in_a_shortage` | 13, 4 | 3, 3 |
+
+### Waits of a second, or without a bound
+
+Races between regions were again the wrong first guess. Most long waits had a floor that its user did not need or could not
+use, or a planner that saw less room than there was. Each row is attributed to traced runs, and has no rate of its own.
+
+| Cause | Wait | Fix |
+|---|---|---|
+| Best-effort units, redundant units or a restore on another beam carried part of a minimum, so part of its floor was spare | 6.3, 1.4 and 4.1 s | A scarce floor is its user's only traffic. This replaces the move of floors to best-effort links |
+| The leader was cut from a node that a split needed. The user reported through another, so no handover was urgent | Over 1.8 s in 6 of 40 runs; then none over 1.3 s | Suspended terminals probe every node in view |
+| A user just outside a cell was planned there again after each feedback | 1.9 s without a notice | The planner remembers that until the position changes |
+| The rounded cell loss, or 20 m of position error, hid one CQI | 1.3 s, until another node returned | The exact cell loss; 8 m |
+| A suspension delayed the first report with the exact loss | 1 s | It causes that report |
+| A region without leases on a node got its loads once per second | 1 s | Every epoch in a shortage |
+| A restore crossed a plan in flight and hid its floor. Its margin could exceed the beam | 1 s | No margin for large floors; an unmet restore on another beam is undone |
+| A partial restore, or an old link, held the terminal's slot for a planned floor | 1 s | The restore ranks lower, and ends with its lease; a full split keeps no old link |
+| The unmet floor of a user's previous region hid the new one | 1.1 s | Reserved floors rank first |
+| Each plan resized the parts of a split, in different epochs | 0.7 s | Sizes stay while they fit |
+| Dedicated copies stayed while a minimum was planned on the node that it had lost | 1.3 to 1.5 s; then at most 0.6 s | That declares a shortage |
+
+`best_effort_units_leave_a_split_floor_unneeded`, `restore_stays_on_a_part_of_a_split` and `only_room_is_on_a_cell_just_out_of_range`
+show their cause on the builds that preceded their fixes. `9b2371c` has another timing, and passes them.
+
+### Shorter intervals
+
+Cells are runs with a wait over 1.0, 1.2 and 1.4 s, on 110 to 133 near misses with 3 to 6 seeds each. Each row compares two
+builds that differ only in that change; the rows have different bases. Only the last difference is clearly significant.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Every link of a suspended minimum carries best-effort traffic | 73, 30, 19 | 69, 34, 19 | yes, although it has no measured gain in waits |
+| Suspended users are planned every epoch | 69, 34, 19 | 52, 24, 13 | no |
+| Instead, when a floor is freed or a node returns | 62, 26, 12 | 54, 26, 10 | yes |
+| A grant keeps its units during their quarantine, and a waiting floor gets the free ones | 54, 26, 10 | 49, 21, 11 | no; the prototype also granted a unit twice |
+| A new split has full caps and all links until it is confirmed | 40, 20, 13 | 44, 22, 14 | no |
+| The access node gives unreserved units to the oldest suspended minimum that they carry, without a plan | 26, 12, 5 | 28, 13, 5 | no |
+| It ignores the plans' levels in a shortage | 26, 12, 5 | 27, 11, 4 | no |
+| A starting node answers fences before its clock is synchronized | 42, 11, 5 | 40, 10, 4 | no |
+| The start-up silence is 150 ms shorter | 66, 28, 11 | 39, 16, 4 | yes |
+
+The first row interacts with the checker: units that carry part of one suspended minimum are not spare for another.
+
+Ageing was not built. Freed units carry a few of many suspended users, and the others wait through the same intervals
+in any order.
+
+### Renewals
+
+| Grants that last one epoch | Before | After |
+|---|---|---|
+| In a shortage: all, not only large floors | 54, 26, 10 | 52, 22, 11 |
+| Also large floors at all times | 61, 28, 12 | 57, 27, 11 |
+| Instead, also from the failure of a large floor's grant, which precedes its plan by a round trip | 61, 28, 12 | 58, 22, 8 |
+| As the previous row, but only on that beam, and for 2 s after a large floor changes (chosen) | 62, 25, 9 | 66, 28, 10 |
+
+A settled shortage has the usual 3 epochs again. Small floors on a beam that is being rearranged now lose them.
+
+### The grant horizon
+
+In the 29 longest waits after the planner's first fixes, a silent node was the best offer in 211 of 445 epochs. The silence
+allowed for full renewals from a clock that is 250 ms ahead, which no clock with normal relay delays is. A node now shortens its
+renewals when its maps can be over 100 ms early, so the silence is 415 ms instead of 565 ms.
+
+Three restart tests had the old bound. They now use the horizon, which `GrantHorizonTest` checks against real maps for four
+renewals, with and without stalls. `specs/leases.pml` and a mutation cover the shortening. The silence after a clock step is as long as before.
+A launcher waits 150 ms before its first nodes, because they can follow the previous release; no test covers that wait.
+
+A confirmation from all terminal hosts could end the silence sooner. It was not built: with 80 ms relays, the first plan
+arrives about 0.6 s after the restart anyway.
 
 ## What remains
 
-- A chain has no upper bound. With rain and two or three nodes that return in turn, some hard scenarios still exceed
-  the limit with about 1 in 10 values of `run.seed`. One arbiter for all regions of a beam would remove the races.
+- A chain has no upper bound. Each restart counts as 0.5 to 0.7 s of spare capacity, so three in turn take a shortage to the limit.
+- Each failover takes 0.8 to 1.2 s. In `two_failovers_in_a_shortage`, one round of plans lies between two of them, and a user
+  that loses it waits for up to 2.4 s.
+- The planner's signal is not exactly the checker's. One held-out run waited 1.7 s, until its rain ended, for a CQI that the
+  planner did not see. The cause was not isolated.
 - A minimum that returns from a tunnel does not preempt the one that got its units.
 
 Two earlier gaps are closed. A newcomer could take the units of a shared copy that alone carried a minimum, in 2 of 2,500 hard
