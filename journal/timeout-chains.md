@@ -121,9 +121,11 @@ The far tail came less from long chains than from single long waits:
 | 1 s each | An elected leader that heard nobody had the grace of a first start. A transfer waited for a dead successor, or one with a full disk |
 | 3 s | A held time response from before a gateway's restart marked the samples of its new, wrong clock as calibrated. Access nodes fell silent |
 | 0.8 s | Feedback on a superseded copy crossed the plan that moved the minimum onto it, and the leader took the user for silent |
+| 2 s | Early repeats filled a host's uplink window and stretched its receipt timeout, so other reports stayed queued (seed 6,241,455) |
 | 0.6 s | A terminal with one link held units that a fade had voided, while working ones waited |
 
-Without any grace, a group at five times the design delay elected no stable leader. The first hedges were floors for all users,
+Urgent `Hello`s after 270 ms on every node in a shortage did not help `two_failovers_in_a_shortage` (5, then 6 failures
+in 400) and were dropped. Without any grace, a group at five times the design delay elected no stable leader. The first hedges were floors for all users,
 so best-effort users got none on beams that minimums had half filled; within the link limit they now take a turn instead.
 
 At full size, with restores and protection grants off (`zanthe-faults`, seed 14, one run on a busy machine), the longest unplanned

@@ -182,8 +182,11 @@ void UplinkSender::append_terminal(Terminal& terminal) {
 
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
-  batch.is_urgent |=
+  const bool repeats_early =
       is_request ? schedule_overdue_repeat(terminal) : schedule_early_repeat(terminal);
+  batch.is_urgent |= repeats_early;
+  batch.repeated_rows +=
+      repeats_early && !is_request && sent_batches_.contains(terminal.report.batch_id);
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
@@ -248,9 +251,10 @@ void UplinkSender::send_batch(Destination destination, Batch& batch) {
 
   for (const UserId user : batch.users) state_.get_terminal(user).report.batch_id = last_batch_id_;
   regions_[region].sent_rows += batch.users.size();
-  sent_batches_.emplace(
-      last_batch_id_,
-      SentBatch{destination, state_.now, state_.get_running_time(), std::move(batch.users)});
+  regions_[region].repeated_rows += batch.repeated_rows;
+  sent_batches_.emplace(last_batch_id_,
+                        SentBatch{destination, state_.now, state_.get_running_time(),
+                                  std::move(batch.users), batch.repeated_rows});
 }
 
 void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
@@ -264,6 +268,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
   const std::size_t row_count = is_late ? 0 : entry.mapped().users.size();
   may_have_due_rows_ |= region.sent_rows >= region.window_rows;
   region.sent_rows -= row_count;
+  if (!is_late) region.repeated_rows -= entry.mapped().repeated_rows;
   region.window_rows = std::min(region.window_rows + row_count, max_window_rows);
   prefetch_terminals(state_, entry.mapped().users);
   for (const UserId user : entry.mapped().users) {
@@ -281,7 +286,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
 
 // Repeating a few rows cannot overload anything, so they keep the fast detection of a failed path.
 Duration UplinkSender::get_receipt_timeout(RegionId region) {
-  const auto row_count = static_cast<std::int64_t>(regions_[region].sent_rows);
+  const auto row_count = static_cast<std::int64_t>(regions_[region].get_distinct_rows());
   return std::clamp(std::min(mean_receipt_delay_ * 3 / 2, row_count * max_timeout_per_row),
                     min_receipt_timeout, max_receipt_timeout);
 }
@@ -299,6 +304,7 @@ void UplinkSender::expire_batches() {
     router_.handle_timeout(batch.destination);
     RegionQueues& region = regions_[batch.destination.second];
     region.sent_rows -= batch.users.size();
+    region.repeated_rows -= batch.repeated_rows;
     if (!batch.users.empty() && batch.sent >= region.last_decrease) {
       region.window_rows = std::max(region.window_rows / 2, min_window_rows);
       region.last_decrease = state_.now;

@@ -56,9 +56,14 @@ class UplinkSender {
   };
 
   struct RegionQueues {
+    /// Of `sent_rows`, the early repeats of rows that are still in flight. They count neither for
+    /// the window nor for the timeout, or a few terminals could block the reports of all others.
+    std::size_t repeated_rows = 0;
+
+    std::size_t get_distinct_rows() const { return sent_rows - repeated_rows; }
     bool can_send(RowClass row_class) const {
       return queues[row_class].due_count > 0 &&
-             (row_class < active_report || sent_rows < window_rows);
+             (row_class < active_report || get_distinct_rows() < window_rows);
     }
 
     std::array<RowQueue, class_count> queues;
@@ -74,6 +79,7 @@ class UplinkSender {
     wire::UplinkBatch rows;
     std::size_t byte_count = 0;
     bool is_urgent = false;
+    std::size_t repeated_rows = 0;
     std::vector<UserId> users;
   };
 
@@ -82,6 +88,7 @@ class UplinkSender {
     Time sent{};
     Time running_time{};  ///< When it was sent.
     std::vector<UserId> users;
+    std::size_t repeated_rows = 0;
   };
 
   static RowClass classify_row(const Terminal& terminal, bool is_request);
