@@ -90,7 +90,8 @@ shares can together carry a minimum.
 
 ## What remains
 
-- A block has no bound but the 2 s timeout, so it can itself miss a deadline. The longest seen in the second version was a restore after
-  1.85 s, in A. In all three runs of set 3 that exceed 1.6 s, the user was blocked for part of that time.
+- A block has no bound but the 2 s timeout, so it can itself miss a deadline. In 1,501 runs of A on `cbd1156`,
+  7 exceeded 1.6 s and one was a `slow_restore` of 2.35 s (`run.seed` 50). With a timeout of 1 s none did, and none had an `overcommit`, but
+  the argument would then cover only that second. In all three runs of set 3 that exceed 1.6 s, the user was blocked for part of that time.
 - A block delays a newcomer, and preemption lasts only as long as the probation. An earlier minimum that claims no floor in that
   time, as in a region without a leader, does not get the units back.
