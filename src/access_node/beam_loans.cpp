@@ -14,7 +14,10 @@ constexpr int max_claims_per_turn_unit = 5;
 
 void BeamAllocator::allow_loan(ClaimIndex index) {
   auto& wait_epochs = allocations_[index].first_unit_wait_epochs;
-  if (!wait_epochs && get_unit_count(index) == 0) wait_epochs = 0;
+  if (wait_epochs || get_unit_count(index) > 0) return;
+  wait_epochs = 0;
+  // An idle user asks again only if it has had no usable grant.
+  if (get_claim(index).cap_units == 1) balancer_.repeat_turn(index);
 }
 
 void BeamAllocator::update_loan() {

@@ -51,6 +51,11 @@ void ShareBalancer::remove_claim(ClaimIndex index) {
   unused_indexes_.push_back(index);
 }
 
+void ShareBalancer::repeat_turn(ClaimIndex index) {
+  Entry& entry = entries_[index];
+  if (std::exchange(entry.had_turn, false)) entry.turn_age = turn_wait_epochs - 1;
+}
+
 void ShareBalancer::count_entry(const Entry& entry, int sign) {
   const Claim& claim = entry.claim;
   target_sum_ += sign * entry.target_units;

@@ -51,6 +51,8 @@ class ShareBalancer {
   ClaimIndex add_claim(const Claim& claim);
   void update_claim(ClaimIndex index, const Claim& claim);
   void remove_claim(ClaimIndex index);
+  /// Queues the claim with the new ones, because a late map can have voided its turn.
+  void repeat_turn(ClaimIndex index);
 
   /// Returns the claims that changed, or whose target changed, since the last call. Afterwards the
   /// targets fit the beam, unless the floors alone do not.

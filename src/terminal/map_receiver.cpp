@@ -86,6 +86,10 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   }
   const bool is_duplicate = segment.segment().sequence() <= session.stream.get_delivered_sequence();
   session.received_epoch = std::max(session.received_epoch, part->map.epoch());
+  // The node must learn of a late map at once, to send the next ones earlier.
+  const bool reports_delay = segment.has_lead_ms() && part->map.complete() &&
+                             state_.now > get_epoch_start(part->map.epoch()) &&
+                             repeat_requests_.take_tokens(state_.now, 1);
   if (segment.has_lead_ms()) {
     const Time sent = get_epoch_start(part->map.epoch()) - segment.lead_ms() * 1ms;
     session.max_delay = std::max(session.max_delay, state_.now - sent);
@@ -94,7 +98,8 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
     if (!part) part = parse_part(payload);  // Only the first payload is that of `segment`.
     apply_part(session, *std::exchange(part, std::nullopt));
   }
-  schedule_acknowledgement(session, is_duplicate || session.stream.owes_urgent_acknowledgement());
+  schedule_acknowledgement(
+      session, is_duplicate || reports_delay || session.stream.owes_urgent_acknowledgement());
   update_next_deadline(session);
   return true;
 }

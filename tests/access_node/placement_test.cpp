@@ -229,6 +229,18 @@ TEST_F(PlacementTest, LeasesTakeTurnsWhenTheyOutnumberUnits) {
   }
 }
 
+TEST_F(PlacementTest, RepeatedRestoreOfAnIdleUserPrecedesSecondTurns) {
+  LinkShare restore = make_share(0, 1);
+  restore.origin = GrantOrigin::restore;
+  set_shares(0, 500, restore);
+  updates[500] = make_share(9900, 9900);
+  run_epochs(6);
+  ASSERT_EQ(get_units(499), 0);
+  updates[499] = restore;
+  run_epochs();
+  EXPECT_EQ(get_units(499), 1);
+}
+
 TEST_F(PlacementTest, FloorLendsFirstUnitsOnceWhenFloorsFillTheBeam) {
   updates = {{0, make_share(4000, 4000)}, {1, make_share(6000, 6000)}};
   run_epochs();
