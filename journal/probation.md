@@ -66,7 +66,7 @@ The following used the 28 scenarios with the longest blocks, with 12 values of `
 | A: a user's own withdrawal does not block it | 26 | no |
 | A, and a blocked floor is reported as unmet at once | 18 | yes, later from its second epoch |
 | A, and it is reported after 7 epochs | 22 | no |
-| A, and the probation times out after 1 s | 20 | no; it gives up the argument |
+| A, and the probation times out after 1 s | 20 | [later](#the-timeout) |
 | A, and every minimum in a shortage is planned onto probationary floors, not only a suspended one | 32 | no |
 
 ## Blocks in rain
@@ -88,10 +88,14 @@ Naming only the users in a fade was as good as that with B: 12 against 11 of 1,2
 Ignoring partial best-effort shares as well changed 6 such runs of 1,041 to 5. It was dropped too, because several of those
 shares can together carry a minimum.
 
+## The timeout
+
+Both versions ended the probation 2 s after the acknowledgement, which covers every first grant that `overcommit` counts. But a block has no
+other bound, so it could itself miss a deadline. In 1,501 runs of A on `cbd1156`, 7 exceeded 1.6 s, and one was a `slow_restore` of
+2.35 s (`probation_blocks_every_turn`). With a timeout of 1 s none did, and none had an `overcommit`, so that was chosen.
+
 ## What remains
 
-- A block has no bound but the 2 s timeout, so it can itself miss a deadline. In 1,501 runs of A on `cbd1156`,
-  7 exceeded 1.6 s and one was a `slow_restore` of 2.35 s (`run.seed` 50). With a timeout of 1 s none did, and none had an `overcommit`, but
-  the argument would then cover only that second. In all three runs of set 3 that exceed 1.6 s, the user was blocked for part of that time.
+- The argument does not cover a first grant 1 to 2 s after the acknowledgement.
 - A block delays a newcomer, and preemption lasts only as long as the probation. An earlier minimum that claims no floor in that
   time, as in a region without a leader, does not get the units back.

@@ -5,8 +5,9 @@
 namespace skylease::terminal {
 namespace {
 
-/// This long after its acknowledgement, a minimum is owed its units like any other.
-constexpr Duration probation_timeout = 2s;
+/// Counted from the acknowledgement. It leaves time for a report and a plan, so that a block ends
+/// within the 2 s in which a grant is owed.
+constexpr Duration probation_timeout = 1s;
 
 /// True if the access node can have been out of operation in the epoch of the grant.
 bool is_grant_in_doubt(GroupState& state, const Probation& probation) {

@@ -31,7 +31,7 @@ TEST_F(ProbationTest, EndsFourEpochsAfterTheFirstGrant) {
 TEST_F(ProbationTest, ContinuesIfTheNodeOfTheGrantFails) {
   send_map(0, 1, {{make_grant()}});
   send_map(1, 5, {{make_grant()}});
-  run_until(1500ms);
+  run_until(950ms);
   ASSERT_FALSE(reports.empty());
   EXPECT_TRUE(is_probationary());
 }
@@ -46,11 +46,11 @@ TEST_F(ProbationTest, HostReportsAChangedLinkOnlyInAFade) {
   EXPECT_EQ(faded_users[0].row, user);
 }
 
-TEST_F(ProbationTest, TimesOutTwoSecondsAfterTheAcknowledgement) {
+TEST_F(ProbationTest, TimesOutOneSecondAfterTheAcknowledgement) {
   send_map(0, 1, {{make_standby()}});
-  renew_links({0}, 2, 19);
+  renew_links({0}, 2, 9);
   EXPECT_TRUE(is_probationary());
-  renew_links({0}, 20, 22);
+  renew_links({0}, 10, 12);
   EXPECT_FALSE(is_probationary());
 }
 
