@@ -46,6 +46,10 @@ old copy of the request. That was an `overcommit` if the user left before its re
 knows. An older request is acknowledged, but is served only after the terminal's next message. Those 1,500 then had no
 `overcommit`. Dropping such requests instead would have added up to 450 ms to every answer after a failover.
 
+One order was wrongly thought negligible: a user has its first grant, the acknowledgement is lost with the leader, and a
+stalled successor refuses. It occurred in 2 of 9,000 dense seeds with 210 to 300 users, after restarts of all replicas. Such a terminal
+no longer marks its request as overdue.
+
 The overdue age fell from 3.3 to 2.3 s. On 12,000 seeds with dense faults, at least 5 answers had taken over 75% of the limit;
 on 100,000 later ones, none did.
 
@@ -53,5 +57,5 @@ on 100,000 later ones, none did.
 
 - Syncs of 0.9 s count as a quorum, but an election then takes 2 s, and no replica can answer during it. Three of the 1,500
   scenarios missed a limit by up to 150 ms in this way, with all disks slow and the leader failing. The search draws no such syncs.
-- If a user has had a grant but its acknowledgement is lost with the leader, a stalled successor can refuse it. Its lease then
+- If a first grant and a successor's refusal of an overdue request cross, the refused user's lease
   stays until its next request, at most 2 s later, or its release. The terminal does not use it.

@@ -85,6 +85,11 @@ bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
     send_timeout_refusal(user, request.sequence, origin.node);
     return true;
   }
+  // Only a committed admission gets a lease, and no admission precedes that of a first request.
+  if (!committed && request.sequence == 1 && planner_.has_unknown_lease(user)) {
+    const LedgerEntry* entry = find_unapplied_entry(user);
+    if (entry && entry->sequence == 1 && entry->is_served()) committed = entry;
+  }
   // A redirect is not final, because the user can return.
   if (!committed || request.sequence > committed->sequence ||
       committed->state == LedgerState::transferred) {
@@ -177,7 +182,7 @@ bool AdmissionService::try_decide_admission(Proposal& proposal) {
   return true;
 }
 
-void AdmissionService::serve_unapplied_admission(UserId user) {
+const LedgerEntry* AdmissionService::find_unapplied_entry(UserId user) {
   if (!unapplied_entries_) {
     unapplied_entries_.emplace();
     for (const std::string_view batch : environment_.replica.list_unapplied_entries()) {
@@ -185,7 +190,11 @@ void AdmissionService::serve_unapplied_admission(UserId user) {
         unapplied_entries_->store_entry(entry);
     }
   }
-  const LedgerEntry* entry = unapplied_entries_->find_entry(user);
+  return unapplied_entries_->find_entry(user);
+}
+
+void AdmissionService::serve_unapplied_admission(UserId user) {
+  const LedgerEntry* entry = find_unapplied_entry(user);
   if (!entry || !entry->is_served()) return;
   early_sequences_[user] = entry->sequence;
   planner_.add_user(entry->make_report(), 0, AccessNodeId{}, entry->terms, UserPhase::admitted);

@@ -65,6 +65,8 @@ class AdmissionService {
 
   bool has_expired(UserId user, std::uint32_t sequence) const;
   void send_timeout_refusal(UserId user, std::uint32_t sequence, AccessNodeId node);
+  /// Returns the user's last entry of those that await the term's first commit, or null.
+  const LedgerEntry* find_unapplied_entry(UserId user);
   /// Serves a user that has reported, if its admission awaits the term's first commit. Only an
   /// acknowledged terminal reports, so an earlier leader has committed that entry.
   void serve_unapplied_admission(UserId user);

@@ -70,6 +70,7 @@ class Planner {
   /// While `expects_more_users`, `connect_node` keeps the leases of unknown users. Call this before
   /// each pass: it gives kept leases to users that were added since, and finally removes the rest.
   void resolve_unknown_leases(bool expects_more_users);
+  bool has_unknown_lease(UserId id) const;
   /// Forgets every lease on the access node.
   void disconnect_node(AccessNodeId id);
   /// The access node has acknowledged the plans of `pass`.

@@ -226,6 +226,11 @@ void Planner::resolve_unknown_leases(bool expects_more_users) {
   for (const auto& [node, row] : std::exchange(unknown_leases_, {})) assign_lease(node, row);
 }
 
+bool Planner::has_unknown_lease(UserId id) const {
+  return std::ranges::any_of(unknown_leases_,
+                             [&](const auto& entry) { return entry.second.user == id; });
+}
+
 void Planner::disconnect_node(AccessNodeId id) {
   std::erase_if(unknown_leases_, [&](const auto& entry) { return entry.first == id; });
   if (get_node(id).get_lease_count() > 0) changed_nodes_.push_back(id);

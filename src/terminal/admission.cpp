@@ -26,6 +26,7 @@ void record_answer(GroupState& state, const Answer& answer, AdmissionEvent event
 
 void start_sequence(AdmissionState& admission, Phase phase) {
   ++admission.sequence;
+  admission.has_had_units = false;
   admission.timeout_mask <<= 1;
   admission.committed_mask <<= 1;
   admission.phase = phase;
@@ -94,7 +95,7 @@ AdmissionRequest transmit_request(GroupState& state, Terminal& terminal,
 }
 
 bool is_request_overdue(const GroupState& state, const Terminal& terminal) {
-  return terminal.admission.phase == Phase::requesting &&
+  return terminal.admission.phase == Phase::requesting && !terminal.admission.has_had_units &&
          state.now >= terminal.admission.first_transmission + overdue_request_age;
 }
 

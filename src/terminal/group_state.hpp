@@ -95,6 +95,7 @@ struct AdmissionState {
   bool awaits_answer = false;                      ///< The current request has been transmitted.
   std::uint8_t transmission_count = 0;             ///< Of the current request. It saturates.
   bool repeats_early = false;  ///< A receipt does not postpone `next_transmission`.
+  bool has_had_units = false;  ///< Since the current request began, so it has been committed.
   bool last_answer_refused = false;
   bool suspended = false;
 };

@@ -245,6 +245,7 @@ void discard_grant(GroupState& state, const MapHeader& map, Grant grant, Term te
 
 void apply_grant(GroupState& state, const MapHeader& map, Grant grant, Term term) {
   Terminal& terminal = state.get_terminal(grant.user);
+  terminal.admission.has_had_units |= !grant.ranges.empty();
   Link& link = find_or_add_link(state, terminal, map.node);
   if (map.epoch <= link.version) return discard_grant(state, map, std::move(grant), term);
   state.request_review(terminal.user, Priority::routine);
