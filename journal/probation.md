@@ -28,10 +28,12 @@ merged in between, so the last column is not the effect of probation alone.
 | 2 | First version | 0 (strict, also in rain) | 2 |
 | 3 | Waits | 3 | 11 |
 | 3 | Second version, with feedback on fades | 0 (strict) | 2 |
+| 3 | Final, with a timeout of 1 s | 1 | 0 |
 | Races | Waits | 6 | 32 |
 | Races | Preemption without blocking | 51 (strict, also in rain) | 8 |
 | Races | First version | 1 (strict, also in rain) | 11 |
 | Races | Second version | 0 | 5 |
+| Races | Final, with a timeout of 1 s | 0 | 6 |
 
 The one strict count was an outage of 2 epochs in rain. In the races, 3 runs of D exceed 2 s with the waits, and 3 with the second
 version. In the latter, a satellite and two leaders fail in a shortage, and the user is not blocked during its wait.
@@ -96,6 +98,7 @@ other bound, so it could itself miss a deadline. In 1,501 runs of A on `cbd1156`
 
 ## What remains
 
-- The argument does not cover a first grant 1 to 2 s after the acknowledgement.
+- The argument does not cover a first grant 1 to 2 s after the acknowledgement. One run of set 3 has such an `overcommit`
+  (`first_grant_follows_the_probation`), so each timeout has caused one violation.
 - A block delays a newcomer, and preemption lasts only as long as the probation. An earlier minimum that claims no floor in that
   time, as in a region without a leader, does not get the units back.
