@@ -34,7 +34,7 @@ bool ReachabilityMonitor::add_unserved_node(const UnservedNodeEvidence& evidence
       std::max(is_congested ? reply_timeout + margin : min_unserved_duration,
                responsive_count * backoff_factor_ * duration_per_responsive_node);
   // The previous leader may be cut off from other nodes, so it returns only for a majority, or for
-  // a terminal without service. Their leases outlast its turn.
+  // a terminal without service. Their leases outlast its term.
   const bool is_overdue = evidence.is_urgent && now >= start_time_ + first_plans_duration;
   return evidence.follower_reaches_node && now - observation.first >= min_duration &&
          (!evidence.follower_just_led || is_overdue ||

@@ -149,7 +149,7 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
                                             : Quality::calibrated;
   if (peer.role == Role::terminal_host) source.quality = Quality::terminal;
   if (source.quality == Quality::calibrated) {
-    // A delayed response from before the peer's restart must not vouch for its new clock.
+    // A response from before the peer's restart must not mark its new clock as calibrated.
     if (previous_quality != Quality::calibrated) source.samples.clear();
     calibration_end_ = std::min(calibration_end_, now + calibration_duration);
   }

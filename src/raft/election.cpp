@@ -132,8 +132,8 @@ std::vector<std::uint64_t> Election::list_voter_incarnations() const {
   return incarnations;
 }
 
-// The vote has measured a round trip. A fixed grace would keep a leader that hears nobody in
-// office.
+// The vote has measured a round trip. A fixed grace would delay the step-down of a leader that
+// receives no acknowledgement.
 Duration Election::get_contact_grace(Time now) const {
   constexpr int round_trip_count = 3;
   return std::clamp<Duration>(

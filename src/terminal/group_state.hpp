@@ -290,8 +290,6 @@ struct GroupState {
   bool is_late(const NodeState& node) const { return now < node.lateness_end; }
   /// A missing map of the node is more probably late than the sign of a failure.
   bool expects_lateness(const NodeState& node) const { return is_congested() || is_late(node); }
-  /// A map or the host's timer was late, so there is no CPU time for deferred work.
-  bool has_recent_lateness() const { return now < lateness_end; }
   /// After any lateness, the host leaves the CPUs to the access nodes while they send their maps.
   /// Nothing that it sends then could change those maps.
   bool yields_to_maps() const {
@@ -299,6 +297,7 @@ struct GroupState {
     return now < lateness_end + congestion_duration && offset >= map_window_start &&
            offset < map_window_end;
   }
+  /// A map or the host's timer was late.
   void note_lateness() { lateness_end = now + lateness_duration; }
   /// Timeouts use this clock, so that a host does not attribute its own lateness to its peers.
   Time get_running_time() const { return now - stall_duration; }

@@ -39,12 +39,13 @@ TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
 
 TEST(Rows, ReportWithALostNodeHasTheExactLoss) {
   PackedValues packed;
-  append_row(packed, TerminalReport{.satellite_loss_db = 1.125F});
+  append_row(packed, TerminalReport{.satellite_loss_db = 1.125F, .cell_loss_db = 0.5625F});
   append_row(packed, TerminalReport{.satellite_loss_db = 1.125F,
                                     .cell_loss_db = 0.5625F,
                                     .lost_nodes = {AccessNodeId{0}}});
   const std::vector<TerminalReport> reports = decode_rows<TerminalReport>(packed).value();
   EXPECT_EQ(reports.at(0).satellite_loss_db, 1.25F);
+  EXPECT_EQ(reports.at(0).cell_loss_db, 0.75F);
   EXPECT_EQ(reports.at(1).satellite_loss_db, 1.125F);
   EXPECT_EQ(reports.at(1).cell_loss_db, 0.5625F);
 }

@@ -422,22 +422,25 @@ TEST_P(PlannerTest, RemovesAnUnusedFloorAtTheEdgeOfACellAlthoughItsUserReports) 
   const auto cell = to_id<AccessNodeId>(cell_network.get_access_node_count() - 1);
   LatLon position = to_lat_lon(cell_network.get_cell(cell).position);
   position.lat_deg += to_degrees((cell_network.get_cell(cell).radius_km + 0.01) / earth_radius_km);
-  const TerminalReport report{.tile = get_tile(to_position(position)),
-                              .lat_deg = static_cast<float>(position.lat_deg),
-                              .lon_deg = static_cast<float>(position.lon_deg),
-                              .underserved = true};
-  Planner cell_planner(cell_network, tunables, get_policy(GetParam()), RegionId{}, 0);
-  cell_planner.connect_node(cell, {});
-  cell_planner.add_user(report, 1, {}, {256'000}, UserPhase::admitted);
-  cell_planner.run_pass([] { return false; });
-  ASSERT_EQ(cell_planner.get_node(cell).get_lease_count(), 1);
-  cell_planner.apply_report(report, 2, {});
-  cell_planner.handle_unused_lease(cell, report.user);
-  cell_planner.run_pass([] { return false; });
-  EXPECT_EQ(cell_planner.get_node(cell).get_lease_count(), 0);
-  cell_planner.apply_report(report, 3, {});
-  cell_planner.run_pass([] { return false; });
-  EXPECT_TRUE(cell_planner.find_user(report.user)->suspended);
+  for (const bool has_shortfall : {false, true}) {
+    const TerminalReport report{.tile = get_tile(to_position(position)),
+                                .lat_deg = static_cast<float>(position.lat_deg),
+                                .lon_deg = static_cast<float>(position.lon_deg),
+                                .underserved = !has_shortfall,
+                                .shortfall = has_shortfall};
+    Planner cell_planner(cell_network, tunables, get_policy(GetParam()), RegionId{}, 0);
+    cell_planner.connect_node(cell, {});
+    cell_planner.add_user(report, 1, {}, {256'000}, UserPhase::admitted);
+    cell_planner.run_pass([] { return false; });
+    ASSERT_EQ(cell_planner.get_node(cell).get_lease_count(), 1);
+    cell_planner.apply_report(report, 2, {});
+    cell_planner.handle_unused_lease(cell, report.user);
+    cell_planner.run_pass([] { return false; });
+    EXPECT_EQ(cell_planner.get_node(cell).get_lease_count(), 0);
+    cell_planner.apply_report(report, 3, {});
+    cell_planner.run_pass([] { return false; });
+    EXPECT_TRUE(cell_planner.find_user(report.user)->suspended);
+  }
 }
 
 TEST_P(PlannerTest, MovesANewFloorThatItsAccessNodeNeverConfirms) {
