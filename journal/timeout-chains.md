@@ -128,6 +128,19 @@ Urgent `Hello`s after 270 ms on every node in a shortage did not help `two_failo
 in 400) and were dropped. Without any grace, a group at five times the design delay elected no stable leader. The first hedges were floors for all users,
 so best-effort users got none on beams that minimums had half filled; within the link limit they now take a turn instead.
 
+The ordinary generator gave these counts on fresh seeds, for all failure classes. The later code has all concurrent changes.
+
+| Seeds | Code | 70% | 80% | 100% |
+|---|---|---|---|---|
+| 19,000 from 6,200,000 | `ab50ae9` | 12 | 5 | 1 |
+| | `75a36be` | 3 | 1 | 1, the held time response |
+| 40,000 from 6,220,000 | `ab50ae9` | 34 | 8 | 2 |
+| | `0f0e0da`; from 6,245,000, `217165c` | 3 | 1 | 1, the uplink window |
+
+Near misses fell by a factor of about 7, but each range still had one violation, from an older bug that has since been fixed. Such
+bugs do not follow the tail, so near misses do not predict their rate. The dense generator had missed both. A variant with
+210 to 300 users and more faults on whole roles passed 12,000 seeds on `e20fef3`, of which three failed at 85 to 95%.
+
 At full size, with restores and protection grants off (`zanthe-faults`, seed 14, one run on a busy machine), the longest unplanned
 restore fell from 555 to 506 ms, and from 1,131 to 992 ms with the leader dead. Controllers used 1.25 cores.
 
