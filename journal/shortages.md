@@ -225,8 +225,8 @@ arrives about 0.6 s after the restart anyway.
 ## What remains
 
 - A chain has no upper bound. Each restart counts as 0.5 to 0.7 s of spare capacity, so three in turn take a shortage to the limit.
-- Each failover takes 0.8 to 1.2 s. In `two_failovers_in_a_shortage`, one round of plans lies between two of them, and a user
-  that loses it waits for up to 2.4 s.
+- Each failover takes 0.8 to 1.2 s, so two in a row leave time for one round of plans. [mirroring.md](mirroring.md) removes
+  the second one from `two_failovers_in_a_shortage`.
 - The planner's signal is not exactly the checker's. One held-out run waited 1.7 s, until its rain ended, for a CQI that the
   planner did not see. The cause was not isolated.
 - A minimum that returns from a tunnel does not preempt the one that got its units.

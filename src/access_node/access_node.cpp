@@ -225,7 +225,9 @@ class AccessNode final : public Node, public BeamInspector {
                         std::string_view payload) {
     switch (envelope.source.role) {
       case Role::controller:
-        return handle_controller_message(envelope, message, payload);
+        return message.has_mirrored_message()
+                   ? handle_mirrored_message(envelope, message.mirrored_message())
+                   : handle_controller_message(envelope, message, payload);
       case Role::gateway:
         return handle_gateway_message(envelope, message);
       case Role::terminal_host:
@@ -234,6 +236,21 @@ class AccessNode final : public Node, public BeamInspector {
         break;
     }
     return false;
+  }
+
+  bool handle_mirrored_message(const Envelope& envelope, const wire::MirroredMessage& mirrored) {
+    if (mirrored.leader() >= self_.network.controllers.size()) return false;
+    const auto leader = to_id<ControllerId>(mirrored.leader());
+    const std::uint32_t region_index = to_index(self_.network.get_controller(leader).region);
+    wire::Message payload;
+    if (!is_from_replica(self_.network, envelope, region_index) ||
+        !payload.ParseFromString(mirrored.payload()) ||
+        !handle_controller_message({to_address(leader), envelope.destination, envelope.gateway},
+                                   payload, mirrored.payload())) {
+      return false;
+    }
+    get_session(region_index).note_mirror_path(envelope);
+    return true;
   }
 
   bool handle_controller_message(const Envelope& envelope, const wire::Message& message,

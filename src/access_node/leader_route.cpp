@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "protocol/mirroring.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::access_node {
@@ -75,6 +76,11 @@ void LeaderRoute::note_overdue_reply(const Envelope& envelope) {
   note_gateway(*envelope.gateway);
 }
 
+void LeaderRoute::note_mirror_path(const Envelope& envelope) {
+  mirror_path_ = {envelope.destination, envelope.source, envelope.gateway};
+  mirror_expiry_ = self_.context.get_time() + leader_timeout;
+}
+
 void LeaderRoute::note_downlink() { awaiting_receipt_since_.reset(); }
 
 void LeaderRoute::note_offer(ControllerId replica) {
@@ -104,6 +110,10 @@ void LeaderRoute::send_message(const std::string& payload, bool is_urgent) {
   const Time now = self_.context.get_time();
   const GatewayId gateway = select_gateway();
   self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
+  if (now < mirror_expiry_ && mirror_path_.destination != leader_ && !has_input_backlog()) {
+    if (const auto copy = encode_mirrored_message(*leader_, self_.id, payload))
+      self_.context.send_message(mirror_path_, *copy);
+  }
   // An idle session is quiet for longer than `detour_timeout`.
   if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);

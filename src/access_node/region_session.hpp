@@ -50,6 +50,7 @@ class RegionSession {
   void handle_segment(const Envelope& envelope, const wire::SessionSegment& segment);
   /// Returns false, and answers the sender, if the term of `downlink` is stale.
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
+  void note_mirror_path(const Envelope& envelope) { route_.note_mirror_path(envelope); }
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
   void forward_uplink(std::string payload, bool is_urgent);
   void send_heartbeat();

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "protocol/mirroring.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
@@ -18,6 +19,10 @@ constexpr Duration session_timeout = 2500ms;
 /// Slightly less than 2 epochs and 1 s, so that timer jitter never skips a renewal.
 constexpr Duration renewal_interval = 150ms;
 constexpr Duration min_idle_renewal_interval = 950ms;
+/// In a shortage an access node sends a segment in every epoch.
+constexpr Duration direct_path_lifetime = 130ms;
+/// What the way through a follower adds.
+constexpr Duration mirror_round_trip = 160ms;
 constexpr int prompt_fence_count = 4;
 
 }  // namespace
@@ -94,12 +99,17 @@ void NodeSession::handle_rejection(const wire::Rejection& rejection, GatewayId g
   restart_session();
 }
 
-void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId gateway) {
+void NodeSession::handle_segment(const wire::SessionSegment& message,
+                                 std::optional<GatewayId> gateway) {
   if (message.session() != state_.number ||
       message.incarnation() != state_.incarnation.value_or(message.incarnation())) {
     return;
   }
-  gateway_ = gateway;
+  if (gateway) {
+    gateway_ = *gateway;
+    direct_expiry_ = environment_.get_time() + direct_path_lifetime;
+  }
+  relies_on_mirror_ = !has_direct_path();
   // The session timeout starts with the first segment, even if that overtook an earlier one.
   if (!state_.incarnation) last_reply_time_ = environment_.get_time();
   state_.incarnation = message.incarnation();
@@ -113,7 +123,8 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
     return restart_session();
   }
   if (!payloads.empty()) last_reply_time_ = environment_.get_time();
-  state_.foreign_loads = std::move(*foreign_loads);
+  // A mirrored copy is older than the latest direct segment.
+  if (gateway || relies_on_mirror_) state_.foreign_loads = std::move(*foreign_loads);
   if (state_.connected) {
     planner_.set_foreign_loads(node_, state_.foreign_loads);
     planner_.set_draining(node_, message.draining());
@@ -150,7 +161,7 @@ void NodeSession::confirm_passes() {
          passes.front().last_tentative_sequence <= state_.applied_sequence) {
     planner_.confirm_pass(node_, passes.front().pass);
     last_reply_time_ = environment_.get_time();
-    if (last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
+    if (!relies_on_mirror_ && last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
       late_reply_time_ = last_reply_time_;
     }
     passes.pop_front();
@@ -159,8 +170,10 @@ void NodeSession::confirm_passes() {
 }
 
 bool NodeSession::is_responsive(Time now) const {
-  return state_.connected && (state_.pending_passes.empty() ||
-                              now - state_.pending_passes.front().sent < unresponsive_timeout);
+  return state_.connected &&
+         (state_.pending_passes.empty() ||
+          now - state_.pending_passes.front().sent <
+              unresponsive_timeout + (relies_on_mirror_ ? mirror_round_trip : 0ms));
 }
 
 void NodeSession::connect_node() {
@@ -317,6 +330,22 @@ void NodeSession::send_segments(bool acknowledge) {
 
 void NodeSession::send_message(const wire::Message& message) const {
   environment_.send_to_node(node_, gateway_, message);
+  // An offer tests the direct path.
+  if (!message.has_successor_offer()) mirror_message(message);
+}
+
+/// In a shortage, a minimum can depend on this one access node, and a handover would stop all plans
+/// for as long as another failover.
+void NodeSession::mirror_message(const wire::Message& message) const {
+  const std::optional<NodeAddress>& follower = environment_.last_heard_replica;
+  const bool is_congested = environment_.context.get_input_delay() > epoch_duration ||
+                            late_reply_time_ > environment_.get_time() - session_timeout;
+  if (!planner_.has_shortage(node_) || !follower || is_congested) return;
+  const NodeAddress leader = environment_.options.address;
+  if (const auto copy = encode_mirrored_message(leader, node_, message.SerializeAsString())) {
+    environment_.context.send_message({leader, *follower}, *copy);
+    ++environment_.counters.mirrored_messages;
+  }
 }
 
 void NodeSession::send_on_two_paths(const wire::Message& message) {

@@ -38,9 +38,9 @@ std::optional<Priority> PassSchedule::choose_lowest_priority(
 // No pass may make the next periodic plans late, however late it started itself. After a long call,
 // the messages that arrived meanwhile take precedence for as long again.
 Duration PassSchedule::get_budget(bool periodic, Time now) const {
-  return std::min(planning_budget,
-                  periodic ? get_epoch_start(epoch_) + latest_planning_offset - now
-                           : (get_epoch_start(epoch_ + 1) + planning_offset - now) / 2);
+  return std::min(planning_budget, periodic
+                                       ? get_epoch_start(epoch_) + latest_planning_offset - now
+                                       : (get_epoch_start(epoch_ + 1) + planning_offset - now) / 2);
 }
 
 void PassSchedule::finish_pass(Priority lowest_priority, Priority unplanned_priority,

@@ -72,7 +72,9 @@ void HistoryRecorder::rotate_file(std::filesystem::path path) {
   writer_ = HistoryWriter(&encoded_rows_);
 }
 
-bool HistoryRecorder::is_failing() const { return file_->has_failed() || previous_file_->has_failed(); }
+bool HistoryRecorder::is_failing() const {
+  return file_->has_failed() || previous_file_->has_failed();
+}
 
 void HistoryRecorder::close_file() {
   writer_.close();

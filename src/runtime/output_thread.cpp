@@ -9,9 +9,7 @@ OutputThread::OutputThread(std::size_t max_backlog_bytes)
 OutputThread::Sequence OutputThread::submit_write(std::size_t byte_count,
                                                   std::function<void()> write) {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] {
-    return backlog_bytes_ < max_backlog_bytes_;
-  });
+  changed_.wait(lock, [this] { return backlog_bytes_ < max_backlog_bytes_; });
   backlog_bytes_ += byte_count;
   writes_.push_back({byte_count, std::move(write)});
   const Sequence sequence = ++submitted_count_;

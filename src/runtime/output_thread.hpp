@@ -20,7 +20,8 @@ class OutputThread {
 
   explicit OutputThread(std::size_t max_backlog_bytes);
 
-  /// `write` holds `byte_count` bytes and must not throw. Blocks while earlier writes hold `max_backlog_bytes`.
+  /// `write` holds `byte_count` bytes and must not throw. Blocks while earlier writes hold
+  /// `max_backlog_bytes`.
   Sequence submit_write(std::size_t byte_count, std::function<void()> write);
   bool is_complete(Sequence sequence);
   void wait_for_write(Sequence sequence);

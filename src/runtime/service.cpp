@@ -183,10 +183,9 @@ void Service::rotate_segment() {
       if (index++ % epoch_count == turn) supervisor_.send_command(node, command);
     }
   }
-  const auto complete_count =
-      std::ranges::count_if(wait_for_commands(hosts), [](const wire::NodeAnswer& answer) {
-        return get_metric(answer, "history_failing") == 0;
-      });
+  const auto complete_count = std::ranges::count_if(
+      wait_for_commands(hosts),
+      [](const wire::NodeAnswer& answer) { return get_metric(answer, "history_failing") == 0; });
   if (complete_count < std::ssize(hosts)) {
     progress_.print_timed_line(fmt::format("terminal hosts could not write segment {}", number));
     is_segment_intact_ = false;
@@ -256,8 +255,9 @@ std::vector<wire::NodeAnswer> Service::wait_for_commands(const std::vector<NodeA
     supervisor_.query_node(node, {}, [answers](const auto& answer) { answers->push_back(answer); });
   }
   if (!run_until(io_, command_timeout, [&] { return answers->size() == nodes.size(); })) {
-    progress_.print_timed_line(segment_failures_.emplace_back(fmt::format(
-        "{} nodes did not answer within {} s", nodes.size() - answers->size(), to_seconds(command_timeout))));
+    progress_.print_timed_line(segment_failures_.emplace_back(
+        fmt::format("{} nodes did not answer within {} s", nodes.size() - answers->size(),
+                    to_seconds(command_timeout))));
   }
   return *answers;
 }

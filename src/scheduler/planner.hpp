@@ -84,6 +84,9 @@ class Planner {
   void handle_unused_lease(AccessNodeId node, UserId id);
   /// A minimum of any region is short of units near the access node.
   void declare_shortage(AccessNodeId id);
+  bool has_shortage(AccessNodeId id) const {
+    return epoch_ < nodes_[to_index(id)].shortage_until_epoch;
+  }
   /// True if that was just the case for one of this region.
   bool has_own_shortage(AccessNodeId id) const {
     return epoch_ < nodes_[to_index(id)].own_shortage_until_epoch;

@@ -104,7 +104,7 @@ TEST_F(HistoryRecorderTest, FullBacklogBlocksUntilTheDiskResumes) {
 TEST_F(HistoryRecorderTest, ClosingReportsAFailedFile) {
   recorder.rotate_file(directory.get_path() / "missing/second");
   EXPECT_THAT([&] { recorder.close_file(); },
-      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("missing/second")));
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("missing/second")));
 }
 
 TEST_F(HistoryRecorderTest, RecordingResumesInTheFileAfterAFullDisk) {
