@@ -94,11 +94,19 @@ shares can together carry a minimum.
 
 Both versions ended the probation 2 s after the acknowledgement, which covers every first grant that `overcommit` counts. But a block has no
 other bound, so it could itself miss a deadline. In 1,501 runs of A on `cbd1156`, 7 exceeded 1.6 s, and one was a `slow_restore` of
-2.35 s (`probation_blocks_every_turn`). With a timeout of 1 s none did, and none had an `overcommit`, so that was chosen.
+2.35 s (`probation_blocks_every_turn`). With a timeout of 1 s none did, but one run of set 3 had an `overcommit`
+(`first_grant_follows_the_probation`). Both scenarios were then run with many values of `run.seed`:
+
+| Timeout | `overcommit` | Restores over 1.7 s, of 800 |
+|---|---|---|
+| 1 s | 12 of 400 | 0 |
+| 1.3 s | 3 of 400 | 1 |
+| 1.4 s | 1 of 1,000 | |
+| 1.5 s (chosen) | 0 of 1,000 | 3; the longest of 1,500 runs took 1.95 s |
+| 2 s | 0 of 400 | 4 |
 
 ## What remains
 
-- The argument does not cover a first grant 1 to 2 s after the acknowledgement. One run of set 3 has such an `overcommit`
-  (`first_grant_follows_the_probation`), so each timeout has caused one violation.
+- The argument does not cover a first grant 1.5 to 2 s after the acknowledgement, and the timeout was chosen on two scenarios.
 - A block delays a newcomer, and preemption lasts only as long as the probation. An earlier minimum that claims no floor in that
   time, as in a region without a leader, does not get the units back.

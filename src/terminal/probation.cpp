@@ -7,7 +7,7 @@ namespace {
 
 /// Counted from the acknowledgement. It leaves time for a report and a plan, so that a block ends
 /// within the 2 s in which a grant is owed.
-constexpr Duration probation_timeout = 1s;
+constexpr Duration probation_timeout = 1500ms;
 
 /// True if the access node can have been out of operation in the epoch of the grant.
 bool is_grant_in_doubt(GroupState& state, const Probation& probation) {

@@ -46,11 +46,11 @@ TEST_F(ProbationTest, HostReportsAChangedLinkOnlyInAFade) {
   EXPECT_EQ(faded_users[0].row, user);
 }
 
-TEST_F(ProbationTest, TimesOutOneSecondAfterTheAcknowledgement) {
+TEST_F(ProbationTest, TimesOut1500MsAfterTheAcknowledgement) {
   send_map(0, 1, {{make_standby()}});
-  renew_links({0}, 2, 9);
+  renew_links({0}, 2, 14);
   EXPECT_TRUE(is_probationary());
-  renew_links({0}, 10, 12);
+  renew_links({0}, 15, 17);
   EXPECT_FALSE(is_probationary());
 }
 
