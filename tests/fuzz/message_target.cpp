@@ -38,12 +38,14 @@ struct EventCounts {
   std::size_t grant_count = 0;
   std::size_t commit_timeout_count = 0;
   std::size_t relayed_message_count = 0;
+  std::size_t mirrored_message_count = 0;
   std::size_t faded_user_count = 0;
 
   void add_message(const std::string& payload) {
     wire::Message message;
     if (!message.ParseFromString(payload)) return;
     relayed_message_count += message.has_relayed_message();
+    mirrored_message_count += message.has_mirrored_message();
     faded_user_count += message.link_feedback().faded_users_size();
   }
 };
@@ -232,11 +234,13 @@ void fuzz_stalled_controller(std::string_view input) {
                   !input.empty());
 }
 
-void fuzz_full_access_node(std::string_view input) {
+void fuzz_shortage(Role role, std::string_view input) {
   static const Deployment deployment(parse_scenario(shortage_scenario_toml));
   const Schedule schedule{.edit_start = 1s, .cell_failure = 1200ms, .end = 2500ms};
-  const EventCounts counts = Cluster(deployment, schedule, Role::access_node, input).run_schedule();
-  SKYLEASE_ASSERT(counts.faded_user_count > 0 || !input.empty());
+  const EventCounts counts = Cluster(deployment, schedule, role, input).run_schedule();
+  if (!input.empty()) return;
+  SKYLEASE_ASSERT(counts.mirrored_message_count > 0);
+  SKYLEASE_ASSERT(counts.faded_user_count > 0 || role != Role::access_node);
 }
 
 std::string make_messages_seed() {

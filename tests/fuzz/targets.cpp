@@ -35,7 +35,12 @@ const std::map<std::string, Target>& get_targets() {
       {"controller", make_message_target<Role::controller>()},
       {"stalled_controller", {fuzz_stalled_controller, make_messages_seed}},
       {"access_node", make_message_target<Role::access_node>()},
-      {"full_access_node", {fuzz_full_access_node, make_messages_seed}},
+      {"shortage_access_node",
+       {[](std::string_view input) { fuzz_shortage(Role::access_node, input); },
+        make_messages_seed}},
+      {"shortage_controller",
+       {[](std::string_view input) { fuzz_shortage(Role::controller, input); },
+        make_messages_seed}},
       {"gateway", make_message_target<Role::gateway>()},
       {"terminal_host", make_message_target<Role::terminal_host>()}};
   return targets;

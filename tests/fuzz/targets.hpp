@@ -40,8 +40,8 @@ void fuzz_messages(Role role, std::string_view input);
 /// then fails, so that its successor queues uplinks.
 void fuzz_stalled_controller(std::string_view input);
 
-/// Edits the messages of access nodes in a shortage during rain, when hosts send `LinkFeedback`.
-void fuzz_full_access_node(std::string_view input);
+/// Edits the messages to `role` in a shortage during rain. They include feedback and mirrored ones.
+void fuzz_shortage(Role role, std::string_view input);
 
 std::string make_stored_scenario_seed();
 std::string make_network_file_seed();
