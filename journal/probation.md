@@ -105,6 +105,12 @@ other bound, so it could itself miss a deadline. In 1,501 runs of A on `cbd1156`
 | 1.5 s (chosen) | 0 of 1,000 | 3; the longest of 1,500 runs took 1.95 s |
 | 2 s | 0 of 400 | 4 |
 
+## Beams that copies fill
+
+In seed 22,051,257, without a fault at that time, a newcomer's floor evicted a shared copy and was blocked for it. After 2 epochs the leader
+moved it, and it evicted the next one, on six nodes in a second. Such a block is now reported only after 10 epochs. With arrivals over 14 s
+in that scenario, 7 of 200 runs had a wait over 1 s before, and none after.
+
 ## What remains
 
 - The argument does not cover a first grant 1.5 to 2 s after the acknowledgement, and the timeout was chosen on two scenarios.

@@ -11,6 +11,9 @@ namespace {
 
 /// A shorter block can still end by `dismiss_withdrawals`, sooner than a move of the floor would.
 constexpr int min_reported_epochs = 2;
+/// A floor that moved away from the copy that it evicted would evict one on the next beam too. It
+/// therefore waits until that withdrawal must have expired.
+constexpr int min_reported_copy_epochs = 10;
 
 std::int64_t get_rate_bps(const MinimumUse& use) {
   return std::int64_t{use.unit_count} * get_unit_rate_bps(use.cqi);
@@ -32,8 +35,8 @@ void ProbationGate::set_use(UserId user, const MinimumUse& use, Epoch epoch) {
     // A terminal that misses this map keeps its grant until the last renewal ends.
     if (!entry.blocked) entry.extend_grant(epoch - 1 + before.renewal_epochs);
     if (is_withdrawal(before, use)) {
-      withdrawals_.push_back(
-          {epoch, *entry.grant_expiry + reclaim_epochs, user, before.beam, before.unit_count});
+      withdrawals_.push_back({epoch, *entry.grant_expiry + reclaim_epochs, user, before.beam,
+                              before.unit_count, before.is_copy});
     }
   }
   if (use.unit_count == 0) {
@@ -67,9 +70,10 @@ bool ProbationGate::is_reclaimed(const Withdrawal& withdrawal) const {
   return use.is_complete && use.beam == withdrawal.beam && use.unit_count >= withdrawal.unit_count;
 }
 
-ProbationGate::UnitsByBeam ProbationGate::find_largest_withdrawals() const {
+ProbationGate::UnitsByBeam ProbationGate::find_largest_withdrawals(bool includes_copies) const {
   UnitsByBeam unit_counts{};
   for (const Withdrawal& withdrawal : withdrawals_) {
+    if (withdrawal.is_copy && !includes_copies) continue;
     if (withdrawal.unit_count > unit_counts[withdrawal.beam] && !is_reclaimed(withdrawal)) {
       unit_counts[withdrawal.beam] = withdrawal.unit_count;
     }
@@ -108,14 +112,15 @@ void ProbationGate::block_probationary_links(Epoch epoch, std::vector<UserId>& c
   newly_blocked_users_.clear();
   if (probationary_users_.empty()) return;
 
-  const UnitsByBeam withdrawn_units = find_largest_withdrawals();
+  const UnitsByBeam withdrawn_units = find_largest_withdrawals(/*includes_copies=*/true);
+  const UnitsByBeam withdrawn_primary_units = find_largest_withdrawals(/*includes_copies=*/false);
   UnitsByBeam announced_units = established_units_;
   for (const UserId user : probationary_users_) {
     Entry& entry = entries_.at(user);
     if (entry.deferred) continue;
     const BeamIndex beam = entry.use.beam;
-    const bool blocked =
-        announced_units[beam] + entry.use.unit_count + withdrawn_units[beam] > units_per_beam;
+    const int remaining_units = units_per_beam - announced_units[beam] - entry.use.unit_count;
+    const bool blocked = withdrawn_units[beam] > remaining_units;
     if (!blocked) {
       announced_units[beam] += entry.use.unit_count;
       entry.extend_grant(epoch + 1);
@@ -123,7 +128,11 @@ void ProbationGate::block_probationary_links(Epoch epoch, std::vector<UserId>& c
     if (std::exchange(entry.blocked, blocked) != blocked) changed_users.push_back(user);
     entry.blocked_epochs = blocked ? entry.blocked_epochs + 1 : 0;
     if (entry.use.is_copy) continue;
-    if (entry.blocked_epochs == min_reported_epochs) newly_blocked_users_.push_back(user);
+    const bool is_due = entry.blocked_epochs >= (withdrawn_primary_units[beam] > remaining_units
+                                                     ? min_reported_epochs
+                                                     : min_reported_copy_epochs);
+    if (is_due && !entry.is_block_reported) newly_blocked_users_.push_back(user);
+    entry.is_block_reported = blocked && (entry.is_block_reported || is_due);
     if (blocked || (was_contended[beam] && withdrawn_units[beam] > 0)) contended_beams_.set(beam);
   }
   std::ranges::stable_partition(probationary_users_,

@@ -42,7 +42,7 @@ class ProbationGate {
   /// Called once per epoch, after `set_use`. Returns the users whose `is_blocked` can have changed.
   std::vector<UserId> update_blocked_users(Epoch epoch);
   bool is_blocked(UserId user) const;
-  /// Returns the probationary users, without copies, whose block has just lasted two epochs.
+  /// Returns the probationary users, without copies, whose block the leader should now learn of.
   const std::vector<UserId>& get_newly_blocked_users() const { return newly_blocked_users_; }
 
  private:
@@ -50,6 +50,7 @@ class ProbationGate {
     MinimumUse use;
     bool blocked = false;
     int blocked_epochs = 0;  ///< In a row, while probationary.
+    bool is_block_reported = false;
     /// A new copy on a contended beam. If it were announced, its eviction would prolong the block.
     bool deferred = false;
     /// When the grants that preceded `use` or the block expire. Absent if none was announced.
@@ -64,13 +65,14 @@ class ProbationGate {
     UserId user{};
     BeamIndex beam = 0;
     std::uint16_t unit_count = 0;
+    bool is_copy = false;
   };
 
   using UnitsByBeam = std::array<int, beams_per_satellite>;
 
   void count_entry(const Entry& entry, int sign);
   bool is_reclaimed(const Withdrawal& withdrawal) const;
-  UnitsByBeam find_largest_withdrawals() const;
+  UnitsByBeam find_largest_withdrawals(bool includes_copies) const;
   void release_deferred_copies(Epoch epoch, std::vector<UserId>& changed_users);
   void block_probationary_links(Epoch epoch, std::vector<UserId>& changed_users);
 

@@ -53,12 +53,33 @@ TEST_F(ProbationTest, FirstGrantWaitsSixEpochsAfterItEvictsASharedCopy) {
   run_plan(leader, make_shared_copy(established_user, 6000));
   run_plan(neighbour, make_probationary_lease(new_user, 6000));
   EXPECT_EQ(get_units(established_user), 0);
-  run_for(epoch_duration);
-  EXPECT_THAT(neighbour.last_report.unmet_users(), ElementsAre(new_user));
-  run_for(4 * epoch_duration);
+  run_for(5 * epoch_duration);
+  EXPECT_THAT(neighbour.last_report.unmet_users(), IsEmpty());
   EXPECT_EQ(get_units(new_user), 0);
   run_for(epoch_duration);
   EXPECT_EQ(get_units(new_user), 6000);
+}
+
+TEST_F(ProbationTest, BlockForAWithdrawnFloorIsReportedInItsSecondEpoch) {
+  run_plan(leader, make_lease(established_user, 6000, 6000));
+  send_plan(leader, {}, {established_user});
+  run_for(3 * epoch_duration);
+  run_plan(neighbour, make_probationary_lease(new_user, 6000));
+  EXPECT_THAT(neighbour.last_report.unmet_users(), IsEmpty());
+  run_for(epoch_duration);
+  EXPECT_THAT(neighbour.last_report.unmet_users(), ElementsAre(new_user));
+}
+
+TEST_F(ProbationTest, BlockForWithdrawnCopiesIsReportedInItsTenthEpoch) {
+  run_plan(leader, make_shared_copy(established_user, 6000));
+  run_plan(leader, make_shared_copy(third_user, 3000));
+  run_plan(neighbour, make_probationary_lease(new_user, 6000));
+  run_for(4 * epoch_duration);
+  run_plan(neighbour, make_probationary_lease(new_user, 8000));
+  run_for(3 * epoch_duration);
+  EXPECT_THAT(neighbour.last_report.unmet_users(), IsEmpty());
+  run_for(epoch_duration);
+  EXPECT_THAT(neighbour.last_report.unmet_users(), ElementsAre(new_user));
 }
 
 TEST_F(ProbationTest, RestoreOfAnEvictedCopyPreemptsTheFloor) {
