@@ -147,6 +147,8 @@ void Leader::adopt_incarnation(Peer& peer, const MemberStatus& status, Index mat
   }
   peer.barrier_index = newest_barrier_index_ = member_.get_log().get_last_index() + 1;
   min_unanimous_round_ = rounds_.requested + 1;
+  // Without a voting majority, only a later round can confirm those that are pending.
+  if (rounds_.confirmed < rounds_.requested) request_confirmation();
 }
 
 // Any entry can serve as a barrier, but a restarted member must also rejoin an idle group.

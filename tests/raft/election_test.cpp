@@ -228,7 +228,7 @@ TEST(ConfirmationTest, UnanimityNeedsIncarnationsThatPrecedeTheRound) {
   group.run_for(250ms);
   EXPECT_LT(group.get_replica(0).get_confirmed_round(), round);
   group.run_for(1s);
-  EXPECT_EQ(group.get_replica(0).get_confirmed_round(), round);
+  EXPECT_GE(group.get_replica(0).get_confirmed_round(), round);
 }
 
 TEST_F(ElectionTest, RestartedMembersDoNotConfirmRound) {

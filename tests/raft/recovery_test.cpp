@@ -77,7 +77,7 @@ TEST_F(RecoveryTest, ForgottenVoteCannotElectLeaderThatLacksCommittedEntry) {
   get_member(0).propose_entries(1);
   const std::uint64_t round = get_member(0).request_confirmation();
   run_for(2s);
-  EXPECT_EQ(get_replica(0).get_confirmed_round(), round);
+  EXPECT_GE(get_replica(0).get_confirmed_round(), round);
   EXPECT_FALSE(get_replica(2).is_voting());
   EXPECT_EQ(get_committed_count(), 10);
 
