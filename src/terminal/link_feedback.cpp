@@ -15,12 +15,14 @@ bool is_abandoned(const Terminal& terminal, const Link& link) {
   return !link.held && (!terminal.is_active() || link.grant.region != terminal.admission.region);
 }
 
-/// True for a dedicated copy, or a lease from before a transfer, if other grants carry the minimum.
+/// True for a dedicated copy, an evicted link, or a lease from before a transfer, if other grants
+/// carry the minimum.
 bool is_superseded(const GroupState& state, const Terminal& terminal, const Link& link) {
   const RegionId region = terminal.admission.region;
   const bool is_dedicated_copy = link.grant.origin == GrantOrigin::protection &&
                                  terminal.admission.terms.protection == Protection::dedicated;
-  if (!is_dedicated_copy && link.grant.region == region) return false;
+  const bool is_evicted = !link.held && link.has_units();
+  if (!is_dedicated_copy && !is_evicted && link.grant.region == region) return false;
   std::uint64_t planned_rate_bps = 0;
   for (const Link& other : terminal.links) {
     if (other.grant.region == region && other.grant.origin == GrantOrigin::plan && other.held &&
