@@ -133,6 +133,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
+    planner_.anticipate_release(user);
   } else if (committed && committed->is_served()) {
     proposals_.submit_proposal(proposal);
   } else {

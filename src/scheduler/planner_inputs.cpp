@@ -105,10 +105,22 @@ void Planner::remove_user(UserId id) {
   leave_tile(user);
   user = {};
   unplaced_users_.erase(id);
+  releasing_users_.erase(id);
   reviews_.cancel_review(*found);
   hedging_.remove_user(id);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
+  if (std::exchange(may_have_new_room_, false)) queue_unplaced_users();
+}
+
+void Planner::anticipate_release(UserId id) {
+  if (find_user(id)) releasing_users_.insert(id);
+  remove_releasing_users();
+}
+
+void Planner::remove_releasing_users() {
+  if (unplaced_users_.empty() && queues_[to_index(Priority::lost_minimum)].empty()) return;
+  for (const UserId id : std::exchange(releasing_users_, {})) remove_user(id);
 }
 
 void Planner::apply_report(const TerminalReport& report, std::uint64_t version,
