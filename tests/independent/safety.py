@@ -198,9 +198,11 @@ def find_grants_without_link(history):
         (grants.adopted == 1) & holds_units(grants), LINK + ["start_epoch", "end_epoch"]
     ]
     starts = grants.assign(key=pack_keys(grants, LINK), time_ms=grants.start_epoch * 1.0 * EPOCH_MS)
+    # A link that is evicted before it starts is empty, and can share its start with the next one.
+    span = ["start_ms", "end_ms"]
     merged = pd.merge_asof(
         starts.sort_values("time_ms"),
-        links[["start_ms", "end_ms"]].assign(key=pack_keys(links, LINK)).sort_values("start_ms"),
+        links[span].assign(key=pack_keys(links, LINK)).sort_values(span),
         left_on="time_ms",
         right_on="start_ms",
         by="key",

@@ -333,6 +333,14 @@ def test_grant_that_outlasts_its_link(run, excess):
     run.assert_counters("link_limit", is_broken=excess)
 
 
+def test_empty_link_neither_hides_nor_replaces_the_link_of_a_grant(run, excess):
+    for end_ms in ([] if excess else [None]) + [1000]:
+        run.add_link(BEST_EFFORT_USER, 2, start_ms=1000)
+        run.links[-1]["end_ms"] = end_ms
+    run.add_grant(BEST_EFFORT_USER, 10, access_node=2)
+    run.assert_counters("link_limit", is_broken=excess)
+
+
 def test_disagreements_are_found_in_both_directions(run):
     run.add_plan(2000, term=1)
     report = {
