@@ -1,0 +1,92 @@
+# Reviews of changes to checks and protocol
+
+The author of a fix can also weaken the test that exposed the bug, and two changes that are each safe can break a
+promise together. A model that wrote neither therefore reviews both.
+
+## Review of the changes since `4d79b0a`
+
+A model that did not write these changes reviewed them. It rejected one change to a check, the
+[pause of the answer clock](fault-search.md#the-answer-clock-under-a-slow-disk).
+
+### Checks, measures and tests
+
+| Change | Verdict |
+|---|---|
+| The checker spills rows, counts samples by value and computes coverage by window | Equal. On 75 histories of `4d79b0a`, 11 of them with 73 violations in all, every field of the old checker's report is unchanged |
+| `tests/independent` runs on partitions | Equal: each check compares only rows of one user or of one access node |
+| `--limit-percent`; two more tunables in the generator | The first can only shorten a limit. The second changes no draw |
+| `interrupted_min_rate_handovers`, restore times by cause | They subtract nothing from `with_gap` or `restore_ms`. The handover target applies to `gapless_share` as it is |
+| `late_storm_users` | An addition. Any working grant counts as service, so it says nothing about minimums |
+| Dual bound "with fade margins" | An addition, and lower than the other two. The gap to the optimum is that on the true channel. `src/bounds` and the benchmark's workload are unchanged |
+| `RestartTest`: the epoch that safety requires replaces "at least 800 ms" | The formula is right, but no restart test failed without its term for the measured lag. `StartupSilenceCoversTheLagFromOneWayDelays` and `specs/leases.pml` now do |
+| Two tests of shared copies use other shares | They follow a deliberate change: a shared copy now takes units from best-effort users above `copy_level_units`. The old rule is still tested, at the highest level |
+| Two terminal tests expect more repeats | They follow a deliberate change, and are still exact |
+| Two controller tests keep their request from the next leader | Their assertions are unchanged, and concern the deposed leader |
+| `setting-storm.toml` lasts 195 s instead of 110 s | It only adds time, in which a setting reaches the required 40,000 users |
+| `overcommit` counts a displacement only if later admissions hold the missing units | Accepted. It counts fewer cases, but the definition requires that an admission pushed the user, and `tests/independent` already tested that |
+| Admission against the LP | Stricter: 80% in every case, instead of 72%, 75% or no lower bound |
+
+### Protocol
+
+| Change | Finding | Action |
+|---|---|---|
+| Planning before the first commit | A successor that stored an admission, but had missed its commit, revoked the user's leases. One outbound cut of the leader suffices | It keeps them; `SuccessorThatMissedACommitKeepsTheLeasesOfItsUser` |
+| All members can confirm a round | Unlike a unanimous commit, it did not require that they ran at one instant. Members that answer in turn from old disks could confirm a deposed leader | Only incarnations known before the round count; `UnanimityNeedsIncarnationsThatPrecedeTheRound` |
+| Provisional fences | No stale term is accepted, but each replayed copy closed the leader's session | Each opens a session once; `ReplayedCopyDoesNotCloseTheSessionOfTheLeader` |
+| Floors lend first units | Any new best-effort demand started a loan, without a notice to the lender. On a beam of ten floors of 1,000 units, one new lease per second kept the same minimum under its rate in 60 of 200 epochs | New demand on a held link starts none. Any new link still does, as does all demand without `restore_leases`. The gaps reduce availability, but are too short for `overcommit` |
+| [Refusal while commits stall](stalled-commits.md) | It is an explicit answer, and no execution was found that withdraws an acknowledged admission. But it precedes its commit: with the leader killed after the refusal, the successor served the user and acknowledged the same sequence number. The terminal also left a refusal after an acknowledgement out of the history | The terminal records it. Two answers to one number remain possible: `tests/independent` counts them as `invalid_answer`, and a refusal that arrives second is a `lost_admission` |
+| Lapse rows are written late | Exact: on 100 generated scenarios, all grant rows equal those of a build that writes them at once | |
+| Beacons | The fuzzed cluster sent none | It does now |
+| Early pre-vote, repeated uplinks, undecoded queues, withheld maps, shorter renewals in a shortage | Read only; no counterexample found. Each new queue is bounded | |
+
+### Fuzzing of the new inputs
+
+No target reached `overdue_requests`, the queue of undecoded uplinks or `parse_network_excerpt`. `stalled_controller`
+and `network_excerpt` now do. Writing the second exposed that the excerpt counted a field of another wire type as a
+satellite or cell, which is fixed. A minute of each found nothing more: 819,094 runs of the excerpt, and 324 to 702 of
+each message target.
+
+## Review of the changes since `9b2371c`
+
+### Counterexamples
+
+The fault search found none of these. Its generator has no recurring stalls, and rarely slows a quorum's disks during
+admissions. The review appended such faults to generated scenarios.
+
+| Change | Finding | Action |
+|---|---|---|
+| [Early maps](correlated-lateness.md) | A removal for the epoch after the next freed its slot at once, so a terminal used units on `max_links` + 1 links. With repeated pauses of 80 to 200 ms, `tests/independent` found it in 11 of 40 scenarios and `src/checker` in none | A link's units start when its slot is free: 0 of 150. `src/checker` now compares grants with links |
+| [A shorter start-up silence](shortages.md), with early maps | The clock's lead came from bounds that assume symmetric delays after 30 samples. A clock 60 ms ahead kept full renewals, one epoch beyond the grant horizon | Lead and lag come from round trips alone; `HoldsAfterManyFastAsymmetricRoundTrips`. The review's first fix read an empty vector, which fuzzing under UBSan exposed |
+| [The terminal chooses between two answers](stalled-commits.md) | A successor granted units for a queued copy of a refused request: `overcommit` in 15 of 1,500 scenarios with slow disks and a leader's failure | Batches name the term that their host knows: 0 of 3,000 |
+| The same | After a host's restart, a late `commit_timeout` refused an acknowledged user | The choice is restored; `TimeoutRefusalOfAnAcknowledgedRequestIsStillVoid` |
+| Links of late nodes last 1.2 s | An idle user got no unit if the node restarted and failed again: `slow_restore` in 7 of 1,500 scenarios with stalls, kills of 2 to 50 ms and clock steps | The exception was removed: 0 of 3,000 |
+| Relayed Raft messages | A replica accepted one with itself as the source | Rejected; `PeerRouterTest` |
+
+One finding is not fixed. At `bcfdd5b`, 8 of the 3,000 scenarios with slow disks exceed a time limit: six answers take 5.02
+to 5.78 s, and two scenarios have outages of 2.03 and 2.1 s. In each, the leader fails while every disk takes 900 ms per sync,
+just under the 1 s from which the checker counts a disk as failed.
+`tests/fault_search/known_failures/failover_while_all_disks_are_slow.toml` replays the longest.
+
+### Checks and tests
+
+| Change | Verdict |
+|---|---|
+| `voided` answers | Accepted. A `commit_timeout` after an acknowledgement is no longer a `lost_admission`, but the user never sees it and is still owed its minimum. Both checkers count every other `voided` row |
+| `plans` rows on another thread | Rows that repeat a term affect no counter. A kill can now lose the row of a new term if the write takes over 2 ms. `tests/independent` therefore also takes grants as evidence of a term; `src/checker` does not |
+| Two cases of `RecoveryQueueTest`; `PassScheduleTest` | Stricter upper bounds |
+| `FencingTest` and `RestartTest` use the grant horizon | As strict, together with `GrantHorizonTest`, which compares that horizon with real maps |
+| `CommitTimeoutTest` | It follows a deliberate change: a refused user keeps its reservation, and is tested to have no units |
+| Two Raft tests accept a later confirmed round | Accepted: a leader now adds rounds. The assertion that a round is not confirmed too early is unchanged |
+| Placement and probation tests | They follow deliberate changes, and are still exact |
+| A rows test and a planner test with other inputs | Each had lost a case. Both cases were restored, and pass |
+| The known failures became regression tests | Five are unchanged. `two_failovers_in_a_shortage` has another seed, and passes with both |
+
+### Without a counterexample
+
+| Change | Evidence |
+|---|---|
+| Probation and rearrangements change renewals | A new property test found no overlap in 20,000 seeds; `make test` runs 200 |
+| Mirrored plans | 1,000 scenarios with 40 Mbit/s minimums, a kill and a partial cut |
+| The output thread | 20 runs of its tests under ThreadSanitizer |
+| Snapshots in steps, lazy propagation, hedges, votes that confirm incarnations, acknowledgements from a read-back lease, floors that are freed before their release commits | Read only |
+| New wire fields | No fuzz target's cluster sent `LinkFeedback` or `MirroredMessage`. Two new ones do, but no unedited message has `recovering_users`. Each affected target ran for 1 to 3 minutes, which is 358 to 1,860 runs |
