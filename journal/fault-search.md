@@ -1,7 +1,6 @@
 # What the fault search found
 
-The goal was 100,000 consecutive clean seeds. The failure rate fell from 7.4% to 0.002% of fresh seeds, and `de97f41` passes seeds
-1 to 100,000. No seed ever had a double grant, a stale term, a version regression, a link limit violation
+The goal was 100,000 consecutive clean seeds. The failure rate fell from 7.4% to about 0.001% of fresh seeds. No seed ever had a double grant, a stale term, a version regression, a link limit violation
 or a crash. The generator was only widened: policies, both restore switches, and several hosts.
 
 | Code | Seeds | Failed | Simulated hours | Faults |
@@ -21,6 +20,11 @@ or a crash. The generator was only widened: policies, both restore switches, and
 | `c89ef55` before its rebase | 1 to 100,000 | 1 (32,722) | 500 | 450,227 |
 | `de97f41` | 1 to 100,000 | 0 | 500 | 450,227 |
 | `de97f41` | 5,000,000 to 5,099,999 | 2 (5,023,636 and 5,030,265) | 500 | 450,368 |
+| `f0c76f7`, at 85% of the limits | 60,000 from 20,000,000 | 0 | 300 | 270,320 |
+| `217165c`, at 85% | 100,000 from 21,000,000 | 0 | 500 | 449,584 |
+| `ed14a63`, at 85% | 60,000 from 22,000,000 | 1 (22,051,257) | 300 | 269,927 |
+| `c949485`, at 85% | 300,000 from 30,000,000 | 3 (30,088,121 and 30,142,297; 30,102,057 only up to 95%) | 1,500 | 1,349,577 |
+| `bcfdd5b` | 200,000 from 40,000,000 | 1 (40,131,366) | 1,000 | 899,742 |
 
 Most of the first step is checker correction 1, not a change to the system. Fixes were made in batches, so
 each is attributed to a replayed scenario and has no rate of its own. Of seeds 1 to 120, 18 transfer a user
@@ -153,7 +157,7 @@ terminals reduced its failures from 11 to 2 of 20 values of `run.seed`.
 
 [shortages.md](shortages.md) has the fixes for full beams, and what they leave.
 
-## The last failures
+## The last failures of seeds 1 to 100,000
 
 Each of three searches of seeds 1 to 100,000 after `e9b1d9a` failed on another seed, because every change shifts the timing of all of
 them. Each minimized failure was therefore replayed with 40 or 200 values of `run.seed`, which often showed further causes.
@@ -198,3 +202,28 @@ measured. Rows are cumulative, except for rejected ones.
 The wait is a trade-off and not a proof: in seed 5,023,636 it delays a first grant into the next failure.
 Ordering all floors of a beam by their admission time would need one arbiter for
 all regions. [probation.md](probation.md) describes what replaced the wait. [simulator.md](../docs/simulator.md#known-failures) lists what still fails.
+
+## Failures of fresh seeds
+
+Once near misses were rare, the remaining failures were no tail of one distribution: of 520,000 seeds that were checked at 85% of the
+limits, three failed at 100% and one more at 95%. Each had a cause of its own. [probation.md](probation.md#beams-that-copies-fill) has the first.
+
+| Scenario | Cause | Fix | Failed before, after |
+|---|---|---|---|
+| `late_member_voids_a_confirmation_round` | After all replicas restarted, the first answer of one that had not voted voided the pending round. Restarted satellites then waited for a commit on a slow disk | The leader starts another round | 39, 0 of 100 |
+| `evicted_links_hold_floors_without_a_leader` | A region without a quorum kept floors on links that their terminals had evicted | Hosts name such links as unused | 28, 0 of 100 |
+| `departures_keep_units_spare` | About five minimums left per second, and each floor stayed spare until its release had committed | The leader frees it at once while minimums wait | 15 of 200, 19 of 1,000 |
+
+Options for the last one:
+
+| Change | Failed | Kept |
+|---|---|---|
+| Floors of 100 units or more defragment a nearly full beam at once | 13 of 200 | no |
+| A: one-epoch renewals when floors of 100 units or more change in a shortage | 17 of 400 | no |
+| A, and suspended users in order of the units that they need | 7 of 200 | no |
+| Every release frees its leases before its commit | 0 of 400 | no; a deposed leader would revoke leases, which a test forbids |
+| B: a release does so only while minimums wait | 19 of 1,000 | yes |
+| B, A and the defragmentation | 6 of 1,000 | no; the cost under late maps at full size was not measured |
+
+Why freeing every release early did so much better than B is unknown. It also changes the timing before the faults, so part of the
+difference can be chance. With departures that are frequent enough, only rotating the suspension among minimums would bound the wait.
