@@ -73,7 +73,7 @@ faults and a check; the others lasted 22 to 45 s and were judged by their counte
 | 30 to 34 | 8cbebe3, f80fe83 | Recovery budget; see [stress](#stress) | |
 | 35 to 37, full | f80fe83 | 15T 17A 14B 3C 1Z, seeds 11 to 13 | Passed: 99.99975% each, restore of minimums at most 260, 160 and 161 ms, floods answered in 640, 438 and 897 ms, lag p99.9 10 ms |
 | 38 to 40, full | 248639c | The same layout on new machines, seeds 21 to 23 | **Failed**: 235, 18 and 172 `slow_restore`; 99.984%, 99.993% and 99.990% |
-| 41 to 43, full | 4b06124 | The same seeds on new machines | Passed; see [docs/scaling.md](../docs/scaling.md#ten-times-the-size-under-faults) |
+| 41 to 43, full | 4b06124 | The same seeds on new machines | Passed: at least 99.9996%, restore of minimums at most 170, 369 and 267 ms, 0.38 to 0.39 link changes per user-minute |
 
 In runs 38 to 40, one access-node machine lost 30, 43 and 46% of its CPU time to other guests. In run 38 that began at
 40 s, and the terminal-host machines went from 37 to 55% busy. The listed violations of runs 38 and 40 follow the satellite
@@ -95,7 +95,8 @@ of machines did not bundle.
 | Sizes 0.1, 1 and 3 | f80fe83 | 60,000, probed | Passed; 10.4, 4.5 and 4.5 cores per million users | 1.5, 10.2, 6.2 ms |
 | Sizes 0.1, 1 and 3 | 248639c | 60,000, probed | No violation. Size 3 is **invalid**: it had terminal hosts on the slow machine. | 2.4, 4.3, 41.9 ms |
 
-The runs at 4b06124 are in [docs/scaling.md](../docs/scaling.md). Bundling became the default because it cost no service at
+At 4b06124 the curve and `zanthe-faults` with both MTUs passed too, with best-effort restores of up to 1,075 ms.
+Bundling became the default because it cost no service at
 this size, and run 29 collapsed without it. A fixed default size would have lost datagrams behind a firewall or on a
 path with a smaller MTU, so each launcher probes.
 
@@ -127,7 +128,8 @@ The first version took the reserve before a `malloc_trim`, which returned it. Ru
 
 All leaders of one machine have their successors on one other machine. When two neighbouring machines lost power in run
 24, one machine loaded about ten regions at once, and the last took 2.2 s. A placement with a stride per region would spread them.
-It was not adopted, because it moves the replicas of an existing `up` cluster away from their disks.
+It was not adopted, because it moves the replicas of an existing `up` cluster away from their disks. They were
+[spread later](#successors).
 
 ### Stress
 
@@ -153,6 +155,68 @@ budget if the silence began during the congestion. Runs 30 to 34 paused one A ma
 | 34 | From 240 ms, to idle users only (adopted; other machines) | 2 to 3 s |
 
 The price: on a congested host, idle users of a node that really fails can wait for the timeout of 1.2 s.
+
+## Repeating it with a slow machine and more faults
+
+The restore percentiles above came from one satellite kill, and nothing showed that the failure of runs 38 to 40 was gone.
+`zanthe-10x.toml` therefore gained four satellite kills, a leader kill, a pause and a cut. A *slow machine* is an access-node
+machine on which a `SCHED_FIFO` load takes 40% of each CPU from 38 to 78 s, in independent bursts of 10 to 90 ms.
+*Pauses* stop all nodes of one such machine for 0.4 s at 22 s, and those of another for 1 s at 30 s, in a run of 40 s.
+The layout is that of runs 35 to 43. Runs 44 to 48 used a build with added log lines.
+
+| Run | Commit, seed | Faults | Result |
+|---|---|---|---|
+| 44 | 420ddf4, 41 | Full | No violation, 99.99938%, restore of minimums p99.9 216 ms, 0.38 link changes per user-minute. **Invalid**: see [below](#defects-of-the-measurement) |
+| 45 | 420ddf4, 42 | Full, slow machine | No violation, 99.99918%, 665 ms. **Invalid** for the same reason |
+| 46 | 420ddf4, 43 | Pauses | **Failed**: 2 `slow_restore`. The first map after a pause removed the standbys of two idle users, who then got no unit. Fixed in 58107f6 |
+| 47 | c72d582, 44 | Full | Passed, 99.99929%, 199 ms, 0.26 link changes |
+| 48 | c72d582, 45 | Pauses | No violation, restores of up to 1.34 s. **Invalid**: lag p99.9 21.3 ms, with 21% of one T machine's CPU time lost to other guests |
+| 49 to 51 | c949485, 51 to 53 | Full | Passed. Restore of minimums p99.9 321, 616 and 419 ms, while one A machine lost 29 to 35% of its CPU time |
+| 52 | c949485, 54 | Full, slow machine | Passed, with that contended machine as well |
+| 53 | c949485, 55 | Pauses | Passed |
+| 54 to 56 | bcfdd5b, 61 to 63 | Full | Passed; 221, 279 and 281 ms |
+
+From run 53 the contended machine swapped roles with a B machine, to tell its effect from a regression after run 47. The first
+guess had been that only its own satellites' users restored slowly, but the satellite of the largest storm ran elsewhere. The swap
+shortened the restores and lengthened failovers and answers. [docs/scaling.md](../docs/scaling.md) has both sets.
+
+Why 25 minimums of run 55 lost a third epoch is not known. They were on twelve terminal hosts. The two that were examined had
+restored on the same satellite, so one late map would explain them.
+
+The curve and `zanthe-faults` on ten machines also passed at c949485, with seed 51. Sizes 0.1, 1 and 3 used 11.5, 4.3 and 5.4
+cores per million users. Size 3 had its access nodes on the contended machine and four others, and 99.992% availability. In `zanthe` the p99.9
+restore of minimums was 674 ms, without a contended machine; that was not diagnosed, and seed 61 had 173 ms.
+`zanthe-faults` had 99.9958% and 203 ms.
+
+Two runs of `zanthe-faults` on ten machines (c082e9a, MTU 1,500) came first, and kept the promises. Seed 21 repeated the slow
+best-effort restores: 37 users waited up to 989 ms when a satellite died with their leader. Seed 31 added a power loss and a
+replaced machine.
+
+### Successors
+
+| Option | Verdict |
+|---|---|
+| A placement stride per region | Moves the replicas of an existing cluster away from their disks |
+| A hash of the region picks the first successor | Not built: it is uneven for six leaders, and small networks would lose their nearest successor |
+| The order after the first replica rotates every 16 regions | Adopted |
+
+Before, the last region had its final leader 0.9 to 2.4 s after the power loss. With the rotation, the twelve successors were on
+six machines, at most three on one, and the slowest failover took 1,030 ms (run 44) and 919 ms (run 47). Other changes of the
+same hour also shortened failovers, so the gain of the rotation alone is unknown.
+
+In run 44 `manaus` still had three leaders within 1.5 s. The first guess was a long call in the new leader. The likely cause is
+that Raft's messages waited behind lease reports; see [locality.md](locality.md).
+
+### Defects of the measurement
+
+| Defect | Change |
+|---|---|
+| A power loss removed the rows that name a term's leader, so `failover_ms` had 1 sample instead of about 20 | Such a term ends with the kill of a replica near its last accepted plan |
+| An empty machine counted as down since the start. Together with an earlier power loss, the checker excused 615 region-seconds of seed 31 for lack of a quorum. | The other launchers return its last heartbeat |
+| The partitioned launcher could not resolve `busiest`, and reported a miss although the satellite was killed | Only the first host and hosts of possible targets report a miss. The fault stayed inside the partition. |
+
+A check takes 150 s or more on 8 cores. Its profile is flat, with no function above 10%, so it was not optimised. A first host
+without roles now checks, while the other machines start the next run.
 
 ## The simulator
 
