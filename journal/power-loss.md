@@ -23,6 +23,7 @@ One run each.
 | One machine, with two leaders | Not counted by region | 203,929 in its two regions | 1,999,783 | 1,999,785 | No violation; slowest answer 4.6 s |
 | All five, first attempt | 983,568 | 1,011,323 | 1,948,214 | 1,970,881 | Three promises broken |
 | All five, second attempt | 1,014,785 | 1,039,393 | 1,999,703 | 1,999,715 | No violation; no quorum for 3.7 s; slowest answer 7.4 s |
+| All five at `bcfdd5b`, for 32 s with `snapshot_threshold_kib = 512` | 1,020,836 | 1,041,103 | 1,999,991 | Not counted | No violation; no quorum for 2.6 s; slowest answer 5.7 s |
 
 The ledgers hold more than was acknowledged because answers follow the commit, those for minimums by 400 ms.
 
