@@ -40,3 +40,30 @@ first run, because a first touch costs 3 ms per MiB on these machines.
 | `de97f41` | B, beside a fault search | 100 leader kills each of Skylease and etcd | etcd's p99 had been 1,861 ms in an earlier run |
 
 The scheduler's figures precede `248639c`; see [planner-speed.md](planner-speed.md).
+
+## After the changes to shortages, admissions and timeouts
+
+All runs were on A, with new seeds, and none was repeated. The wait is the time that the virtual CPUs waited for the host.
+
+| Commit | Scenario and seeds | Wait | Outcome |
+|---|---|---|---|
+| `baseline`, alternating with the next row | `zanthe-faults` 31, 32, 33 | 50, 3 and 5 s | Valid, with 126,178, 9 and 6 violations. Their kinds were not recorded |
+| `c949485` | `zanthe-faults`, `double-grant`, `overload` 31, 32, 33 | 12, 9 and 9 s for a seed's three runs | Passed |
+| `bcfdd5b` | `setting-storm`, `reconnect-flood`, `zanthe`, `zanthe-faults` 31 | 22, 30, 3 and 4 s | Passed |
+| `bcfdd5b` | `zanthe-faults-dedicated` 31 | 17 s, with the next row | Passed |
+| `bcfdd5b` | `controllers-down` 31 | See above | **Invalid,** without a violation: lag 25.7 ms |
+| `bcfdd5b` | `correlated-failures` 31 | 15 s | **Invalid and failed:** lag 22.2 ms, 38 `slow_restore` and 5 missed epochs. In the first example, an idle user's grant came 2.019 s after the kill |
+
+Some figures are worse than at `248639c` and `de97f41`. The seeds differ, and none of these was diagnosed.
+
+| Scenario | Measure | Before | After |
+|---|---|---|---|
+| `controllers-down` | Generator lag, p99.9 | 13 to 20 ms | 25.7 ms |
+| `reconnect-flood` | Availability; user-epochs lost to `first_grant` | 99.9996%; 0 | 99.9989%; 550 |
+| `zanthe-faults` | Availability | 99.9962 to 99.9963% | 99.9957 to 99.9961% |
+| `zanthe-faults` | Longest restore of a minimum after a cut | 253 ms | 301 ms |
+| `zanthe-faults-dedicated` | Users not admitted | 0.2% | 0.33% |
+| `zanthe-faults`; `double-grant` | Memory | 5.8; 7.3 GiB | 5.9; 7.5 GiB |
+
+The largest storms of `zanthe-faults` had no late user. Over all its storms, the run at `bcfdd5b` had 2,939 after failures and
+472 at settings.
