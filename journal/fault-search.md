@@ -25,6 +25,7 @@ or a crash. The generator was only widened: policies, both restore switches, and
 | `ed14a63`, at 85% | 60,000 from 22,000,000 | 1 (22,051,257) | 300 | 269,927 |
 | `c949485`, at 85% | 300,000 from 30,000,000 | 3 (30,088,121 and 30,142,297; 30,102,057 only up to 95%) | 1,500 | 1,349,577 |
 | `bcfdd5b` | 200,000 from 40,000,000 | 1 (40,131,366) | 1,000 | 899,742 |
+| `bcfdd5b` | 1 to 100,000 | 1 (99,033) | 500 | 450,227 |
 
 Most of the first step is checker correction 1, not a change to the system. Fixes were made in batches, so
 each is attributed to a replayed scenario and has no rate of its own. Of seeds 1 to 120, 18 transfer a user
