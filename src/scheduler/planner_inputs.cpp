@@ -403,9 +403,8 @@ void Planner::leave_tile(const UserState& user) {
 
 bool Planner::is_in_shortage(UserId id) const {
   const UserState* user = find_user(id);
-  return user && std::ranges::any_of(user->links, [&](const PlannedLink& link) {
-           return epoch_ < nodes_[to_index(link.node)].shortage_until_epoch;
-         });
+  return user && std::ranges::any_of(
+                     user->links, [&](const PlannedLink& link) { return has_shortage(link.node); });
 }
 
 void Planner::declare_own_shortage(AccessNodeId id) {
@@ -415,7 +414,7 @@ void Planner::declare_own_shortage(AccessNodeId id) {
 
 void Planner::declare_shortage(AccessNodeId id) {
   NodeLoad& node = get_node(id);
-  if (epoch_ >= node.shortage_until_epoch) changed_nodes_.push_back(id);
+  if (!has_shortage(id)) changed_nodes_.push_back(id);
   node.shortage_until_epoch = epoch_ + shortage_epochs;
 }
 
