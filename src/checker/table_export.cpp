@@ -75,7 +75,7 @@ struct ExportJob {
 
 void format_row(const AdmissionRecord& row, CsvBuffer& csv) {
   csv.add_row(row.time, row.user, row.sequence, get_name(row.event), row.min_rate_bps,
-              get_name(row.reason));
+              get_name(row.reason), row.priority, row.admission_epoch);
 }
 
 void format_row(const DemandRecord& row, CsvBuffer& csv) {
@@ -103,7 +103,8 @@ void format_row(const PlanRecord& row, CsvBuffer& csv) {
 }
 
 void format_row(const EpochRecord& row, CsvBuffer& csv) {
-  csv.add_row(row.region, row.epoch, row.term, row.user_count, row.changed_count, row.compute_us);
+  csv.add_row(row.region, row.epoch, row.term, row.user_count, row.changed_count, row.compute_us,
+              row.missed, row.deferred, row.settling);
 }
 
 template <typename Record>
@@ -230,7 +231,7 @@ struct Table {
 constexpr Table tables[] = {
     {"users", "user,population,kind,vehicle,lat_deg,lon_deg,min_rate_bps", export_users},
     {"access_nodes", "access_node,kind,name", export_access_nodes},
-    {"admissions", "time_ms,user,sequence,event,min_rate_bps,reason",
+    {"admissions", "time_ms,user,sequence,event,min_rate_bps,reason,priority,admission_epoch",
      export_records<AdmissionRecord>},
     {"demand", "time_ms,user,demand_bps", export_records<DemandRecord>},
     {"external", "time_ms,user,lat_deg,lon_deg,min_rate_bps,max_links",
@@ -241,7 +242,7 @@ constexpr Table tables[] = {
      "rate_bps,origin,sent_ms,received_ms,adopted",
      export_records<GrantRecord>},
     {"plans", "time_ms,access_node,region,term,sequence,result", export_records<PlanRecord>},
-    {"epochs", "region,epoch,term,user_count,changed_count,compute_us",
+    {"epochs", "region,epoch,term,user_count,changed_count,compute_us,missed,deferred,settling",
      export_records<EpochRecord>},
     {"faults", "start_ms,end_ms,action,node,region", export_faults},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps", export_coverage},

@@ -21,7 +21,8 @@ enum class AdmissionEvent : std::uint8_t {
 };
 
 /// `request` is recorded for every transmission, `released` when the user first sends its release,
-/// and the other events for every answer or notice received.
+/// and the other events for every answer or notice received. A further `admitted` row with a later
+/// `admission_epoch` lowers the rank of a user that moved.
 struct AdmissionRecord {
   Time time{};
   UserId user{};
@@ -29,6 +30,10 @@ struct AdmissionRecord {
   std::uint32_t min_rate_bps = 0;
   AdmissionEvent event = AdmissionEvent::request;
   AdmissionReason reason = AdmissionReason::none;
+  /// Set on `admitted` rows. Rank is higher `priority`, then earlier `admission_epoch`, then lower
+  /// `user`.
+  std::uint8_t priority = 0;
+  Epoch admission_epoch = 0;  ///< If 0, the checker uses the epoch of the acknowledgement.
 };
 
 struct DemandRecord {
@@ -101,7 +106,9 @@ struct EpochRecord {
   std::uint32_t changed_count = 0;
   std::uint32_t compute_us = 0;
   RegionId region{};
-  bool missed = false;  ///< A plan left too late to be announced for `epoch`.
+  bool missed = false;    ///< A plan left too late to be announced for `epoch`.
+  bool deferred = false;  ///< The periodic pass reached its deadline with changed users unplanned.
+  bool settling = false;  ///< A new leader was still reading leases, and planned only lost links.
 };
 
 /// How late a terminal host ran one step of the load generator.

@@ -75,16 +75,17 @@ void append_block(BlockType type, std::size_t row_count, std::string_view payloa
   output.append(get_bytes(header)).append(stored);
 }
 
-bool consume_file_header(std::string_view& input) {
+std::uint32_t consume_file_header(std::string_view& input) {
   std::uint32_t version = 0;
-  if (input.size() < file_magic.size() + sizeof(version)) return false;
+  if (input.size() < file_magic.size() + sizeof(version)) return 0;
   if (!input.starts_with(file_magic)) throw FormatError("not a record file");
   std::memcpy(&version, input.data() + file_magic.size(), sizeof(version));
-  if (version != format_version) {
-    throw FormatError(fmt::format("format version is {}, expected {}", version, format_version));
+  if (version == 0 || version > format_version) {
+    throw FormatError(
+        fmt::format("format version is {}, expected 1 to {}", version, format_version));
   }
   input.remove_prefix(file_magic.size() + sizeof(version));
-  return true;
+  return version;
 }
 
 std::optional<Block> consume_block(std::string_view& input) {

@@ -10,7 +10,7 @@
 
 namespace skylease::history {
 
-inline constexpr std::uint32_t format_version = 1;
+inline constexpr std::uint32_t format_version = 2;
 /// Bounds the time that the writer spends in one call.
 inline constexpr std::size_t max_block_rows = 1024;
 
@@ -45,8 +45,8 @@ std::string encode_file_header();
 void append_block(BlockType type, std::size_t row_count, std::string_view payload,
                   std::string& output);
 
-/// Consumes the header from `input`. Returns false if `input` is shorter than a header.
-bool consume_file_header(std::string_view& input);
+/// Consumes the header from `input` and returns its version, or 0 if `input` is shorter than that.
+std::uint32_t consume_file_header(std::string_view& input);
 /// Consumes one block from `input`. Returns nothing if `input` ends before the block does.
 std::optional<Block> consume_block(std::string_view& input);
 std::string decompress_payload(const Block& block);

@@ -38,7 +38,7 @@ void HistoryReader::append_continuation(const std::filesystem::path& path) {
                 find_marker(first_index, history::BlockType::opening_marker));
 }
 
-void HistoryReader::append_blocks(const Source& source, bool must_be_closed) {
+void HistoryReader::append_blocks(Source& source, bool must_be_closed) {
   std::string buffer;
   std::string_view input;
   std::uint64_t input_end = 0;
@@ -50,8 +50,9 @@ void HistoryReader::append_blocks(const Source& source, bool must_be_closed) {
     return !bytes.empty();
   };
   try {
-    for (bool has_input = extend_input() && history::consume_file_header(input); has_input;
-         has_input = extend_input()) {
+    extend_input();
+    source.file_version = history::consume_file_header(input);
+    for (bool has_input = source.file_version != 0; has_input; has_input = extend_input()) {
       while (const auto block = history::consume_block(input)) {
         const auto size = static_cast<std::uint32_t>(block->stored_payload.size());
         blocks_.push_back({&source, input_end - input.size() - size, size,

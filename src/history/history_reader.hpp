@@ -38,7 +38,7 @@ class HistoryReader {
       if (block.type != history::Schema<Record>::block_type) continue;
       rows.resize(block.row_count);
       try {
-        history::decode_rows<Record>(block.read_payload(), rows);
+        history::decode_rows<Record>(block.read_payload(), block.source->file_version, rows);
       } catch (const history::FormatError& error) {
         throw_input_error(error.what());
       }
@@ -51,11 +51,11 @@ class HistoryReader {
 
  private:
   /// The file `path` or, if that is empty, `contents`. The file is open only during a read, because
-  /// a
-  /// window of short segments has more files than a process can open.
+  /// a window of short segments has more files than a process can open.
   struct Source {
     std::filesystem::path path;
     std::string_view contents;
+    std::uint32_t file_version = 0;
 
     std::string read_bytes(std::uint64_t offset, std::size_t max_size) const;
   };
@@ -71,7 +71,7 @@ class HistoryReader {
     std::string read_payload() const;
   };
 
-  void append_blocks(const Source& source, bool must_be_closed);
+  void append_blocks(Source& source, bool must_be_closed);
   void append_continuation(const std::filesystem::path& path);
 
   std::string name_;

@@ -16,7 +16,7 @@
 namespace skylease::history {
 
 /// Gives the block type and the stored columns of a record type. A change to the columns needs a
-/// new `format_version`.
+/// new `format_version`. Version 1 has the first `version_1_column_count` of them.
 template <typename Record>
 struct Schema;
 
@@ -24,7 +24,8 @@ template <>
 struct Schema<AdmissionRecord> {
   static constexpr BlockType block_type = BlockType::admissions;
   static auto tie_columns(auto& row) {
-    return std::tie(row.time, row.user, row.sequence, row.min_rate_bps, row.event, row.reason);
+    return std::tie(row.time, row.user, row.sequence, row.min_rate_bps, row.event, row.reason,
+                    row.priority, row.admission_epoch);
   }
 };
 
@@ -65,7 +66,7 @@ struct Schema<EpochRecord> {
   static constexpr BlockType block_type = BlockType::epochs;
   static auto tie_columns(auto& row) {
     return std::tie(row.epoch, row.term, row.user_count, row.changed_count, row.compute_us,
-                    row.region, row.missed);
+                    row.region, row.missed, row.deferred, row.settling);
   }
 };
 
@@ -83,6 +84,15 @@ struct Schema<ExternalRecord> {
                     row.terms.max_links, row.terms.protection, row.terms.require_protection);
   }
 };
+
+template <typename Record>
+inline constexpr std::size_t version_1_column_count = SIZE_MAX;
+template <>
+inline constexpr std::size_t version_1_column_count<AdmissionRecord> = 6;
+template <>
+inline constexpr std::size_t version_1_column_count<EpochRecord> = 7;
+template <>
+inline constexpr std::size_t version_1_column_count<ExternalRecord> = 8;
 
 template <typename Field>
 std::uint64_t to_bits(Field field) {
@@ -133,9 +143,12 @@ std::string encode_rows(std::span<const Record> rows) {
   return payload;
 }
 
+/// Leaves the columns unchanged that a file of `file_version` does not have.
 template <typename Record>
-void decode_rows(std::string_view payload, std::span<Record> rows) {
+void decode_rows(std::string_view payload, std::uint32_t file_version, std::span<Record> rows) {
+  std::size_t column_index = 0;
   visit_columns<Record>([&](auto get_field) {
+    if (file_version == 1 && column_index++ >= version_1_column_count<Record>) return;
     std::uint64_t bits = 0;
     for (Record& row : rows) {
       bits += consume_difference(payload);
