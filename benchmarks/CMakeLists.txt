@@ -4,7 +4,7 @@ add_executable(placement_benchmark placement_benchmark.cpp)
 target_link_libraries(placement_benchmark PRIVATE skylease_access_node benchmark::benchmark)
 
 add_executable(geometry_benchmark geometry_benchmark.cpp)
-target_link_libraries(geometry_benchmark PRIVATE skylease_scheduler benchmark::benchmark)
+target_link_libraries(geometry_benchmark PRIVATE skylease_forecast benchmark::benchmark)
 
 add_executable(socket_benchmark socket_benchmark.cpp)
 target_link_libraries(socket_benchmark PRIVATE skylease_runtime benchmark::benchmark)

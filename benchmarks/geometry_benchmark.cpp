@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "core/random.hpp"
-#include "scheduler/capacity_forecast.hpp"
+#include "forecast/capacity_forecast.hpp"
 #include "topology/coverage.hpp"
 #include "topology/network_builder.hpp"
 #include "topology/relay_paths.hpp"

@@ -1,1 +1,1 @@
-skylease_add_library(capacity skylease_bounds skylease_deployment skylease_scenario skylease_scheduler)
+skylease_add_library(capacity skylease_bounds skylease_deployment skylease_forecast skylease_scenario)

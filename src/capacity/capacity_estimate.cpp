@@ -7,7 +7,7 @@
 #include "core/errors.hpp"
 #include "core/report.hpp"
 #include "deployment/nodes.hpp"
-#include "scheduler/forecast_cells.hpp"
+#include "forecast/cells.hpp"
 
 namespace skylease::capacity {
 namespace {

@@ -4,8 +4,8 @@
 #include <map>
 
 #include "bounds/minimum_bound.hpp"
+#include "forecast/capacity_forecast.hpp"
 #include "scenario/scenario.hpp"
-#include "scheduler/capacity_forecast.hpp"
 
 namespace skylease::capacity {
 

@@ -1,1 +1,1 @@
-skylease_add_library(controller skylease_protocol skylease_raft skylease_scheduler)
+skylease_add_library(controller skylease_forecast skylease_protocol skylease_raft skylease_scheduler)

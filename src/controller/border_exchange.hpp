@@ -4,7 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "controller/environment.hpp"
-#include "scheduler/capacity_forecast.hpp"
+#include "forecast/capacity_forecast.hpp"
 
 namespace skylease {
 

@@ -3,7 +3,7 @@
 
 #include "controller/environment.hpp"
 #include "controller/user_table.hpp"
-#include "scheduler/forecast_cells.hpp"
+#include "forecast/cells.hpp"
 
 namespace skylease::controller {
 

@@ -1,1 +1,1 @@
-skylease_add_test(admission_bound skylease_bounds skylease_scheduler)
+skylease_add_test(admission_bound skylease_bounds skylease_forecast)

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "bounds/minimum_bound.hpp"
-#include "scheduler/capacity_forecast.hpp"
+#include "forecast/capacity_forecast.hpp"
 #include "support/test_network.hpp"
 
 namespace skylease {

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "scheduler/forecast_foreign_blocks.hpp"
-#include "scheduler/forecast_window.hpp"
 #include "support/planner_driver.hpp"
 #include "support/test_network.hpp"
 
@@ -61,33 +59,6 @@ class DenseSkyTest : public testing::Test {
   Tunables tunables;
   Planner planner{network, tunables, get_policy("price"), RegionId{}, 0};
 };
-
-TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewFromFewFrames) {
-  forecast::ForecastWindow window(network);
-  while (window.get_samples().size() < forecast::regular_sample_count) window.advance_to(0);
-  const Vec3 centre = to_position({45, 10});
-  const auto passes = window.find_passes(centre, 0).passes;
-  for (const forecast::Sample& sample : window.get_samples()) {
-    const ConstellationSnapshot& snapshot = sample.constellation.value();
-    EXPECT_LT(snapshot.get_stored_frame_count(), network.satellites.size() / 8);
-    for (std::size_t index = 0; index < network.satellites.size(); ++index) {
-      const auto satellite = to_id<AccessNodeId>(index);
-      if (get_elevation_deg(snapshot.get_frame(satellite).value(), centre) < 30) continue;
-      ASSERT_NE(std::ranges::find(passes, satellite, &forecast::Pass::satellite), passes.end());
-    }
-  }
-}
-
-TEST_F(DenseSkyTest, LedgerIndexesCountOnlyNearbySatellites) {
-  forecast::ForecastWindow window(network);
-  window.advance_to(0);
-  const TileId tile = network.subscribers.front().tile;
-  std::vector<forecast::TileLink> links;
-  window.get_samples().front().append_links(tile, get_tile_centre(tile), links);
-  ASSERT_GT(links.size(), 100U);
-  EXPECT_LT(std::ranges::max(links, {}, &forecast::TileLink::beam_index).beam_index,
-            2 * links.size() * beams_per_satellite);
-}
 
 TEST_F(DenseSkyTest, LightLoadStaysOnOneSample) {
   EXPECT_LE(plan_users(1000, 0, 100'000).size(), SatelliteSampler::sample_size);
@@ -149,19 +120,6 @@ TEST_F(DenseSkyTest, BurstAddsALinkOnlyForTheFullHysteresis) {
   planner.apply_report(make_report(0, 1'000'000), 2, {});
   EXPECT_FALSE(adds_link(planner, 100, 125, 0));
   EXPECT_TRUE(adds_link(planner, 100, 135, 0));
-}
-
-TEST(ForeignBlocks, MergesLightTilesAndMovesAHeavyTileToItsOwnAccount) {
-  forecast::ForeignBlocks blocks;
-  const TileId first{17};
-  const TileId second{18};
-  blocks.merge_load({first, 10, 20});
-  EXPECT_THAT(blocks.merge_load({second, 1, 2}), ElementsAre(TileLoad{first, 11, 22}));
-  EXPECT_THAT(blocks.merge_load({TileId{32}, 1, 2}), ElementsAre(TileLoad{TileId{32}, 1, 2}));
-  EXPECT_THAT(blocks.merge_load({second, 900'000, 2}),
-              ElementsAre(TileLoad{first, 10, 20}, TileLoad{second, 900'000, 2}));
-  EXPECT_THAT(blocks.merge_load({second, 5, 0}),
-              ElementsAre(TileLoad{second, 0, 0}, TileLoad{first, 15, 20}));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
-#include "scheduler/capacity_forecast.hpp"
+#include "forecast/capacity_forecast.hpp"
 
 namespace skylease::forecast {
 

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_rebuilder.hpp"
+#include "forecast/rebuilder.hpp"
 
 namespace skylease::forecast {
 namespace {

@@ -1,6 +1,6 @@
-#include "scheduler/forecast_local_sampler.hpp"
+#include "forecast/local_sampler.hpp"
 
-#include "scheduler/forecast_rebuilder.hpp"
+#include "forecast/rebuilder.hpp"
 
 namespace skylease::forecast {
 namespace {

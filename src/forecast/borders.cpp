@@ -1,4 +1,4 @@
-#include "scheduler/forecast_borders.hpp"
+#include "forecast/borders.hpp"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_demand.hpp"
+#include "forecast/demand.hpp"
 
 #include <limits>
 

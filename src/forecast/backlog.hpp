@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "scheduler/forecast_borders.hpp"
+#include "forecast/borders.hpp"
 
 namespace skylease::forecast {
 

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_units.hpp"
+#include "forecast/units.hpp"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_contention.hpp"
+#include "forecast/contention.hpp"
 
 namespace skylease::forecast {
 namespace {

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_footprint_table.hpp"
+#include "forecast/footprint_table.hpp"
 
 namespace skylease::forecast {
 

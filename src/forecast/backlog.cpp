@@ -1,4 +1,4 @@
-#include "scheduler/forecast_backlog.hpp"
+#include "forecast/backlog.hpp"
 
 #include <algorithm>
 

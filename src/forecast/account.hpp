@@ -4,8 +4,8 @@
 #include <limits>
 #include <map>
 
-#include "scheduler/forecast_demand.hpp"
-#include "scheduler/forecast_window.hpp"
+#include "forecast/demand.hpp"
+#include "forecast/window.hpp"
 
 namespace skylease::forecast {
 

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_ledger.hpp"
+#include "forecast/ledger.hpp"
 
 namespace skylease::forecast {
 namespace {

@@ -1,7 +1,7 @@
 // Keeps local samples at the tightest instants of every area whose minimums approach its capacity.
 #pragma once
 
-#include "scheduler/forecast_contention.hpp"
+#include "forecast/contention.hpp"
 
 namespace skylease::forecast {
 

@@ -1,4 +1,4 @@
-#include "scheduler/capacity_forecast.hpp"
+#include "forecast/capacity_forecast.hpp"
 
 #include <gmock/gmock.h>
 

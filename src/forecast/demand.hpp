@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "scheduler/forecast_units.hpp"
+#include "forecast/units.hpp"
 
 namespace skylease::forecast {
 

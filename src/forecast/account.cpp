@@ -1,4 +1,4 @@
-#include "scheduler/forecast_account.hpp"
+#include "forecast/account.hpp"
 
 namespace skylease::forecast {
 namespace {

@@ -2,7 +2,7 @@
 // some instant in between. Such instants need ledgers of their own.
 #pragma once
 
-#include "scheduler/forecast_account.hpp"
+#include "forecast/account.hpp"
 
 namespace skylease::forecast {
 

@@ -1,4 +1,4 @@
-#include "scheduler/forecast_window.hpp"
+#include "forecast/window.hpp"
 
 #include <limits>
 

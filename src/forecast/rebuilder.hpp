@@ -2,7 +2,7 @@
 // the quotas, one sample at a time, across epochs.
 #pragma once
 
-#include "scheduler/forecast_account.hpp"
+#include "forecast/account.hpp"
 
 namespace skylease::forecast {
 

@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "scheduler/forecast_footprint_table.hpp"
-#include "scheduler/forecast_ledger.hpp"
+#include "forecast/footprint_table.hpp"
+#include "forecast/ledger.hpp"
 #include "topology/constellation_snapshot.hpp"
 
 namespace skylease::forecast {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "scheduler/forecast_units.hpp"
+#include "forecast/units.hpp"
 #include "topology/beams.hpp"
 
 namespace skylease::forecast {

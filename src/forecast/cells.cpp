@@ -1,4 +1,4 @@
-#include "scheduler/forecast_cells.hpp"
+#include "forecast/cells.hpp"
 
 namespace skylease::forecast {
 

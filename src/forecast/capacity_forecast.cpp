@@ -1,12 +1,12 @@
-#include "scheduler/capacity_forecast.hpp"
+#include "forecast/capacity_forecast.hpp"
 
 #include <map>
 #include <utility>
 
-#include "scheduler/forecast_backlog.hpp"
-#include "scheduler/forecast_foreign_blocks.hpp"
-#include "scheduler/forecast_local_sampler.hpp"
-#include "scheduler/forecast_rebuilder.hpp"
+#include "forecast/backlog.hpp"
+#include "forecast/foreign_blocks.hpp"
+#include "forecast/local_sampler.hpp"
+#include "forecast/rebuilder.hpp"
 
 namespace skylease {
 namespace {

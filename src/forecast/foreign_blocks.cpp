@@ -1,4 +1,4 @@
-#include "scheduler/forecast_foreign_blocks.hpp"
+#include "forecast/foreign_blocks.hpp"
 
 #include <utility>
 

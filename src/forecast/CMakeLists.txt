@@ -1,0 +1,1 @@
+skylease_add_library(forecast skylease_radio skylease_topology)

@@ -1,0 +1,1 @@
+skylease_add_test(forecast skylease_forecast)
