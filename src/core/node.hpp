@@ -2,6 +2,7 @@
 // same state machine runs as a process and in the simulator.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -84,6 +85,9 @@ class Node {
   virtual Metrics get_metrics() const { return {}; }
 };
 
+/// Signs and verifies admission tokens.
+using TokenKey = std::array<unsigned char, 16>;
+
 /// What a node knows at its start, besides the network.
 struct NodeOptions {
   NodeAddress address;
@@ -92,6 +96,7 @@ struct NodeOptions {
   /// True only for the explicit first start of a cluster, never for a restart.
   bool first_start = false;
   DiskImage disk;
+  TokenKey token_key{};  ///< Only controllers and access nodes have it.
 };
 
 }  // namespace skylease

@@ -1,0 +1,32 @@
+// The proof of an admission, which a terminal presents to access nodes. See docs/security.md.
+#pragma once
+
+#include "core/node.hpp"
+#include "protocol/packed_rows.hpp"
+
+namespace skylease {
+
+inline constexpr Duration token_lifetime = 30min;
+/// While its region has a leader, a terminal's token stays valid for at least this long.
+inline constexpr Duration min_token_validity = 15min;
+
+struct AdmissionToken {
+  UserId user{};
+  std::uint32_t sequence = 0;  ///< Of the admitted request.
+  std::uint32_t min_rate_bps = 0;
+  std::uint32_t admission_epoch = 0;
+  std::uint32_t expiry_epoch = 0;  ///< The first epoch in which the token is invalid.
+  std::uint8_t priority = 0;
+  std::uint64_t tag = 0;  ///< Authenticates all other fields.
+
+  bool operator==(const AdmissionToken&) const = default;
+};
+
+SKYLEASE_DECLARE_ROW_CODEC(AdmissionToken, 8);
+
+/// Returns `token` with the tag that `key` gives its other fields.
+AdmissionToken sign_token(const TokenKey& key, AdmissionToken token);
+/// Returns true if `token` was signed with `key` and has not expired in `epoch`.
+bool is_token_valid(const TokenKey& key, const AdmissionToken& token, Epoch epoch);
+
+}  // namespace skylease
