@@ -13,35 +13,42 @@ constexpr std::array<Epoch, 3> horizon_epochs = {128, 32, 8};
 /// The best beam's signal dips between two beams. From this CQI it cannot dip to 0.
 constexpr Cqi dip_tolerant_cqi = 4;
 
+}  // namespace
+
+std::uint64_t get_rate_bps(const Grant& grant) {
+  std::uint64_t unit_count = 0;
+  for (const UnitRange& range : grant.ranges) unit_count += range.unit_count;
+  return unit_count * get_unit_rate_bps(grant.cqi);
+}
+
 /// Returns a number of epochs for which `beams`, which support `cqi` now, continue to.
 /// The signal of a pass has one maximum, so it suffices to test the end of an interval.
-Epoch find_horizon(GroupState& state, const Link& link, BeamMask beams, Cqi cqi) {
+Epoch LinkAssessor::find_horizon(const Link& link, BeamMask beams, Cqi cqi) const {
   for (const Epoch horizon : horizon_epochs) {
-    const Epoch test_epoch = get_test_epoch(state.get_current_epoch(), horizon);
-    if (state.radio.get_cqi(link.grant.user, link.node, beams, test_epoch) >= cqi) return horizon;
+    const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), horizon);
+    if (radio_.get_cqi(link.grant.user, link.node, beams, test_epoch) >= cqi) return horizon;
   }
   return 1;
 }
 
-Epoch find_signal_horizon(GroupState& state, const Link& link) {
-  const Cqi cqi =
-      state.radio.get_cqi(link.grant.user, link.node, all_beams, state.get_current_epoch());
-  return cqi < dip_tolerant_cqi ? 1 : find_horizon(state, link, all_beams, dip_tolerant_cqi);
+Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
+  const Cqi cqi = radio_.get_cqi(link.grant.user, link.node, all_beams, clock_.get_current_epoch());
+  return cqi < dip_tolerant_cqi ? 1 : find_horizon(link, all_beams, dip_tolerant_cqi);
 }
 
 /// Adds a held link with units. Returns the number of epochs for which the result is valid.
-Epoch assess_grant(GroupState& state, const Link& link, Assessment& assessment) {
+Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const {
   const Grant& grant = link.grant;
-  const NodeState& node = state.get_node(link.node);
-  const Epoch epoch = state.get_current_epoch();
+  const NodeState& node = nodes_.get_node(link.node);
+  const Epoch epoch = clock_.get_current_epoch();
   const BeamMask beam = to_beam_mask(grant.beam);
   const auto works_in = [&](Epoch test_epoch) {
-    return state.radio.get_cqi(grant.user, link.node, beam, test_epoch) >= grant.cqi;
+    return radio_.get_cqi(grant.user, link.node, beam, test_epoch) >= grant.cqi;
   };
   const bool is_working = works_in(epoch + 1);
-  const Epoch horizon = is_working ? find_horizon(state, link, beam, grant.cqi) : 1;
+  const Epoch horizon = is_working ? find_horizon(link, beam, grant.cqi) : 1;
   const bool is_durable = is_working && !node.is_suspected() &&
-                          !(node.probe_missed && state.has_floor(grant)) &&
+                          !(node.probe_missed && has_floor(grant)) &&
                           (horizon > durable_epochs || works_in(epoch + durable_epochs));
   const std::uint64_t rate_bps = is_working ? get_rate_bps(grant) : 0;
   const std::uint64_t durable_rate_bps = is_durable ? rate_bps : 0;
@@ -52,7 +59,7 @@ Epoch assess_grant(GroupState& state, const Link& link, Assessment& assessment) 
                                  link.start_epoch <= epoch &&
                                  (node.map_overdue || (!is_working && !works_in(epoch)));
   if (is_working && !node.map_overdue && link.start_epoch <= epoch &&
-      epoch < state.get_expiry_epoch(link) && works_in(epoch)) {
+      epoch < nodes_.get_expiry_epoch(link) && works_in(epoch)) {
     assessment.has_started_grant = true;
     assessment.started_grant_node = link.node;
   }
@@ -63,44 +70,36 @@ Epoch assess_grant(GroupState& state, const Link& link, Assessment& assessment) 
     assessment.durable_planned_rate_bps += durable_rate_bps;
   } else if (grant.origin == GrantOrigin::restore) {
     assessment.durable_restored_rate_bps += durable_rate_bps;
-  } else if (state.has_floor(grant)) {
+  } else if (has_floor(grant)) {
     assessment.durable_dedicated_rate_bps += durable_rate_bps;
   }
   return std::max<Epoch>(horizon - durable_epochs, 1);
 }
 
-}  // namespace
-
-std::uint64_t get_rate_bps(const Grant& grant) {
-  std::uint64_t unit_count = 0;
-  for (const UnitRange& range : grant.ranges) unit_count += range.unit_count;
-  return unit_count * get_unit_rate_bps(grant.cqi);
-}
-
-bool is_decodable(const GroupState& state, const Link& link) {
+bool LinkAssessor::is_decodable(const Link& link) const {
   const Grant& grant = link.grant;
-  return state.radio.get_cqi(grant.user, link.node, to_beam_mask(grant.beam),
-                             state.get_current_epoch() + 1) >= grant.cqi;
+  return radio_.get_cqi(grant.user, link.node, to_beam_mask(grant.beam),
+                        clock_.get_current_epoch() + 1) >= grant.cqi;
 }
 
-Assessment assess_links(GroupState& state, const Terminal& terminal) {
+Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
   Assessment assessment;
   Epoch horizon = horizon_epochs.front();
   for (const Link& link : terminal.links) {
     assessment.has_link |= link.held;
-    assessment.has_suspected_link |= link.held && state.get_node(link.node).is_suspected();
+    assessment.has_suspected_link |= link.held && nodes_.get_node(link.node).is_suspected();
     const bool has_grant = link.held && link.has_units() && link.grant.cqi > 0;
-    horizon = std::min(horizon, has_grant ? assess_grant(state, link, assessment)
-                                          : find_signal_horizon(state, link));
+    horizon =
+        std::min(horizon, has_grant ? assess_grant(link, assessment) : find_signal_horizon(link));
   }
-  assessment.expiry_epoch = state.get_current_epoch() + horizon;
+  assessment.expiry_epoch = clock_.get_current_epoch() + horizon;
   return assessment;
 }
 
-Cqi get_sustained_cqi(GroupState& state, const Link& link, BeamIndex beam, Epoch epoch_count) {
+Cqi LinkAssessor::get_sustained_cqi(const Link& link, BeamIndex beam, Epoch epoch_count) const {
   const auto get_cqi_after = [&](Epoch offset) {
-    return state.radio.get_cqi(link.grant.user, link.node, to_beam_mask(beam),
-                               state.get_current_epoch() + offset);
+    return radio_.get_cqi(link.grant.user, link.node, to_beam_mask(beam),
+                          clock_.get_current_epoch() + offset);
   };
   const Cqi first_cqi = get_cqi_after(1);
   return first_cqi == 0 ? first_cqi : std::min(first_cqi, get_cqi_after(epoch_count));

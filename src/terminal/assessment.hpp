@@ -1,7 +1,6 @@
-// What a terminal's grants carry on its channel.
 #pragma once
 
-#include "terminal/group_state.hpp"
+#include "terminal/node_table.hpp"
 
 namespace skylease::terminal {
 
@@ -28,14 +27,38 @@ struct Assessment {
   Epoch expiry_epoch = 0;
 };
 
-Assessment assess_links(GroupState& state, const Terminal& terminal);
-
-/// Returns the highest CQI that `beam` supports in each of the next `epoch_count` epochs.
-Cqi get_sustained_cqi(GroupState& state, const Link& link, BeamIndex beam, Epoch epoch_count);
-
 /// Returns the rate of the units of `grant` at its modulation.
 std::uint64_t get_rate_bps(const Grant& grant);
-/// True if the channel supports the beam and modulation of the link in the next epoch.
-bool is_decodable(const GroupState& state, const Link& link);
+
+/// Computes what a terminal's grants carry on its channel. It changes no state.
+class LinkAssessor {
+ public:
+  LinkAssessor(const HostClock& clock, Radio& radio, const NodeTable& nodes,
+               const Tunables& tunables)
+      : clock_(clock),
+        radio_(radio),
+        nodes_(nodes),
+        best_effort_grant_epochs_(tunables.best_effort_grant_epochs) {}
+
+  Assessment assess_links(const Terminal& terminal) const;
+  /// Returns the highest CQI that `beam` supports in each of the next `epoch_count` epochs.
+  Cqi get_sustained_cqi(const Link& link, BeamIndex beam, Epoch epoch_count) const;
+  /// True if the channel supports the beam and modulation of the link in the next epoch.
+  bool is_decodable(const Link& link) const;
+  /// Only a grant with a floor has the longer renewal.
+  bool has_floor(const Grant& grant) const {
+    return grant.renewal_epochs > best_effort_grant_epochs_;
+  }
+
+ private:
+  Epoch find_horizon(const Link& link, BeamMask beams, Cqi cqi) const;
+  Epoch find_signal_horizon(const Link& link) const;
+  Epoch assess_grant(const Link& link, Assessment& assessment) const;
+
+  const HostClock& clock_;
+  Radio& radio_;
+  const NodeTable& nodes_;
+  Epoch best_effort_grant_epochs_;
+};
 
 }  // namespace skylease::terminal

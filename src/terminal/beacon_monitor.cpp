@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "terminal/links.hpp"
-
 namespace skylease::terminal {
 namespace {
 
@@ -22,30 +20,30 @@ void BeaconMonitor::handle_beacon(AccessNodeId node, const wire::Beacon& beacon)
   }
   Series& series = series_[node];
   series.beacon_count = std::min(series.beacon_count + 1, min_beacon_count);
-  series.deadline = state_.now + epoch_duration + arrival_tolerance;
+  series.deadline = clock_.get_time() + epoch_duration + arrival_tolerance;
   next_deadline_ = std::min(next_deadline_, series.deadline);
 }
 
 void BeaconMonitor::set_beacon_missed(AccessNodeId node, bool missed) {
-  NodeState& node_state = state_.get_node(node);
+  NodeState& node_state = nodes_.get_node(node);
   if (std::exchange(node_state.beacon_missed, missed) != missed) {
-    review_active_users(state_, node_state);
+    links_.review_active_users(node_state);
   }
 }
 
 void BeaconMonitor::handle_timer() {
-  if (state_.now < next_deadline_) return;
+  if (clock_.get_time() < next_deadline_) return;
   next_deadline_ = infinite_time;
   for (auto entry = series_.begin(); entry != series_.end();) {
     const auto& [node, series] = *entry;
-    if (state_.now < series.deadline) {
+    if (clock_.get_time() < series.deadline) {
       next_deadline_ = std::min(next_deadline_, series.deadline);
       ++entry;
       continue;
     }
-    if (series.beacon_count == min_beacon_count && !state_.is_congested() &&
-        alarms_.take_tokens(state_.now, 1)) {
-      ++state_.counters.missed_beacon_count;
+    if (series.beacon_count == min_beacon_count && !congestion_.is_congested() &&
+        alarms_.take_tokens(clock_.get_time(), 1)) {
+      ++missed_beacon_count_;
       set_beacon_missed(node, true);
     }
     entry = series_.erase(entry);

@@ -3,10 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "terminal/link_feedback.hpp"
-#include "terminal/links.hpp"
-#include "terminal/prefetch.hpp"
-
 namespace skylease::terminal {
 namespace {
 
@@ -58,12 +54,12 @@ wire::Message make_reply(std::uint64_t incarnation, Epoch first_epoch) {
 std::optional<MapReceiver::MapPart> MapReceiver::parse_part(const std::string& payload) const {
   wire::GrantMap map;
   if (!map.ParseFromString(payload) || map.epoch() <= initial_epoch ||
-      map.epoch() > state_.get_current_epoch() + max_lead_epochs) {
+      map.epoch() > clock_.get_current_epoch() + max_lead_epochs) {
     return std::nullopt;
   }
   auto grants = decode_grants(map.grants());
-  const auto is_local = [&](UserId user) { return state_.contains_user(user); };
-  const auto is_region = [&](std::uint32_t index) { return index < state_.network.regions.size(); };
+  const auto is_local = [&](UserId user) { return terminals_.contains_user(user); };
+  const auto is_region = [&](std::uint32_t index) { return index < network_.regions.size(); };
   if (!grants || !std::ranges::all_of(*grants, is_local, &Grant::user) ||
       !std::ranges::all_of(map.removed_users(), is_local, to_id<UserId>) ||
       !std::ranges::all_of(map.terms(), is_region, &wire::RegionTerm::region)) {
@@ -76,7 +72,7 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   if (segment.segment().sequence() == 0) return true;
   // A delta cannot be skipped, so an invalid one must not enter the stream.
   std::optional<MapPart> part = parse_part(segment.segment().payload());
-  if (!part || segment.session() > state_.get_current_epoch() + max_lead_epochs) return false;
+  if (!part || segment.session() > clock_.get_current_epoch() + max_lead_epochs) return false;
 
   Session& session = sessions_[node];
   session.node = node;
@@ -88,11 +84,11 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   session.received_epoch = std::max(session.received_epoch, part->map.epoch());
   // The node must learn of a late map at once, to send the next ones earlier.
   const bool reports_delay = segment.has_lead_ms() && part->map.complete() &&
-                             state_.now > get_epoch_start(part->map.epoch()) &&
-                             repeat_requests_.take_tokens(state_.now, 1);
+                             clock_.get_time() > get_epoch_start(part->map.epoch()) &&
+                             repeat_requests_.take_tokens(clock_.get_time(), 1);
   if (segment.has_lead_ms()) {
     const Time sent = get_epoch_start(part->map.epoch()) - segment.lead_ms() * 1ms;
-    session.max_delay = std::max(session.max_delay, state_.now - sent);
+    session.max_delay = std::max(session.max_delay, clock_.get_time() - sent);
   }
   for (const std::string& payload : session.stream.receive_segment(segment.segment())) {
     if (!part) part = parse_part(payload);  // Only the first payload is that of `segment`.
@@ -106,35 +102,35 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
 
 /// Returns true if `segment` belongs to the open session, which it replaces if it is newer.
 bool MapReceiver::select_session(Session& session, const wire::MapSegment& segment) {
-  NodeState& node = state_.get_node(session.node);
+  NodeState& node = nodes_.get_node(session.node);
   if (segment.incarnation() == session.incarnation && segment.session() == session.first_epoch) {
     return node.has_session;
   }
   // An earlier incarnation of this host can have acknowledged the start of a session.
-  if (segment.session() <= std::max(session.last_epoch, state_.restart_epoch + max_lead_epochs) ||
-      segment.session() < state_.get_current_epoch() - session_timeout_epochs) {
+  if (segment.session() <= std::max(session.last_epoch, restart_epoch_ + max_lead_epochs) ||
+      segment.session() < clock_.get_current_epoch() - session_timeout_epochs) {
     return false;
   }
-  close_session(node);
+  close_session(session.node);
   node.has_session = true;
   if (!is_expired(segment.session())) node.end_reason = LinkEndReason::none;
   session = {.node = session.node,
              .incarnation = segment.incarnation(),
              .first_epoch = segment.session(),
              .last_epoch = segment.session(),
-             .last_map_time = state_.get_running_time()};
+             .last_map_time = clock_.get_running_time()};
   return true;
 }
 
 /// A map that waited in this host's queue still shows that its node served.
 bool MapReceiver::is_expired(Epoch epoch) const {
-  return epoch < get_epoch(state_.get_input_time()) - max_lag_epochs;
+  return epoch < get_epoch(clock_.get_input_time()) - max_lag_epochs;
 }
 
 MapReceiver::OverdueNodes MapReceiver::count_overdue_nodes() const {
   OverdueNodes overdue;
   for (const auto& [node_id, session] : sessions_) {
-    const NodeState& node = state_.get_node(node_id);
+    const NodeState& node = nodes_.get_node(node_id);
     overdue.host_link_count += node.users.size();
     if (node.users.empty() || !is_overdue(node)) continue;
     ++overdue.node_count;
@@ -146,13 +142,14 @@ MapReceiver::OverdueNodes MapReceiver::count_overdue_nodes() const {
 /// Nodes that fall silent together, or often, will probably return. Replacing all of their links
 /// would then have been wasted work.
 bool MapReceiver::keeps_links(const NodeState& node) const {
-  return state_.expects_lateness(node) || count_overdue_nodes().node_count >= widespread_node_count;
+  return congestion_.expects_lateness(node) ||
+         count_overdue_nodes().node_count >= widespread_node_count;
 }
 
 void MapReceiver::handle_timeout(Session& session) {
-  NodeState& node = state_.get_node(session.node);
+  NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving()) {
-    close_session(node);
+    close_session(session.node);
   } else if (session.timeout_extended) {
     interrupt_service(node, LinkEndReason::map_timeout);
   } else {
@@ -161,18 +158,18 @@ void MapReceiver::handle_timeout(Session& session) {
 }
 
 void MapReceiver::handle_silence(Session& session) {
-  NodeState& node = state_.get_node(session.node);
+  NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving() || session.timeout_extended) return;
   if (!keeps_links(node)) return interrupt_service(node, LinkEndReason::map_timeout);
   session.timeout_extended = true;
   session.previous_silence_time = node.silence_time;
   node.has_caused_recoveries = true;
-  recovery_queue_.add_users(node);
+  recoveries_.add_users(node);
 }
 
 void MapReceiver::handle_overdue_gateway(Session& session) {
-  NodeState& node = state_.get_node(session.node);
-  if (!state_.expects_lateness(node)) return start_recoveries(node);
+  NodeState& node = nodes_.get_node(session.node);
+  if (!congestion_.expects_lateness(node)) return start_recoveries(node);
   session.unserved_epochs = gateway_overdue_epochs;
   handle_silence(session);
 }
@@ -180,67 +177,70 @@ void MapReceiver::handle_overdue_gateway(Session& session) {
 /// Cancels the recoveries that have not begun, if the node's maps were only delayed. Short gaps of
 /// a node that was late already have a budget, because the recoveries themselves can cause them.
 void MapReceiver::end_silence(Session& session) {
-  NodeState& node = state_.get_node(session.node);
+  NodeState& node = nodes_.get_node(session.node);
   const Epoch unserved_epochs = std::exchange(session.unserved_epochs, 0);
   if (!std::exchange(session.timeout_extended, false)) return;
-  node.return_time = state_.now;
+  node.return_time = clock_.get_time();
   if (unserved_epochs == 0 ||
       (session.expected_lateness && unserved_epochs <= max_stall_epochs &&
-       !stall_recoveries_.take_tokens(state_.now, std::ssize(node.users)))) {
+       !stall_recoveries_.take_tokens(clock_.get_time(), std::ssize(node.users)))) {
     node.silence_time = session.previous_silence_time;
   }
 }
 
 /// A node that is late already says nothing about the host's other nodes.
 void MapReceiver::note_false_alarm(Session& session) {
-  NodeState& node = state_.get_node(session.node);
-  if (!state_.is_late(node) && !false_alarms_.take_tokens(state_.now, 1)) state_.note_congestion();
-  if (state_.is_late(node) || !session.false_alarms.take_tokens(state_.now, 1)) {
-    node.lateness_end = state_.now + node_lateness_duration;
+  NodeState& node = nodes_.get_node(session.node);
+  if (!congestion_.is_late(node) && !false_alarms_.take_tokens(clock_.get_time(), 1))
+    congestion_.note_congestion();
+  if (congestion_.is_late(node) || !session.false_alarms.take_tokens(clock_.get_time(), 1)) {
+    node.lateness_end = clock_.get_time() + node_lateness_duration;
   }
 }
 
 void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
   if (!node.is_serving()) return;
   node.end_reason = reason;
-  if (reason == LinkEndReason::no_gateway) recover_removed_links(state_, node);
-  node.failure_time = state_.now;
-  for (const UserId user : node.users_with_units) state_.request_review(user, Priority::urgent);
-  review_active_users(state_, node);
+  if (reason == LinkEndReason::no_gateway) links_.recover_removed_links(node);
+  node.failure_time = clock_.get_time();
+  for (const UserId user : node.users_with_units) reviews_.request_review(user, Priority::urgent);
+  links_.review_active_users(node);
   start_recoveries(node);
 }
 
 void MapReceiver::start_recoveries(NodeState& node) {
-  node.interruption_time = state_.now;
+  node.interruption_time = clock_.get_time();
   node.has_caused_recoveries = true;
-  next_recovery_ = std::max(next_recovery_, state_.now);
+  next_recovery_ = std::max(next_recovery_, clock_.get_time());
   for (const UserId user : node.users) {
-    state_.schedule_review(user, next_recovery_);
+    reviews_.schedule_review(user, next_recovery_);
     next_recovery_ += recovery_interval;
-    if (next_recovery_ > state_.now + max_recovery_delay) next_recovery_ = state_.now;
+    if (next_recovery_ > clock_.get_time() + max_recovery_delay) next_recovery_ = clock_.get_time();
   }
 }
 
-void MapReceiver::close_session(NodeState& node) {
+void MapReceiver::close_session(AccessNodeId node_id) {
+  NodeState& node = nodes_.get_node(node_id);
   if (node.is_serving()) {
     node.end_reason = LinkEndReason::map_timeout;
-    if (!node.users.empty()) node.failure_time = state_.now;
+    if (!node.users.empty()) node.failure_time = clock_.get_time();
   }
   node.has_session = false;
   for (const UserId user : node.users) {
-    Terminal& terminal = state_.get_terminal(user);
-    drop_unusable_links(state_, terminal);
-    if (terminal.recovery_epoch) state_.request_review(user, Priority::urgent);
+    Terminal& terminal = terminals_.get_terminal(user);
+    links_.drop_unusable_links(terminal);
+    if (terminal.recovery_epoch) reviews_.request_review(user, Priority::urgent);
   }
   node = {.failure_time = node.failure_time};
+  feedback_.forget_node(node_id);
 }
 
 void MapReceiver::apply_part(Session& session, MapPart part) {
   const wire::GrantMap& map = part.map;
   const MapHeader header{session.node, map.epoch(), Time{map.sent_us()}};
-  NodeState& node = state_.get_node(session.node);
+  NodeState& node = nodes_.get_node(session.node);
   const bool is_regression = map.epoch() < session.last_epoch || map.epoch() <= node.renewed_epoch;
-  if (!is_regression && map.no_gateway() && !state_.is_congested()) {
+  if (!is_regression && map.no_gateway() && !congestion_.is_congested()) {
     interrupt_service(node, LinkEndReason::no_gateway);
   }
   // The stream loses no map, so a node that skips an epoch did not run.
@@ -250,30 +250,35 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     handle_silence(session);
   }
   // An access node sends no maps while it has no links, so the timeout starts with the first link.
-  if (node.users.empty()) session.last_map_time = state_.get_running_time();
-  prefetch_terminals(state_, part.grants, &Grant::user);
+  if (node.users.empty()) session.last_map_time = clock_.get_running_time();
+  terminals_.prefetch_terminals(part.grants, &Grant::user);
   for (Grant& grant : part.grants) {
     const Term term = find_term(map, grant.region);
-    (is_regression ? discard_grant : apply_grant)(state_, header, std::move(grant), term);
+    if (is_regression) {
+      links_.discard_grant(header, std::move(grant), term);
+    } else {
+      links_.apply_grant(header, std::move(grant), term);
+    }
   }
   if (is_regression) return;
   session.last_epoch = map.epoch();
   for (const std::uint32_t user : map.removed_users()) {
-    remove_link(state_, state_.get_terminal(to_id<UserId>(user)), header);
+    links_.remove_link(terminals_.get_terminal(to_id<UserId>(user)), header);
   }
-  send_queued_feedback(state_, session.node, map.epoch());
+  feedback_.send_queued_feedback(session.node, map.epoch());
   for (const wire::RegionTerm& entry : map.terms()) {
     observe_term_(to_id<RegionId>(entry.region()), entry.term());
   }
   if (map.no_gateway()) {
     ++session.unserved_epochs;
     handle_silence(session);
-    if (!node.is_serving()) session.last_map_time = state_.get_running_time();
+    if (!node.is_serving()) session.last_map_time = clock_.get_running_time();
   } else if (map.complete() && !is_expired(map.epoch())) {
     renew_links(session, header);
     resume_service(session, header);
-    set_alerts(session.node, map.gateway_overdue(), map.probe_missed() && !state_.is_congested());
-    handle_shortage_flag(state_, session.node, map.shortage());
+    set_alerts(session.node, map.gateway_overdue(),
+               map.probe_missed() && !congestion_.is_congested());
+    feedback_.handle_shortage_flag(session.node, node, map.shortage());
     if (map.gateway_overdue()) handle_overdue_gateway(session);
   }
 }
@@ -282,75 +287,77 @@ void MapReceiver::add_lapse(NodeState& node, Epoch start_epoch) {
   if (!node.lapses.empty() && node.lapses.back().start_epoch == start_epoch) return;
   if (node.lapses.size() == max_lapse_count) {
     for (const UserId user : node.users_with_units)
-      record_lapses(state_, state_.get_terminal(user));
+      recorder_.record_lapses(terminals_.get_terminal(user));
     node.lapses.clear();
   }
   node.lapses.push_back({node.renewed_epoch, start_epoch});
 }
 
 void MapReceiver::renew_links(Session& session, const MapHeader& header) {
-  NodeState& node = state_.get_node(session.node);
-  const Epoch start_epoch = get_first_usable_epoch(header.epoch, state_.now);
+  NodeState& node = nodes_.get_node(session.node);
+  const Epoch start_epoch = get_first_usable_epoch(header.epoch, clock_.get_time());
   if (start_epoch > header.epoch) {
-    ++state_.counters.late_map_count;
-    state_.note_lateness();
+    ++late_map_count_;
+    congestion_.note_lateness();
   }
   if (start_epoch > node.renewed_epoch + 1) add_lapse(node, start_epoch);
   node.renewed_epoch = header.epoch;
 }
 
 void MapReceiver::resume_service(Session& session, const MapHeader& header) {
-  NodeState& node = state_.get_node(session.node);
+  NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving()) node.waiting_users = node.users;
   const bool was_silent = std::exchange(node.has_caused_recoveries, false) || node.map_overdue;
   if (was_silent) note_false_alarm(session);
   end_silence(session);
-  session.expected_lateness = state_.expects_lateness(node);
+  session.expected_lateness = congestion_.expects_lateness(node);
   node.end_reason = LinkEndReason::none;
   for (const UserId user : std::exchange(node.waiting_users, {})) {
-    adopt_waiting_link(state_, state_.get_terminal(user), header);
+    links_.adopt_waiting_link(terminals_.get_terminal(user), header);
   }
 
   // An outlier must not delay the detection of the next missing map.
-  const Duration actual_offset = state_.now - get_epoch_start(header.epoch);
+  const Duration actual_offset = clock_.get_time() - get_epoch_start(header.epoch);
   // A map that was sent ahead of the usual time does not make the next one due earlier.
   const Duration offset = std::max(actual_offset, map_window_start - epoch_duration);
   const Duration average = session.arrival_offset.value_or(offset);
   session.arrival_offset =
       average + std::min(offset - average, 2 * arrival_tolerance) / arrival_smoothing_divisor;
-  session.last_map_time = state_.get_running_time() + offset - actual_offset;
+  session.last_map_time = clock_.get_running_time() + offset - actual_offset;
 }
 
 void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_missed) {
-  NodeState& node = state_.get_node(node_id);
+  NodeState& node = nodes_.get_node(node_id);
   if (node.map_overdue == map_overdue && node.probe_missed == probe_missed) return;
-  if (!node.map_overdue && !node.probe_missed) node.alert_time = state_.now;
+  if (!node.map_overdue && !node.probe_missed) node.alert_time = clock_.get_time();
   node.map_overdue = map_overdue;
   node.probe_missed = probe_missed;
   alerted_nodes_.push_back(node_id);
 }
 
 void MapReceiver::review_alerted_nodes() {
-  const auto get_node = std::bind_front(&GroupState::get_node, &state_);
+  const auto get_node = [&](AccessNodeId node) -> const NodeState& {
+    return nodes_.get_node(node);
+  };
   if (std::ranges::any_of(alerted_nodes_, is_overdue, get_node)) {
     const OverdueNodes overdue = count_overdue_nodes();
     if (overdue.node_count >= widespread_node_count &&
         4 * overdue.link_count >= overdue.host_link_count) {
-      state_.note_congestion();
+      congestion_.note_congestion();
     }
   }
   for (const AccessNodeId node_id : std::exchange(alerted_nodes_, {})) {
-    review_active_users(state_, get_node(node_id));
+    links_.review_active_users(get_node(node_id));
   }
 }
 
 /// Behind a backlog even an urgent acknowledgement waits, because later segments can be queued.
 void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
-  if (is_urgent && !state_.has_input_backlog()) return send_acknowledgement(session, false);
+  if (is_urgent && !clock_.has_input_backlog()) return send_acknowledgement(session, false);
   const Duration offset = uplink_offset + to_index(session.node) * epoch_duration;
-  const Time time = is_urgent
-                        ? state_.now
-                        : get_next_multiple(state_.now - offset, acknowledgement_interval) + offset;
+  const Time time =
+      is_urgent ? clock_.get_time()
+                : get_next_multiple(clock_.get_time() - offset, acknowledgement_interval) + offset;
   session.acknowledgement_time = std::min(session.acknowledgement_time, time);
   next_acknowledgement_ = std::min(next_acknowledgement_, time);
 }
@@ -358,8 +365,8 @@ void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
 void MapReceiver::send_due_acknowledgements() {
   next_acknowledgement_ = infinite_time;
   for (auto& [node_id, session] : sessions_) {
-    if (!state_.get_node(node_id).has_session) continue;
-    if (session.acknowledgement_time <= state_.get_input_time())
+    if (!nodes_.get_node(node_id).has_session) continue;
+    if (session.acknowledgement_time <= clock_.get_input_time())
       send_acknowledgement(session, false);
     next_acknowledgement_ = std::min(next_acknowledgement_, session.acknowledgement_time);
   }
@@ -371,22 +378,22 @@ void MapReceiver::send_acknowledgement(Session& session, bool map_overdue) {
   *message.mutable_map_segment()->mutable_segment() = session.stream.make_acknowledgement();
   message.mutable_map_segment()->set_map_overdue(map_overdue);
   message.mutable_map_segment()->set_delay_ms(std::exchange(session.max_delay, 0ms) / 1ms);
-  state_.send_message(session.node, message);
+  sender_.send_message(session.node, message);
 }
 
 void MapReceiver::request_new_session(AccessNodeId node, const wire::MapSegment& segment) {
   wire::Message message = make_reply(segment.incarnation(), segment.session());
   message.mutable_map_segment()->set_restart_session(true);
-  state_.send_message(node, message);
+  sender_.send_message(node, message);
 }
 
 Time MapReceiver::get_expected_epoch_start(const Session& session) const {
   return get_epoch_start(
-      std::max(state_.get_node(session.node).renewed_epoch + 1, session.last_epoch));
+      std::max(nodes_.get_node(session.node).renewed_epoch + 1, session.last_epoch));
 }
 
 Time MapReceiver::get_overdue_deadline(const Session& session) const {
-  if (!state_.get_node(session.node).is_announcing() || !session.arrival_offset) {
+  if (!nodes_.get_node(session.node).is_announcing() || !session.arrival_offset) {
     return infinite_time;
   }
   return get_expected_epoch_start(session) +
@@ -394,7 +401,7 @@ Time MapReceiver::get_overdue_deadline(const Session& session) const {
 }
 
 Time MapReceiver::get_repeat_deadline(const Session& session) const {
-  const NodeState& node = state_.get_node(session.node);
+  const NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving() || node.users.empty() || !session.arrival_offset ||
       session.timeout_extended) {
     return infinite_time;
@@ -404,9 +411,9 @@ Time MapReceiver::get_repeat_deadline(const Session& session) const {
 }
 
 Time MapReceiver::get_timeout_deadline(const Session& session) const {
-  const NodeState& node = state_.get_node(session.node);
+  const NodeState& node = nodes_.get_node(session.node);
   if (node.users.empty()) return infinite_time;
-  const Time start = session.last_map_time + state_.stall_duration;
+  const Time start = session.last_map_time + clock_.get_stall_duration();
   if (!node.is_serving()) return start + session_timeout_epochs * epoch_duration;
   if (session.timeout_extended) return start + extended_map_timeout;
   // If the second map arrived, the node runs, and the third triggers another retransmission.
@@ -420,35 +427,35 @@ void MapReceiver::update_next_deadline(const Session& session) {
 }
 
 void MapReceiver::check_deadlines(Session& session) {
-  NodeState& node = state_.get_node(session.node);
-  if (get_timeout_deadline(session) <= state_.now) handle_timeout(session);
+  NodeState& node = nodes_.get_node(session.node);
+  if (get_timeout_deadline(session) <= clock_.get_time()) handle_timeout(session);
   if (!node.has_session) return;
-  if (get_overdue_deadline(session) <= state_.now)
+  if (get_overdue_deadline(session) <= clock_.get_time())
     set_alerts(session.node, true, node.probe_missed);
-  if (get_repeat_deadline(session) <= state_.now) {
-    session.last_repeat_request = state_.now;
-    if (repeat_requests_.take_tokens(state_.now, 1)) send_acknowledgement(session, true);
+  if (get_repeat_deadline(session) <= clock_.get_time()) {
+    session.last_repeat_request = clock_.get_time();
+    if (repeat_requests_.take_tokens(clock_.get_time(), 1)) send_acknowledgement(session, true);
   }
   update_next_deadline(session);
 }
 
 Time MapReceiver::get_next_timer() const {
-  if (!alerted_nodes_.empty()) return state_.now;
+  if (!alerted_nodes_.empty()) return clock_.get_time();
   return std::min(next_acknowledgement_, std::max(next_deadline_, detection_start_));
 }
 
 void MapReceiver::handle_timer() {
-  if (state_.now >= std::max(next_deadline_, detection_start_)) {
+  if (clock_.get_time() >= std::max(next_deadline_, detection_start_)) {
     next_deadline_ = infinite_time;
     for (auto& [node_id, session] : sessions_) {
-      NodeState& node = state_.get_node(node_id);
+      NodeState& node = nodes_.get_node(node_id);
       if (node.has_session) check_deadlines(session);
-      expire_removals(node, state_.now);
+      expire_removals(node, clock_.get_time());
     }
   }
-  if (state_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
+  if (clock_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
   review_alerted_nodes();
-  recovery_queue_.start_recoveries();
+  recoveries_.start_recoveries();
 }
 
 }  // namespace skylease::terminal

@@ -8,9 +8,9 @@
 
 #include "core/token_bucket.hpp"
 #include "protocol/reliable_stream.hpp"
-#include "terminal/group_state.hpp"
-#include "terminal/links.hpp"
+#include "terminal/link_table.hpp"
 #include "terminal/recovery_queue.hpp"
+#include "topology/network.hpp"
 
 namespace skylease::terminal {
 
@@ -20,16 +20,33 @@ class MapReceiver {
   using TermCallback = std::function<void(RegionId, Term)>;
 
   /// Calls `observe_term` for each term that an applied map names.
-  MapReceiver(GroupState& state, TermCallback observe_term)
-      : state_(state), observe_term_(std::move(observe_term)) {}
+  MapReceiver(const Network& network, const HostClock& clock, TerminalTable& terminals,
+              NodeTable& nodes, ReviewQueue& reviews, CongestionMonitor& congestion,
+              LinkTable& links, const LinkRecorder& recorder, RecoveryQueue& recoveries,
+              LinkFeedback& feedback, const MessageSender& sender, TermCallback observe_term)
+      : network_(network),
+        clock_(clock),
+        terminals_(terminals),
+        nodes_(nodes),
+        reviews_(reviews),
+        congestion_(congestion),
+        links_(links),
+        recorder_(recorder),
+        recoveries_(recoveries),
+        feedback_(feedback),
+        sender_(sender),
+        observe_term_(std::move(observe_term)) {}
 
   /// Returns false if the segment is malformed or too far in the future.
   bool handle_segment(AccessNodeId node, const wire::MapSegment& segment);
   void handle_timer();
   Time get_next_timer() const;
   Time get_detection_start() const { return detection_start_; }
+  /// Rejects the sessions that an earlier incarnation of this host can have joined.
+  void note_restart() { restart_epoch_ = clock_.get_current_epoch(); }
   /// Treats no map as missing before `time`.
   void postpone_detection(Time time) { detection_start_ = std::max(detection_start_, time); }
+  std::uint64_t get_late_map_count() const { return late_map_count_; }
 
  private:
   struct Session {
@@ -77,7 +94,7 @@ class MapReceiver {
   void note_false_alarm(Session& session);
   void handle_timeout(Session& session);
   void interrupt_service(NodeState& node, LinkEndReason reason);
-  void close_session(NodeState& node);
+  void close_session(AccessNodeId node_id);
   void apply_part(Session& session, MapPart part);
   void add_lapse(NodeState& node, Epoch start_epoch);
   void renew_links(Session& session, const MapHeader& header);
@@ -96,14 +113,25 @@ class MapReceiver {
   Time get_timeout_deadline(const Session& session) const;
   void update_next_deadline(const Session& session);
 
-  GroupState& state_;
+  const Network& network_;
+  const HostClock& clock_;
+  TerminalTable& terminals_;
+  NodeTable& nodes_;
+  ReviewQueue& reviews_;
+  CongestionMonitor& congestion_;
+  LinkTable& links_;
+  const LinkRecorder& recorder_;
+  RecoveryQueue& recoveries_;
+  LinkFeedback& feedback_;
+  const MessageSender& sender_;
   TermCallback observe_term_;
   std::map<AccessNodeId, Session> sessions_;
   Time next_deadline_ = infinite_time;  ///< A lower bound of all deadlines for maps.
   Time next_acknowledgement_ = infinite_time;
   std::vector<AccessNodeId> alerted_nodes_;  ///< Their alerts changed since the last timer call.
   Time next_recovery_ = initial_time;
-  RecoveryQueue recovery_queue_{state_};
+  Epoch restart_epoch_ = initial_epoch;
+  std::uint64_t late_map_count_ = 0;
   /// More missing maps than this are late, not lost, and repeating them would delay them further.
   TokenBucket repeat_requests_{100, 5ms};
   /// Nodes that return from a silence more often than this were late, and have not failed.

@@ -67,60 +67,61 @@ AdmissionState decode_admission(const StoredAdmission& row, bool is_final, Time 
           .last_answer_refused = row.phase == Phase::refused};
 }
 
-wire::StoredAdmissions parse_admissions(const GroupState& state, std::string_view bytes) {
+wire::StoredAdmissions parse_admissions(UserRange users, std::string_view bytes) {
   wire::StoredAdmissions stored;
   if (!stored.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      stored.version() != format_version || stored.first_user() != state.first_user ||
-      stored.rows().size() != state.terminals.size() * sizeof(StoredAdmission)) {
+      stored.version() != format_version || stored.first_user() != users.first_user ||
+      stored.rows().size() != users.user_count * sizeof(StoredAdmission)) {
     throw InputError(
         fmt::format("the stored admissions are not those of {} users from {} in format version {}",
-                    state.terminals.size(), state.first_user, format_version));
+                    users.user_count, users.first_user, format_version));
   }
   return stored;
 }
 
 /// Controllers ignore a number below the one that they have committed. A terminal uses less than
 /// one number per epoch on average, so the epoch is a bound even if nothing was stored.
-void skip_sequences(GroupState& state) {
-  const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(state.get_current_epoch(), 0));
-  for (Terminal& terminal : state.terminals) {
+void skip_sequences(TerminalTable& terminals, Time now) {
+  const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(now), 0));
+  for (Terminal& terminal : terminals.get_terminals()) {
     terminal.admission.sequence = std::max(terminal.admission.sequence, epoch) + sequence_gap;
   }
 }
 
 }  // namespace
 
-std::string encode_admissions(const GroupState& state, bool is_final) {
+std::string encode_admissions(const TerminalTable& terminals, bool is_final) {
+  const UserRange users = terminals.get_users();
   wire::StoredAdmissions stored;
   stored.set_version(format_version);
-  stored.set_first_user(state.first_user);
+  stored.set_first_user(users.first_user);
   stored.set_is_final(is_final);
   std::string& rows = *stored.mutable_rows();
-  rows.reserve(state.terminals.size() * sizeof(StoredAdmission));
-  for (const Terminal& terminal : state.terminals) {
+  rows.reserve(users.user_count * sizeof(StoredAdmission));
+  for (const Terminal& terminal : terminals.get_terminals()) {
     const StoredAdmission row = encode_admission(terminal.admission);
     rows.append(reinterpret_cast<const char*>(&row), sizeof row);
   }
   return stored.SerializeAsString();
 }
 
-void restore_admissions(GroupState& state, std::string_view bytes) {
-  state.restart_epoch = state.get_current_epoch();
-  if (bytes.empty()) return skip_sequences(state);
-  const wire::StoredAdmissions stored = parse_admissions(state, bytes);
-  for (Terminal& terminal : state.terminals) {
+void restore_admissions(TerminalTable& terminals, ReviewQueue& reviews, const Network& network,
+                        Time now, std::string_view bytes) {
+  if (bytes.empty()) return skip_sequences(terminals, now);
+  const wire::StoredAdmissions stored = parse_admissions(terminals.get_users(), bytes);
+  for (Terminal& terminal : terminals.get_terminals()) {
     StoredAdmission row{};
-    std::memcpy(&row, &stored.rows()[state.get_index(terminal.user) * sizeof row], sizeof row);
-    if (!is_valid(row, state.network)) {
+    std::memcpy(&row, &stored.rows()[terminals.get_index(terminal.user) * sizeof row], sizeof row);
+    if (!is_valid(row, network)) {
       throw InputError(
           fmt::format("the stored admission of user {} is invalid", to_index(terminal.user)));
     }
-    terminal.admission = decode_admission(row, stored.is_final(), state.now);
+    terminal.admission = decode_admission(row, stored.is_final(), now);
     if (row.phase == Phase::inactive) continue;
     terminal.mark_changed(Priority::routine);
-    state.request_review(terminal.user, Priority::routine);
+    reviews.request_review(terminal.user, Priority::routine);
   }
-  if (!stored.is_final()) skip_sequences(state);
+  if (!stored.is_final()) skip_sequences(terminals, now);
 }
 
 }  // namespace skylease::terminal

@@ -52,6 +52,10 @@ class Radio {
   virtual Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) = 0;
   /// Returns a superset of the access nodes that the terminal hears in the current epoch.
   virtual std::vector<AccessNodeId> find_candidate_nodes(UserId user) = 0;
+
+  bool has_signal(UserId user, AccessNodeId node, Epoch epoch) {
+    return get_cqi(user, node, all_beams, epoch) > 0;
+  }
 };
 
 }  // namespace skylease::terminal

@@ -1,8 +1,7 @@
 #include "terminal/recovery_queue.hpp"
 
 #include <algorithm>
-
-#include "terminal/links.hpp"
+#include <utility>
 
 namespace skylease::terminal {
 namespace {
@@ -15,9 +14,9 @@ constexpr int minimum_token_count = 128;
 }  // namespace
 
 void RecoveryQueue::add_users(NodeState& node) {
-  node.silence_time = state_.now;
-  for (const UserId user : node.users) state_.defer_recovery(user, Deferral::tentative);
-  for (const UserId user : node.users_with_units) try_recovery(state_.get_terminal(user));
+  node.silence_time = clock_.get_time();
+  for (const UserId user : node.users) defer_recovery(user, Deferral::tentative);
+  for (const UserId user : node.users_with_units) try_recovery(terminals_.get_terminal(user));
 }
 
 /// A leader can help only through a node that runs, so few terminals ask if they know of none.
@@ -25,56 +24,151 @@ bool RecoveryQueue::should_ask_leader(const Terminal& terminal) {
   const int reserved_count = terminal.admission.terms.min_rate_bps > 0 ? 0 : minimum_token_count;
   // If a node has just returned from a silence, the terminal's own nodes are about to.
   const auto is_alternative = [&](AccessNodeId node_id) {
-    const auto& node = state_.nodes[to_index(node_id)];
-    return node && node->is_announcing() && node->return_time < state_.now - 2 * epoch_duration &&
-           state_.has_signal(terminal.user, node_id);
+    const NodeState& node = nodes_.get_node(node_id);
+    return node.is_announcing() && node.return_time < clock_.get_time() - 2 * epoch_duration &&
+           radio_.has_signal(terminal.user, node_id, clock_.get_current_epoch());
   };
-  return std::ranges::any_of(state_.radio.find_candidate_nodes(terminal.user), is_alternative) ||
-         loss_reports_.take_tokens(state_.now, 1, reserved_count);
+  return std::ranges::any_of(radio_.find_candidate_nodes(terminal.user), is_alternative) ||
+         loss_reports_.take_tokens(clock_.get_time(), 1, reserved_count);
 }
 
 void RecoveryQueue::try_recovery(Terminal& terminal) {
-  const auto is_unrecovered = [&](const Link& link) {
-    return state_.is_unrecovered(terminal, link);
+  const auto needs_recovery = [&](const Link& link) {
+    return link.held && is_unrecovered(terminal, link);
   };
-  if (!terminal.is_active() || (state_.get_deferral(terminal.user) == Deferral::tentative &&
-                                std::ranges::none_of(terminal.links, is_unrecovered))) {
-    return state_.clear_deferral(terminal.user);
+  if (!terminal.is_active() || (get_deferral(terminal.user) == Deferral::tentative &&
+                                std::ranges::none_of(terminal.links, needs_recovery))) {
+    return clear_deferral(terminal.user);
   }
-  if (!has_announcing_link(state_, terminal) && !should_ask_leader(terminal)) return;
+  if (!has_announcing_link(terminal) && !should_ask_leader(terminal)) return;
   // Restored floors can fill a beam, and only the leader can spread them.
   const auto has_silent_floor = [&](const Link& link) {
     return terminal.admission.terms.min_rate_bps > 0 && link.held && link.planned_cqi > 0 &&
-           !state_.get_node(link.node).is_announcing();
+           !nodes_.get_node(link.node).is_announcing();
   };
-  if (!has_restorable_link(state_, terminal) ||
+  if (!has_restorable_link(terminal) ||
       (std::ranges::any_of(terminal.links, has_silent_floor) && should_ask_leader(terminal))) {
-    report_silent_links(state_, terminal);
+    report_silent_links(terminal);
   }
-  start_recovery(state_, terminal);
+  start_recovery(terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {
-    return !state_.get_node(lost.node).is_announcing() ||
-           !state_.has_signal(terminal.user, lost.node);
+    return !nodes_.get_node(lost.node).is_announcing() ||
+           !radio_.has_signal(terminal.user, lost.node, clock_.get_current_epoch());
   };
   if (std::ranges::any_of(terminal.lost_nodes, is_still_lost)) {
     terminal.mark_changed(Priority::urgent);
   }
-  state_.request_review(terminal.user, Priority::urgent);
+  reviews_.request_review(terminal.user, Priority::urgent);
 }
 
 void RecoveryQueue::start_recoveries() {
-  const std::int64_t terminal_count = std::ssize(state_.terminals);
-  const Duration elapsed = state_.now - std::min(last_sweep_time_, state_.now);
+  const std::int64_t terminal_count = std::ssize(deferrals_);
+  const Duration elapsed = clock_.get_time() - std::min(last_sweep_time_, clock_.get_time());
   const std::int64_t due_count = elapsed * terminal_count / sweep_duration;
-  for (std::int64_t count = 0; count < terminal_count && state_.deferral_count > 0; ++count) {
-    if (state_.deferrals[cursor_] != Deferral::none) {
-      if (count >= due_count && !early_recoveries_.take_tokens(state_.now, 1)) break;
-      try_recovery(state_.terminals[cursor_]);
+  for (std::int64_t count = 0; count < terminal_count && deferral_count_ > 0; ++count) {
+    if (deferrals_[cursor_] != Deferral::none) {
+      if (count >= due_count && !early_recoveries_.take_tokens(clock_.get_time(), 1)) break;
+      try_recovery(terminals_.get_terminals()[cursor_]);
     }
-    if (++cursor_ == state_.terminals.size()) cursor_ = 0;
+    if (++cursor_ == deferrals_.size()) cursor_ = 0;
   }
-  last_sweep_time_ = state_.deferral_count > 0 ? state_.now : infinite_time;
+  last_sweep_time_ = deferral_count_ > 0 ? clock_.get_time() : infinite_time;
+}
+
+void RecoveryQueue::defer_recovery(UserId user, Deferral deferral) {
+  Deferral& current = deferrals_[terminals_.get_index(user)];
+  deferral_count_ += current == Deferral::none;
+  current = std::max(current, deferral);
+}
+
+void RecoveryQueue::clear_deferral(UserId user) {
+  deferral_count_ -=
+      std::exchange(deferrals_[terminals_.get_index(user)], Deferral::none) != Deferral::none;
+}
+
+/// True if the terminal has started no recovery since the last silence through which it kept
+/// `link`.
+bool RecoveryQueue::is_unrecovered(const Terminal& terminal, const Link& link) const {
+  return nodes_.get_node(link.node).silence_time > std::max(terminal.recovery_time, link.start);
+}
+
+void RecoveryQueue::handle_link_end(Terminal& terminal, const Link& link, LinkEndReason reason) {
+  if (is_unrecovered(terminal, link)) defer_recovery(terminal.user, Deferral::definite);
+  const bool is_lost = reason == LinkEndReason::no_signal || reason == LinkEndReason::map_timeout ||
+                       reason == LinkEndReason::no_gateway;
+  if (!is_lost) {
+    // The review that the interruption has scheduled will not find this link.
+    if (is_interrupted_since(link, terminal.last_review)) request_recovery(terminal);
+    return;
+  }
+  add_lost_node(terminal, link.node);
+  if (reason == LinkEndReason::no_signal) start_recovery(terminal);
+  if (request_recovery(terminal)) terminal.mark_changed(Priority::urgent);
+  ++lost_link_count_;
+}
+
+void RecoveryQueue::add_lost_node(Terminal& terminal, AccessNodeId node) {
+  auto& lost_nodes = terminal.lost_nodes;
+  const auto previous = std::ranges::find(lost_nodes, node, &LostNode::node);
+  if (previous != lost_nodes.end()) lost_nodes.erase(previous);
+  if (lost_nodes.size() == lost_nodes.capacity()) lost_nodes.erase(lost_nodes.begin());
+  lost_nodes.push_back({node, clock_.get_time()});
+}
+
+/// Returns false if the recovery is deferred. Only an idle user's is, and only behind a congestion.
+bool RecoveryQueue::request_recovery(Terminal& terminal) {
+  const bool is_deferred =
+      terminal.get_required_rate_bps() == 0 &&
+      (congestion_.is_congested() || get_deferral(terminal.user) != Deferral::none);
+  if (is_deferred) {
+    defer_recovery(terminal.user, Deferral::definite);
+  } else {
+    start_recovery(terminal);
+  }
+  return !is_deferred;
+}
+
+bool RecoveryQueue::is_interrupted_since(const Link& link, Time time) const {
+  return nodes_.get_node(link.node).interruption_time > time;
+}
+
+void RecoveryQueue::start_recovery(Terminal& terminal) {
+  terminal.recovery_epoch = clock_.get_current_epoch() + 1;
+  terminal.had_recovery_grant = false;
+  terminal.recovery_time = clock_.get_time();
+  clear_deferral(terminal.user);
+  if (restore_leases_ && std::ranges::any_of(terminal.links, &Link::held)) return;
+  terminal.reports_recovery = true;
+  terminal.mark_changed(Priority::routine);
+}
+
+bool RecoveryQueue::has_announcing_link(const Terminal& terminal) const {
+  return std::ranges::any_of(terminal.links, [&](const Link& link) {
+    return link.held && nodes_.get_node(link.node).is_announcing();
+  });
+}
+
+bool RecoveryQueue::has_restorable_link(const Terminal& terminal) const {
+  return restore_leases_ && has_announcing_link(terminal);
+}
+
+void RecoveryQueue::report_silent_links(Terminal& terminal) {
+  for (const Link& link : terminal.links) {
+    if (link.held && !nodes_.get_node(link.node).is_announcing()) {
+      add_lost_node(terminal, link.node);
+    }
+  }
+  terminal.reports_recovery = true;
+}
+
+void RecoveryQueue::recover_interrupted_links(Terminal& terminal) {
+  const Time previous_review = std::exchange(terminal.last_review, clock_.get_time());
+  for (const Link& link : terminal.links) {
+    if (link.held && is_interrupted_since(link, previous_review)) {
+      request_recovery(terminal);
+    }
+  }
 }
 
 }  // namespace skylease::terminal

@@ -5,7 +5,6 @@
 
 #include "core/large_floor.hpp"
 #include "radio/link_budget.hpp"
-#include "terminal/links.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -30,27 +29,29 @@ std::uint16_t get_cap_units(const Terminal& terminal, Cqi cqi) {
   return get_unit_count(std::max(terminal.demand_bps, terminal.get_required_rate_bps()), cqi);
 }
 
-bool has_restore_without_units(const Terminal& terminal) {
+bool has_restore_without_units(const Terminal& terminal,
+                               const std::optional<ActiveRestore>& restore) {
   return std::ranges::any_of(terminal.links, [&](const Link& link) {
-    return link.node == terminal.restore->node && link.held && !link.has_units() &&
+    return link.node == restore->node && link.held && !link.has_units() &&
            link.grant.origin == GrantOrigin::restore;
   });
 }
 
 /// True if an idle terminal's restore has had a unit and waits for the next one on a full beam.
 /// Asking again, or elsewhere, would only add to the load that makes it wait.
-bool is_between_turns(const Terminal& terminal) {
+bool is_between_turns(const Terminal& terminal, const std::optional<ActiveRestore>& restore) {
   return terminal.demand_bps == 0 && terminal.admission.terms.min_rate_bps == 0 &&
-         terminal.had_recovery_grant && terminal.restore->attempt_count == 0 &&
-         has_restore_without_units(terminal);
+         terminal.had_recovery_grant && restore->attempt_count == 0 &&
+         has_restore_without_units(terminal, restore);
 }
 
 /// True if the minimum is carried, but not by the link of the current restore alone. An earlier
 /// restore that does not help to carry it can hide a planned grant that would.
-bool awaits_restored_minimum(const Terminal& terminal) {
-  return terminal.restore && terminal.minimum_served &&
+bool awaits_restored_minimum(const Terminal& terminal,
+                             const std::optional<ActiveRestore>& restore) {
+  return restore && terminal.minimum_served &&
          std::ranges::any_of(terminal.links, [&](const Link& link) {
-           return link.node == terminal.restore->node &&
+           return link.node == restore->node &&
                   get_rate_bps(link.grant) < terminal.admission.terms.min_rate_bps;
          });
 }
@@ -60,19 +61,19 @@ bool accepts_restores(const NodeState& node) {
 }
 
 /// True if the restore has slowed its attempts, and the terminal has since got a link to try.
-bool has_untried_link(const Terminal& terminal) {
-  return terminal.restore->attempt_count >= max_fast_attempt_count &&
+bool has_untried_link(const Terminal& terminal, const std::optional<ActiveRestore>& restore) {
+  return restore->attempt_count >= max_fast_attempt_count &&
          std::ranges::any_of(terminal.links, [&](const Link& link) {
-           return link.held && link.start > terminal.restore->sent &&
-                  link.received > terminal.restore->sent;
+           return link.held && link.start > restore->sent && link.received > restore->sent;
          });
 }
 
 /// True if `repeat` would only repeat a best-effort request that a map shows as accepted.
-bool is_awaiting_turn(const Terminal& terminal, const ActiveRestore& repeat) {
-  return repeat.attempt_count > 1 && repeat.node == terminal.restore->node &&
-         repeat.request == terminal.restore->request && repeat.request.floor_units == 0 &&
-         has_restore_without_units(terminal);
+bool is_awaiting_turn(const Terminal& terminal, const std::optional<ActiveRestore>& restore,
+                      const ActiveRestore& repeat) {
+  return repeat.attempt_count > 1 && repeat.node == restore->node &&
+         repeat.request == restore->request && repeat.request.floor_units == 0 &&
+         has_restore_without_units(terminal, restore);
 }
 
 Time get_repeat_time(const ActiveRestore& restore) {
@@ -86,9 +87,11 @@ Time get_repeat_time(const ActiveRestore& restore) {
 /// A restore on the planned link hides the planned grant, so no map shows that it works again.
 bool RestoreSender::is_replaced_grant_usable(const Terminal& terminal) {
   return std::ranges::any_of(terminal.links, [&](const Link& link) {
-    return link.node == terminal.restore->node && terminal.restore->replaces_failing_grant &&
+    return link.node == get_state(terminal).restore->node &&
+           get_state(terminal).restore->replaces_failing_grant &&
            link.grant.origin == GrantOrigin::restore &&
-           get_sustained_cqi(state_, link, link.planned_beam, preferred_epochs) >= link.planned_cqi;
+           assessor_.get_sustained_cqi(link, link.planned_beam, preferred_epochs) >=
+               link.planned_cqi;
   });
 }
 
@@ -98,13 +101,14 @@ bool RestoreSender::needs_restore(const Terminal& terminal, const Assessment& as
           terminal.get_required_rate_bps()) {
     return false;
   }
-  if (terminal.restore) return !is_replaced_grant_usable(terminal);
+  if (get_state(terminal).restore) return !is_replaced_grant_usable(terminal);
   // New demand, a suspension and waiting for a turn are for the leader to resolve, if it answers.
   if (terminal.report.timeout_count > 0 && assessment.working_rate_bps == 0 &&
-      !terminal.admission.suspended && !state_.is_congested()) {
+      !terminal.admission.suspended && !congestion_.is_congested()) {
     return true;
   }
-  const bool may_anticipate = terminal.admission.terms.min_rate_bps > 0 || !state_.is_congested();
+  const bool may_anticipate =
+      terminal.admission.terms.min_rate_bps > 0 || !congestion_.is_congested();
   // The plan for new demand can have gone to the suspected node.
   const bool is_failing = assessment.has_failing_planned_units ||
                           (assessment.has_suspected_link && !assessment.has_planned_units &&
@@ -116,10 +120,10 @@ std::optional<Restore> RestoreSender::make_request(const Terminal& terminal, con
   for (const Epoch epoch_count : {preferred_epochs, durable_epochs + 1}) {
     Restore request{.user = terminal.user};
     const BeamMask beams =
-        state_.radio.get_beams(terminal.user, link.node, state_.get_current_epoch() + epoch_count);
+        radio_.get_beams(terminal.user, link.node, clock_.get_current_epoch() + epoch_count);
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       if ((beams & to_beam_mask(beam)) == 0) continue;
-      const Cqi cqi = get_sustained_cqi(state_, link, beam, epoch_count);
+      const Cqi cqi = assessor_.get_sustained_cqi(link, beam, epoch_count);
       if (cqi <= request.cqi) continue;
       request.beam = beam;
       request.cqi = cqi;
@@ -140,41 +144,46 @@ std::optional<Restore> RestoreSender::make_request(const Terminal& terminal, con
 }
 
 std::optional<ActiveRestore> RestoreSender::select_restore(const Terminal& terminal) {
-  const std::uint32_t attempt_count = terminal.restore ? terminal.restore->attempt_count : 0;
+  const std::uint32_t attempt_count =
+      get_state(terminal).restore ? get_state(terminal).restore->attempt_count : 0;
   const bool changes_link =
-      attempt_count > 0 && (attempt_count % attempts_per_link == 0 || has_untried_link(terminal));
+      attempt_count > 0 && (attempt_count % attempts_per_link == 0 ||
+                            has_untried_link(terminal, get_state(terminal).restore));
   std::optional<ActiveRestore> best;
   std::tuple<bool, bool, bool, bool, Cqi> best_rank;
   for (const Link& link : terminal.links) {
-    const NodeState& node = state_.get_node(link.node);
+    const NodeState& node = nodes_.get_node(link.node);
     if (!link.held || !accepts_restores(node)) continue;
     const std::optional<Restore> request = make_request(terminal, link);
     if (!request) continue;
-    const bool is_current = terminal.restore && terminal.restore->node == link.node;
+    const bool is_current =
+        get_state(terminal).restore && get_state(terminal).restore->node == link.node;
     // The access node grants a floor only where the leader has planned or reserved one, and a
     // standby with CQI 0 has no reservation.
     const std::tuple rank(is_current != changes_link, link.has_units(), link.grant.cqi > 0,
-                          !state_.is_late(node), request->cqi);
+                          !congestion_.is_late(node), request->cqi);
     if (best && rank <= best_rank) continue;
     best_rank = rank;
     best = {.request = *request,
             .node = link.node,
             .replaces_failing_grant =
-                link.planned_cqi > 0 && get_sustained_cqi(state_, link, link.planned_beam,
-                                                          preferred_epochs) < link.planned_cqi,
+                link.planned_cqi > 0 &&
+                assessor_.get_sustained_cqi(link, link.planned_beam, preferred_epochs) <
+                    link.planned_cqi,
             .attempt_count = attempt_count + 1,
-            .sent = state_.now};
+            .sent = clock_.get_time()};
   }
   return best;
 }
 
 void RestoreSender::undo_restore(Terminal& terminal) {
-  if (terminal.restore &&
-      std::ranges::count(terminal.links, terminal.restore->node, &Link::node) > 0 &&
-      state_.has_signal(terminal.user, terminal.restore->node)) {
-    pending_rows_[terminal.restore->node].push_back({.user = terminal.user});
+  if (get_state(terminal).restore &&
+      std::ranges::count(terminal.links, get_state(terminal).restore->node, &Link::node) > 0 &&
+      radio_.has_signal(terminal.user, get_state(terminal).restore->node,
+                        clock_.get_current_epoch())) {
+    pending_rows_[get_state(terminal).restore->node].push_back({.user = terminal.user});
   }
-  terminal.restore.reset();
+  get_state(terminal).restore.reset();
 }
 
 /// An undo can be lost, so it is repeated while a map still shows the restore. One without units
@@ -182,26 +191,28 @@ void RestoreSender::undo_restore(Terminal& terminal) {
 void RestoreSender::repeat_undo(Terminal& terminal) {
   const auto is_obsolete = [&](const Link& link) {
     return link.held && link.grant.origin == GrantOrigin::restore &&
-           !(terminal.restore && terminal.restore->node == link.node);
+           !(get_state(terminal).restore && get_state(terminal).restore->node == link.node);
   };
   const auto link = std::ranges::find_if(terminal.links, is_obsolete);
-  if (link == terminal.links.end() || awaits_restored_minimum(terminal)) {
-    terminal.undo_time = infinite_time;
+  if (link == terminal.links.end() ||
+      awaits_restored_minimum(terminal, get_state(terminal).restore)) {
+    get_state(terminal).undo_time = infinite_time;
     return;
   }
-  if (state_.now >= terminal.undo_time) {
+  if (clock_.get_time() >= get_state(terminal).undo_time) {
     pending_rows_[link->node].push_back({.user = terminal.user});
-    terminal.undo_time = infinite_time;
+    get_state(terminal).undo_time = infinite_time;
   }
-  terminal.undo_time = std::min(terminal.undo_time, state_.now + 2 * grant_timeout);
-  state_.schedule_review(terminal.user, terminal.undo_time);
+  get_state(terminal).undo_time =
+      std::min(get_state(terminal).undo_time, clock_.get_time() + 2 * grant_timeout);
+  reviews_.schedule_review(terminal.user, get_state(terminal).undo_time);
 }
 
 bool RestoreSender::take_request_token(const Terminal& terminal) {
   // The start of a recovery has a deadline, and has been paced already.
   return terminal.admission.terms.min_rate_bps > 0 ||
-         (terminal.recovery_epoch && !terminal.restore) ||
-         best_effort_requests_.take_tokens(state_.now, 1,
+         (terminal.recovery_epoch && !get_state(terminal).restore) ||
+         best_effort_requests_.take_tokens(clock_.get_time(), 1,
                                            terminal.demand_bps > 0 ? 0 : active_token_count);
 }
 
@@ -209,40 +220,43 @@ bool RestoreSender::take_request_token(const Terminal& terminal) {
 bool RestoreSender::send_request(const Terminal& terminal, const ActiveRestore& restore) {
   if (!take_request_token(terminal)) return false;
   pending_rows_[restore.node].push_back(restore.request);
-  if (restore.request.floor_units > 0) next_flush_ = state_.now;
-  ++state_.counters.restore_count;
+  if (restore.request.floor_units > 0) next_flush_ = clock_.get_time();
+  ++restore_count_;
   return true;
 }
 
 void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& assessment) {
-  if (terminal.restore) {
-    ActiveRestore& restore = *terminal.restore;
+  if (get_state(terminal).restore) {
+    ActiveRestore& restore = *get_state(terminal).restore;
     const bool is_served =
         assessment.durable_restored_rate_bps >= terminal.get_required_rate_bps() ||
-        is_between_turns(terminal);
+        is_between_turns(terminal, get_state(terminal).restore);
     if (is_served) restore.attempt_count = 0;
     const bool is_outdated =
-        (!is_served && restore.attempt_count == 0) || has_untried_link(terminal) ||
-        !state_.get_node(restore.node).is_announcing() ||
+        (!is_served && restore.attempt_count == 0) ||
+        has_untried_link(terminal, get_state(terminal).restore) ||
+        !nodes_.get_node(restore.node).is_announcing() ||
         std::ranges::count(terminal.links, restore.node, &Link::node) == 0 ||
-        state_.get_node(restore.node).beacon_missed ||
+        nodes_.get_node(restore.node).beacon_missed ||
         restore.request.cap_units != get_cap_units(terminal, restore.request.cqi);
-    if (!is_outdated && state_.now < get_repeat_time(restore)) {
-      return state_.schedule_review(terminal.user, get_repeat_time(restore));
+    if (!is_outdated && clock_.get_time() < get_repeat_time(restore)) {
+      return reviews_.schedule_review(terminal.user, get_repeat_time(restore));
     }
   }
   const std::optional<ActiveRestore> restore = select_restore(terminal);
   if (!restore) {
-    if (assessment.has_link) state_.schedule_review(terminal.user, state_.now + epoch_duration);
+    if (assessment.has_link)
+      reviews_.schedule_review(terminal.user, clock_.get_time() + epoch_duration);
     return;
   }
   // Only a request that is sent takes a token: terminals in tunnels would exhaust the bucket.
-  if (!is_awaiting_turn(terminal, *restore) && !send_request(terminal, *restore)) {
-    return state_.schedule_review(terminal.user, state_.now + slow_grant_timeout);
+  if (!is_awaiting_turn(terminal, get_state(terminal).restore, *restore) &&
+      !send_request(terminal, *restore)) {
+    return reviews_.schedule_review(terminal.user, clock_.get_time() + slow_grant_timeout);
   }
   // A restore on another link remains until `repeat_undo` ends it, so the two overlap.
-  terminal.restore = restore;
-  state_.schedule_review(terminal.user, get_repeat_time(*restore));
+  get_state(terminal).restore = restore;
+  reviews_.schedule_review(terminal.user, get_repeat_time(*restore));
 }
 
 // A leader that does not know of the failure yet can withdraw the grant that carries the minimum,
@@ -251,19 +265,19 @@ void RestoreSender::maintain_restore(Terminal& terminal, const Assessment& asses
 void RestoreSender::retain_planned_grant(const Terminal& terminal, const Assessment& assessment) {
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   if (min_rate_bps == 0 || !(assessment.has_suspected_link || terminal.recovery_epoch) ||
-      state_.is_congested()) {
+      congestion_.is_congested()) {
     return;
   }
   const Link* best = nullptr;
   for (const Link& link : terminal.links) {
     if (link.held && link.grant.origin == GrantOrigin::plan &&
-        get_rate_bps(link.grant) >= min_rate_bps && accepts_restores(state_.get_node(link.node)) &&
-        (!best || state_.has_floor(link.grant))) {
+        get_rate_bps(link.grant) >= min_rate_bps && accepts_restores(nodes_.get_node(link.node)) &&
+        (!best || assessor_.has_floor(link.grant))) {
       best = &link;
     }
   }
   // The request for a floor was sent before the link dropped, and is still deferred.
-  if (!best || (state_.has_floor(best->grant) && !assessment.has_suspected_link)) return;
+  if (!best || (assessor_.has_floor(best->grant) && !assessment.has_suspected_link)) return;
   const Grant& grant = best->grant;
   pending_rows_[best->node].push_back({terminal.user, grant.beam, grant.cqi,
                                        get_unit_count(min_rate_bps, grant.cqi),
@@ -281,12 +295,12 @@ void RestoreSender::update_restore(Terminal& terminal, const Assessment& assessm
 }
 
 void RestoreSender::flush_requests() {
-  if (state_.is_congested() && state_.now < next_flush_) return;
-  next_flush_ = get_next_uplink_instant(state_.now);
+  if (congestion_.is_congested() && clock_.get_time() < next_flush_) return;
+  next_flush_ = get_next_uplink_instant(clock_.get_time());
   for (const auto& entry : pending_rows_) {
     wire::Message message;
     split_rows(entry.second, *message.mutable_restore_request()->mutable_restores(),
-               [&] { state_.send_message(entry.first, message); });
+               [&] { sender_.send_message(entry.first, message); });
   }
   pending_rows_.clear();
 }

@@ -6,21 +6,12 @@
 
 #include "core/node.hpp"
 #include "terminal/beacon_monitor.hpp"
-#include "terminal/group_state.hpp"
 #include "terminal/map_receiver.hpp"
 #include "terminal/radio.hpp"
 #include "terminal/restore_sender.hpp"
 #include "terminal/uplink_sender.hpp"
 
 namespace skylease::terminal {
-
-/// The users [first_user, first_user + user_count).
-struct UserRange {
-  std::uint32_t first_user = 0;
-  std::uint32_t user_count = 0;
-
-  UserId get_user(std::uint32_t index) const { return to_id<UserId>(first_user + index); }
-};
 
 UserRange get_host_users(const Network& network, std::uint32_t host_index);
 
@@ -51,9 +42,7 @@ class TerminalGroup : public Node {
   std::vector<HeldLink> get_links(UserId user) const;
   /// Makes the terminal observe its radio again, before its last observation expires.
   void request_review(UserId user) { begin_update(user); }
-  const Terminal& get_terminal(UserId user) const {
-    return state_.terminals.at(state_.get_index(user));
-  }
+  const Terminal& get_terminal(UserId user) const { return terminals_.get_terminal(user); }
   const ServiceMeter& get_service_meter() const { return service_meter_; }
 
   /// See terminal/persistence.hpp.
@@ -80,16 +69,36 @@ class TerminalGroup : public Node {
   /// Reads the clock, and schedules the review that follows a change to the user's inputs.
   Terminal& begin_update(UserId user);
 
+  const Network& network_;
+  Radio& radio_;
+  NodeContext& context_;
+  bool restore_leases_;
   bool is_stopped_ = false;
-  GroupState state_;
+  // Each part refers only to parts above it.
+  HostClock clock_;
+  MessageSender sender_;
+  CongestionMonitor congestion_;
+  ReviewQueue reviews_;
+  TerminalTable terminals_;
+  NodeTable nodes_;
+  LinkAssessor assessor_;
+  LinkRecorder recorder_;
+  LinkFeedback feedback_;
+  ProbationMonitor probations_;
+  RecoveryQueue recoveries_;
+  LinkTable links_;
+  AdmissionClient admissions_;
+  Reporter reporter_;
   MapReceiver maps_;
-  BeaconMonitor beacons_{state_};
+  BeaconMonitor beacons_;
   UplinkSender uplink_;
   RestoreSender restores_;
   ServiceMeter service_meter_;
   std::vector<Term> terms_;  ///< The highest seen, by region.
   Time next_review_slice_;
   Time next_tick_;  ///< The first tick after the last timer call.
+  std::uint64_t review_count_ = 0;
+  std::uint64_t rejected_message_count_ = 0;
 };
 
 }  // namespace skylease::terminal

@@ -21,35 +21,37 @@ constexpr Epoch answer_epochs = 8;
 
 }  // namespace
 
-void UplinkRouter::handle_timeout(Path path) { paths_[path].timeout_time = state_.now; }
+void UplinkRouter::handle_timeout(Path path) { paths_[path].timeout_time = clock_.get_time(); }
 
 Time UplinkRouter::get_failure_time(Path path) {
-  const NodeState& node = state_.get_node(path.first);
-  const Time overdue_time = std::min(state_.now, get_epoch_start(node.renewed_epoch + 2));
+  const NodeState& node = nodes_.get_node(path.first);
+  const Time overdue_time = std::min(clock_.get_time(), get_epoch_start(node.renewed_epoch + 2));
   return std::max({paths_[path].timeout_time, node.failure_time,
                    node.map_overdue ? overdue_time : initial_time});
 }
 
 UplinkRouter::Health UplinkRouter::get_health(Path path) {
   const Time receipt_time = paths_[path].receipt_time;
-  if (get_failure_time(path) > std::max(receipt_time, state_.now - failure_penalty_duration)) {
+  if (get_failure_time(path) >
+      std::max(receipt_time, clock_.get_time() - failure_penalty_duration)) {
     return Health::failed;
   }
-  return state_.get_node(path.first).is_announcing() || state_.now - receipt_time < receipt_lifetime
+  return nodes_.get_node(path.first).is_announcing() ||
+                 clock_.get_time() - receipt_time < receipt_lifetime
              ? Health::working
              : Health::unknown;
 }
 
 bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
-  const Epoch test_epoch = get_test_epoch(state_.get_current_epoch(), answer_epochs);
-  return state_.radio.get_cqi(user, node, all_beams, test_epoch) > 0;
+  const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), answer_epochs);
+  return radio_.get_cqi(user, node, all_beams, test_epoch) > 0;
 }
 
 void UplinkRouter::request_probe(Path path, int reserved_token_count) {
   Time& probe_time = paths_[path].probe_time;
-  if (state_.now - probe_time < probe_interval) return;
-  if (!probe_tokens_.take_tokens(state_.now, 1, reserved_token_count)) return;
-  probe_time = state_.now;
+  if (clock_.get_time() - probe_time < probe_interval) return;
+  if (!probe_tokens_.take_tokens(clock_.get_time(), 1, reserved_token_count)) return;
+  probe_time = clock_.get_time();
   probes_.push_back(path);
 }
 
@@ -62,7 +64,7 @@ void UplinkRouter::limit_candidates(std::vector<AccessNodeId>& nodes, UserId use
   std::vector<std::tuple<Health, bool, std::uint64_t, AccessNodeId>> ranks;
   ranks.reserve(nodes.size());
   for (const AccessNodeId node : nodes) {
-    ranks.emplace_back(get_health({node, region}), !state_.network.is_satellite(node),
+    ranks.emplace_back(get_health({node, region}), !network_.is_satellite(node),
                        mix_bits(salt_ + to_index(node)), node);
   }
   nodes.clear();
@@ -70,24 +72,24 @@ void UplinkRouter::limit_candidates(std::vector<AccessNodeId>& nodes, UserId use
   for (; !ranks.empty() && nodes.size() < max_compared_node_count / 2; ranks.pop_back()) {
     std::ranges::pop_heap(ranks, std::greater());
     const auto node = std::get<AccessNodeId>(ranks.back());
-    if (state_.has_signal(user, node)) nodes.push_back(node);
+    if (radio_.has_signal(user, node, clock_.get_current_epoch())) nodes.push_back(node);
   }
 }
 
 std::optional<AccessNodeId> UplinkRouter::find_best_node(
     UserId user, RegionId region, std::optional<AccessNodeId> best_satellite) {
-  std::vector<AccessNodeId> nodes = state_.radio.find_candidate_nodes(user);
+  std::vector<AccessNodeId> nodes = radio_.find_candidate_nodes(user);
   if (!best_satellite) limit_candidates(nodes, user, region);
   std::erase_if(nodes, [&](AccessNodeId node) {
-    return (state_.network.is_satellite(node) && node != best_satellite.value_or(node)) ||
-           !state_.has_signal(user, node);
+    return (network_.is_satellite(node) && node != best_satellite.value_or(node)) ||
+           !radio_.has_signal(user, node, clock_.get_current_epoch());
   });
   const auto compute_rank = [&](AccessNodeId node) {
     const Health health = get_health({node, region});
     return std::tuple(health == Health::failed, !keeps_signal(user, node), health,
-                      !state_.get_node(node).is_announcing(),
+                      !nodes_.get_node(node).is_announcing(),
                       health == Health::failed ? get_failure_time({node, region}) : initial_time,
-                      !state_.network.is_satellite(node), mix_bits(salt_ + to_index(node)), node);
+                      !network_.is_satellite(node), mix_bits(salt_ + to_index(node)), node);
   };
   std::optional<decltype(compute_rank({}))> best_rank;
   bool has_failure = false;
@@ -109,13 +111,13 @@ std::optional<AccessNodeId> UplinkRouter::find_best_node(
 /// A restarted node has no leases, so only an uplink makes it search for a leader that it cannot
 /// hear.
 bool UplinkRouter::probe_nodes_in_view(UserId user, RegionId region) {
-  if (!node_searches_.take_tokens(state_.now, 1)) return false;
+  if (!node_searches_.take_tokens(clock_.get_time(), 1)) return false;
   bool has_failed_node = false;
-  for (const AccessNodeId node : state_.radio.find_candidate_nodes(user)) {
-    if (!state_.has_signal(user, node)) continue;
-    const NodeState& node_state = state_.get_node(node);
+  for (const AccessNodeId node : radio_.find_candidate_nodes(user)) {
+    if (!radio_.has_signal(user, node, clock_.get_current_epoch())) continue;
+    const NodeState& node_state = nodes_.get_node(node);
     const bool has_failed = node_state.failure_time != initial_time && !node_state.is_serving();
-    if (has_failed || !state_.is_congested()) {
+    if (has_failed || !congestion_.is_congested()) {
       request_probe({node, region}, has_failed ? 0 : reserved_probe_count);
     }
     has_failed_node |= has_failed;
@@ -126,21 +128,22 @@ bool UplinkRouter::probe_nodes_in_view(UserId user, RegionId region) {
 AccessNodeId UplinkRouter::select_other_node(const Terminal& terminal, AccessNodeId preferred) {
   const RegionId region = terminal.admission.region;
   std::optional<std::pair<Time, AccessNodeId>> best_rank;
-  for (const AccessNodeId node : state_.radio.find_candidate_nodes(terminal.user)) {
+  for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user)) {
     // A failure counts as a turn. One in this time slice does not, so that its rows share a node.
     const PathState path = paths_[{node, region}];
-    const Time turn_time = path.turn_time == state_.now ? path.previous_turn_time : path.turn_time;
+    const Time turn_time =
+        path.turn_time == clock_.get_time() ? path.previous_turn_time : path.turn_time;
     const std::pair rank(std::max(turn_time, get_failure_time({node, region})), node);
     if (node != preferred && (!best_rank || rank < *best_rank) &&
-        state_.has_signal(terminal.user, node)) {
+        radio_.has_signal(terminal.user, node, clock_.get_current_epoch())) {
       best_rank = rank;
     }
   }
   if (!best_rank) return preferred;
   const auto node = std::get<AccessNodeId>(*best_rank);
   PathState& path = paths_[{node, region}];
-  if (path.turn_time != state_.now)
-    path.previous_turn_time = std::exchange(path.turn_time, state_.now);
+  if (path.turn_time != clock_.get_time())
+    path.previous_turn_time = std::exchange(path.turn_time, clock_.get_time());
   return node;
 }
 
@@ -148,26 +151,27 @@ std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) 
   const UserId user = terminal.user;
   const TileId tile = terminal.report.tile;
   const RegionId region = terminal.admission.last_transmission == initial_time
-                              ? state_.network.get_tile_region(tile)
+                              ? network_.get_tile_region(tile)
                               : terminal.admission.region;
   const std::pair key(get_tile_group(tile), region);
   std::optional<AccessNodeId> best_satellite;
   if (const auto entry = routes_.find(key);
-      entry != routes_.end() && state_.has_signal(user, entry->second.node)) {
+      entry != routes_.end() &&
+      radio_.has_signal(user, entry->second.node, clock_.get_current_epoch())) {
     const Route& route = entry->second;
-    if (state_.get_node(route.node).is_announcing() &&
+    if (nodes_.get_node(route.node).is_announcing() &&
         get_health({route.node, region}) == Health::working && keeps_signal(user, route.node)) {
       return route.node;
     }
     // One comparison of a tile's satellites serves all rows of a time slice.
-    if (route.selection_time == state_.now && has_dense_sky_) return route.node;
-    if (route.selection_time == state_.now && route.tile == tile &&
-        state_.network.is_satellite(route.node)) {
+    if (route.selection_time == clock_.get_time() && has_dense_sky_) return route.node;
+    if (route.selection_time == clock_.get_time() && route.tile == tile &&
+        network_.is_satellite(route.node)) {
       best_satellite = route.node;
     }
   }
   const std::optional<AccessNodeId> node = find_best_node(user, region, best_satellite);
-  if (node) routes_[key] = {*node, tile, state_.now};
+  if (node) routes_[key] = {*node, tile, clock_.get_time()};
   return node;
 }
 

@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "core/token_bucket.hpp"
-#include "terminal/group_state.hpp"
+#include "terminal/congestion_monitor.hpp"
+#include "topology/network.hpp"
 
 namespace skylease::terminal {
 
@@ -20,7 +21,14 @@ class UplinkRouter {
   /// The path to the leader of a region through an access node.
   using Path = std::pair<AccessNodeId, RegionId>;
 
-  explicit UplinkRouter(GroupState& state) : state_(state), salt_(state.context.draw_random()) {}
+  UplinkRouter(const Network& network, const HostClock& clock, Radio& radio, const NodeTable& nodes,
+               const CongestionMonitor& congestion, std::uint64_t salt)
+      : network_(network),
+        clock_(clock),
+        radio_(radio),
+        nodes_(nodes),
+        congestion_(congestion),
+        salt_(salt) {}
 
   /// Returns nothing if `terminal` has no signal from any access node.
   std::optional<AccessNodeId> select_node(const Terminal& terminal);
@@ -29,7 +37,7 @@ class UplinkRouter {
   /// For a suspended minimum, which may need a node that only another replica reaches.
   /// Returns true if it found a node in view of `user` that failed and has sent no map since.
   bool probe_nodes_in_view(UserId user, RegionId region);
-  void handle_receipt(Path path) { paths_[path].receipt_time = state_.now; }
+  void handle_receipt(Path path) { paths_[path].receipt_time = clock_.get_time(); }
   void handle_timeout(Path path);
   std::vector<Path> take_probes() { return std::exchange(probes_, {}); }
 
@@ -60,7 +68,11 @@ class UplinkRouter {
   void limit_candidates(std::vector<AccessNodeId>& nodes, UserId user, RegionId region);
   void request_probe(Path path, int reserved_token_count = 0);
 
-  GroupState& state_;
+  const Network& network_;
+  const HostClock& clock_;
+  Radio& radio_;
+  const NodeTable& nodes_;
+  const CongestionMonitor& congestion_;
   /// Makes hosts rank equivalent nodes differently.
   std::uint64_t salt_;
   /// By tile group and region.

@@ -3,10 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "terminal/admission.hpp"
-#include "terminal/prefetch.hpp"
-#include "terminal/reports.hpp"
-
 namespace skylease::terminal {
 namespace {
 
@@ -48,24 +44,24 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   if (terminal.admission.suspended &&
       router_.probe_nodes_in_view(terminal.user, terminal.admission.region)) {
     may_have_due_rows_ = true;
-    state_.schedule_review(terminal.user, state_.now + signal_search_interval);
+    reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
   }
   ReportState& report = terminal.report;
   Priority priority = terminal.is_admitted() ? report.pending : Priority::none;
-  if (priority == Priority::routine && state_.now < report.backoff_end) {
+  if (priority == Priority::routine && clock_.get_time() < report.backoff_end) {
     priority = Priority::none;
-    state_.schedule_review(terminal.user, report.backoff_end);
+    reviews_.schedule_review(terminal.user, report.backoff_end);
   }
-  const bool is_request = state_.now >= terminal.admission.next_transmission;
+  const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   if (is_request) {
     priority = terminal.is_admitted() ? Priority::urgent : Priority::routine;
   } else {
-    state_.schedule_review(terminal.user, terminal.admission.next_transmission);
+    reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   }
   if (priority == Priority::none) return;
   if (terminal.recovery_epoch || report.timeout_count > 0 ||
       (report.underserved && !terminal.minimum_served)) {
-    next_flush_ = std::min(next_flush_, state_.now + recovery_flush_delay);
+    next_flush_ = std::min(next_flush_, clock_.get_time() + recovery_flush_delay);
   }
   const RowClass row_class = classify_row(terminal, is_request);
   RowQueue& queue = regions_[terminal.admission.region].queues[row_class];
@@ -84,30 +80,31 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
 
 void UplinkSender::expedite_request(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
-  const Time time = std::max(state_.now, admission.last_transmission + early_repeat_interval);
+  const Time time =
+      std::max(clock_.get_time(), admission.last_transmission + early_repeat_interval);
   if (admission.phase == Phase::requesting && time < admission.next_transmission &&
-      expedited_requests_.take_tokens(state_.now, 1)) {
+      expedited_requests_.take_tokens(clock_.get_time(), 1)) {
     admission.next_transmission = time;
   }
 }
 
 Time UplinkSender::get_next_timer() const {
-  return may_have_due_rows_ ? std::max(next_slice_, state_.now) : infinite_time;
+  return may_have_due_rows_ ? std::max(next_slice_, clock_.get_time()) : infinite_time;
 }
 
 void UplinkSender::handle_timer() {
   expire_batches();
-  if (state_.now >= next_request_flush_ && flush_queues(admission_request)) {
+  if (clock_.get_time() >= next_request_flush_ && flush_queues(admission_request)) {
     // A single request leaves at once, and a stream of them with the reports.
-    next_request_flush_ = get_next_uplink_instant(state_.now);
+    next_request_flush_ = get_next_uplink_instant(clock_.get_time());
   }
-  if (state_.now >= next_flush_) {
-    next_flush_ = get_next_uplink_instant(state_.now);
+  if (clock_.get_time() >= next_flush_) {
+    next_flush_ = get_next_uplink_instant(clock_.get_time());
     for (const RowClass row_class : {minimum_report, active_report, idle_report}) {
       flush_queues(row_class);
     }
   }
-  if (state_.now >= get_next_timer()) send_slice();
+  if (clock_.get_time() >= get_next_timer()) send_slice();
 }
 
 /// Makes all rows of `row_class` due. Returns false if there is none.
@@ -123,15 +120,15 @@ bool UplinkSender::flush_queues(RowClass row_class) {
 }
 
 void UplinkSender::send_slice() {
-  next_slice_ = state_.get_next_slice(slice_interval);
-  const Time slice_end = state_.context.get_time() + max_slice_duration;
+  next_slice_ = clock_.get_next_slice(slice_interval);
+  const Time slice_end = clock_.read_precise_time() + max_slice_duration;
   int row_count = 0;
   bool is_slice_full = false;
   for (const RowClass row_class : {minimum_report, admission_request, active_report, idle_report}) {
     for (auto& [id, region] : regions_) {
       while (!is_slice_full && region.can_send(row_class)) {
         row_count += append_row_group(region, row_class);
-        is_slice_full = row_count >= rows_per_slice || state_.context.get_time() >= slice_end;
+        is_slice_full = row_count >= rows_per_slice || clock_.read_precise_time() >= slice_end;
       }
     }
   }
@@ -139,9 +136,9 @@ void UplinkSender::send_slice() {
   for (const Destination& probe : router_.take_probes()) open_batches_[probe].is_urgent = true;
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
   // Access nodes spend their time per datagram, so fuller ones relieve them.
-  if (!is_slice_full && state_.is_congested() &&
-      !partial_batches_.take_tokens(state_.now, std::ssize(open_batches_))) {
-    next_slice_ = get_next_uplink_instant(state_.now);
+  if (!is_slice_full && congestion_.is_congested() &&
+      !partial_batches_.take_tokens(clock_.get_time(), std::ssize(open_batches_))) {
+    next_slice_ = get_next_uplink_instant(clock_.get_time());
   }
   open_batches_.clear();
 }
@@ -150,10 +147,10 @@ void UplinkSender::send_slice() {
 int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
   RowQueue& queue = region.queues[row_class];
   const auto group_size = static_cast<int>(std::min(queue.due_count, rows_per_prefetch));
-  prefetch_terminals(state_, std::views::take(queue.users, group_size));
+  terminals_.prefetch_terminals(std::views::take(queue.users, group_size));
   int row_count = 0;
   for (; row_count < group_size && region.can_send(row_class); ++row_count) {
-    Terminal& terminal = state_.get_terminal(queue.users.front());
+    Terminal& terminal = terminals_.get_terminal(queue.users.front());
     queue.users.pop_front();
     --queue.due_count;
     terminal.report.queue_mask &= ~(1U << row_class);
@@ -165,20 +162,21 @@ int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
 }
 
 void UplinkSender::append_terminal(Terminal& terminal) {
-  const bool is_request = state_.now >= terminal.admission.next_transmission;
+  const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   // A receipt can have postponed the request while it waited in the queue.
-  if (!is_request) state_.schedule_review(terminal.user, terminal.admission.next_transmission);
+  if (!is_request) reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
   std::optional<AccessNodeId> node = router_.select_node(terminal);
-  if (!node) return state_.schedule_review(terminal.user, state_.now + signal_search_interval);
+  if (!node)
+    return reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
 
   if (terminal.report.repeats_on_other_node) node = router_.select_other_node(terminal, *node);
 
-  const TerminalReport report = transmit_report(state_, terminal);
+  const TerminalReport report = reporter_.transmit_report(terminal);
   if (!terminal.admission.awaits_answer) terminal.admission.transmission_count = 0;
   std::optional<AdmissionRequest> request;
-  if (is_request) request = transmit_request(state_, terminal, report);
-  ++(is_request ? state_.counters.request_count : state_.counters.report_count);
+  if (is_request) request = admissions_.transmit_request(terminal, report);
+  ++(is_request ? request_count_ : report_count_);
 
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
@@ -190,7 +188,7 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
-  if (request && is_request_overdue(state_, terminal)) {
+  if (request && admissions_.is_request_overdue(terminal)) {
     batch.byte_count += append_row(*batch.rows.mutable_overdue_requests(),
                                    OverdueRequest{terminal.user, request->sequence});
   }
@@ -205,11 +203,11 @@ bool UplinkSender::schedule_overdue_repeat(Terminal& terminal) {
   admission.transmission_count += admission.transmission_count < overdue_transmission_count;
   admission.repeats_early =
       admission.transmission_count == overdue_transmission_count &&
-      state_.leader_backlogs[to_index(admission.region)] < overdue_repeat_interval &&
-      overdue_repeats_.take_tokens(state_.now, 1);
+      admissions_.get_leader_backlog(admission.region) < overdue_repeat_interval &&
+      overdue_repeats_.take_tokens(clock_.get_time(), 1);
   if (!admission.repeats_early) return false;
-  admission.next_transmission = state_.now + overdue_repeat_interval;
-  state_.schedule_review(terminal.user, admission.next_transmission);
+  admission.next_transmission = clock_.get_time() + overdue_repeat_interval;
+  reviews_.schedule_review(terminal.user, admission.next_transmission);
   return true;
 }
 
@@ -220,7 +218,7 @@ bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
                            (!terminal.minimum_served && !terminal.admission.suspended);
   const bool awaits_plan =
       terminal.recovery_epoch && terminal.reports_recovery &&
-      state_.get_current_epoch() < *terminal.recovery_epoch + early_repeat_epochs;
+      clock_.get_current_epoch() < *terminal.recovery_epoch + early_repeat_epochs;
   const bool used_other_node = std::exchange(terminal.report.repeats_on_other_node, false);
   const RegionQueues& region = regions_[terminal.admission.region];
   if (!is_unserved || (terminal.report.timeout_count == 0 && !awaits_plan) ||
@@ -228,11 +226,11 @@ bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
     return false;
   }
   terminal.mark_changed(Priority::routine);
-  terminal.report.repeats_on_other_node = !used_other_node && !state_.is_congested();
+  terminal.report.repeats_on_other_node = !used_other_node && !congestion_.is_congested();
   const bool has_room = 2 * region.sent_rows < std::min(region.window_rows, max_early_repeat_rows);
   terminal.report.backoff_end =
-      state_.now + (has_room ? fast_repeat_interval : early_repeat_interval);
-  state_.schedule_review(terminal.user, terminal.report.backoff_end);
+      clock_.get_time() + (has_room ? fast_repeat_interval : early_repeat_interval);
+  reviews_.schedule_review(terminal.user, terminal.report.backoff_end);
   return true;
 }
 
@@ -243,17 +241,18 @@ void UplinkSender::send_batch(Destination destination, Batch& batch) {
   wire::Message message;
   wire::Uplink& uplink = *message.mutable_uplink();
   uplink.set_region(to_index(region));
-  uplink.set_terminal_host(state_.address.index);
-  uplink.set_urgent(batch.is_urgent && !state_.is_congested());
+  uplink.set_terminal_host(sender_.get_host_index());
+  uplink.set_urgent(batch.is_urgent && !congestion_.is_congested());
   uplink.set_batch(batch.rows.SerializeAsString());
-  state_.send_message(node, message);
-  ++state_.counters.batch_count;
+  sender_.send_message(node, message);
+  ++batch_count_;
 
-  for (const UserId user : batch.users) state_.get_terminal(user).report.batch_id = last_batch_id_;
+  for (const UserId user : batch.users)
+    terminals_.get_terminal(user).report.batch_id = last_batch_id_;
   regions_[region].sent_rows += batch.users.size();
   regions_[region].repeated_rows += batch.repeated_rows;
   sent_batches_.emplace(last_batch_id_,
-                        SentBatch{destination, state_.now, state_.get_running_time(),
+                        SentBatch{destination, clock_.get_time(), clock_.get_running_time(),
                                   std::move(batch.users), batch.repeated_rows});
 }
 
@@ -262,7 +261,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
   const auto entry = (is_late ? expired_batches_ : sent_batches_).extract(batch_id);
   if (!entry) return;
   router_.handle_receipt(entry.mapped().destination);
-  const Duration delay = state_.get_running_time() - entry.mapped().running_time;
+  const Duration delay = clock_.get_running_time() - entry.mapped().running_time;
   mean_receipt_delay_ += (delay - mean_receipt_delay_) / delay_smoothing_divisor;
   RegionQueues& region = regions_[entry.mapped().destination.second];
   const std::size_t row_count = is_late ? 0 : entry.mapped().users.size();
@@ -270,13 +269,13 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
   region.sent_rows -= row_count;
   if (!is_late) region.repeated_rows -= entry.mapped().repeated_rows;
   region.window_rows = std::min(region.window_rows + row_count, max_window_rows);
-  prefetch_terminals(state_, entry.mapped().users);
+  terminals_.prefetch_terminals(entry.mapped().users);
   for (const UserId user : entry.mapped().users) {
-    Terminal& terminal = state_.get_terminal(user);
-    if (state_.has_signal(user, node)) {
-      handle_report_receipt(state_, terminal);
+    Terminal& terminal = terminals_.get_terminal(user);
+    if (radio_.has_signal(user, node, clock_.get_current_epoch())) {
+      reporter_.handle_report_receipt(terminal);
       if (!terminal.admission.repeats_early) {
-        handle_request_receipt(state_, terminal, entry.mapped().sent);
+        admissions_.handle_request_receipt(terminal, entry.mapped().sent);
       }
     } else if (terminal.report.batch_id == batch_id && !is_late) {
       repeat_report(terminal);
@@ -292,7 +291,7 @@ Duration UplinkSender::get_receipt_timeout(RegionId region) {
 }
 
 void UplinkSender::expire_batches() {
-  const Time now = state_.get_running_time();
+  const Time now = clock_.get_running_time();
   while (!expired_batches_.empty() &&
          now - expired_batches_.begin()->second.running_time > max_receipt_timeout) {
     expired_batches_.erase(expired_batches_.begin());
@@ -300,17 +299,17 @@ void UplinkSender::expire_batches() {
   while (!sent_batches_.empty()) {
     const auto& [batch_id, batch] = *sent_batches_.begin();
     if (now < batch.running_time + get_receipt_timeout(batch.destination.second)) return;
-    ++state_.counters.receipt_timeout_count;
+    ++receipt_timeout_count_;
     router_.handle_timeout(batch.destination);
     RegionQueues& region = regions_[batch.destination.second];
     region.sent_rows -= batch.users.size();
     region.repeated_rows -= batch.repeated_rows;
     if (!batch.users.empty() && batch.sent >= region.last_decrease) {
       region.window_rows = std::max(region.window_rows / 2, min_window_rows);
-      region.last_decrease = state_.now;
+      region.last_decrease = clock_.get_time();
     }
     for (const UserId user : batch.users) {
-      Terminal& terminal = state_.get_terminal(user);
+      Terminal& terminal = terminals_.get_terminal(user);
       if (terminal.report.batch_id == batch_id) repeat_report(terminal);
     }
     expired_batches_.insert(sent_batches_.extract(sent_batches_.begin()));
@@ -322,11 +321,11 @@ void UplinkSender::repeat_report(Terminal& terminal) {
   ReportState& report = terminal.report;
   Priority priority = Priority::routine;
   if (report.timeout_count == max_immediate_repeat_count) {
-    report.backoff_end = state_.now + repeat_backoff;
+    report.backoff_end = clock_.get_time() + repeat_backoff;
   } else {
     // The first timeout can start a restore.
-    if (++report.timeout_count == 1 && terminal.demand_bps > 0 && !state_.is_congested()) {
-      state_.request_review(terminal.user, Priority::routine);
+    if (++report.timeout_count == 1 && terminal.demand_bps > 0 && !congestion_.is_congested()) {
+      reviews_.request_review(terminal.user, Priority::routine);
     }
     if (terminal.recovery_epoch) priority = Priority::urgent;
   }
@@ -334,6 +333,13 @@ void UplinkSender::repeat_report(Terminal& terminal) {
   if (terminal.admission.awaits_answer) report.backoff_end = terminal.admission.next_transmission;
   terminal.mark_changed(priority);
   schedule_transmission(terminal);
+}
+
+Metrics UplinkSender::get_metrics() const {
+  return {{"requests_total", request_count_},
+          {"reports_total", report_count_},
+          {"uplink_batches_total", batch_count_},
+          {"receipt_timeouts_total", receipt_timeout_count_}};
 }
 
 }  // namespace skylease::terminal

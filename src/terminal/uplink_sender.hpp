@@ -6,7 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "terminal/group_state.hpp"
+#include "terminal/message_sender.hpp"
+#include "terminal/reporter.hpp"
 #include "terminal/uplink_router.hpp"
 
 namespace skylease::terminal {
@@ -18,7 +19,18 @@ namespace skylease::terminal {
 /// on a timeout, and grows by the rows of each receipt. The timeout follows the measured delay.
 class UplinkSender {
  public:
-  explicit UplinkSender(GroupState& state) : state_(state), router_(state) {}
+  UplinkSender(const HostClock& clock, Radio& radio, TerminalTable& terminals, ReviewQueue& reviews,
+               const CongestionMonitor& congestion, AdmissionClient& admissions, Reporter& reporter,
+               const MessageSender& sender, UplinkRouter router)
+      : clock_(clock),
+        radio_(radio),
+        terminals_(terminals),
+        reviews_(reviews),
+        congestion_(congestion),
+        admissions_(admissions),
+        reporter_(reporter),
+        sender_(sender),
+        router_(std::move(router)) {}
 
   /// Queues the terminal if a request or report is due, or schedules a review for when one is.
   void schedule_transmission(Terminal& terminal);
@@ -30,12 +42,13 @@ class UplinkSender {
   void begin_term(RegionId region, Term term) {
     regions_[region].term = term;
     regions_[region].window_rows = max_window_rows;
-    next_flush_ = state_.now;
+    next_flush_ = clock_.get_time();
     mean_receipt_delay_ = {};
   }
   /// Call it at least once per tick, and at `get_next_timer()`.
   void handle_timer();
   Time get_next_timer() const;
+  Metrics get_metrics() const;
 
  private:
   static constexpr std::size_t min_window_rows = 256;
@@ -104,7 +117,14 @@ class UplinkSender {
   void expire_batches();
   void repeat_report(Terminal& terminal);
 
-  GroupState& state_;
+  const HostClock& clock_;
+  Radio& radio_;
+  TerminalTable& terminals_;
+  ReviewQueue& reviews_;
+  const CongestionMonitor& congestion_;
+  AdmissionClient& admissions_;
+  Reporter& reporter_;
+  const MessageSender& sender_;
   UplinkRouter router_;
   /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
   TokenBucket partial_batches_{96, 40ms};
@@ -119,8 +139,12 @@ class UplinkSender {
   std::map<std::uint64_t, SentBatch> sent_batches_;
   std::map<std::uint64_t, SentBatch> expired_batches_;  ///< A late receipt still counts.
   Duration mean_receipt_delay_{};
+  std::uint64_t request_count_ = 0;
+  std::uint64_t report_count_ = 0;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t receipt_timeout_count_ = 0;
   /// No host sends a batch per microsecond, so this exceeds the ids of earlier incarnations.
-  std::uint64_t last_batch_id_ = std::max(state_.now, Time::zero()).count();
+  std::uint64_t last_batch_id_ = std::max(clock_.get_time(), Time::zero()).count();
 };
 
 }  // namespace skylease::terminal

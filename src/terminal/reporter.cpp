@@ -1,11 +1,7 @@
-#include "terminal/reports.hpp"
+#include "terminal/reporter.hpp"
 
 #include <algorithm>
 #include <utility>
-
-#include "terminal/link_feedback.hpp"
-#include "terminal/links.hpp"
-#include "terminal/probation.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -32,7 +28,16 @@ void update_location(Terminal& terminal, const Observation& observation) {
   report.next_tile = observation.next_tile;
 }
 
-void update_loss(GroupState& state, Terminal& terminal, const Observation& observation) {
+/// A new leader assumes that a terminal that does not report is idle, fixed and in clear sky.
+bool differs_from_default(const Terminal& terminal, const Observation& observation, Time now) {
+  return terminal.get_required_rate_bps() > 0 || observation.moving || observation.faded ||
+         terminal.admission.suspended || std::ranges::any_of(terminal.links, &Link::has_units) ||
+         now - terminal.report.last_transmission <= recent_report_age;
+}
+
+}  // namespace
+
+void Reporter::update_loss(Terminal& terminal, const Observation& observation) {
   ReportState& report = terminal.report;
   const bool has_risen = observation.satellite_loss_db > report.satellite_loss_db ||
                          observation.cell_loss_db > report.cell_loss_db;
@@ -40,11 +45,11 @@ void update_loss(GroupState& state, Terminal& terminal, const Observation& obser
                           observation.cell_loss_db < report.cell_loss_db;
   // In a shortage, another minimum waits for the units that a better modulation frees.
   if (has_fallen && !has_risen && terminal.minimum_served && !terminal.links.empty() &&
-      state.now < report.loss_decrease_time &&
-      (terminal.admission.terms.min_rate_bps == 0 || !is_in_shortage(state, terminal))) {
+      clock_.get_time() < report.loss_decrease_time &&
+      (terminal.admission.terms.min_rate_bps == 0 || !feedback_.is_in_shortage(terminal))) {
     report.loss_decrease_time =
-        std::min(report.loss_decrease_time, state.now + loss_decrease_delay);
-    state.schedule_review(terminal.user, report.loss_decrease_time);
+        std::min(report.loss_decrease_time, clock_.get_time() + loss_decrease_delay);
+    reviews_.schedule_review(terminal.user, report.loss_decrease_time);
     return;
   }
   report.loss_decrease_time = infinite_time;
@@ -55,55 +60,57 @@ void update_loss(GroupState& state, Terminal& terminal, const Observation& obser
 }
 
 /// The leader avoids a lost node for a fixed time, so the removal of an entry is not reported.
-void update_lost_nodes(GroupState& state, Terminal& terminal) {
+void Reporter::update_lost_nodes(Terminal& terminal) {
   const auto obsolete = std::ranges::remove_if(terminal.lost_nodes, [&](const LostNode& lost) {
-    const NodeState& node = state.get_node(lost.node);
+    const NodeState& node = nodes_.get_node(lost.node);
     // The first map of a node that has returned can remove its last link.
     const bool has_returned =
         node.is_announcing() || (node.is_serving() && !node.map_overdue &&
                                  get_epoch_start(node.renewed_epoch - 1) > lost.time);
-    return state.now >= lost.time + lost_node_timeout ||
-           (has_returned && state.has_signal(terminal.user, lost.node));
+    return clock_.get_time() >= lost.time + lost_node_timeout ||
+           (has_returned &&
+            radio_.has_signal(terminal.user, lost.node, clock_.get_current_epoch()));
   });
   terminal.lost_nodes.erase(obsolete.begin(), obsolete.end());
 }
 
-void update_recovery(GroupState& state, Terminal& terminal, const Assessment& assessment) {
+void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment) {
   if (!terminal.recovery_epoch) return;
-  const Epoch epoch = state.get_current_epoch();
+  const Epoch epoch = clock_.get_current_epoch();
   const bool has_grant = assessment.has_started_grant && epoch >= *terminal.recovery_epoch;
   if (has_grant && !std::exchange(terminal.had_recovery_grant, true)) {
     terminal.recovery_epoch = epoch + grant_confirmation_epochs;
-    state.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
+    reviews_.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
   } else if (has_grant) {
     terminal.recovery_epoch.reset();
     if (std::exchange(terminal.reports_recovery, false) && terminal.demand_bps == 0) {
       terminal.mark_changed(Priority::routine);
     }
   } else if (assessment.working_rate_bps > 0) {
-    state.schedule_review(terminal.user,
-                          get_epoch_start(std::max(epoch + 1, *terminal.recovery_epoch)));
+    reviews_.schedule_review(terminal.user,
+                             get_epoch_start(std::max(epoch + 1, *terminal.recovery_epoch)));
   }
 }
 
 /// Without a restore, the leader must learn of a silent link before its timeout ends it.
-void report_suspected_links(GroupState& state, Terminal& terminal, const Assessment& assessment) {
+void Reporter::report_suspected_links(Terminal& terminal, const Assessment& assessment) {
   const auto is_unreported = [&](const Link& link) {
-    const NodeState& node = state.get_node(link.node);
-    return link.held && node.map_overdue && !state.expects_lateness(node) &&
+    const NodeState& node = nodes_.get_node(link.node);
+    return link.held && node.map_overdue && !congestion_.expects_lateness(node) &&
            std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) == 0;
   };
   if (!assessment.has_suspected_link ||
       assessment.renewed_rate_bps >= terminal.get_required_rate_bps() ||
-      std::ranges::none_of(terminal.links, is_unreported) || has_restorable_link(state, terminal)) {
+      std::ranges::none_of(terminal.links, is_unreported) ||
+      recoveries_.has_restorable_link(terminal)) {
     return;
   }
-  start_recovery(state, terminal);
-  report_silent_links(state, terminal);
+  recoveries_.start_recovery(terminal);
+  recoveries_.report_silent_links(terminal);
   terminal.mark_changed(Priority::urgent);
 }
 
-bool has_mismatch(const GroupState& state, const Terminal& terminal, const Assessment& assessment) {
+bool Reporter::has_mismatch(const Terminal& terminal, const Assessment& assessment) const {
   const std::uint32_t required_rate_bps = terminal.get_required_rate_bps();
   // A congested host keeps links that it has reported as lost. Their units are no service.
   if (terminal.reports_recovery && !terminal.had_recovery_grant &&
@@ -114,7 +121,7 @@ bool has_mismatch(const GroupState& state, const Terminal& terminal, const Asses
     return true;
   }
   // An idle terminal's recovery needs no plan once it has a grant, or only late maps delay that.
-  if (terminal.recovery_epoch && (terminal.had_recovery_grant || state.is_congested()) &&
+  if (terminal.recovery_epoch && (terminal.had_recovery_grant || congestion_.is_congested()) &&
       assessment.working_rate_bps > 0 && terminal.demand_bps == 0 &&
       terminal.admission.terms.min_rate_bps == 0) {
     return false;
@@ -124,19 +131,19 @@ bool has_mismatch(const GroupState& state, const Terminal& terminal, const Asses
          (required_rate_bps == 0 && assessment.has_planned_units) || terminal.admission.suspended;
 }
 
-Duration get_underserved_interval(const GroupState& state, const Terminal& terminal) {
+Duration Reporter::get_underserved_interval(const Terminal& terminal) const {
   if (terminal.recovery_epoch) return underserved_interval;
   if (terminal.admission.suspended) return suspended_interval;
   if (terminal.admission.terms.min_rate_bps > 0) return underserved_interval;
   // Best-effort users that take turns on a full beam are without units most of the time.
   const int exponent = terminal.report.underserved_count + (terminal.demand_bps == 0 ? 1 : 0);
   return underserved_interval * (1 << std::min(exponent, max_backoff_exponent)) +
-         state.leader_backlogs[to_index(terminal.admission.region)];
+         admissions_.get_leader_backlog(terminal.admission.region);
 }
 
-void update_underserved(GroupState& state, Terminal& terminal, const Assessment& assessment) {
+void Reporter::update_underserved(Terminal& terminal, const Assessment& assessment) {
   ReportState& report = terminal.report;
-  if (!terminal.is_admitted() || !has_mismatch(state, terminal, assessment)) {
+  if (!terminal.is_admitted() || !has_mismatch(terminal, assessment)) {
     report.underserved = false;
     report.underserved_time = infinite_time;
     return;
@@ -147,60 +154,51 @@ void update_underserved(GroupState& state, Terminal& terminal, const Assessment&
       !terminal.minimum_served && !report.underserved &&
       (report.term_changed || terminal.admission.suspended ||
        (!assessment.has_link && terminal.admission.transmission_count > 1));
-  if (state.now >= report.underserved_time || expects_no_plan) {
+  if (clock_.get_time() >= report.underserved_time || expects_no_plan) {
     report.underserved = true;
     terminal.reports_recovery = terminal.recovery_epoch.has_value();
     if (terminal.recovery_epoch && !terminal.had_recovery_grant &&
         assessment.working_rate_bps == 0) {
-      request_loan(state, terminal);
+      feedback_.request_loan(terminal);
     }
     report.underserved_time = infinite_time;
     if (report.underserved_count < max_backoff_exponent) ++report.underserved_count;
     terminal.mark_changed(Priority::routine);
   }
   report.underserved_time =
-      std::min(report.underserved_time, state.now + get_underserved_interval(state, terminal));
-  state.schedule_review(terminal.user, report.underserved_time);
+      std::min(report.underserved_time, clock_.get_time() + get_underserved_interval(terminal));
+  reviews_.schedule_review(terminal.user, report.underserved_time);
 }
 
-void update_shortfall(GroupState& state, Terminal& terminal, const Assessment& assessment) {
+void Reporter::update_shortfall(Terminal& terminal, const Assessment& assessment) {
   // A new leader, or one that has just got a path to the terminal again, needs its time to plan.
   if (assessment.working_rate_bps < terminal.admission.terms.min_rate_bps && assessment.has_link &&
       !terminal.report.term_changed) {
     const Time shortfall_time = terminal.report.shortfall_time;
-    if (shortfall_time > state.now) {
-      if (shortfall_time != infinite_time) state.schedule_review(terminal.user, shortfall_time);
+    if (shortfall_time > clock_.get_time()) {
+      if (shortfall_time != infinite_time) reviews_.schedule_review(terminal.user, shortfall_time);
     } else if (terminal.report.last_transmission < shortfall_time &&
                !terminal.admission.suspended) {
       terminal.mark_changed(Priority::urgent);
     }
     return;
   }
-  if (std::exchange(terminal.report.shortfall_time, infinite_time) <= state.now) {
+  if (std::exchange(terminal.report.shortfall_time, infinite_time) <= clock_.get_time()) {
     terminal.mark_changed(Priority::urgent);
   }
 }
 
-/// A new leader assumes that a terminal that does not report is idle, fixed and in clear sky.
-bool differs_from_default(const Terminal& terminal, const Observation& observation, Time now) {
-  return terminal.get_required_rate_bps() > 0 || observation.moving || observation.faded ||
-         terminal.admission.suspended || std::ranges::any_of(terminal.links, &Link::has_units) ||
-         now - terminal.report.last_transmission <= recent_report_age;
-}
-
-}  // namespace
-
-void update_report(GroupState& state, Terminal& terminal, const Observation& observation,
-                   const Assessment& assessment) {
+void Reporter::update_report(Terminal& terminal, const Observation& observation,
+                             const Assessment& assessment) {
   update_location(terminal, observation);
-  update_loss(state, terminal, observation);
-  report_suspected_links(state, terminal, assessment);
-  update_recovery(state, terminal, assessment);
-  update_probation(state, terminal, assessment);
-  update_underserved(state, terminal, assessment);
-  update_shortfall(state, terminal, assessment);
+  update_loss(terminal, observation);
+  report_suspected_links(terminal, assessment);
+  update_recovery(terminal, assessment);
+  probations_.update_probation(terminal, assessment);
+  update_underserved(terminal, assessment);
+  update_shortfall(terminal, assessment);
   if (std::exchange(terminal.report.term_changed, false) &&
-      differs_from_default(terminal, observation, state.now)) {
+      differs_from_default(terminal, observation, clock_.get_time())) {
     terminal.mark_changed(terminal.recovery_epoch ? Priority::urgent : Priority::routine);
     // Timeouts under the previous leader must not delay the repeats to this one.
     terminal.report.backoff_end = initial_time;
@@ -208,24 +206,24 @@ void update_report(GroupState& state, Terminal& terminal, const Observation& obs
   }
 }
 
-void handle_report_receipt(GroupState& state, Terminal& terminal) {
+void Reporter::handle_report_receipt(Terminal& terminal) {
   ReportState& report = terminal.report;
   report.timeout_count = 0;
   if (report.underserved && !terminal.minimum_served && !terminal.admission.suspended) {
-    report.shortfall_time = std::min(report.shortfall_time, state.now + plan_timeout);
+    report.shortfall_time = std::min(report.shortfall_time, clock_.get_time() + plan_timeout);
   }
 }
 
-TerminalReport transmit_report(GroupState& state, Terminal& terminal) {
-  const Observation observation = state.radio.get_observation(terminal.user);
+TerminalReport Reporter::transmit_report(Terminal& terminal) {
+  const Observation observation = radio_.get_observation(terminal.user);
   ReportState& report = terminal.report;
   update_location(terminal, observation);
-  update_loss(state, terminal, observation);
-  update_lost_nodes(state, terminal);
+  update_loss(terminal, observation);
+  update_lost_nodes(terminal);
   // A leader that has the first transmission of a request may ignore the state in a later one.
   if (terminal.is_admitted() || !terminal.admission.awaits_answer) report.pending = Priority::none;
   report.position = observation.position;
-  report.last_transmission = state.now;
+  report.last_transmission = clock_.get_time();
 
   const LatLon coordinates = to_lat_lon(observation.position);
   TerminalReport row{.user = terminal.user,
@@ -239,8 +237,8 @@ TerminalReport transmit_report(GroupState& state, Terminal& terminal) {
                      .moving = observation.moving,
                      .underserved = report.underserved,
                      .suspended = terminal.admission.suspended,
-                     .shortfall = report.shortfall_time <= state.now,
-                     .probationary = terminal.admission.probation.has_value()};
+                     .shortfall = report.shortfall_time <= clock_.get_time(),
+                     .probationary = probations_.is_probationary(terminal.user)};
   for (const LostNode& lost : terminal.lost_nodes) row.lost_nodes.push_back(lost.node);
   return row;
 }

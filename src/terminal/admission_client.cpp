@@ -1,4 +1,4 @@
-#include "terminal/admission.hpp"
+#include "terminal/admission_client.hpp"
 
 #include <algorithm>
 #include <limits>
@@ -13,40 +13,11 @@ constexpr Duration answer_timeout = 1200ms;
 /// Leaves time for further failures within the 5 s in which an answer is owed.
 constexpr Duration overdue_request_age = 2300ms;
 
-void record_event(GroupState& state, const Terminal& terminal, AdmissionEvent event) {
-  state.context.get_history().add_record(
-      AdmissionRecord{state.now, terminal.user, terminal.admission.sequence,
-                      terminal.admission.terms.min_rate_bps, event});
-}
-
-void record_answer(GroupState& state, const Answer& answer, AdmissionEvent event) {
-  state.context.get_history().add_record(AdmissionRecord{
-      state.now, answer.user, answer.sequence, answer.min_rate_bps, event, answer.reason});
-}
-
-void start_sequence(AdmissionState& admission, Phase phase) {
-  ++admission.sequence;
-  admission.has_had_units = false;
-  admission.timeout_mask <<= 1;
-  admission.committed_mask <<= 1;
-  admission.phase = phase;
-  admission.awaits_answer = false;
-  admission.suspended = false;
-  admission.probation.reset();
-  if (phase == Phase::requesting && admission.terms.min_rate_bps > 0) admission.probation.emplace();
-}
-
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.last_answer_refused = phase == Phase::refused;
   admission.next_transmission = next_transmission;
-}
-
-void follow_redirect(GroupState& state, Terminal& terminal, RegionId region) {
-  terminal.admission.region = region;
-  if (terminal.admission.awaits_answer) terminal.admission.next_transmission = state.now;
-  terminal.mark_changed(Priority::urgent);
 }
 
 /// No quorum stands behind a `commit_timeout`, so another leader can answer the same request. The
@@ -63,63 +34,92 @@ bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
 
 }  // namespace
 
-void start_request(GroupState& state, Terminal& terminal) {
-  if (!terminal.is_active()) start_sequence(terminal.admission, Phase::requesting);
-  terminal.admission.next_transmission = state.now;
+void AdmissionClient::record_event(const Terminal& terminal, AdmissionEvent event) {
+  context_.get_history().add_record(AdmissionRecord{clock_.get_time(), terminal.user,
+                                                    terminal.admission.sequence,
+                                                    terminal.admission.terms.min_rate_bps, event});
 }
 
-void start_release(GroupState& state, Terminal& terminal) {
-  start_sequence(terminal.admission, Phase::released);
-  terminal.admission.next_transmission = state.now;
-  record_event(state, terminal, AdmissionEvent::released);
+void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) {
+  context_.get_history().add_record(AdmissionRecord{clock_.get_time(), answer.user, answer.sequence,
+                                                    answer.min_rate_bps, event, answer.reason});
 }
 
-AdmissionRequest transmit_request(GroupState& state, Terminal& terminal,
-                                  const TerminalReport& report) {
+void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   AdmissionState& admission = terminal.admission;
-  if (admission.phase == Phase::refused) start_sequence(admission, Phase::requesting);
+  ++admission.sequence;
+  admission.has_had_units = false;
+  admission.timeout_mask <<= 1;
+  admission.committed_mask <<= 1;
+  admission.phase = phase;
+  admission.awaits_answer = false;
+  admission.suspended = false;
+  probations_.restart_probation(terminal);
+}
+
+void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
+  terminal.admission.region = region;
+  if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
+  terminal.mark_changed(Priority::urgent);
+}
+
+void AdmissionClient::start_request(Terminal& terminal) {
+  if (!terminal.is_active()) start_sequence(terminal, Phase::requesting);
+  terminal.admission.next_transmission = clock_.get_time();
+}
+
+void AdmissionClient::start_release(Terminal& terminal) {
+  start_sequence(terminal, Phase::released);
+  terminal.admission.next_transmission = clock_.get_time();
+  record_event(terminal, AdmissionEvent::released);
+}
+
+AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
+                                                   const TerminalReport& report) {
+  AdmissionState& admission = terminal.admission;
+  if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
   const bool is_new_request = admission.phase == Phase::requesting && !admission.awaits_answer;
   if (is_new_request || admission.last_transmission == initial_time) {
-    admission.region = state.network.get_tile_region(report.tile);
+    admission.region = network_.get_tile_region(report.tile);
   }
-  if (is_new_request) admission.first_transmission = state.now;
-  admission.last_transmission = state.now;
+  if (is_new_request) admission.first_transmission = clock_.get_time();
+  admission.last_transmission = clock_.get_time();
   admission.next_transmission =
-      state.now + (admission.awaits_answer ? retransmission_timeout : first_retransmission_timeout);
+      clock_.get_time() +
+      (admission.awaits_answer ? retransmission_timeout : first_retransmission_timeout);
   admission.awaits_answer = true;
-  state.schedule_review(terminal.user, admission.next_transmission);
+  reviews_.schedule_review(terminal.user, admission.next_transmission);
 
   const bool is_release = admission.phase == Phase::released;
-  if (!is_release) record_event(state, terminal, AdmissionEvent::request);
+  if (!is_release) record_event(terminal, AdmissionEvent::request);
   return {report, admission.sequence, is_release, admission.terms};
 }
 
-bool is_request_overdue(const GroupState& state, const Terminal& terminal) {
+bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
   return terminal.admission.phase == Phase::requesting && !terminal.admission.has_had_units &&
-         state.now >= terminal.admission.first_transmission + overdue_request_age;
+         clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
 }
 
-void handle_request_receipt(const GroupState& state, Terminal& terminal, Time sent) {
+void AdmissionClient::handle_request_receipt(Terminal& terminal, Time sent) {
   AdmissionState& admission = terminal.admission;
   if (admission.awaits_answer && admission.last_transmission == sent) {
-    admission.next_transmission =
-        sent + answer_timeout + state.leader_backlogs[to_index(admission.region)];
+    admission.next_transmission = sent + answer_timeout + get_leader_backlog(admission.region);
   }
 }
 
-void handle_leader_change(Terminal& terminal) {
+void AdmissionClient::handle_leader_change(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
   if (!admission.awaits_answer) return;
   admission.next_transmission = std::min(
       admission.next_transmission, admission.last_transmission + first_retransmission_timeout);
 }
 
-void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const Answer& answer) {
+void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const Answer& answer) {
   AdmissionState& admission = terminal.admission;
   const bool is_decision =
       answer.kind == AnswerKind::admitted || answer.kind == AnswerKind::refused;
   if (is_decision && !try_accept_answer(admission, answer)) {
-    return record_answer(state, answer, AdmissionEvent::voided);
+    return record_answer(answer, AdmissionEvent::voided);
   }
   const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
@@ -130,13 +130,13 @@ void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const
   if (is_notice && terminal.is_active() && !terminal.is_admitted()) return;
   switch (answer.kind) {
     case AnswerKind::admitted:
-      record_answer(state, answer, AdmissionEvent::admitted);
+      record_answer(answer, AdmissionEvent::admitted);
       if (is_applicable) finish_request(admission, Phase::admitted, infinite_time);
       break;
     case AnswerKind::refused:
-      record_answer(state, answer, AdmissionEvent::refused);
+      record_answer(answer, AdmissionEvent::refused);
       if (is_applicable) {
-        finish_request(admission, Phase::refused, state.now + answer.retry_after_ms * 1ms);
+        finish_request(admission, Phase::refused, clock_.get_time() + answer.retry_after_ms * 1ms);
       }
       break;
     case AnswerKind::released:
@@ -145,33 +145,32 @@ void handle_answer(GroupState& state, Terminal& terminal, RegionId sender, const
       }
       break;
     case AnswerKind::suspended:
-      record_answer(state, answer, AdmissionEvent::suspended);
+      record_answer(answer, AdmissionEvent::suspended);
       if (is_applicable) admission.suspended = true;
       break;
     case AnswerKind::resumed:
-      record_answer(state, answer, AdmissionEvent::resumed);
+      record_answer(answer, AdmissionEvent::resumed);
       if (is_applicable) admission.suspended = false;
       break;
     case AnswerKind::redirected:
-      if (sender == admission.region) follow_redirect(state, terminal, answer.region);
+      if (sender == admission.region) follow_redirect(terminal, answer.region);
       break;
   }
-  state.request_review(terminal.user, Priority::routine);
+  reviews_.request_review(terminal.user, Priority::routine);
 }
 
-void record_admission_state(GroupState& state, const Terminal& terminal) {
+void AdmissionClient::record_admission_state(const Terminal& terminal) {
   const AdmissionState& admission = terminal.admission;
   Answer answer{.user = terminal.user,
                 .sequence = admission.sequence,
                 .reason = admission.reason,
                 .min_rate_bps = admission.terms.min_rate_bps};
-  if (admission.phase == Phase::released)
-    return record_event(state, terminal, AdmissionEvent::released);
-  if (admission.phase == Phase::admitted) record_answer(state, answer, AdmissionEvent::admitted);
-  if (admission.phase == Phase::refused) record_answer(state, answer, AdmissionEvent::refused);
+  if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
+  if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);
+  if (admission.phase == Phase::refused) record_answer(answer, AdmissionEvent::refused);
   answer.reason = AdmissionReason::no_capacity;
-  if (admission.suspended) record_answer(state, answer, AdmissionEvent::suspended);
-  if (admission.awaits_answer) record_event(state, terminal, AdmissionEvent::request);
+  if (admission.suspended) record_answer(answer, AdmissionEvent::suspended);
+  if (admission.awaits_answer) record_event(terminal, AdmissionEvent::request);
 }
 
 }  // namespace skylease::terminal

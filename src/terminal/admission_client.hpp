@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "terminal/probation.hpp"
+#include "terminal/terminal.hpp"
+#include "topology/network.hpp"
+
+namespace skylease::terminal {
+
+/// A request whose answer was lost is still repeated in time for another within 5 s.
+inline constexpr Duration max_leader_backlog = 2s;
+
+/// Runs each terminal's requests and releases, applies the answers, and writes the `admissions`
+/// history. Sequence numbers only rise, and the first answer to a number decides it.
+class AdmissionClient {
+ public:
+  AdmissionClient(const Network& network, NodeContext& context, const HostClock& clock,
+                  ReviewQueue& reviews, ProbationMonitor& probations)
+      : network_(network),
+        context_(context),
+        clock_(clock),
+        reviews_(reviews),
+        probations_(probations),
+        leader_backlogs_(network.regions.size()) {}
+
+  /// Makes a request due now: the same one again, or a new one if the last was refused or released.
+  void start_request(Terminal& terminal);
+  void start_release(Terminal& terminal);
+  /// Returns the request that is due, records its transmission and schedules the retransmission.
+  AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
+  /// Extends the timeout of the request transmitted at `sent`, which the leader has received.
+  void handle_request_receipt(Terminal& terminal, Time sent);
+  /// Shortens the timeout of an unanswered request, which the previous leader may have lost.
+  void handle_leader_change(Terminal& terminal);
+  void handle_answer(Terminal& terminal, RegionId sender, const Answer& answer);
+  /// Records the rows from which a reader derives the current state without the earlier rows.
+  void record_admission_state(const Terminal& terminal);
+  /// True if the leader should refuse the transmitted request unless it can commit an answer soon.
+  bool is_request_overdue(const Terminal& terminal) const;
+
+  /// Returns how much longer than usual the leader of `region` takes for answers and first links.
+  Duration get_leader_backlog(RegionId region) const { return leader_backlogs_[to_index(region)]; }
+  void set_leader_backlog(RegionId region, Duration backlog) {
+    leader_backlogs_[to_index(region)] = std::min(backlog, max_leader_backlog);
+  }
+
+ private:
+  void record_event(const Terminal& terminal, AdmissionEvent event);
+  void record_answer(const Answer& answer, AdmissionEvent event);
+  void start_sequence(Terminal& terminal, Phase phase);
+  void follow_redirect(Terminal& terminal, RegionId region);
+
+  const Network& network_;
+  NodeContext& context_;
+  const HostClock& clock_;
+  ReviewQueue& reviews_;
+  ProbationMonitor& probations_;
+  std::vector<Duration> leader_backlogs_;
+};
+
+}  // namespace skylease::terminal

@@ -1,0 +1,265 @@
+#include "terminal/link_table.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/hash_tables.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+/// An access node announces `no_gateway` within this time of a cut.
+constexpr Duration cut_detection_time = 800ms;
+/// A user can hold units for this long after its demand has ended.
+constexpr Duration recent_demand_duration = 1s;
+
+auto find_link(Terminal& terminal, AccessNodeId node) {
+  return std::ranges::find(terminal.links, node, &Link::node);
+}
+
+bool has_free_slot(const Terminal& terminal) {
+  return std::ranges::count_if(terminal.links, &Link::held) < terminal.admission.terms.max_links;
+}
+
+void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time now) {
+  link.grant = std::move(grant);
+  link.version = map.epoch;
+  link.term = term;
+  link.sent = map.sent;
+  link.received = now;
+  link.start_epoch = get_first_usable_epoch(map.epoch, std::max(now, link.start));
+  link.version_recorded = false;
+  if (link.grant.origin == GrantOrigin::restore) return;
+  link.planned_beam = link.grant.beam;
+  link.planned_cqi =
+      link.has_units() && link.grant.origin == GrantOrigin::plan ? link.grant.cqi : 0;
+}
+
+}  // namespace
+
+/// Ends a held link, whose units are usable until `end_epoch`.
+void LinkTable::end_link(Terminal& terminal, Link& link, LinkEndReason reason, Epoch end_epoch) {
+  recorder_.close_grant(link, end_epoch);
+  Time end = clock_.get_time();
+  if (reason == LinkEndReason::no_signal) {
+    end = get_epoch_start(end_epoch);
+  } else if (link.has_units()) {
+    end = std::max(end, get_epoch_start(std::min(end_epoch, nodes_.get_expiry_epoch(link))));
+  }
+  end = std::max({end, link.start, link.min_end});
+  recorder_.record_link({link.start, end, terminal.user, link.node, reason});
+  link.held = false;
+  terminal.last_link_end = std::max(terminal.last_link_end, end);
+  recoveries_.handle_link_end(terminal, link, reason);
+}
+
+void LinkTable::drop_link(Terminal& terminal, Link& link, LinkEndReason reason) {
+  // The channel changes at the start of an epoch. Any other drop lets the epoch finish.
+  const Epoch end_epoch = clock_.get_current_epoch() + (reason == LinkEndReason::no_signal ? 0 : 1);
+  end_link(terminal, link, reason, end_epoch);
+}
+
+/// Returns why the terminal cannot hold `link`, or `none`.
+LinkEndReason LinkTable::find_end_reason(const Terminal& terminal, const Link& link) const {
+  if (!radio_.has_signal(terminal.user, link.node, clock_.get_current_epoch()))
+    return LinkEndReason::no_signal;
+  if (!terminal.is_active() || terminal.admission.phase == Phase::refused) {
+    return LinkEndReason::released;
+  }
+  return nodes_.get_node(link.node).end_reason;
+}
+
+void LinkTable::end_unusable_links(Terminal& terminal) {
+  for (Link& link : terminal.links) {
+    if (!link.held) continue;
+    const LinkEndReason reason = find_end_reason(terminal, link);
+    if (reason != LinkEndReason::none) drop_link(terminal, link, reason);
+  }
+}
+
+LinkTable::RetentionRank LinkTable::get_retention_rank(const Terminal& terminal,
+                                                       const Link& link) const {
+  using enum RetentionRank;
+  const bool is_own_region = link.grant.region == terminal.admission.region;
+  if (!link.has_units()) return is_own_region && link.grant.cqi > 0 ? reserving_standby : standby;
+  if (nodes_.get_node(link.node).map_overdue || !assessor_.is_decodable(link)) return failing_units;
+  const bool is_partial_restore = link.grant.origin == GrantOrigin::restore &&
+                                  get_rate_bps(link.grant) < terminal.admission.terms.min_rate_bps;
+  if (link.grant.origin == GrantOrigin::protection || is_partial_restore)
+    return copy_or_partial_restore;
+  return is_own_region ? own_region_units : previous_region_units;
+}
+
+/// Returns the oldest link of the lowest rank. The terminal holds at least one link.
+Link& LinkTable::select_link_to_evict(Terminal& terminal) {
+  return *std::ranges::min_element(terminal.links, {}, [&](const Link& link) {
+    return std::tuple(!link.held, get_retention_rank(terminal, link), link.start);
+  });
+}
+
+/// Only new units evict a link of the same rank; otherwise two such links would evict each other.
+bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_units) {
+  if (has_free_slot(terminal)) return true;
+  const RetentionRank rank = get_retention_rank(terminal, link);
+  const RetentionRank evicted_rank = get_retention_rank(terminal, select_link_to_evict(terminal));
+  return rank > evicted_rank || (has_new_units && rank == evicted_rank);
+}
+
+void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
+  if (!has_free_slot(terminal)) end_unusable_links(terminal);
+  if (!can_adopt(terminal, link, has_new_units)) return;
+  if (!has_free_slot(terminal)) {
+    Link& evicted = select_link_to_evict(terminal);
+    // The leader would otherwise not learn that these units have failed.
+    const bool is_lost = evicted.has_units() && nodes_.get_node(evicted.node).map_overdue &&
+                         !congestion_.is_congested();
+    end_link(terminal, evicted, is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit,
+             link.start_epoch);
+  }
+  link.held = true;
+  // A map that was sent early can have ended the slot's previous link after `start_epoch`.
+  link.start = std::max(clock_.get_time(), terminal.last_link_end);
+  link.start_epoch = get_first_usable_epoch(link.start_epoch, link.start);
+}
+
+Link& LinkTable::find_or_add_link(Terminal& terminal, AccessNodeId node) {
+  const auto link = find_link(terminal, node);
+  if (link != terminal.links.end()) return *link;
+  nodes_.get_node(node).users.insert(terminal.user);
+  // Most users have two links, and doubling for a third would waste a quarter of the memory.
+  terminal.links.reserve(std::max<std::size_t>(terminal.links.size() + 1, 2));
+  return terminal.links.emplace_back(Link{.node = node});
+}
+
+void LinkTable::discard_grant(const MapHeader& map, Grant grant, Term term) {
+  if (grant.ranges.empty() || !radio_.has_signal(grant.user, map.node, clock_.get_current_epoch()))
+    return;
+  Link link{.node = map.node};
+  set_version(link, map, std::move(grant), term, clock_.get_time());
+  recorder_.record_discarded_version(link);
+}
+
+void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
+  Terminal& terminal = terminals_.get_terminal(grant.user);
+  terminal.admission.has_had_units |= !grant.ranges.empty();
+  Link& link = find_or_add_link(terminal, map.node);
+  if (map.epoch <= link.version) return discard_grant(map, std::move(grant), term);
+  reviews_.request_review(terminal.user, Priority::routine);
+
+  const LinkEndReason end_reason = find_end_reason(terminal, link);
+  if (link.held && end_reason != LinkEndReason::none) drop_link(terminal, link, end_reason);
+  feedback_.note_link_change(terminal, map.node);
+  if (grant.origin != link.grant.origin) feedback_.forget_link(terminal.user, map.node);
+  const bool had_units = link.has_units();
+  const Epoch start_epoch = get_first_usable_epoch(map.epoch, clock_.get_time());
+  if (link.held && had_units) {
+    recorder_.close_grant(link, start_epoch);
+    link.min_end = get_epoch_start(start_epoch);
+  }
+  set_version(link, map, std::move(grant), term, clock_.get_time());
+  auto& users_with_units = nodes_.get_node(map.node).users_with_units;
+  if (link.has_units() && !had_units) users_with_units.insert(terminal.user);
+  if (!link.has_units() && had_units) users_with_units.erase(terminal.user);
+
+  if (link.held) {
+    if (had_units && !link.has_units())
+      recorder_.record_version(link, start_epoch, start_epoch, true);
+    return;
+  }
+  if (end_reason == LinkEndReason::no_signal) return;
+  if (end_reason == LinkEndReason::none) {
+    try_adopt(terminal, link, link.has_units() && !had_units);
+  }
+  if (!link.held && link.has_units()) recorder_.record_discarded_version(link);
+}
+
+void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
+  const auto link = find_link(terminal, map.node);
+  if (link == terminal.links.end()) return;
+  feedback_.note_link_change(terminal, map.node);
+  if (link->held && radio_.has_signal(terminal.user, map.node, clock_.get_current_epoch())) {
+    end_link(terminal, *link, LinkEndReason::removed,
+             get_first_usable_epoch(map.epoch, clock_.get_time()));
+  } else if (link->held) {
+    drop_link(terminal, *link, LinkEndReason::no_signal);
+  }
+  NodeState& node = nodes_.get_node(map.node);
+  if (link->has_units()) node.users_with_units.erase(terminal.user);
+  terminal.links.erase(link);
+  node.users.erase(terminal.user);
+  feedback_.forget_link(terminal.user, map.node);
+  shrink_if_sparse(node.users);
+  shrink_if_sparse(node.users_with_units);
+  expire_removals(node, clock_.get_time());
+  node.removals.emplace_back(clock_.get_time(), terminal.user);
+  reviews_.request_review(terminal.user, Priority::routine);
+}
+
+void LinkTable::adopt_waiting_link(Terminal& terminal, const MapHeader& map) {
+  const auto link = find_link(terminal, map.node);
+  if (link == terminal.links.end() || link->held ||
+      find_end_reason(terminal, *link) != LinkEndReason::none) {
+    return;
+  }
+  link->received = clock_.get_time();
+  link->start_epoch = get_first_usable_epoch(map.epoch, clock_.get_time());
+  try_adopt(terminal, *link, false);
+  reviews_.request_review(terminal.user, Priority::routine);
+}
+
+void LinkTable::drop_unusable_links(Terminal& terminal) {
+  end_unusable_links(terminal);
+  std::erase_if(terminal.links,
+                [&](const Link& link) { return !nodes_.get_node(link.node).has_session; });
+}
+
+void LinkTable::recover_removed_links(NodeState& node) {
+  expire_removals(node, clock_.get_time());
+  for (const auto& [time, user] : std::exchange(node.removals, {})) {
+    recoveries_.request_recovery(terminals_.get_terminal(user));
+    reviews_.request_review(user, Priority::routine);
+  }
+}
+
+void LinkTable::register_waiting_links(Terminal& terminal) {
+  for (const Link& link : terminal.links) {
+    if (!link.held && can_adopt(terminal, link, false) &&
+        find_end_reason(terminal, link) == LinkEndReason::none) {
+      NodeState& node = nodes_.get_node(link.node);
+      if (link.has_units() && link.version_recorded &&
+          node.renewed_epoch > clock_.get_current_epoch()) {
+        adopt_waiting_link(terminal, {link.node, std::max(node.renewed_epoch, link.version)});
+      } else {
+        node.waiting_users.insert(terminal.user);
+      }
+    }
+  }
+}
+
+void LinkTable::review_active_users(const NodeState& node) {
+  for (const UserId user : node.users_with_units) {
+    const Terminal& terminal = terminals_.get_terminal(user);
+    if (terminal.admission.terms.min_rate_bps > 0 ||
+        (congestion_.expects_lateness(node) && terminal.last_review >= node.alert_time)) {
+      reviews_.request_review(user, Priority::urgent);
+    }
+  }
+  if (congestion_.expects_lateness(node)) return;
+  for (const UserId user : node.users) {
+    const Terminal& terminal = terminals_.get_terminal(user);
+    if (terminal.demand_bps > 0 || node.users_with_units.contains(user) ||
+        clock_.get_time() < terminal.demand_change_time + recent_demand_duration) {
+      reviews_.request_review(user, Priority::urgent);
+    }
+  }
+}
+
+void expire_removals(NodeState& node, Time now) {
+  const auto is_recent = [&](const auto& removal) {
+    return now - removal.first < cut_detection_time;
+  };
+  node.removals.erase(node.removals.begin(), std::ranges::find_if(node.removals, is_recent));
+  if (node.removals.empty()) node.removals.shrink_to_fit();
+}
+
+}  // namespace skylease::terminal

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "terminal/terminal.hpp"
+
+namespace skylease::terminal {
+
+/// A map renewed the node's links in `renewed_epoch`, and the next usable one from `start_epoch`.
+struct Lapse {
+  Epoch renewed_epoch = 0;
+  Epoch start_epoch = 0;
+};
+
+/// What the maps of one access node say about all of its links. `LinkTable` writes the sets of
+/// users, `BeaconMonitor` writes `beacon_missed`, and `MapReceiver` the rest.
+struct NodeState {
+  Epoch renewed_epoch = initial_epoch;  ///< Of the last complete map.
+  /// Oldest first. A link applies them when it is next visited, so a late map costs no more than
+  /// a punctual one.
+  std::vector<Lapse> lapses;
+  /// `none` while the node serves. Otherwise each held link ends at its terminal's next review.
+  LinkEndReason end_reason = LinkEndReason::map_timeout;
+  /// A session outlasts an interruption, so that the node's return needs no resynchronisation.
+  bool has_session = false;
+  bool map_overdue = false;  ///< A map is missing, or the last one said `gateway_overdue`.
+  /// When maps last stopped, or an uplink through the node last had no receipt.
+  Time failure_time = initial_time;
+  bool probe_missed = false;
+  Time alert_time = initial_time;         ///< Since when `map_overdue` or `probe_missed` holds.
+  bool beacon_missed = false;             ///< No message has arrived since a beacon was due.
+  bool has_caused_recoveries = false;     ///< Since its last usable map.
+  Time interruption_time = initial_time;  ///< When the node last stopped serving.
+  /// When the host noticed the last silence through which it kept the node's links.
+  Time silence_time = initial_time;
+  Time return_time = initial_time;  ///< When such a silence last ended.
+  Time lateness_end = initial_time;
+  boost::unordered_flat_set<UserId> users;
+  boost::unordered_flat_set<UserId> users_with_units;
+  /// Recently removed links, oldest first. They can have dropped before the node noticed a cut.
+  std::vector<std::pair<Time, UserId>> removals;
+  /// Users that try to adopt their link at the next complete map.
+  boost::unordered_flat_set<UserId> waiting_users;
+
+  bool is_serving() const { return end_reason == LinkEndReason::none; }
+  /// The node has probably failed, so its terminals restore elsewhere.
+  bool is_suspected() const { return map_overdue || beacon_missed; }
+  bool is_announcing() const { return is_serving() && !map_overdue && !users.empty(); }
+};
+
+/// Stores the state of each access node, at a fixed address from its first mutable access.
+class NodeTable {
+ public:
+  explicit NodeTable(std::size_t node_count) : nodes_(node_count) {}
+
+  std::size_t get_node_count() const { return nodes_.size(); }
+  NodeState& get_node(AccessNodeId node) {
+    std::unique_ptr<NodeState>& state = nodes_[to_index(node)];
+    if (!state) [[unlikely]]
+      state = std::make_unique<NodeState>();
+    return *state;
+  }
+  const NodeState& get_node(AccessNodeId node) const {
+    const std::unique_ptr<NodeState>& state = nodes_[to_index(node)];
+    return state ? *state : initial_state_;
+  }
+  /// Returns the first epoch that the renewals of `link` do not cover. They are stored once per
+  /// access node, so a map costs nothing for an unchanged link.
+  Epoch get_expiry_epoch(const Link& link) const {
+    return std::max(link.version, get_node(link.node).renewed_epoch) + link.grant.renewal_epochs;
+  }
+  std::size_t count_removals() const {
+    std::size_t removal_count = 0;
+    for (const auto& node : nodes_) removal_count += node ? node->removals.size() : 0;
+    return removal_count;
+  }
+
+ private:
+  std::vector<std::unique_ptr<NodeState>> nodes_;
+  NodeState initial_state_;
+};
+
+}  // namespace skylease::terminal

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/rows.hpp"
+#include "terminal/host_clock.hpp"
+#include "terminal/radio.hpp"
+#include "terminal/service_meter.hpp"
+
+namespace skylease::terminal {
+
+/// The users [first_user, first_user + user_count).
+struct UserRange {
+  std::uint32_t first_user = 0;
+  std::uint32_t user_count = 0;
+
+  UserId get_user(std::uint32_t index) const { return to_id<UserId>(first_user + index); }
+  std::uint32_t get_index(UserId user) const { return to_index(user) - first_user; }
+};
+
+/// A link that an access node offers, with its latest version.
+struct Link {
+  Grant grant;
+  Epoch version = initial_epoch;
+  Term term = 0;
+  Time sent{};
+  Time received{};
+  Time start{};                 ///< Of the open `LinkRecord`.
+  Epoch start_epoch = 0;        ///< Of the open `GrantRecord`s.
+  Time min_end = initial_time;  ///< The units of the previous version are in use until then.
+  AccessNodeId node{};
+  /// The terminal has adopted the link. Otherwise it waits for a signal or a free slot.
+  bool held = false;
+  bool version_recorded = false;
+  /// The planned grant that a restore replaced. The CQI is 0 if there was none.
+  BeamIndex planned_beam = 0;
+  Cqi planned_cqi = 0;
+
+  bool has_units() const { return !grant.ranges.empty(); }
+};
+
+enum class Phase : std::uint8_t { inactive, requesting, refused, admitted, released };
+
+/// A grant carries nothing while its node has no gateway, which can go unnoticed for 3 epochs. Of
+/// two grants this far apart, one has worked.
+inline constexpr Epoch grant_confirmation_epochs = 4;
+
+/// Written by `AdmissionClient`.
+struct AdmissionState {
+  Time next_transmission = infinite_time;  ///< Of the request or release.
+  Time first_transmission = initial_time;
+  Time last_transmission = initial_time;
+  ServiceTerms terms;
+  std::uint32_t sequence = 0;
+  /// Bit `i`: the first answer to `sequence - i` was a `commit_timeout`, or a committed one.
+  std::uint16_t timeout_mask = 0;
+  std::uint16_t committed_mask = 0;
+  RegionId region{};
+  Phase phase = Phase::inactive;
+  AdmissionReason reason = AdmissionReason::none;  ///< Of the last acknowledgement or refusal.
+  bool awaits_answer = false;                      ///< The current request has been transmitted.
+  std::uint8_t transmission_count = 0;             ///< Of the current request. It saturates.
+  bool repeats_early = false;  ///< A receipt does not postpone `next_transmission`.
+  bool has_had_units = false;  ///< Since the current request began, so it has been committed.
+  bool last_answer_refused = false;
+  bool suspended = false;
+};
+
+struct LostNode {
+  AccessNodeId node{};
+  Time time{};
+};
+
+enum class Priority : std::uint8_t { none, routine, urgent };
+
+/// Written by `Reporter` and `UplinkSender`. Others only call `Terminal::mark_changed`.
+struct ReportState {
+  Vec3 position;  ///< In the last transmission.
+  Time last_transmission = initial_time;
+  std::uint64_t batch_id = 0;  ///< Of the last transmission.
+  Time backoff_end = initial_time;
+  Time loss_decrease_time = infinite_time;  ///< When to report a loss that has fallen.
+  Time underserved_time = infinite_time;    ///< When to report a mismatch of grants and state.
+  Time shortfall_time = infinite_time;      ///< From when a missing minimum is a shortfall.
+  TileId tile{};
+  std::optional<TileId> next_tile;
+  float satellite_loss_db = 0;
+  float cell_loss_db = 0;
+  Priority pending = Priority::none;  ///< Of the changes since the last transmission.
+  Priority queued = Priority::none;   ///< Of the transmission that waits in an uplink queue.
+  std::uint8_t queue_mask = 0;        ///< The uplink queues that hold the terminal.
+  std::uint8_t timeout_count = 0;
+  std::uint8_t underserved_count = 0;
+  bool underserved = false;
+  bool term_changed = false;
+  bool repeats_on_other_node = false;  ///< The next transmission avoids the preferred access node.
+};
+
+/// The state of one user. It is contiguous, so that a review costs few cache misses.
+struct Terminal {
+  UserId user{};
+  std::uint32_t demand_bps = 0;
+  Time demand_change_time = initial_time;
+  std::vector<Link> links;  ///< Written by `LinkTable`.
+  /// A link with units keeps its slot until they expire, so a new link starts no earlier.
+  Time last_link_end = initial_time;
+  Time last_review = initial_time;
+  AdmissionState admission;
+  /// It lost a link and has not had a working grant since the epoch `recovery_epoch` began.
+  std::optional<Epoch> recovery_epoch;
+  Time recovery_time = initial_time;  ///< When its last recovery started.
+  bool reports_recovery = false;  ///< It asks the leader, not only access nodes, for that grant.
+  bool had_recovery_grant = false;
+  bool minimum_served = false;
+  ServiceStatus service;
+  ReportState report;
+  boost::container::static_vector<LostNode, max_links_per_user> lost_nodes;
+
+  bool is_admitted() const { return admission.phase == Phase::admitted; }
+  bool is_active() const {
+    return admission.phase != Phase::inactive && admission.phase != Phase::released;
+  }
+  std::uint32_t get_reported_demand_bps() const {
+    return std::max(demand_bps, reports_recovery ? 1U : 0U);
+  }
+  /// Returns the lowest rate at which the terminal counts as served.
+  std::uint32_t get_required_rate_bps() const {
+    return std::max(admission.terms.min_rate_bps, demand_bps > 0 || recovery_epoch ? 1U : 0U);
+  }
+  void mark_changed(Priority priority) { report.pending = std::max(report.pending, priority); }
+};
+
+}  // namespace skylease::terminal
