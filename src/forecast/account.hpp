@@ -1,0 +1,93 @@
+// A tile's demand and the capacity that is reserved for it at every sample.
+#pragma once
+
+#include <limits>
+#include <map>
+
+#include "forecast/demand.hpp"
+#include "forecast/window.hpp"
+
+namespace skylease::forecast {
+
+/// Loads are in reference units.
+struct Quota {
+  double reserved = 0;
+  /// The greatest load that fitted at `survey_epoch`.
+  double limit = 0;
+  Epoch survey_epoch = std::numeric_limits<Epoch>::min();
+  Efficiency efficiency{};
+};
+
+/// The worst geometry of a tile over the window.
+struct Outlook {
+  std::size_t min_satellite_count = 0;
+  /// The tightest capacity after the loss of one satellite, in reference units.
+  double surviving_capacity = 0;
+  /// The tightest capacity after the loss of one satellite, over the tightest without a loss.
+  double surviving_fraction = 0;
+  /// Much of that capacity is reserved or requested, by this tile and others.
+  bool is_contended = false;
+  /// The lowest clear-sky SNR of the best, second and third link that remain after that loss.
+  std::array<float, max_links_per_user> link_snrs_db{};
+};
+
+struct TileAccount {
+  const Quota& get_quota(Constraint constraint) const { return quotas[to_index(constraint)]; }
+  /// Returns the reference units that `load` needs under `constraint`.
+  double get_required(Constraint constraint, const SatelliteLoad& load) const;
+  double get_required(Constraint constraint) const {
+    return get_required(constraint, demand.get_satellite_load());
+  }
+  /// Returns the most by which `demand` may exceed a quota, or 0.
+  double get_shortfall() const;
+  /// Gives up unused quota. The ledgers regain it when they are rebuilt.
+  void trim_quotas(Epoch epoch);
+
+  TileId tile{};
+  bool is_covered = false;  ///< By a satellite, at some instant of the window.
+  bool had_own_load = false;
+  Vec3 centre;
+  Outlook outlook;  ///< Valid once the tile has been surveyed with a minimum.
+  PerConstraint<Quota> quotas;
+  TileDemand demand;
+  /// When it was last searched for instants at which it contends with its neighbours.
+  Epoch contention_epoch = std::numeric_limits<Epoch>::min();
+  TightInstants tight_instants;
+  Epoch tight_instants_epoch = std::numeric_limits<Epoch>::min();
+};
+
+/// The slow path of admission. It keeps the links of the tile that it surveyed last.
+class TileSurveyor {
+ public:
+  /// `is_derating` stands in for local samples: it charges minimums so much more that a tile's
+  /// tightest sample is as full as its tightest instant.
+  TileSurveyor(ForecastWindow& window, bool is_derating)
+      : window_(window), is_derating_(is_derating) {}
+
+  /// Updates the outlook, and the limit of each constraint under which the tile has demand.
+  /// Returns the work done, in links.
+  std::size_t survey_tile(TileAccount& account, Epoch epoch);
+  /// Raises the quotas of the surveyed tile to its demand, whether or not that fits, plus a chunk
+  /// of the remaining capacity for later requests.
+  void grow_quotas(TileAccount& account);
+  /// Call when the window's samples have changed.
+  void clear_link_cache() { link_cache_.clear(); }
+
+ private:
+  using SampleLinks = std::vector<std::vector<TileLink>>;
+
+  void find_links(const TileAccount& account, std::size_t sample_count);
+  std::size_t survey_minimums(TileAccount& account, Epoch epoch);
+  std::size_t survey_floors(TileAccount& account, Epoch epoch);
+  std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch);
+  double find_free_capacity(Constraint constraint, const Quota& quota) const;
+
+  ForecastWindow& window_;
+  bool is_derating_;
+  std::span<const std::vector<TileLink>> sample_links_;  ///< In one of the next two members.
+  SampleLinks uncached_links_;
+  /// Contended tiles are surveyed often, and at many local samples.
+  std::map<TileId, SampleLinks> link_cache_;
+};
+
+}  // namespace skylease::forecast

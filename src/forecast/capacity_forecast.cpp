@@ -1,0 +1,444 @@
+#include "forecast/capacity_forecast.hpp"
+
+#include <map>
+#include <utility>
+
+#include "forecast/backlog.hpp"
+#include "forecast/foreign_blocks.hpp"
+#include "forecast/local_sampler.hpp"
+#include "forecast/rebuilder.hpp"
+
+namespace skylease {
+namespace {
+
+using forecast::Constraint;
+using forecast::Quota;
+using forecast::SatelliteLoad;
+using forecast::TileAccount;
+
+/// A tile that was found full refuses without another survey for this long.
+constexpr Epoch refusal_lifetime_epochs = 20;
+constexpr Epoch min_rebuild_cycle_epochs = 20;
+/// Unreserved load nearby may be this fraction of a tile's spare capacity. A neighbour shares only
+/// some of the tile's beams, but takes failure headroom from them too.
+constexpr double tolerated_backlog_fraction = 1.0 / 3;
+/// Above this mean number of satellites in view, capacity varies little over time and between
+/// nearby tiles. The forecast then merges foreign tiles and adds no local samples.
+constexpr double dense_sky_satellite_count = 64;
+/// Work is counted in links, because time would make the forecast non-deterministic.
+constexpr std::size_t max_work_per_epoch = 8000;
+/// Applies while minimums are refused: rebuilds also rebalance the ledgers, which frees capacity.
+constexpr std::size_t max_work_per_overloaded_epoch = 32'000;
+constexpr std::size_t max_request_work = 50'000;
+/// Scans delay all requests of the region. They may do so for this long at once, and for half
+/// of the time in the long run. Beyond that, minimums that need a scan are refused.
+constexpr Epoch max_scan_delay_epochs = 10;
+
+}  // namespace
+
+class CapacityForecast::Implementation {
+ public:
+  Implementation(const Network& network, const Tunables& tunables, RegionId region)
+      : network_(network),
+        region_(region),
+        fade_margin_db_(tunables.fade_margin_db),
+        unit_costs_(tunables),
+        beam_reach_(network),
+        window_(network),
+        has_dense_sky_(beam_reach_.get_mean_satellites_in_view() > dense_sky_satellite_count),
+        surveyor_(window_, has_dense_sky_) {}
+
+  std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch,
+                                                       bool keeps_admitted_load) {
+    if (!advance_window(epoch)) return std::nullopt;
+    request_work_ = 0;
+    is_scan_blocking_ = false;
+    const std::uint32_t index = find_account(load.tile);
+    TileAccount& account = accounts_[index];
+    const bool fits_cell = update_demand(account, load, 1);
+    const AdmissionVerdict verdict = load.terms.min_rate_bps > 0
+                                         ? evaluate_minimum(index, load, fits_cell)
+                                         : evaluate_best_effort(index, load, fits_cell);
+    const bool is_decided = request_work_ < max_request_work;
+    if (is_decided && verdict.admitted && keeps_admitted_load) {
+      handle_own_demand_change(index);
+    } else {
+      update_demand(account, load, -1);
+    }
+    return is_decided ? std::optional(verdict) : std::nullopt;
+  }
+
+  void update_load(const AdmissionLoad& load, int sign) {
+    const std::uint32_t index = find_account(load.tile);
+    update_demand(accounts_[index], load, sign);
+    handle_own_demand_change(index);
+  }
+
+  void advance_epoch(Epoch epoch) {
+    if (!advance_window(epoch)) return;
+    std::size_t work = 0;
+    while (work < max_work_per_epoch / 2 && !backlog_.is_empty()) {
+      work += reserve_unconditionally(backlog_.get_next_account());
+    }
+    // One survey can exceed the budget in a large constellation, and must not starve the rebuild.
+    work = std::min(work, max_work_per_epoch / 2);
+    const std::size_t max_work =
+        epoch_ < overload_end_epoch_ ? max_work_per_overloaded_epoch : max_work_per_epoch;
+    while (work < max_work && (rebuilder_ || start_next_rebuild())) {
+      work += rebuilder_->continue_rebuild(accounts_, max_work - work);
+      if (rebuilder_->is_finished()) {
+        rebuilder_.reset();
+        // Paces the rebuilds of a region that has few tiles.
+        work += window_.get_samples()[remaining_rebuild_count_].satellite_count / 4;
+      }
+    }
+  }
+
+  std::vector<TileLoad> get_border_loads(RegionId neighbour) {
+    auto& [border_accounts, examined_count] = borders_[neighbour];
+    for (const TileAccount* account : std::span(own_accounts_).subspan(examined_count)) {
+      if (beam_reach_.is_near_region(account->tile, neighbour)) border_accounts.push_back(account);
+    }
+    examined_count = own_accounts_.size();
+    std::vector<TileLoad> loads;
+    loads.reserve(border_accounts.size());
+    for (const TileAccount* account : border_accounts) {
+      loads.push_back(account->demand.get_own_load(account->tile));
+    }
+    return loads;
+  }
+
+  void set_foreign_load(const TileLoad& load) {
+    if (to_index(load.tile) >= tile_count || network_.get_tile_region(load.tile) == region_) return;
+    const auto set_total = [&](const TileLoad& total) {
+      const std::uint32_t index = find_account(total.tile);
+      accounts_[index].demand.set_foreign_load(total);
+      handle_demand_change(index);
+    };
+    if (!has_dense_sky_) return set_total(load);
+    std::ranges::for_each(foreign_blocks_.merge_load(load), set_total);
+  }
+
+  bool is_window_complete() const { return is_window_complete_; }
+
+  std::optional<TightestInstant> find_tightest_instant(TileId tile) {
+    const TileAccount& account = accounts_[find_account(tile)];
+    const forecast::TightInstants instants = window_.find_tight_instants(account.centre, epoch_);
+    if (instants.links.empty()) return std::nullopt;
+    const Quota& quota = account.quotas[to_index(Constraint::minimums)];
+    const auto tightest = std::ranges::min_element(instants.links, {}, [&](const auto& links) {
+      return get_empty_capacity(links, quota.efficiency, Constraint::minimums);
+    });
+    return {{instants.epochs[tightest - instants.links.begin()], tightest->size()}};
+  }
+
+  double compute_spare_rate_kbps(TileId tile) {
+    while (!backlog_.is_empty()) reserve_unconditionally(backlog_.get_next_account());
+    TileAccount& account = accounts_[find_account(tile)];
+    surveyor_.survey_tile(account, epoch_);
+    return forecast::reference_unit_rate_kbps *
+           (account.quotas[to_index(Constraint::minimums)].limit -
+            account.get_required(Constraint::minimums));
+  }
+
+ private:
+  struct Border {
+    std::vector<const TileAccount*> accounts;
+    std::size_t examined_count = 0;  ///< Of `own_accounts_`.
+  };
+
+  std::uint32_t find_account(TileId tile) {
+    const auto [entry, inserted] = account_indexes_.try_emplace(tile, account_indexes_.size());
+    if (inserted) {
+      accounts_.push_back({.tile = tile, .centre = get_tile_centre(tile)});
+    }
+    return entry->second;
+  }
+
+  bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
+    forecast::CellBudget* cell = nullptr;
+    if (load.cell) {
+      const auto [entry, inserted] = cell_budgets_.try_emplace(*load.cell);
+      if (inserted) {
+        entry->second = forecast::make_cell_budget(network_, *load.cell, region_);
+      }
+      cell = &entry->second;
+    }
+    return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
+  }
+
+  void handle_own_demand_change(std::uint32_t index) {
+    TileAccount& account = accounts_[index];
+    // A user who awaits a transfer loads a tile that its new region reports.
+    if (!std::exchange(account.had_own_load, true) &&
+        network_.get_tile_region(account.tile) == region_) {
+      own_accounts_.push_back(&account);
+    }
+    handle_demand_change(index);
+  }
+
+  void handle_demand_change(std::uint32_t index) {
+    needs_rebuild_ = true;
+    const TileAccount& account = accounts_[index];
+    backlog_.update_entry({account.centre, static_cast<float>(account.get_shortfall()), index});
+  }
+
+  AdmissionVerdict evaluate_minimum(std::uint32_t index, const AdmissionLoad& load,
+                                    bool fits_cell) {
+    const bool fits_satellites = try_reserve(index, Constraint::minimums);
+    const TileAccount& account = accounts_[index];
+    if (!account.is_covered && !load.cell) {
+      return {false, AdmissionReason::no_coverage};
+    }
+    const std::size_t satellite_count = account.outlook.min_satellite_count;
+    const bool is_protected = satellite_count + (load.cell ? 1 : 0) >= 2;
+    if (!is_protected && load.terms.require_protection) {
+      return {false, AdmissionReason::no_protection};
+    }
+    // Where satellites can be absent or down to one, a cell's user depends on the cell alone.
+    const bool needs_cell = load.cell && satellite_count < 2;
+    const bool needs_satellites = !load.cell || satellite_count > 0;
+    if ((needs_cell && !fits_cell) ||
+        (needs_satellites && !(fits_satellites && fits_link_limit(account, load)))) {
+      return {false, AdmissionReason::no_capacity};
+    }
+    return {true, is_protected ? AdmissionReason::none : AdmissionReason::unprotected};
+  }
+
+  AdmissionVerdict evaluate_best_effort(std::uint32_t index, const AdmissionLoad& load,
+                                        bool fits_cell) {
+    if (fits_cell || (try_reserve(index, Constraint::floors) && accounts_[index].is_covered)) {
+      return {true, AdmissionReason::none};
+    }
+    const bool is_covered = load.cell || accounts_[index].is_covered;
+    return {false, is_covered ? AdmissionReason::best_effort_floor : AdmissionReason::no_coverage};
+  }
+
+  bool fits_link_limit(const TileAccount& account, const AdmissionLoad& load) const {
+    std::uint64_t rate_bps = 0;
+    for (int rank = 0; rank < std::min<int>(load.terms.max_links, max_links_per_user); ++rank) {
+      const Cqi cqi = get_cqi(account.outlook.link_snrs_db[rank] - load.loss_db - fade_margin_db_);
+      rate_bps += std::uint64_t{units_per_beam} * get_unit_rate_bps(cqi);
+    }
+    return load.terms.min_rate_bps <= rate_bps;
+  }
+
+  /// Returns true if the tile's demand fits under `constraint`; its quota then covers the demand.
+  bool try_reserve(std::uint32_t index, Constraint constraint) {
+    TileAccount& account = accounts_[index];
+    const Quota& quota = account.quotas[to_index(constraint)];
+    const SatelliteLoad load = account.demand.get_satellite_load();
+    if (quota.survey_epoch >= window_.get_samples().front().epoch) {
+      const double required = account.get_required(constraint, load);
+      if (required <= std::min(quota.reserved, quota.limit)) {
+        return true;
+      }
+      if (required > quota.limit && epoch_ < quota.survey_epoch + refusal_lifetime_epochs) {
+        return false;
+      }
+    }
+    do {
+      if (request_work_ >= max_request_work) return false;
+      surveyor_.survey_tile(account, epoch_);
+      if (constraint == Constraint::minimums) freeze_unscanned_quota(account);
+      if (account.get_required(constraint, load) > quota.limit) {
+        if (constraint == Constraint::minimums &&
+            quota.limit < account.outlook.surviving_capacity) {
+          overload_end_epoch_ = epoch_ + refusal_lifetime_epochs;
+        }
+        return false;
+      }
+    } while (reserve_for_competitors(index, load) ||
+             (constraint == Constraint::minimums && sample_contended_instants(account)));
+    grow_quotas(index);
+    return true;
+  }
+
+  /// Keeps the quota of a surveyed tile from growing if that needs a scan and none may run.
+  void freeze_unscanned_quota(TileAccount& account) {
+    if (scan_delay_epochs_ < max_scan_delay_epochs || !local_sampler_.needs_samples(account))
+      return;
+    Quota& quota = account.quotas[to_index(Constraint::minimums)];
+    quota.limit = std::min(quota.limit, quota.reserved);
+  }
+
+  /// Works on the local samples that a surveyed tile lacks. Returns false if it lacks none.
+  bool sample_contended_instants(const TileAccount& account) {
+    if (has_dense_sky_ || !local_sampler_.needs_samples(account)) return false;
+    request_work_ +=
+        local_sampler_.continue_sampling(account, epoch_, max_request_work - request_work_);
+    is_scan_blocking_ = true;
+    handle_sample_change();
+    return true;
+  }
+
+  /// Reserves for as much of the nearby backlog as could change the surveyed tile's answer.
+  /// Returns true if there was any.
+  bool reserve_for_competitors(std::uint32_t index, const SatelliteLoad& load) {
+    const TileAccount& account = accounts_[index];
+    double spare_units = std::numeric_limits<double>::max();
+    for (const Constraint constraint : forecast::all_constraints) {
+      if (const double required = account.get_required(constraint, load); required > 0) {
+        spare_units = std::min(spare_units, account.quotas[to_index(constraint)].limit - required);
+      }
+    }
+    const auto competitors = backlog_.find_competitors(beam_reach_, index, account.centre,
+                                                       spare_units * tolerated_backlog_fraction);
+    for (const std::uint32_t competitor : competitors) {
+      if (request_work_ >= max_request_work) break;
+      request_work_ += reserve_unconditionally(competitor);
+    }
+    return !competitors.empty();
+  }
+
+  std::size_t reserve_unconditionally(std::uint32_t index) {
+    const std::size_t work = surveyor_.survey_tile(accounts_[index], epoch_);
+    grow_quotas(index);
+    return work;
+  }
+
+  void grow_quotas(std::uint32_t index) {
+    const Quota& quota = accounts_[index].quotas[to_index(Constraint::minimums)];
+    const double previous_reserved = quota.reserved;
+    surveyor_.grow_quotas(accounts_[index]);
+    local_sampler_.record_growth(accounts_[index], quota.reserved - previous_reserved);
+    handle_demand_change(index);
+    if (rebuilder_) {
+      rebuilder_->update_account(accounts_, index);
+    }
+  }
+
+  /// Returns false while the window is incomplete.
+  bool advance_window(Epoch epoch) {
+    if (epoch <= epoch_ && is_window_complete_) return true;
+    if (is_window_complete_) {
+      const Epoch change =
+          std::exchange(is_scan_blocking_, false) ? epoch - epoch_ : epoch_ - epoch;
+      scan_delay_epochs_ = std::clamp<Epoch>(scan_delay_epochs_ + change, 0, max_scan_delay_epochs);
+    }
+    epoch_ = std::max(epoch_, epoch);
+    const auto change = window_.advance_to(epoch_);
+    is_window_complete_ = change != forecast::ForecastWindow::Change::restarting;
+    if (change != forecast::ForecastWindow::Change::none) handle_window_change(change);
+    return is_window_complete_;
+  }
+
+  void handle_window_change(forecast::ForecastWindow::Change change) {
+    local_sampler_.clear();
+    handle_sample_change();
+    if (change == forecast::ForecastWindow::Change::restarted) {
+      remaining_rebuild_count_ = 0;
+      for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
+        accounts_[index].quotas = {};
+        handle_demand_change(index);
+      }
+    }
+  }
+
+  void handle_sample_change() {
+    surveyor_.clear_link_cache();
+    // A new cycle starts with the newest sample, which has no quotas after a roll.
+    rebuilder_.reset();
+    remaining_rebuild_count_ = window_.get_samples().size();
+  }
+
+  bool start_next_rebuild() {
+    if (remaining_rebuild_count_ == 0) {
+      if (!needs_rebuild_ || epoch_ < next_cycle_epoch_) {
+        return false;
+      }
+      needs_rebuild_ = false;
+      next_cycle_epoch_ = epoch_ + min_rebuild_cycle_epochs;
+      remaining_rebuild_count_ = window_.get_samples().size();
+      for (TileAccount& account : accounts_) {
+        account.trim_quotas(epoch_);
+      }
+    }
+    rebuilder_.emplace(window_.get_samples()[--remaining_rebuild_count_]);
+    return true;
+  }
+
+  const Network& network_;
+  RegionId region_;
+  double fade_margin_db_;
+  forecast::UnitCosts unit_costs_;
+  forecast::BeamReach beam_reach_;
+  forecast::ForecastWindow window_;
+  bool has_dense_sky_;
+  forecast::TileSurveyor surveyor_;
+  forecast::ForeignBlocks foreign_blocks_;
+  Epoch epoch_ = std::numeric_limits<Epoch>::min();
+
+  std::deque<TileAccount> accounts_;
+  boost::unordered_flat_map<TileId, std::uint32_t> account_indexes_;
+  std::vector<const TileAccount*> own_accounts_;
+  std::map<RegionId, Border> borders_;
+  std::map<AccessNodeId, forecast::CellBudget> cell_budgets_;
+  forecast::Backlog backlog_;
+  forecast::LocalSampler local_sampler_{network_, window_, accounts_};
+
+  std::optional<forecast::LedgerRebuilder> rebuilder_;
+  std::size_t remaining_rebuild_count_ = 0;
+  Epoch next_cycle_epoch_ = std::numeric_limits<Epoch>::min();
+  Epoch overload_end_epoch_ = std::numeric_limits<Epoch>::min();
+  Epoch scan_delay_epochs_ = 0;
+  bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
+  bool needs_rebuild_ = false;
+  bool is_window_complete_ = false;
+  std::size_t request_work_ = 0;  ///< In the current call of `try_evaluate_request`.
+};
+
+CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
+                                   RegionId region)
+    : implementation_(std::make_unique<Implementation>(network, tunables, region)) {}
+CapacityForecast::CapacityForecast(CapacityForecast&&) noexcept = default;
+CapacityForecast& CapacityForecast::operator=(CapacityForecast&&) noexcept = default;
+CapacityForecast::~CapacityForecast() = default;
+
+AdmissionVerdict CapacityForecast::evaluate_request(const AdmissionLoad& load, Epoch epoch) {
+  std::optional<AdmissionVerdict> verdict;
+  while (!verdict) verdict = try_evaluate_request(load, epoch);
+  return *verdict;
+}
+
+std::optional<AdmissionVerdict> CapacityForecast::try_evaluate_request(const AdmissionLoad& load,
+                                                                       Epoch epoch) {
+  return implementation_->try_evaluate_request(load, epoch, /*keeps_admitted_load=*/false);
+}
+
+std::optional<AdmissionVerdict> CapacityForecast::try_admit_request(const AdmissionLoad& load,
+                                                                    Epoch epoch) {
+  return implementation_->try_evaluate_request(load, epoch, /*keeps_admitted_load=*/true);
+}
+
+void CapacityForecast::add_load(const AdmissionLoad& load) {
+  implementation_->update_load(load, 1);
+}
+
+void CapacityForecast::remove_load(const AdmissionLoad& load) {
+  implementation_->update_load(load, -1);
+}
+
+bool CapacityForecast::is_window_complete() const { return implementation_->is_window_complete(); }
+
+void CapacityForecast::advance_epoch(Epoch epoch) { implementation_->advance_epoch(epoch); }
+
+std::optional<TightestInstant> CapacityForecast::find_tightest_instant(TileId tile) {
+  return implementation_->find_tightest_instant(tile);
+}
+
+double CapacityForecast::compute_spare_rate_kbps(TileId tile) {
+  return implementation_->compute_spare_rate_kbps(tile);
+}
+
+std::vector<TileLoad> CapacityForecast::get_border_loads(RegionId neighbour) const {
+  return implementation_->get_border_loads(neighbour);
+}
+
+void CapacityForecast::set_foreign_loads(std::span<const TileLoad> loads) {
+  for (const TileLoad& load : loads) {
+    implementation_->set_foreign_load(load);
+  }
+}
+
+}  // namespace skylease

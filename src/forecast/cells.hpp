@@ -1,0 +1,25 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "forecast/capacity_forecast.hpp"
+#include "topology/cell_index.hpp"
+
+namespace skylease::forecast {
+
+/// Finds the ground cell that admission control charges a stationary user to.
+class CellLocator {
+ public:
+  /// `network` must outlive this object.
+  explicit CellLocator(const Network& network) : network_(network), index_(network) {}
+
+  /// Returns `load` with the nearest cell that covers `position`, if there is one.
+  AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
+
+ private:
+  const Network& network_;
+  CellIndex index_;
+  boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> cells_by_tile_;
+};
+
+}  // namespace skylease::forecast

@@ -1,0 +1,98 @@
+#include "forecast/local_sampler.hpp"
+
+#include "forecast/rebuilder.hpp"
+
+namespace skylease::forecast {
+namespace {
+
+constexpr double tolerated_growth_factor = 1.5;
+/// Excess load outdates an area once it is above this fraction and the sampling margin.
+constexpr double max_excess_per_spare_capacity = 0.5;
+
+}  // namespace
+
+bool LocalSampler::Area::is_outdated_for(const TileAccount& account) const {
+  if (!competes_with_area(centre, account.centre)) return false;
+  const auto tolerated = tolerated_loads.find(account.tile);
+  const double counted_load = std::max(account.get_quota(Constraint::minimums).reserved,
+                                       tolerated != tolerated_loads.end() ? tolerated->second : 0);
+  return excess_load + std::max(0.0, account.get_required(Constraint::minimums) - counted_load) >
+         std::max(max_excess_per_spare_capacity * min_spare_capacity,
+                  sampling_margin * scanned_load);
+}
+
+bool LocalSampler::needs_samples(const TileAccount& account) const {
+  bool is_scanned = false;
+  for (const Area& area : areas_) {
+    if (area.is_outdated_for(account)) return true;
+    is_scanned = is_scanned || is_in_area(area.centre, account.centre);
+  }
+  return !is_scanned && account.outlook.is_contended;
+}
+
+std::size_t LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
+                                            std::size_t max_work) {
+  if (!scan_) start_scan(account, epoch);
+  std::size_t work = 0;
+  while (scan_ && work < max_work) {
+    if (!scan_->is_finished()) {
+      work += scan_->scan_next_instant();
+    } else if (const std::optional<Epoch> instant = scan_->take_instant()) {
+      Sample& sample = window_.get_samples().emplace_back(
+          make_local_sample(network_, *instant, scan_->get_centre()));
+      work += network_.satellites.size() + LedgerRebuilder(sample).continue_rebuild(
+                                               accounts_, std::numeric_limits<std::size_t>::max());
+    } else {
+      add_area(scan_->get_centre());
+      scan_.reset();
+    }
+  }
+  return work;
+}
+
+/// An outdated area keeps its centre, so that the spacing of areas bounds the number of samples.
+void LocalSampler::start_scan(const TileAccount& account, Epoch epoch) {
+  Vec3 centre = account.centre;
+  const auto outdated =
+      std::ranges::find_if(areas_, [&](const Area& area) { return area.is_outdated_for(account); });
+  if (outdated != areas_.end()) {
+    centre = outdated->centre;
+    areas_.erase(outdated);
+    std::erase_if(window_.get_samples(), [&](const Sample& sample) {
+      return sample.anchor && is_in_area(centre, *sample.anchor);
+    });
+  }
+  scan_.emplace(network_, window_, accounts_, centre, epoch);
+}
+
+void LocalSampler::add_area(const Vec3& centre) {
+  Area& area = areas_.emplace_back(Area{centre});
+  for (const TileAccount& account : accounts_) {
+    const Quota& quota = account.get_quota(Constraint::minimums);
+    if (!competes_with_area(centre, account.centre)) continue;
+    const double load = std::max(quota.reserved, account.get_required(Constraint::minimums));
+    if (load == 0) continue;
+    area.tolerated_loads[account.tile] = tolerated_growth_factor * load;
+    if (quota.reserved == 0 || !is_in_area(centre, account.centre)) continue;
+    area.scanned_load += quota.reserved;
+    area.min_spare_capacity = std::min(area.min_spare_capacity, quota.limit - quota.reserved);
+  }
+}
+
+void LocalSampler::record_growth(const TileAccount& account, double added_load) {
+  if (added_load <= 0) return;
+  const Quota& quota = account.get_quota(Constraint::minimums);
+  for (Area& area : areas_) {
+    if (!competes_with_area(area.centre, account.centre)) continue;
+    area.excess_load +=
+        std::clamp(quota.reserved - area.tolerated_loads[account.tile], 0.0, added_load);
+    area.min_spare_capacity = std::min(area.min_spare_capacity, quota.limit - quota.reserved);
+  }
+}
+
+void LocalSampler::clear() {
+  areas_.clear();
+  scan_.reset();
+}
+
+}  // namespace skylease::forecast

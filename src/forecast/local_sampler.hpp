@@ -1,0 +1,49 @@
+// Keeps local samples at the tightest instants of every area whose minimums approach its capacity.
+#pragma once
+
+#include "forecast/contention.hpp"
+
+namespace skylease::forecast {
+
+class LocalSampler {
+ public:
+  LocalSampler(const Network& network, ForecastWindow& window,
+               const std::deque<TileAccount>& accounts)
+      : network_(network), window_(window), accounts_(accounts) {}
+
+  /// Returns true if the surveyed tile needs local samples and has no current ones.
+  bool needs_samples(const TileAccount& account) const;
+  /// Works on the samples around `account`, or on an unfinished area, for about `max_work` links.
+  /// Returns the work done. It can invalidate all references to the window's samples.
+  std::size_t continue_sampling(const TileAccount& account, Epoch epoch, std::size_t max_work);
+  /// Call when the quota of minimums of `account` has grown by `added_load` reference units.
+  void record_growth(const TileAccount& account, double added_load);
+  /// Call when the window has dropped its local samples.
+  void clear();
+
+ private:
+  /// Loads are in reference units.
+  struct Area {
+    /// Also counts the load that `account` has requested but not reserved.
+    bool is_outdated_for(const TileAccount& account) const;
+
+    Vec3 centre;
+    double scanned_load = 0;
+    /// While the competing tiles stay below these loads, about the same instants are the area's
+    /// tightest.
+    boost::unordered_flat_map<TileId, double> tolerated_loads;
+    double excess_load = 0;  ///< Above `tolerated_loads`.
+    double min_spare_capacity = std::numeric_limits<double>::max();
+  };
+
+  void add_area(const Vec3& centre);
+  void start_scan(const TileAccount& account, Epoch epoch);
+
+  const Network& network_;
+  ForecastWindow& window_;
+  const std::deque<TileAccount>& accounts_;
+  std::vector<Area> areas_;  ///< Without the area of `scan_`.
+  std::optional<ContentionScan> scan_;
+};
+
+}  // namespace skylease::forecast

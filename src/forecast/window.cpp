@@ -1,0 +1,218 @@
+#include "forecast/window.hpp"
+
+#include <limits>
+
+namespace skylease::forecast {
+namespace {
+
+/// Several beam diameters, so that the neighbours of a tile's neighbours are included.
+constexpr double local_sample_radius_km = 2500;
+constexpr std::size_t max_frames_per_call = 10'000;
+constexpr std::size_t max_tight_period_count = 24;
+/// Covers the error of a rise or set time that is interpolated between samples.
+constexpr Epoch pass_margin_epochs = 8;
+
+Epoch get_sample_interval(const Network& network) {
+  // Interpolation needs about 20 samples per orbit of the lowest satellite.
+  constexpr double max_period_ratio = 1.5;
+  double shortest_s = 86'400;
+  double longest_s = network.satellites.empty() ? shortest_s : 0;
+  for (const Satellite& satellite : network.satellites) {
+    const double period_s = get_period_s(satellite.orbit);
+    shortest_s = std::min(shortest_s, period_s);
+    longest_s = std::max(longest_s, period_s);
+  }
+  // The first sample can be one interval in the past.
+  return get_epoch(from_seconds(std::min(longest_s, max_period_ratio * shortest_s) /
+                                (regular_sample_count - 2))) +
+         1;
+}
+
+void append_link(AccessNodeId satellite, const SatelliteFrame& frame, const Vec3& centre,
+                 std::vector<TileLink>& links) {
+  if (is_above_mask(frame, centre)) {
+    const auto [beam, snr_db] = find_primary_beam(frame, centre);
+    links.push_back({to_index(satellite) * beams_per_satellite + beam, get_snr_bin(snr_db)});
+  }
+}
+
+/// Excludes most satellites without computing their frames. Between three equidistant values, a
+/// parabola exceeds the largest by at most an eighth of its curvature.
+bool may_cover(AccessNodeId satellite, const std::array<const Sample*, 3>& arc,
+               const Vec3& centre) {
+  const auto get_clearance = [&](std::size_t index) {
+    return arc[index]->constellation->get_cap_clearance(satellite, centre);
+  };
+  const double first = get_clearance(0);
+  const double middle = get_clearance(1);
+  const double last = get_clearance(2);
+  return std::max({first, middle, last}) + std::max(0.0, 2 * middle - first - last) / 8 >= 0;
+}
+
+/// Returns the part of an arc in which the parabola through the three clearances is positive.
+std::optional<Pass> find_pass(AccessNodeId satellite, const std::array<const Sample*, 3>& arc,
+                              const Vec3& centre) {
+  if (!may_cover(satellite, arc, centre)) return std::nullopt;
+  std::array<double, 3> clearances{};
+  for (std::size_t index = 0; index < arc.size(); ++index) {
+    const auto& frame = arc[index]->constellation->get_frame(satellite);
+    if (!frame) {
+      return std::nullopt;
+    }
+    clearances[index] = get_mask_clearance(*frame, centre);
+  }
+  const auto [first, middle, last] = clearances;
+  Pass pass{satellite, arc[0]->epoch, arc[2]->epoch};
+  if (std::ranges::min(clearances) >= 0) {
+    return pass;
+  }
+  const double linear = (last - first) / 2;
+  const double curvature = 2 * middle - first - last;
+  const double discriminant = linear * linear + 2 * curvature * middle;
+  if (curvature <= 0 || discriminant <= 0) {
+    return std::nullopt;
+  }
+  const auto get_root_epoch = [&](double sign) {
+    const double intervals =
+        std::clamp((linear + sign * std::sqrt(discriminant)) / curvature, -2.0, 2.0);
+    return arc[1]->epoch + static_cast<Epoch>(intervals * (arc[1]->epoch - arc[0]->epoch));
+  };
+  if (first < 0) {
+    pass.rise_epoch = std::max(pass.rise_epoch, get_root_epoch(-1) + pass_margin_epochs);
+  }
+  if (last < 0) {
+    pass.set_epoch = std::min(pass.set_epoch, get_root_epoch(1) - pass_margin_epochs);
+  }
+  return pass.rise_epoch < pass.set_epoch ? std::optional(pass) : std::nullopt;
+}
+
+std::vector<Period> split_into_periods(const std::vector<Pass>& passes, Epoch start_epoch,
+                                       Epoch end_epoch) {
+  std::vector<std::pair<Epoch, int>> events = {{end_epoch, 0}};
+  for (const Pass& pass : passes) {
+    events.emplace_back(pass.rise_epoch, 1);
+    events.emplace_back(pass.set_epoch, -1);
+  }
+  std::ranges::sort(events);
+  std::vector<Period> periods;
+  int satellite_count = 0;
+  int previous_change = 0;
+  for (const auto& [epoch, change] : events) {
+    if (epoch > start_epoch) {
+      periods.push_back({start_epoch, epoch, satellite_count, previous_change < 0 && change > 0});
+      start_epoch = epoch;
+    }
+    satellite_count += change;
+    previous_change = change;
+  }
+  return periods;
+}
+
+}  // namespace
+
+void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
+                  std::vector<TileLink>& links) {
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    append_link(to_id<AccessNodeId>(index), frames[index], centre, links);
+  }
+}
+
+void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links) {
+  if (constellation) {
+    for (const CachedFrame* candidate : constellation->find_candidates(tile)) {
+      const auto& frame = candidate->frame;
+      if (!frame || !is_above_mask(*frame, centre)) continue;
+      const auto [beam, snr_bin] = footprint_table->find_entry(*frame, centre);
+      links.push_back({candidate->slot * beams_per_satellite + beam, snr_bin});
+    }
+  } else if (anchor && get_length(*anchor - centre) <= local_sample_radius_km) {
+    forecast::append_links(local_frames, centre, links);
+  }
+}
+
+Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor) {
+  const double radius_angle = 2 * std::asin(local_sample_radius_km / (2 * earth_radius_km));
+  std::vector<SatelliteFrame> frames;
+  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
+    const auto frame =
+        compute_satellite_frame(network, to_id<AccessNodeId>(index), get_epoch_start(epoch));
+    if (frame && dot(frame->position, anchor) >=
+                     std::cos(std::acos(frame->cos_footprint_angle) + radius_angle) *
+                         frame->radius_km * earth_radius_km) {
+      frames.push_back(*frame);
+    }
+  }
+  const std::size_t satellite_count = frames.size();
+  return {.epoch = epoch,
+          .satellite_count = satellite_count,
+          .anchor = anchor,
+          .local_frames = std::move(frames)};
+}
+
+ForecastWindow::ForecastWindow(const Network& network)
+    : network_(network), interval_epochs_(get_sample_interval(network)) {}
+
+ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
+  if (!samples_.empty() && epoch >= samples_.front().epoch + 2 * interval_epochs_) samples_.clear();
+  for (std::size_t frame_count = 0; samples_.size() < regular_sample_count;) {
+    add_regular_sample(samples_.empty() ? epoch : samples_.back().epoch + interval_epochs_);
+    if (samples_.size() == regular_sample_count) return Change::restarted;
+    frame_count += network_.satellites.size();
+    if (frame_count >= max_frames_per_call) return Change::restarting;
+  }
+  if (epoch < samples_.front().epoch + interval_epochs_) {
+    return Change::none;
+  }
+  while (samples_.back().anchor) samples_.pop_back();
+  samples_.pop_front();
+  add_regular_sample(samples_.back().epoch + interval_epochs_);
+  return Change::rolled;
+}
+
+void ForecastWindow::add_regular_sample(Epoch epoch) {
+  samples_.push_back({epoch, get_satellite_count(),
+                      ConstellationSnapshot(network_, get_epoch_start(epoch)), &footprint_table_});
+}
+
+PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const {
+  PassSchedule schedule;
+  for (std::size_t middle = 1; middle < regular_sample_count; middle += 2) {
+    const std::array arc = {&samples_[middle - 1], &samples_[middle], &samples_[middle + 1]};
+    for (std::size_t satellite = 0; satellite < network_.satellites.size(); ++satellite) {
+      if (const auto pass = find_pass(to_id<AccessNodeId>(satellite), arc, centre)) {
+        schedule.passes.push_back(*pass);
+      }
+    }
+  }
+  std::ranges::stable_sort(schedule.passes, {}, &Pass::satellite);
+  schedule.periods =
+      split_into_periods(schedule.passes, std::max(epoch, samples_.front().epoch), get_end_epoch());
+  schedule.has_gap = std::erase_if(schedule.periods, [](const Period& period) {
+                       return period.satellite_count == 0;
+                     }) > 0;
+  std::ranges::stable_sort(schedule.periods, {}, &Period::satellite_count);
+  return schedule;
+}
+
+TightInstants ForecastWindow::find_tight_instants(const Vec3& centre, Epoch epoch) const {
+  auto [passes, periods, has_gap] = find_passes(centre, epoch);
+  TightInstants instants{has_gap};
+  periods.resize(std::min(periods.size(), max_tight_period_count));
+  for (const Period& period : periods) {
+    for (const Epoch instant : {period.start_epoch, period.end_epoch - 1}) {
+      std::vector<TileLink> links;
+      for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
+        if (instant < rise_epoch || instant >= set_epoch) continue;
+        const auto frame = compute_satellite_frame(network_, satellite, get_epoch_start(instant));
+        if (frame) append_link(satellite, *frame, centre, links);
+      }
+      if (!links.empty()) {
+        instants.links.push_back(std::move(links));
+        instants.epochs.push_back(instant);
+      }
+    }
+  }
+  return instants;
+}
+
+}  // namespace skylease::forecast

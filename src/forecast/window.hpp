@@ -1,0 +1,99 @@
+// Sampled instants over the coming orbit.
+#pragma once
+
+#include <deque>
+
+#include "forecast/footprint_table.hpp"
+#include "forecast/ledger.hpp"
+#include "topology/constellation_snapshot.hpp"
+
+namespace skylease::forecast {
+
+/// Odd, so that the regular samples form whole arcs of three.
+inline constexpr std::size_t regular_sample_count = 33;
+
+/// Appends one link per frame that covers `centre`, numbering satellites by their index in
+/// `frames`. Beam overlaps last seconds, so they do not count.
+void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
+                  std::vector<TileLink>& links);
+
+/// A regular sample has `constellation` and `footprint_table`. A local one has `anchor` and
+/// `local_frames`, and applies only to the minimums of the tiles near the anchor.
+struct Sample {
+  void append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links);
+  bool checks_constraint(Constraint constraint) const {
+    return !anchor || constraint == Constraint::minimums;
+  }
+
+  Epoch epoch = 0;
+  std::size_t satellite_count = 0;
+  std::optional<ConstellationSnapshot> constellation;
+  FootprintTable* footprint_table = nullptr;
+  std::optional<Vec3> anchor;
+  std::vector<SatelliteFrame> local_frames;
+  PerConstraint<BeamLedger> ledgers = make_empty_ledgers();
+};
+
+Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor);
+
+/// The part of a satellite's pass that lies in one arc of samples.
+struct Pass {
+  AccessNodeId satellite{};
+  Epoch rise_epoch = 0;
+  Epoch set_epoch = 0;
+};
+
+/// A range of epochs in which no satellite rises or sets.
+struct Period {
+  Epoch start_epoch = 0;
+  Epoch end_epoch = 0;
+  int satellite_count = 0;
+  bool is_local_minimum = false;  ///< It starts with a set and ends with a rise.
+};
+
+struct PassSchedule {
+  std::vector<Pass> passes;     ///< By satellite.
+  std::vector<Period> periods;  ///< Those with coverage, the fewest satellites first.
+  bool has_gap = false;
+};
+
+/// The instants at which a tile sees the fewest satellites.
+struct TightInstants {
+  bool has_gap = false;                      ///< At some instant it sees none.
+  std::vector<std::vector<TileLink>> links;  ///< Of covered instants only.
+  std::vector<Epoch> epochs;                 ///< Parallel to `links`.
+};
+
+class ForecastWindow {
+ public:
+  enum class Change { none, rolled, restarting, restarted };
+
+  explicit ForecastWindow(const Network& network);
+
+  /// Makes the samples span one orbit from `epoch`. Rolling replaces the oldest sample by one
+  /// without quotas. The first call and a jump in `epoch` restart with all ledgers empty. In a
+  /// large constellation a restart takes several calls, all but the last of which return
+  /// `restarting`.
+  Change advance_to(Epoch epoch);
+
+  /// The regular samples in order of time, then the local ones, which last until the window rolls
+  /// or restarts.
+  std::deque<Sample>& get_samples() { return samples_; }
+  const std::deque<Sample>& get_samples() const { return samples_; }
+  Epoch get_end_epoch() const { return samples_[regular_sample_count - 1].epoch; }
+  std::size_t get_satellite_count() const { return network_.satellites.size(); }
+
+  /// Finds every rise and set from `epoch` on, including those between the samples.
+  PassSchedule find_passes(const Vec3& centre, Epoch epoch) const;
+  TightInstants find_tight_instants(const Vec3& centre, Epoch epoch) const;
+
+ private:
+  void add_regular_sample(Epoch epoch);
+
+  const Network& network_;
+  Epoch interval_epochs_;
+  FootprintTable footprint_table_;
+  std::deque<Sample> samples_;
+};
+
+}  // namespace skylease::forecast

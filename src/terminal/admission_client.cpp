@@ -1,0 +1,176 @@
+#include "terminal/admission_client.hpp"
+
+#include <algorithm>
+#include <limits>
+
+namespace skylease::terminal {
+namespace {
+
+/// Without receipts, transmissions are at 0, 0.45, 1.35, 2.25, 3.15 and 4.05 s.
+constexpr Duration first_retransmission_timeout = 450ms;
+constexpr Duration retransmission_timeout = 900ms;
+constexpr Duration answer_timeout = 1200ms;
+/// Leaves time for further failures within the 5 s in which an answer is owed.
+constexpr Duration overdue_request_age = 2300ms;
+
+void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
+  admission.phase = phase;
+  admission.awaits_answer = false;
+  admission.last_answer_refused = phase == Phase::refused;
+  admission.next_transmission = next_transmission;
+}
+
+/// No quorum stands behind a `commit_timeout`, so another leader can answer the same request. The
+/// answer that arrives first decides it. Returns false for one of the other kind, which is void.
+bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
+  const std::uint32_t age = admission.sequence - answer.sequence;
+  if (age >= std::numeric_limits<decltype(admission.timeout_mask)>::digits) return true;
+  const bool is_timeout = answer.reason == AdmissionReason::commit_timeout;
+  const unsigned bit = 1U << age;
+  if (((is_timeout ? admission.committed_mask : admission.timeout_mask) & bit) != 0) return false;
+  (is_timeout ? admission.timeout_mask : admission.committed_mask) |= bit;
+  return true;
+}
+
+}  // namespace
+
+void AdmissionClient::record_event(const Terminal& terminal, AdmissionEvent event) {
+  context_.get_history().add_record(AdmissionRecord{clock_.get_time(), terminal.user,
+                                                    terminal.admission.sequence,
+                                                    terminal.admission.terms.min_rate_bps, event});
+}
+
+void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) {
+  context_.get_history().add_record(AdmissionRecord{clock_.get_time(), answer.user, answer.sequence,
+                                                    answer.min_rate_bps, event, answer.reason});
+}
+
+void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
+  AdmissionState& admission = terminal.admission;
+  ++admission.sequence;
+  admission.has_had_units = false;
+  admission.timeout_mask <<= 1;
+  admission.committed_mask <<= 1;
+  admission.phase = phase;
+  admission.awaits_answer = false;
+  admission.suspended = false;
+  probations_.restart_probation(terminal);
+}
+
+void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
+  terminal.admission.region = region;
+  if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
+  terminal.mark_changed(Priority::urgent);
+}
+
+void AdmissionClient::start_request(Terminal& terminal) {
+  if (!terminal.is_active()) start_sequence(terminal, Phase::requesting);
+  terminal.admission.next_transmission = clock_.get_time();
+}
+
+void AdmissionClient::start_release(Terminal& terminal) {
+  start_sequence(terminal, Phase::released);
+  terminal.admission.next_transmission = clock_.get_time();
+  record_event(terminal, AdmissionEvent::released);
+}
+
+AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
+                                                   const TerminalReport& report) {
+  AdmissionState& admission = terminal.admission;
+  if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
+  const bool is_new_request = admission.phase == Phase::requesting && !admission.awaits_answer;
+  if (is_new_request || admission.last_transmission == initial_time) {
+    admission.region = network_.get_tile_region(report.tile);
+  }
+  if (is_new_request) admission.first_transmission = clock_.get_time();
+  admission.last_transmission = clock_.get_time();
+  admission.next_transmission =
+      clock_.get_time() +
+      (admission.awaits_answer ? retransmission_timeout : first_retransmission_timeout);
+  admission.awaits_answer = true;
+  reviews_.schedule_review(terminal.user, admission.next_transmission);
+
+  const bool is_release = admission.phase == Phase::released;
+  if (!is_release) record_event(terminal, AdmissionEvent::request);
+  return {report, admission.sequence, is_release, admission.terms};
+}
+
+bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
+  return terminal.admission.phase == Phase::requesting && !terminal.admission.has_had_units &&
+         clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
+}
+
+void AdmissionClient::handle_request_receipt(Terminal& terminal, Time sent) {
+  AdmissionState& admission = terminal.admission;
+  if (admission.awaits_answer && admission.last_transmission == sent) {
+    admission.next_transmission = sent + answer_timeout + get_leader_backlog(admission.region);
+  }
+}
+
+void AdmissionClient::handle_leader_change(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  if (!admission.awaits_answer) return;
+  admission.next_transmission = std::min(
+      admission.next_transmission, admission.last_transmission + first_retransmission_timeout);
+}
+
+void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const Answer& answer) {
+  AdmissionState& admission = terminal.admission;
+  const bool is_decision =
+      answer.kind == AnswerKind::admitted || answer.kind == AnswerKind::refused;
+  if (is_decision && !try_accept_answer(admission, answer)) {
+    return record_answer(answer, AdmissionEvent::voided);
+  }
+  const bool is_current = answer.sequence == admission.sequence;
+  const bool is_applicable =
+      is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
+  if (is_applicable && is_decision) admission.reason = answer.reason;
+  // A notice can overtake the acknowledgement. The leader repeats it once the terminal reports.
+  const bool is_notice = answer.kind == AnswerKind::suspended || answer.kind == AnswerKind::resumed;
+  if (is_notice && terminal.is_active() && !terminal.is_admitted()) return;
+  switch (answer.kind) {
+    case AnswerKind::admitted:
+      record_answer(answer, AdmissionEvent::admitted);
+      if (is_applicable) finish_request(admission, Phase::admitted, infinite_time);
+      break;
+    case AnswerKind::refused:
+      record_answer(answer, AdmissionEvent::refused);
+      if (is_applicable) {
+        finish_request(admission, Phase::refused, clock_.get_time() + answer.retry_after_ms * 1ms);
+      }
+      break;
+    case AnswerKind::released:
+      if (is_current && admission.phase == Phase::released) {
+        finish_request(admission, Phase::released, infinite_time);
+      }
+      break;
+    case AnswerKind::suspended:
+      record_answer(answer, AdmissionEvent::suspended);
+      if (is_applicable) admission.suspended = true;
+      break;
+    case AnswerKind::resumed:
+      record_answer(answer, AdmissionEvent::resumed);
+      if (is_applicable) admission.suspended = false;
+      break;
+    case AnswerKind::redirected:
+      if (sender == admission.region) follow_redirect(terminal, answer.region);
+      break;
+  }
+  reviews_.request_review(terminal.user, Priority::routine);
+}
+
+void AdmissionClient::record_admission_state(const Terminal& terminal) {
+  const AdmissionState& admission = terminal.admission;
+  Answer answer{.user = terminal.user,
+                .sequence = admission.sequence,
+                .reason = admission.reason,
+                .min_rate_bps = admission.terms.min_rate_bps};
+  if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
+  if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);
+  if (admission.phase == Phase::refused) record_answer(answer, AdmissionEvent::refused);
+  answer.reason = AdmissionReason::no_capacity;
+  if (admission.suspended) record_answer(answer, AdmissionEvent::suspended);
+  if (admission.awaits_answer) record_event(terminal, AdmissionEvent::request);
+}
+
+}  // namespace skylease::terminal
