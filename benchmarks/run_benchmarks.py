@@ -13,10 +13,11 @@ import time
 from pathlib import Path
 
 from shrink_scenario import shrink_scenario
-from summarize_runs import summarize_run
+from summarize_runs import summarize_case, summarize_run
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 SCENARIO_DIRECTORIES = (ROOT_DIRECTORY / "scenarios", ROOT_DIRECTORY / "benchmarks/scenarios")
+CASE_DIRECTORY = ROOT_DIRECTORY / "tests/fault_search/cases"
 BEAMS_PER_SATELLITE = 16
 QUICK_USER_FRACTION = 0.02
 LONG_RUN_SIZE = 0.25
@@ -150,6 +151,22 @@ class BenchmarkSuite:
                              "--seed", self.seeds[0], "--output", directory)
             self.run_command(self.program, "check", directory)
 
+    def measure_case(self, command, path):
+        for seed in self.seeds:
+            with self.reserve_run_directory(f"{path.stem}-{seed}") as directory:
+                self.run_command(self.program, command, path, "--seed", seed, "--output", directory)
+                if (directory / "report.json").exists():
+                    self.print_line(f"summary of {directory.name}: {summarize_case(directory)}")
+
+    def measure_cases(self):
+        for path in sorted(CASE_DIRECTORY.glob("rain-*.toml" if self.options.quick else "*.toml")):
+            self.measure_case("simulate", path)
+        if not self.options.quick:
+            self.measure_case("simulate", self.prepare_scenario("controllers-down-ten-minutes"))
+
+    def measure_crowd_failover(self):
+        self.measure_case("run", self.prepare_scenario("crowd-failover"))
+
     def measure_memory(self):
         size = QUICK_LONG_RUN_SIZE if self.options.quick else LONG_RUN_SIZE
         network = self.options.output / "long-run-network.toml"
@@ -187,8 +204,11 @@ PARTS = {
     **{
         name: functools.partial(BenchmarkSuite.measure_scenario, name=name)
         for name in ("zanthe", "zanthe-faults-dedicated", "setting-storm", "reconnect-flood",
-                     "overload", "double-grant", "controllers-down")
+                     "overload", "double-grant", "controllers-down", "zanthe-faults-lossy",
+                     "correlated-failures", "plane-failure")
     },
+    "cases": BenchmarkSuite.measure_cases,
+    "crowd-failover": BenchmarkSuite.measure_crowd_failover,
     "simulate": BenchmarkSuite.measure_simulation,
     "failover": BenchmarkSuite.measure_failover,
     "memory": BenchmarkSuite.measure_memory,

@@ -51,6 +51,26 @@ def summarize_run(directory: Path) -> str:
     )
 
 
+def summarize_case(directory: Path) -> str:
+    """Each population with minimums has the form NAME=AVAILABILITY/ADMITTED_MINIMUMS."""
+    report = json.loads((directory / "report.json").read_text())
+    counters = ",".join(f"{name}:{count}" for name, count in report["violations"].items() if count)
+    populations = "".join(
+        f" {name}={measures['min_rate_availability']:.5%}/{measures['admitted_minimums']}"
+        for name, measures in report["populations"].items() if measures["admitted_minimums"]
+    )
+    admissions = report["admissions"]
+    slowest_answer_ms = max(admissions[key]["max"] for key in ("answer_ms", "repeat_answer_ms"))
+    return (
+        f"valid={report['valid']} violations={counters or 0}"
+        f" availability={report['min_rate_availability']:.5%}{populations}"
+        f" answer_max_ms={slowest_answer_ms:.0f}"
+        f" changes={report['link_changes_per_user_minute']:.2f}"
+        f" rate_kbps={report['user_rate_kbps']['geometric_mean']:.0f}"
+        f" traffic_bound_share={report['traffic']['share_of_bound']:.1%}"
+    )
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", nargs="+", type=Path, help="outputs of `skylease run`")

@@ -1,21 +1,32 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-add_executable(fault_search main.cpp process_pool.cpp scenario_check.cpp scenario_generator.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(fault_search ${sources})
+target_compile_definitions(fault_search PRIVATE CASE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/cases")
 set_target_properties(fault_search PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_include_directories(fault_search PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fault_search PRIVATE
   CLI11::CLI11 nlohmann_json::nlohmann_json skylease_checker skylease_simulator)
 
-file(GLOB regression_scenarios CONFIGURE_DEPENDS regressions/*.toml)
-foreach(path ${regression_scenarios})
-  cmake_path(GET path STEM name)
-  add_test(NAME fault_search.${name} COMMAND fault_search --replay ${path})
-endforeach()
-# These once missed the shortened limits only.
-file(GLOB near_miss_scenarios CONFIGURE_DEPENDS near_misses/*.toml)
-foreach(path ${near_miss_scenarios})
-  cmake_path(GET path STEM name)
-  add_test(NAME fault_search.${name} COMMAND fault_search --replay ${path} --limit-percent 85)
-endforeach()
+# Adds a test per scenario that matches `pattern`. Further arguments are options of fault_search.
+function(add_replay_tests pattern)
+  file(GLOB paths CONFIGURE_DEPENDS ${pattern})
+  foreach(path IN LISTS paths)
+    cmake_path(GET path STEM name)
+    cmake_path(GET pattern PARENT_PATH group)
+    add_test(NAME fault_search.${group}.${name}
+      COMMAND fault_search --replay ${path} --jobs 1 ${ARGN})
+  endforeach()
+endfunction()
+
 add_test(NAME fault_search.quick_seeds COMMAND fault_search --seed 1 --count 200 --jobs 2)
+# These once missed the shortened limits only.
+add_replay_tests(near_misses/*.toml --limit-percent 85)
+# Sanitizers make a run about ten times slower.
+if(CMAKE_CXX_FLAGS MATCHES -fsanitize)
+  add_replay_tests(regressions/*.toml)
+  return()
+endif()
+add_replay_tests(regressions/*.toml --reseeds 2)
+add_replay_tests(cases/cell-cut-from-controllers.toml --reseeds 2)

@@ -1,195 +1,143 @@
 // The seeded fault search. docs/simulator.md describes its use.
 #include <fmt/os.h>
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <boost/algorithm/string.hpp>
-#include <cstring>
 #include <limits>
-#include <map>
-#include <span>
+#include <set>
 #include <thread>
 
 #include "core/errors.hpp"
-#include "fault_search/process_pool.hpp"
-#include "fault_search/scenario_check.hpp"
-#include "fault_search/scenario_generator.hpp"
+#include "fault_search/realistic_generator.hpp"
+#include "fault_search/search.hpp"
+#include "fault_search/small_generator.hpp"
 #include "history/file_io.hpp"
 
 namespace skylease::fault_search {
 namespace {
 
-constexpr int seed_cpu_limit_s = 60;
-constexpr std::size_t max_example_seed_count = 8;
-/// Starts each line of a job's error output that names a failure class.
-constexpr std::string_view class_prefix = "failure: ";
-/// Precedes `CheckResult::highest_failed_percent` in that output.
-constexpr std::string_view percent_prefix = "highest failed limit percentage: ";
-
-struct SearchOptions {
+struct Arguments {
+  std::vector<std::string> class_names = {"small"};
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 100;
-  std::size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   int max_fault_count = std::numeric_limits<int>::max();
-  std::uint64_t max_report_count = 5;
-  int limit_percent = 100;
   std::string scenario_path;
-  std::string replay_path;
-  std::string output_directory;
+  std::vector<std::string> replay_paths;
+  std::uint64_t reseed_count = 0;
+  SearchOptions search{.job_count = std::max(1U, std::thread::hardware_concurrency())};
 };
 
-/// Returns true if `result` is a pass; otherwise prints it to standard error.
-bool report_result(const CheckResult& result) {
-  if (result.failure_classes.empty()) return true;
-  for (const std::string& name : result.failure_classes) {
-    fmt::print(stderr, "{}{}\n", class_prefix, name);
-  }
-  fmt::print(stderr, "{}{}\n{}", percent_prefix, result.highest_failed_percent, result.verdict);
-  return false;
+std::string generate_scenario(std::string_view class_name, std::uint64_t seed,
+                              int max_fault_count) {
+  if (class_name == "small") return generate_small_scenario(seed, max_fault_count);
+  const std::map<std::string_view, FaultMode> modes = {{"no-fault", FaultMode::none},
+                                                       {"single", FaultMode::single},
+                                                       {"several", FaultMode::several}};
+  return generate_realistic_scenario(seed, modes.at(class_name), max_fault_count);
 }
 
-bool check_seed(std::uint64_t seed, const std::string& toml, const SearchOptions& options) {
-  const CheckResult result = check_scenario(toml, options.limit_percent);
-  if (report_result(result)) return true;
-  if (!options.output_directory.empty()) {
-    const int percent = result.highest_failed_percent;
-    const std::string name = check_scenario(toml, percent).failure_classes.front();
-    fmt::output_file(fmt::format("{}/{}-{}.toml", options.output_directory, name, seed))
-        .print("{}", minimize_scenario(toml, name, percent));
+/// Returns true if every seed passes.
+bool search_class(const std::string& class_name, const Arguments& arguments) {
+  Search search(arguments.search);
+  const std::string prefix = class_name == "small" ? "" : class_name + "-";
+  for (std::uint64_t offset = 0; offset < arguments.seed_count; ++offset) {
+    const std::uint64_t seed = arguments.first_seed + offset;
+    search.start_check(prefix + std::to_string(seed),
+                       {generate_scenario(class_name, seed, arguments.max_fault_count)});
   }
-  return false;
+  return search.finish_checks(class_name);
 }
 
-std::vector<std::string> find_failure_classes(const ProcessPool::JobResult& result) {
-  std::vector<std::string> lines;
-  boost::split(lines, boost::trim_copy(result.error_output), boost::is_any_of("\n"));
-  if (result.signal_number != 0) {
-    return {fmt::format("{}: {}", strsignal(result.signal_number), lines.back())};
+std::set<std::filesystem::path> list_scenario_files(const std::filesystem::path& path) {
+  if (!is_directory(path)) return {path};
+  std::set<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    if (entry.path().extension() == ".toml") files.insert(entry.path());
   }
-  std::vector<std::string> classes;
-  for (const std::string& line : lines) {
-    if (line.starts_with(class_prefix)) {
-      classes.push_back(line.substr(class_prefix.size()));
-    }
-  }
-  return classes.empty() ? std::vector<std::string>{"exception"} : classes;
+  if (files.empty()) throw InputError(fmt::format("--replay {} has no .toml file", path.string()));
+  return files;
 }
 
-int parse_failed_percent(const std::string& error_output) {
-  const std::size_t start = error_output.find(percent_prefix);
-  if (start == std::string::npos) return 100;
-  return std::stoi(error_output.substr(start + percent_prefix.size()));
+/// Returns true if every scenario at `path` passes with its own seed and with each further one.
+bool replay_scenarios(const std::string& path, const Arguments& arguments) {
+  Search search(arguments.search);
+  for (const std::filesystem::path& file : list_scenario_files(path)) {
+    ScenarioSource source{history::read_file(file), absolute(file).parent_path()};
+    search.start_check(file.filename(), source);
+    for (std::uint64_t offset = 0; offset < arguments.reseed_count; ++offset) {
+      const std::uint64_t seed = source.seed.emplace(arguments.first_seed + offset);
+      search.start_check(fmt::format("{} --seed {}", file.filename().string(), seed), source);
+    }
+  }
+  return search.finish_checks(path);
 }
 
-void print_seed_group(std::string_view label, std::vector<std::uint64_t> seeds) {
-  std::ranges::sort(seeds);
-  const auto examples = std::span(seeds).first(std::min(seeds.size(), max_example_seed_count));
-  fmt::print("{:>7}  {} (seeds {})\n", seeds.size(), label, fmt::join(examples, " "));
-}
-
-class Search {
- public:
-  explicit Search(SearchOptions options) : options_(std::move(options)) {}
-
-  /// Returns true if every seed passes.
-  bool check_seeds() {
-    for (std::uint64_t offset = 0; offset < options_.seed_count; ++offset) {
-      if (pool_.get_running_count() == options_.job_count) {
-        collect_result();
-      }
-      const std::uint64_t seed = options_.first_seed + offset;
-      const GeneratedScenario scenario = generate_scenario(seed, options_.max_fault_count);
-      fault_count_ += scenario.fault_count;
-      pool_.start_job(seed, seed_cpu_limit_s,
-                      [&] { return check_seed(seed, scenario.toml, options_); });
-    }
-    while (pool_.get_running_count() > 0) {
-      collect_result();
-    }
-    print_summary();
-    return failed_count_ == 0;
-  }
-
- private:
-  void collect_result() {
-    const ProcessPool::JobResult result = pool_.wait_for_job();
-    cpu_time_s_ += result.cpu_time_s;
-    if (!result.succeeded) {
-      for (const std::string& name : find_failure_classes(result)) {
-        seeds_by_class_[name].push_back(result.job_id);
-      }
-      seeds_by_percent_[parse_failed_percent(result.error_output)].push_back(result.job_id);
-      if (++failed_count_ <= options_.max_report_count) {
-        fmt::print("seed {} failed\n{}\n", result.job_id, result.error_output);
-        std::fflush(stdout);
-      }
-    }
-    if (++finished_count_ % 1000 == 0) {
-      fmt::print(stderr, "{} of {} seeds, {} failed\n", finished_count_, options_.seed_count,
-                 failed_count_);
-    }
-  }
-
-  void print_summary() {
-    for (const auto& [name, seeds] : seeds_by_class_) print_seed_group(name, seeds);
-    if (options_.limit_percent < 100) {
-      for (const auto& [percent, seeds] : seeds_by_percent_) {
-        print_seed_group(fmt::format("fail up to {}% of the limits", percent), seeds);
-      }
-    }
-    fmt::print("{} seeds, {} failed; {:.2f} simulated hours, {} faults; {:.3f} core-s per seed\n",
-               finished_count_, failed_count_, finished_count_ * run_duration_s / 3600.0,
-               fault_count_, cpu_time_s_ / finished_count_);
-  }
-
-  SearchOptions options_;
-  ProcessPool pool_;
-  std::map<std::string, std::vector<std::uint64_t>> seeds_by_class_;
-  std::map<int, std::vector<std::uint64_t>> seeds_by_percent_;
-  std::uint64_t finished_count_ = 0;
-  std::uint64_t failed_count_ = 0;
-  std::uint64_t fault_count_ = 0;
-  double cpu_time_s_ = 0;
-};
-
-ExitStatus run_search(int argument_count, char** arguments) {
-  SearchOptions options;
-  CLI::App app{"Simulates random scenarios with overlapping faults and checks every promise."};
-  app.footer("Example: fault_search --seed 1 --count 1000");
+void add_options(CLI::App& app, Arguments& arguments) {
+  SearchOptions& search = arguments.search;
   app.option_defaults()->always_capture_default();
-  app.add_option("--seed", options.first_seed, "First seed");
-  app.add_option("--count", options.seed_count, "Number of seeds")->check(CLI::PositiveNumber);
-  app.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
-  app.add_option("--max-faults", options.max_fault_count, "Keep only each seed's first faults")
+  CLI::Option* class_option =
+      app.add_option("--class", arguments.class_names, "Scenario classes; each is reported apart")
+          ->delimiter(',')
+          ->check(CLI::IsMember({"small", "no-fault", "single", "several"}));
+  app.add_option("--seed", arguments.first_seed, "First seed");
+  CLI::Option* count_option =
+      app.add_option("--count", arguments.seed_count, "Number of seeds per class")
+          ->check(CLI::PositiveNumber);
+  app.add_option("--jobs", search.job_count, "Parallel processes")->check(CLI::PositiveNumber);
+  app.add_option("--cpu-limit-s", search.cpu_limit_s, "A run fails after this much processor time")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--max-faults", arguments.max_fault_count, "Keep only each seed's first faults")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--limit-percent", options.limit_percent,
+  app.add_option("--limit-percent", search.limit_percent,
                  "Shorten the 2 s and 5 s limits to this percentage, to find near misses")
       ->check(CLI::Range(10, 100));
-  app.add_option("--max-reports", options.max_report_count, "Failing seeds to print in full");
-  app.add_option("--write-scenario", options.scenario_path,
+  app.add_option("--max-reports", search.max_report_count, "Failing runs to print in full");
+  app.add_option("--write-scenario", arguments.scenario_path,
                  "Write the first seed's scenario to this file instead of searching");
-  app.add_option("--output", options.output_directory,
-                 "Write a minimized scenario of each failing seed to this directory")
-      ->check(CLI::ExistingDirectory);
-  app.add_option("--replay", options.replay_path, "Check this scenario file instead of searching")
-      ->check(CLI::ExistingFile);
+  CLI::Option* output_option =
+      app.add_option("--output", search.output_directory,
+                     "Write the scenario of each failing seed to this directory");
+  app.add_flag("--minimize", search.minimizes_output,
+               "Also write it without the faults, relay entries and fades that it does not need")
+      ->needs(output_option);
+  CLI::Option* replay_option =
+      app.add_option("--replay", arguments.replay_paths,
+                     "Check these scenario files or directories instead of searching")
+          ->check(CLI::ExistingPath)
+          ->excludes(class_option, count_option, output_option);
+  app.add_option("--reseeds", arguments.reseed_count,
+                 "Also replay each file with this many values of run.seed, from --seed")
+      ->check(CLI::NonNegativeNumber)
+      ->needs(replay_option);
+}
+
+ExitStatus run_search(int argument_count, char** argument_values) {
+  Arguments arguments;
+  CLI::App app{"Simulates random scenarios with overlapping faults and checks every promise."};
+  app.footer("Example: fault_search --class no-fault,single,several --count 100 --output failures");
+  add_options(app, arguments);
   try {
-    app.parse(argument_count, arguments);
+    app.parse(argument_count, argument_values);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ExitStatus::promises_kept : ExitStatus::bad_input;
   }
 
-  if (!options.scenario_path.empty()) {
-    fmt::output_file(options.scenario_path)
-        .print("{}", generate_scenario(options.first_seed, options.max_fault_count).toml);
+  if (!arguments.scenario_path.empty()) {
+    fmt::output_file(arguments.scenario_path)
+        .print("{}", generate_scenario(arguments.class_names.front(), arguments.first_seed,
+                                       arguments.max_fault_count));
     return ExitStatus::promises_kept;
   }
+  if (!arguments.search.output_directory.empty()) {
+    std::filesystem::create_directories(arguments.search.output_directory);
+  }
   spdlog::set_level(spdlog::level::off);
-  const bool passed = options.replay_path.empty()
-                          ? Search(options).check_seeds()
-                          : report_result(check_scenario(history::read_file(options.replay_path),
-                                                         options.limit_percent));
+  bool passed = true;
+  if (arguments.replay_paths.empty()) {
+    for (const std::string& name : arguments.class_names) passed &= search_class(name, arguments);
+  }
+  for (const std::string& path : arguments.replay_paths)
+    passed &= replay_scenarios(path, arguments);
   return passed ? ExitStatus::promises_kept : ExitStatus::promise_broken;
 }
 

@@ -23,7 +23,7 @@ Result check_system_call(Result result, const char* name) {
 }
 
 [[noreturn]] void run_job(int error_descriptor, rlim_t cpu_limit_s,
-                          const std::function<bool()>& job) {
+                          const std::function<void()>& job) {
   bool succeeded = false;
   try {
     check_system_call(dup2(error_descriptor, STDERR_FILENO), "dup2");
@@ -33,7 +33,8 @@ Result check_system_call(Result result, const char* name) {
     check_system_call(setrlimit(RLIMIT_CORE, &core_limit), "setrlimit");
     mallopt(M_TRIM_THRESHOLD, max_retained_heap_bytes);
     mallopt(M_MMAP_THRESHOLD, max_retained_heap_bytes);
-    succeeded = job();
+    job();
+    succeeded = true;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s\n", error.what());
   }
@@ -43,7 +44,7 @@ Result check_system_call(Result result, const char* name) {
 }  // namespace
 
 void ProcessPool::start_job(std::uint64_t job_id, int cpu_limit_s,
-                            const std::function<bool()>& job) {
+                            const std::function<void()>& job) {
   const int descriptor = check_system_call(memfd_create("error_output", 0), "memfd_create");
   const pid_t process_id = check_system_call(fork(), "fork");
   if (process_id == 0) {

@@ -23,8 +23,8 @@ class ProcessPool {
     std::string error_output;
   };
 
-  /// `job` returns whether it succeeded. It is ended after `cpu_limit_s` of processor time.
-  void start_job(std::uint64_t job_id, int cpu_limit_s, const std::function<bool()>& job);
+  /// `job` succeeds if it returns. It is ended after `cpu_limit_s` of processor time.
+  void start_job(std::uint64_t job_id, int cpu_limit_s, const std::function<void()>& job);
   std::size_t get_running_count() const { return jobs_.size(); }
   /// Blocks until any job has ended.
   JobResult wait_for_job();

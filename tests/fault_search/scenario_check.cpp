@@ -1,6 +1,6 @@
 #include "fault_search/scenario_check.hpp"
 
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
 
 #include "checker/checker.hpp"
 #include "core/errors.hpp"
@@ -19,57 +19,92 @@ SimulationOptions parse_options(const std::string& toml) {
   return {.policy = toml.substr(start, toml.find('\n', start) - start)};
 }
 
-bool has_failure(const std::string& toml, const std::string& failure_class, int limit_percent) {
+bool has_failure(const std::string& toml, const std::string& counter, int limit_percent) {
   try {
-    return std::ranges::count(check_scenario(toml, limit_percent).failure_classes, failure_class) >
-           0;
+    return check_scenario({toml}, limit_percent).counters.contains(counter);
   } catch (const InputError&) {
     return false;  // A `fault:NAME` selector names a removed fault.
   }
 }
 
+/// Returns false if a fault, datagram loss or reordering lasts until the end of the run. A user can
+/// then be waiting at the end without a violation.
+bool is_healed_at_end(const Scenario& scenario) {
+  const auto is_permanent = [](const FaultSpec& fault) {
+    return !fault.duration && fault.action != FaultAction::replay &&
+           fault.action != FaultAction::rerequest && fault.action != FaultAction::clock_step;
+  };
+  const auto is_lossy_at_end = [&](const RelaySpec& relay) {
+    return relay.end >= scenario.run.duration &&
+           (relay.loss > 0 || relay.radio_loss > 0 || relay.reorder > 0);
+  };
+  return std::ranges::none_of(scenario.faults, is_permanent) &&
+         std::ranges::none_of(scenario.relay, is_lossy_at_end);
+}
+
+std::string describe_first_violation(const nlohmann::json& examples) {
+  const nlohmann::json& first = *std::min_element(
+      examples.begin(), examples.end(),
+      [](const auto& left, const auto& right) { return left.at("time_ms") < right.at("time_ms"); });
+  return fmt::format("{} at {:.3f} s{}: {}", first.at("kind").get<std::string>(),
+                     first.at("time_ms").get<double>() / 1000,
+                     first.contains("user") ? ", user " + first.at("user").dump() : "",
+                     first.at("explanation").get<std::string>());
+}
+
 CheckResult check_run(const Deployment& deployment, const RunHistory& history, int limit_percent) {
+  const Scenario& scenario = deployment.scenario;
   // A drawn fault can miss its target, for example when all replicas are dead. That is no failure.
   const Verdict verdict =
-      check_history(deployment.scenario, deployment.network, deployment.world, history,
+      check_history(scenario, deployment.network, deployment.world, history,
                     Threading::single_thread, BoundsMode::omitted, limit_percent);
-  CheckResult result{.verdict = verdict.text};
   const nlohmann::json report = nlohmann::json::parse(verdict.report_json);
+  CheckResult result{.verdict = verdict.text,
+                     .duration_s = to_seconds(scenario.run.duration),
+                     .fault_count = scenario.faults.size(),
+                     .has_capacity_refusal =
+                         report.at("admissions").at("refused_by_reason").contains("no_capacity"),
+                     .min_rate_availability = verdict.min_rate_availability};
   for (const auto& [name, count] : report.at("violations").items()) {
-    if (count > 0) result.failure_classes.push_back(name);
+    if (count > 0) result.counters[name] = count;
   }
-  if (verdict.unserved_user_count_at_end > 0) {
-    result.failure_classes.emplace_back("unserved_after_healing");
+  if (verdict.unserved_user_count_at_end > 0 && is_healed_at_end(scenario)) {
+    result.counters["unserved_after_healing"] = verdict.unserved_user_count_at_end;
+    result.first_description = "users are unserved throughout the last second";
+  }
+  if (const nlohmann::json& examples = report.at("violation_examples"); !examples.empty()) {
+    result.first_description = describe_first_violation(examples);
   }
   return result;
 }
 
 }  // namespace
 
-CheckResult check_scenario(const std::string& toml, int limit_percent) {
-  const Deployment deployment(parse_scenario(toml));
-  const SimulationResult simulation = simulate_deployment(deployment, parse_options(toml));
-  if (!simulation.node_failures.empty()) {
-    return {{"node_exception"}, simulation.node_failures.front()};
+CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
+  Scenario scenario = parse_scenario(source.toml, source.base_directory);
+  scenario.run.seed = source.seed.value_or(scenario.run.seed);
+  const Deployment deployment(std::move(scenario));
+  const SimulationResult simulation = simulate_deployment(deployment, parse_options(source.toml));
+  if (const std::vector<std::string>& failures = simulation.node_failures; !failures.empty()) {
+    return {{{"node_exception", failures.size()}}, failures.front()};
   }
   CheckResult result = check_run(deployment, simulation.history, limit_percent);
   result.highest_failed_percent = limit_percent;
-  while (!result.failure_classes.empty() && result.highest_failed_percent < 100) {
+  while (!result.counters.empty() && result.highest_failed_percent < 100) {
     const int percent = std::min(result.highest_failed_percent + limit_step_percent, 100);
-    if (check_run(deployment, simulation.history, percent).failure_classes.empty()) break;
+    if (check_run(deployment, simulation.history, percent).counters.empty()) break;
     result.highest_failed_percent = percent;
   }
   return result;
 }
 
-std::string minimize_scenario(std::string toml, const std::string& failure_class,
-                              int limit_percent) {
+std::string minimize_scenario(std::string toml, const std::string& counter, int limit_percent) {
   for (const std::string_view header : {"\n[[faults]]", "\n[[relay]]", "\n[[fades]]"}) {
     for (std::size_t start = toml.find(header); start != std::string::npos;
          start = toml.find(header, start)) {
       std::string reduced = toml;
       reduced.erase(start, toml.find("\n[", start + 1) - start);
-      if (has_failure(reduced, failure_class, limit_percent)) {
+      if (has_failure(reduced, counter, limit_percent)) {
         toml = std::move(reduced);
       } else {
         ++start;

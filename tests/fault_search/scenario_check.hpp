@@ -1,28 +1,45 @@
 #pragma once
 
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 namespace skylease::fault_search {
 
 /// The policy is not a scenario key, so a scenario of the search names it in a comment line.
 inline constexpr std::string_view policy_prefix = "# policy: ";
 
+struct ScenarioSource {
+  std::string toml;
+  std::filesystem::path base_directory = ".";  ///< Of the paths in `toml`.
+  std::optional<std::uint64_t> seed;           ///< Replaces `run.seed`.
+};
+
 struct CheckResult {
-  /// Violation counters, `unserved_after_healing` or `node_exception`. Empty if the check passed.
-  std::vector<std::string> failure_classes;
+  /// The nonzero violation counters, `unserved_after_healing` and `node_exception`. Empty if the
+  /// check passed.
+  std::map<std::string, std::uint64_t> counters;
+  std::string first_description;  ///< Of the earliest violation.
   std::string verdict;
   /// The longest limits, in percent of the promised ones, at which a failed check still fails.
   int highest_failed_percent = 100;
+  double duration_s = 0;
+  std::uint64_t fault_count = 0;
+  bool has_capacity_refusal = false;
+  double min_rate_availability = 1;
 };
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckResult, counters, first_description, verdict,
+                                   highest_failed_percent, duration_s, fault_count,
+                                   has_capacity_refusal, min_rate_availability)
 
-/// Simulates the scenario `toml` and checks its history against `limit_percent` of the
-/// promised time limits.
-CheckResult check_scenario(const std::string& toml, int limit_percent);
+/// Simulates `source` and checks its history against `limit_percent` of the promised time limits.
+CheckResult check_scenario(const ScenarioSource& source, int limit_percent);
 
-/// Removes the faults, relay entries and fades without which `toml` still has `failure_class`.
-std::string minimize_scenario(std::string toml, const std::string& failure_class,
-                              int limit_percent);
+/// Removes the faults, relay entries and fades without which `counter` is still nonzero for `toml`.
+std::string minimize_scenario(std::string toml, const std::string& counter, int limit_percent);
 
 }  // namespace skylease::fault_search

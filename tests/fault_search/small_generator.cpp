@@ -1,23 +1,22 @@
-// No statement draws twice from the generator, because compilers evaluate function arguments in
-// different orders.
-#include "fault_search/scenario_generator.hpp"
+#include "fault_search/small_generator.hpp"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
-#include <initializer_list>
-#include <iterator>
 #include <string_view>
 
-#include "core/random.hpp"
 #include "fault_search/scenario_check.hpp"
+#include "fault_search/scenario_writer.hpp"
 #include "orbit/orbit.hpp"
 #include "scheduler/policy.hpp"
 
 namespace skylease::fault_search {
 namespace {
 
+constexpr int run_duration_s = 18;
+/// Every fault, fade and relay impairment has ended by this time.
+constexpr int heal_time_s = 11;
 constexpr double elevation_mask_deg = 25;
 
 /// Returns the angle at the Earth's centre between a satellite and the edge of its footprint.
@@ -26,11 +25,11 @@ double get_footprint_angle(double altitude_km) {
   return std::acos(std::cos(mask) * earth_radius_km / (earth_radius_km + altitude_km)) - mask;
 }
 
-class ScenarioGenerator {
+class SmallGenerator : ScenarioWriter {
  public:
-  explicit ScenarioGenerator(std::uint64_t seed) : random_(seed) {}
+  explicit SmallGenerator(std::uint64_t seed) : ScenarioWriter(Random(seed)) {}
 
-  GeneratedScenario generate_scenario(int max_fault_count) {
+  std::string generate_scenario(int max_fault_count) {
     const std::vector<std::string> policies = get_policy_names();
     add_line("{}{}", policy_prefix, policies[random_.draw_index(policies.size())]);
     add_line("[run]\nstart = 2024-11-18T12:00:00Z\nduration_s = {}", run_duration_s);
@@ -53,43 +52,10 @@ class ScenarioGenerator {
     for (int index = 0; index < fault_count; ++index) {
       add_fault();
     }
-    return {std::move(text_), fault_count};
+    return std::move(text_);
   }
 
  private:
-  template <typename... Arguments>
-  void add_line(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    fmt::format_to(std::back_inserter(text_), format, std::forward<Arguments>(arguments)...);
-    text_ += '\n';
-  }
-  void add_uniform(std::string_view key, double low, double high) {
-    add_line("{} = {:.3f}", key, random_.draw_uniform(low, high));
-  }
-  void add_number_choice(std::string_view key, std::initializer_list<double> values) {
-    add_line("{} = {}", key, draw_choice(values));
-  }
-  void add_string(std::string_view key, std::string_view value) {
-    add_line("{} = \"{}\"", key, value);
-  }
-  void add_position(LatLon position) {
-    add_line("lat_deg = {:.3f}\nlon_deg = {:.3f}", position.lat_deg, position.lon_deg);
-  }
-  void add_area(LatLon centre, double radius_km) {
-    add_line("area = {{ lat_deg = {:.3f}, lon_deg = {:.3f}, radius_km = {:.0f} }}", centre.lat_deg,
-             centre.lon_deg, radius_km);
-  }
-
-  int draw_integer(int low, int high) { return low + random_.draw_index(high - low + 1); }
-  template <typename Value>
-  Value draw_choice(std::initializer_list<Value> values) {
-    return values.begin()[random_.draw_index(values.size())];
-  }
-  LatLon draw_position(LatLon centre, double range_deg) {
-    centre.lat_deg += random_.draw_uniform(-range_deg, range_deg);
-    centre.lon_deg += random_.draw_uniform(-range_deg, range_deg);
-    return to_lat_lon(to_direction(centre));
-  }
-
   void add_shell() {
     const double altitude_km = draw_choice({1000, 1400, 1800});
     const double covered_fraction = (1 - std::cos(get_footprint_angle(altitude_km))) / 2;
@@ -345,8 +311,6 @@ class ScenarioGenerator {
     add_uniform("duration_s", 0.01, 0.5);
   }
 
-  Random random_;
-  std::string text_;
   LatLon centre_;
   int zone_count_ = 0;
   int gateway_count_ = 0;
@@ -361,8 +325,8 @@ class ScenarioGenerator {
 
 }  // namespace
 
-GeneratedScenario generate_scenario(std::uint64_t seed, int max_fault_count) {
-  return ScenarioGenerator(seed).generate_scenario(max_fault_count);
+std::string generate_small_scenario(std::uint64_t seed, int max_fault_count) {
+  return SmallGenerator(seed).generate_scenario(max_fault_count);
 }
 
 }  // namespace skylease::fault_search
