@@ -7,10 +7,12 @@
 #include <map>
 
 #include "access_node/announcer.hpp"
+#include "access_node/claim_service.hpp"
 #include "access_node/grant_horizon.hpp"
 #include "access_node/map_advance.hpp"
 #include "access_node/region_session.hpp"
 #include "core/random.hpp"
+#include "core/timing.hpp"
 
 namespace skylease {
 namespace access_node {
@@ -45,15 +47,15 @@ class AccessNode final : public Node, public BeamInspector {
               context.draw_random() | 1},
         tunables_(options.tunables),
         map_lead_(get_map_lead(self_.id)),
-        beacon_link_count_(options.tunables.restore_leases ? options.tunables.beacon_link_count
-                                                           : SIZE_MAX),
+        beacon_link_count_(options.tunables.beacon_link_count),
         startup_silence_(get_startup_silence(options.tunables)),
         silence_start_(context.get_time()),
         next_host_request_time_(context.get_time() + terminal_time_delay),
         clock_(context, options.address, options.first_start),
         paths_(self_, clock_),
         shared_(options.tunables),
-        announcer_(self_, shared_.placement,
+        claims_(self_, options.token_key, shared_.links),
+        announcer_(self_, shared_.links.get_placement(),
                    [this](RegionId region) { return sessions_.at(region).get_term(); }),
         next_epoch_(get_due_epoch()) {}
 
@@ -92,16 +94,14 @@ class AccessNode final : public Node, public BeamInspector {
     const MessageCounters& counters = shared_.counters;
     Metrics metrics{{"serving", shared_.serving},
                     {"map_advance_seconds", to_seconds(get_advance())},
-                    {"links", shared_.placement.get_link_count()},
                     {"accepted_plans_total", counters.accepted_plans},
                     {"stale_term_messages_total", counters.stale_term_messages},
                     {"other_rejections_total", counters.other_rejections},
                     {"malformed_messages_total", counters.malformed_messages},
-                    {"dropped_uplinks_total", counters.dropped_uplinks},
-                    {"accepted_restores_total", counters.accepted_restores},
-                    {"refused_restores_total", counters.refused_restores}};
+                    {"dropped_uplinks_total", counters.dropped_uplinks}};
     metrics.merge(clock_.get_metrics());
-    shared_.leases.add_metrics(metrics);
+    shared_.links.add_metrics(metrics);
+    claims_.add_metrics(metrics);
     paths_.add_metrics(metrics);
     announcer_.add_metrics(metrics);
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
@@ -110,12 +110,14 @@ class AccessNode final : public Node, public BeamInspector {
     return metrics;
   }
 
-  std::size_t get_link_count() const override { return shared_.placement.get_link_count(); }
+  std::size_t get_link_count() const override {
+    return shared_.links.get_placement().get_link_count();
+  }
   std::vector<Grant> list_grants(BeamIndex beam) const override {
-    return shared_.placement.list_grants(beam);
+    return shared_.links.get_placement().list_grants(beam);
   }
   int get_occupied_unit_count(BeamIndex beam) const override {
-    return shared_.placement.get_occupied_unit_count(beam);
+    return shared_.links.get_placement().get_occupied_unit_count(beam);
   }
 
  private:
@@ -139,8 +141,8 @@ class AccessNode final : public Node, public BeamInspector {
   bool is_starting() const { return self_.context.get_time() < get_silence_end(); }
 
   bool has_work() const {
-    return mode_ == Announcer::Mode::silent || shared_.leases.has_updates() ||
-           !shared_.placement.is_idle() || !announcer_.is_idle() ||
+    return mode_ == Announcer::Mode::silent || !shared_.links.is_idle() ||
+           self_.context.get_time() < search_expiry_ || !announcer_.is_idle() ||
            !std::ranges::all_of(sessions_,
                                 [](const auto& entry) { return entry.second.is_idle(); });
   }
@@ -160,25 +162,18 @@ class AccessNode final : public Node, public BeamInspector {
   void run_epoch(Epoch epoch, Duration lead) {
     update_mode();
     for (auto& [region, session] : sessions_) session.expire_leases();
-    shared_.leases.expire_restores(self_.context.get_time());
-    shared_.leases.advance_grace_periods(self_.context.get_time());
-    shared_.leases.age_unused_leases();
-    const bool shortage = std::ranges::any_of(
-        sessions_, [](const auto& entry) { return entry.second.has_shortage(); });
-    shared_.placement.set_shortage(shortage);
+    announcer_.visit_silences(std::bind_front(&AccessNode::handle_silence, this));
     // A late timer does not count, so that its jitter changes no grant.
     const Duration earliness = clock_.get_max_lead() + std::max(get_advance(), lead - map_lead_);
-    shared_.placement.set_max_renewal(get_max_renewal_epochs(tunables_, earliness));
-    const std::vector<GrantChange> changes = shared_.placement.place_epoch(
-        shared_.leases.take_updates(),
-        [this](RegionId region, BeamIndex beam) { return shared_.leases.get_level(region, beam); });
-    announcer_.set_shortage(shortage);
+    const std::vector<GrantChange> changes =
+        shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
     announcer_.announce_epoch(epoch, lead, mode_, changes);
     has_announced_ |= mode_ != Announcer::Mode::silent && !announcer_.is_idle();
     for (auto& [region, session] : sessions_) session.handle_epoch();
 
     last_epoch_ = epoch;
     next_epoch_ = epoch + 1;
+    if (shared_.links.get_floors().get_request_count() > 0) claims_.send_notices(get_status());
     if (has_promised_beacon_ || get_link_count() >= beacon_link_count_) {
       next_beacon_time_ = clock_.to_local_time(
           get_epoch_start(get_epoch(clock_.get_time() + beacon_lead) + 1) - beacon_lead);
@@ -187,6 +182,22 @@ class AccessNode final : public Node, public BeamInspector {
     next_epoch_.reset();
     paths_.suspend_probing();
     update_mode();
+  }
+
+  void handle_silence(TerminalHostId host, int epoch_count) {
+    if (epoch_count == 0 || epoch_count % host_silence_epochs != 0) return;
+    shared_.links.handle_silence(
+        [&](UserId user) { return self_.network.get_terminal_host(user) == host; },
+        /*ends_claims=*/epoch_count > host_silence_epochs);
+  }
+
+  ClaimService::NodeStatus get_status() const {
+    ClaimService::NodeStatus status{shared_.serving, shared_.draining,
+                                    next_epoch_.value_or(get_due_epoch() + 1)};
+    for (const auto& [region, session] : sessions_) {
+      if (session.get_term() > 0) status.fenced_regions.push_back(region);
+    }
+    return status;
   }
 
   void send_beacons() {
@@ -225,9 +236,7 @@ class AccessNode final : public Node, public BeamInspector {
                         std::string_view payload) {
     switch (envelope.source.role) {
       case Role::controller:
-        return message.has_mirrored_message()
-                   ? handle_mirrored_message(envelope, message.mirrored_message())
-                   : handle_controller_message(envelope, message, payload);
+        return handle_controller_message(envelope, message, payload);
       case Role::gateway:
         return handle_gateway_message(envelope, message);
       case Role::terminal_host:
@@ -236,21 +245,6 @@ class AccessNode final : public Node, public BeamInspector {
         break;
     }
     return false;
-  }
-
-  bool handle_mirrored_message(const Envelope& envelope, const wire::MirroredMessage& mirrored) {
-    if (mirrored.leader() >= self_.network.controllers.size()) return false;
-    const auto leader = to_id<ControllerId>(mirrored.leader());
-    const std::uint32_t region_index = to_index(self_.network.get_controller(leader).region);
-    wire::Message payload;
-    if (!is_from_replica(self_.network, envelope, region_index) ||
-        !payload.ParseFromString(mirrored.payload()) ||
-        !handle_controller_message({to_address(leader), envelope.destination, envelope.gateway},
-                                   payload, mirrored.payload())) {
-      return false;
-    }
-    get_session(region_index).note_mirror_path(envelope);
-    return true;
   }
 
   bool handle_controller_message(const Envelope& envelope, const wire::Message& message,
@@ -326,8 +320,7 @@ class AccessNode final : public Node, public BeamInspector {
     sample_host_clock(envelope.source);
     const auto host = to_id<TerminalHostId>(envelope.source.index);
     if (message.has_uplink()) return handle_uplink(host, message);
-    if (message.has_restore_request()) return handle_restores(host, message.restore_request());
-    if (message.has_link_feedback()) return handle_feedback(host, message.link_feedback());
+    if (message.has_claim_request()) return handle_claims(host, message.claim_request());
     if (!message.has_map_segment() || message.map_segment().segment().sequence() != 0) return false;
     announcer_.handle_segment(host, message.map_segment());
     map_advance_.add_delivery_delay(message.map_segment().delay_ms() * 1ms);
@@ -345,29 +338,11 @@ class AccessNode final : public Node, public BeamInspector {
     return true;
   }
 
-  bool handle_restores(TerminalHostId host, const wire::RestoreRequest& request) {
-    const std::optional<std::vector<Restore>> restores = decode_restores(self_, host, request);
-    if (!restores) return false;
-    const Time now = self_.context.get_time();
-    for (const Restore& restore : *restores) {
-      ++(shared_.leases.apply_restore(restore, now) ? shared_.counters.accepted_restores
-                                                    : shared_.counters.refused_restores);
-    }
-    return true;
-  }
-
-  bool handle_feedback(TerminalHostId host, const wire::LinkFeedback& feedback) {
-    const auto links = decode_unused_links(self_, host, feedback);
-    const auto faded_users = decode_host_users(self_, host, feedback.faded_users());
-    const auto recovering_users = decode_host_users(self_, host, feedback.recovering_users());
-    if (!links || !faded_users || !recovering_users) return false;
-    for (const UserId user : *recovering_users) shared_.placement.allow_loan(user);
-    if (next_epoch_ && feedback.map_epoch() == *next_epoch_ - 1) {
-      shared_.placement.dismiss_withdrawals(*faded_users);
-    }
-    for (const UnusedLink& link : *links) {
-      shared_.leases.note_unused_link(link);
-      shared_.placement.note_unused_grant(link.user);
+  bool handle_claims(TerminalHostId host, const wire::ClaimRequest& request) {
+    if (!claims_.handle_request(host, request, get_status())) return false;
+    for (const std::uint32_t region_index : request.regions()) {
+      get_session(region_index).require_term();
+      search_expiry_ = self_.context.get_time() + max_claim_age;
     }
     return true;
   }
@@ -383,6 +358,7 @@ class AccessNode final : public Node, public BeamInspector {
   EpochClock clock_;
   GatewayPaths paths_;
   SharedState shared_;
+  ClaimService claims_;
   std::map<RegionId, RegionSession> sessions_;
   Announcer announcer_;
   Epoch last_epoch_ = no_epoch;  ///< Of the last maps since the clock stepped.
@@ -390,6 +366,8 @@ class AccessNode final : public Node, public BeamInspector {
   std::optional<Epoch> next_epoch_;
   Announcer::Mode mode_ = Announcer::Mode::silent;
   Time next_beacon_time_ = infinite_time;
+  /// While terminals search for units, the node probes its gateways, so its replies are true.
+  Time search_expiry_ = Time::min();
   bool has_promised_beacon_ = false;
   bool has_announced_ = false;
 };

@@ -146,6 +146,11 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
     }
     const Grant grant = placement_.get_grant(change.user);
     byte_count += append_grant(*part.mutable_grants(), grant);
+    for (std::size_t first = max_ranges_per_row; first < grant.ranges.size();
+         first += max_ranges_per_row) {
+      if (byte_count >= row_budget_bytes) enqueue_part();
+      byte_count += append_grant(*part.mutable_grants(), grant, first);
+    }
     add_term(grant.region);
     ++grant_count_;
     range_count_ += grant.ranges.size();
@@ -155,7 +160,6 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
     add_term(region);
   }
   part.set_complete(true);
-  part.set_shortage(shortage_);
   session.map_end_sequences.push_back(enqueue_part());
 }
 

@@ -24,15 +24,18 @@ class Announcer {
   Announcer(const Identity& self, const Placement& placement, TermGetter get_term)
       : self_(self), placement_(placement), get_term_(std::move(get_term)) {}
 
-  /// Takes every result of `Placement::place_epoch`, in any `mode`. Unless `mode` is `silent`,
+  /// Takes every result of `Placement::place_links`, in any `mode`. Unless `mode` is `silent`,
   /// `epoch` is greater than in all calls since the last one that was. It starts after `lead`.
   void announce_epoch(Epoch epoch, Duration lead, Mode mode, std::span<const GrantChange> changes);
-  /// Sets the flag of the following maps.
-  void set_shortage(bool shortage) { shortage_ = shortage; }
   /// Sends a beacon to each host that has an open session. `continues` promises the next one to
   /// the hosts that have links.
   void send_beacons(bool continues);
   void handle_segment(TerminalHostId host, const wire::MapSegment& segment);
+
+  /// Calls `visit(host, epoch_count)` for each host, with the epochs since it last replied.
+  void visit_silences(const std::function<void(TerminalHostId, int)>& visit) const {
+    for (const auto& [host, session] : hosts_) visit(host, session.epochs_since_reply);
+  }
 
   bool is_idle() const { return hosts_.empty(); }
   void add_metrics(Metrics& metrics) const;
@@ -69,7 +72,6 @@ class Announcer {
   const Placement& placement_;
   TermGetter get_term_;
   std::map<TerminalHostId, HostSession> hosts_;
-  bool shortage_ = false;
   std::uint64_t grant_count_ = 0;
   std::uint64_t range_count_ = 0;
   std::uint64_t session_count_ = 0;

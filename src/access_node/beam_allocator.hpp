@@ -7,49 +7,56 @@
 
 #include "access_node/share_balancer.hpp"
 #include "access_node/unit_pool.hpp"
-#include "core/large_floor.hpp"
 
 namespace skylease::access_node {
 
-/// Gives the claims of one beam concrete units. It is the only writer of the beam: a unit is in the
-/// pool or in exactly one allocation, whatever the claims ask for.
+/// What floors can get in the next map of a beam.
+struct FloorRoom {
+  /// The units that are in no floor, in no quarantine and not announced beyond the last map's
+  /// epoch.
+  int available_units = units_per_beam;
+  /// Every unit of the beam can go to another user, those of floors included.
+  bool is_reassignable = true;
+};
+
+/// Gives the requests of one beam concrete units. It is the only writer of the beam: a unit is in
+/// the pool or in exactly one allocation, whatever the requests ask for.
 ///
-/// Each epoch is `begin_epoch`, any changes of claims, and `place_claims`. Every allocation counts
-/// as announced in every epoch, for its claim's `renewal_epochs`.
+/// Each epoch is `begin_epoch`, any changes of requests, and `place_shares`. Every allocation
+/// counts as announced in every epoch, for its request's `renewal_epochs`.
 class BeamAllocator {
  public:
   explicit BeamAllocator(const Tunables& tunables) : balancer_(tunables) {}
 
   void begin_epoch(Epoch epoch);
-  ClaimIndex add_claim(UserId user, const Claim& claim);
-  void update_claim(ClaimIndex index, const Claim& claim);
-  void set_renewal(ClaimIndex index, std::uint8_t renewal_epochs);
-  /// Lets a claim without units borrow one from a floor if floors fill the beam.
-  void allow_loan(ClaimIndex index);
-  /// Can also follow `place_claims`, if the claim's units are not announced in this epoch.
-  void remove_claim(ClaimIndex index);
-  /// Returns the users whose ranges changed.
-  std::vector<UserId> place_claims(const ShareBalancer::PlanLevelGetter& get_plan_level);
+  ShareIndex add_request(UserId user, const ShareRequest& request);
+  void update_request(ShareIndex index, const ShareRequest& request);
+  void set_renewal(ShareIndex index, std::uint8_t renewal_epochs);
+  void set_awaited_units(int unit_count) { balancer_.set_awaited_units(unit_count); }
+  void remove_request(ShareIndex index);
+  /// Returns the users whose ranges changed. Each floor gets all of its units, in any number of
+  /// ranges, if the floors have grown by no more than the available units.
+  std::vector<UserId> place_shares(const ShareBalancer::PlanLevelGetter& get_plan_level);
 
-  const Claim& get_claim(ClaimIndex index) const { return balancer_.get_claim(index); }
-  const RangeList& get_ranges(ClaimIndex index) const { return allocations_[index].ranges; }
-  int get_unit_count(ClaimIndex index) const { return allocations_[index].unit_count; }
+  const ShareRequest& get_request(ShareIndex index) const { return balancer_.get_request(index); }
+  const RangeList& get_ranges(ShareIndex index) const { return allocations_[index].ranges; }
+  int get_unit_count(ShareIndex index) const { return allocations_[index].unit_count; }
   RegionLoads compute_loads() const { return balancer_.compute_loads(); }
   bool has_served_other_region(RegionId region) const {
     return balancer_.has_served_other_region(region);
   }
-  /// Floors can exceed the beam while one that moves to another beam keeps its old grant.
-  bool is_overfull() const { return balancer_.get_floor_units() > units_per_beam; }
-  bool is_mostly_reserved() const { return balancer_.get_floor_units() > units_per_beam / 2; }
+  FloorRoom compute_floor_room() const;
+  /// Returns the units of a request that are not available to floors in this epoch.
+  int get_pinned_units(ShareIndex index) const;
   int get_occupied_unit_count() const { return units_per_beam - pool_.get_free_count(); }
-  /// True if the beam has no claim and no unit in quarantine.
+  /// True if the beam has no request and no unit in quarantine.
   bool is_idle() const { return balancer_.is_empty() && pool_.get_free_count() == units_per_beam; }
 
  private:
   // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
   struct Allocation {
     RangeList ranges;
-    /// The end of the renewals that were announced under earlier claims.
+    /// The end of the renewals that were announced under earlier requests.
     Epoch announced_end = 0;
     /// After fragmentation stopped its growth, the allocation does not grow before this epoch.
     Epoch retry_epoch = 0;
@@ -57,75 +64,47 @@ class BeamAllocator {
     std::uint16_t unit_count = 0;
     /// The part of the target that is available in this epoch. Valid while `pending`.
     std::uint16_t quota_units = 0;
-    std::uint8_t epochs_below_floor = 0;
-    std::uint8_t starved_epochs = 0;  ///< Unlike the above, `clear_window` does not reset it.
-    /// The epochs for which floors have left it no unit. Set from `allow_loan` until it has one.
-    std::optional<std::uint8_t> first_unit_wait_epochs;
+    std::uint8_t announced_renewal_epochs = 1;  ///< In the last map.
     bool pending = false;
     bool modified = false;
   };
 
   // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
   struct Snapshot {
-    ClaimIndex index = 0;
+    ShareIndex index = 0;
     RangeList ranges;
   };
 
-  /// A floor that is lowered until `end_epoch`.
-  struct Loan {
-    ClaimIndex lender_index = 0;
-    Claim original_claim;
-    Epoch end_epoch = 0;
-  };
-
-  Epoch get_free_epoch(ClaimIndex index) const;
-  /// True if the claim has no floor and its units can go to another user in this epoch.
-  bool is_movable(ClaimIndex index) const;
-  void mark_pending(ClaimIndex index);
-  Allocation& modify_allocation(ClaimIndex index);
-  void release_units(ClaimIndex index, int kept_count);
-  void shrink_allocation(ClaimIndex index, int kept_count);
+  Epoch get_free_epoch(ShareIndex index) const;
+  /// True if the units of the request can go to another user in this epoch.
+  bool is_movable(ShareIndex index) const;
+  void mark_pending(ShareIndex index);
+  Allocation& modify_allocation(ShareIndex index);
+  void release_units(ShareIndex index, int kept_count);
+  void shrink_allocation(ShareIndex index, int kept_count);
 
   void preempt_for_minimums();
   void preempt_units(int required_free_count, int kept_count);
-  void assign_quotas(bool large_floor_waits);
-  void enqueue_growth(ClaimIndex index);
-  void grow_allocation(ClaimIndex index);
+  void assign_quotas();
+  void enqueue_growth(ShareIndex index);
+  void grow_allocation(ShareIndex index);
   std::vector<UserId> finish_epoch();
 
-  // Defragmentation, in beam_defragmentation.cpp.
+  bool is_evictable(ShareIndex index) const;
   UnitPool make_pool_without_movable(int max_moved_units) const;
   void evict_movable(const RangeList& ranges);
   bool make_room(int unit_count, std::size_t range_count, int max_moved_units);
-  bool relocate_allocation(ClaimIndex index, int unit_count, int max_moved_units);
-  UnitRange find_emptiest_window(int unit_count) const;
-  void clear_window(ClaimIndex starved_index);
-  std::vector<ClaimIndex> list_starved_large_floors() const;
-  RangeList take_floor_ranges(UnitPool& pool, ClaimIndex index) const;
-  std::optional<std::vector<RangeList>> find_awaited_ranges() const;
-  void reserve_awaited_ranges();
-  bool release_for_large_floors();
-  void release_fragments(int max_range_units);
-  void compact_for_starved_floors();
-
-  // Loans, in beam_loans.cpp.
-  bool is_lender(ClaimIndex index) const { return loan_ && loan_->lender_index == index; }
-  void update_loan();
-  bool age_first_unit_waits();
-  void start_loan(int unit_count);
 
   Epoch epoch_ = 0;
-  std::optional<Loan> loan_;
-  Epoch compaction_end_ = 0;  ///< No allocation grows before this epoch.
   ShareBalancer balancer_;
   UnitPool pool_;
   std::vector<Allocation> allocations_;
   /// The allocations that can differ from their target, oldest first.
-  std::vector<ClaimIndex> pending_indexes_;
+  std::vector<ShareIndex> pending_indexes_;
   /// The ranges that modified allocations had before this epoch.
   std::vector<Snapshot> snapshots_;
   /// (below its floor, quota, index): floors and large grants get the long free ranges.
-  std::priority_queue<std::tuple<bool, int, ClaimIndex>> growth_queue_;
+  std::priority_queue<std::tuple<bool, int, ShareIndex>> growth_queue_;
 };
 
 }  // namespace skylease::access_node

@@ -9,6 +9,9 @@ namespace skylease::access_node {
 namespace {
 
 constexpr Duration review_interval = 5s;
+/// A third of the round trips on a lossy relay can be lost or late. This many probes per epoch then
+/// all fail for two epochs once in 10^7.
+constexpr std::size_t lossy_probe_count = 8;
 /// Three clocks outvote a wrong one.
 constexpr std::size_t preferred_gateway_count = 3;
 
@@ -53,7 +56,8 @@ void GatewayPaths::send_probes(bool samples_clock) {
 
   boost::container::flat_set<GatewayId> gateways{active_};
   if (reviews) gateways.insert(draining_gateways_.begin(), draining_gateways_.end());
-  const bool suspects_active = active_silence_.get_count() >= backup_probe_epochs;
+  const bool suspects_active =
+      active_silence_.get_count() >= backup_probe_epochs || self_.context.get_time() < loss_expiry_;
   if (suspects_active) gateways.insert(find_backup_gateway());
   if (suspects_active || reviews || samples_clock) {
     gateways.insert(ranking_.begin(),
@@ -75,7 +79,11 @@ void GatewayPaths::send_probes(bool samples_clock) {
       total_silence_.get_count() % search_interval_epochs != 0) {
     gateways = {active_};
   }
-  for (const GatewayId gateway : gateways) clock_.request_time(to_address(gateway));
+  const bool is_redundant = suspects_active && is_connected();
+  const std::size_t probe_count = std::max(gateways.size(), is_redundant ? lossy_probe_count : 0);
+  for (std::size_t index = 0; index < probe_count; ++index) {
+    clock_.request_time(to_address(*gateways.nth(index % gateways.size())));
+  }
 }
 
 void GatewayPaths::set_draining(GatewayId gateway, bool is_draining) {
@@ -116,6 +124,10 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
   // The replies of a gateway that was paused must not delay the detection of the next cut.
   const Duration mean = mean_round_trip_.value_or(std::min<Duration>(round_trip, epoch_duration));
   mean_round_trip_ = (7 * mean + std::min(round_trip, 2 * mean)) / 8;
+  if (has_missed_probe() || total_silence_.get_count() >= failover_epochs ||
+      round_trip > 2 * mean + epoch_duration) {
+    loss_expiry_ = self_.context.get_time() + review_interval;
+  }
   total_silence_.reset();
   if (get_rank(gateway) <= get_rank(active_)) {
     activate_gateway(gateway);
@@ -149,7 +161,7 @@ void GatewayPaths::fail_over_if_due() {
 
 bool GatewayPaths::has_missed_probe() const {
   // After a stall, two rounds of probes can be less than a round trip apart.
-  return total_silence_.get_count() >= 1 &&
+  return total_silence_.get_count() >= 1 && self_.context.get_time() >= loss_expiry_ &&
          self_.context.get_time() - last_reply_time_ >= epoch_duration &&
          mean_round_trip_.value_or(epoch_duration) < epoch_duration * 3 / 4;
 }

@@ -30,7 +30,7 @@ class GatewayPaths {
   bool is_reply_overdue() const {
     return announces_past_cut_ || total_silence_.get_count() + 1 >= get_disconnect_epochs();
   }
-  /// True after one silent epoch, unless round trips are so long that jitter explains it.
+  /// True after one silent epoch, unless long round trips or a lossy relay explain it.
   bool has_missed_probe() const;
   GatewayId get_active_gateway() const { return active_; }
   /// True if the active gateway has replied since the node last slept.
@@ -77,6 +77,8 @@ class GatewayPaths {
   bool has_unannounced_cut_ = false;
   bool announces_past_cut_ = false;
   std::optional<Duration> mean_round_trip_;
+  /// Until then the relay counts as lossy, because a reply has ended a silence of whole epochs.
+  Time loss_expiry_ = Time::min();
   Time next_review_time_;
   std::size_t search_rank_ = 0;
   std::uint64_t switch_count_ = 0;

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "protocol/mirroring.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::access_node {
@@ -76,9 +75,9 @@ void LeaderRoute::note_overdue_reply(const Envelope& envelope) {
   note_gateway(*envelope.gateway);
 }
 
-void LeaderRoute::note_mirror_path(const Envelope& envelope) {
-  mirror_path_ = {envelope.destination, envelope.source, envelope.gateway};
-  mirror_expiry_ = self_.context.get_time() + leader_timeout;
+void LeaderRoute::expect_reply() {
+  last_uplink_time_ = self_.context.get_time();
+  if (!unanswered_since_) unanswered_since_ = last_uplink_time_;
 }
 
 void LeaderRoute::note_downlink() { awaiting_receipt_since_.reset(); }
@@ -110,10 +109,6 @@ void LeaderRoute::send_message(const std::string& payload, bool is_urgent) {
   const Time now = self_.context.get_time();
   const GatewayId gateway = select_gateway();
   self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
-  if (now < mirror_expiry_ && mirror_path_.destination != leader_ && !has_input_backlog()) {
-    if (const auto copy = encode_mirrored_message(*leader_, self_.id, payload))
-      self_.context.send_message(mirror_path_, *copy);
-  }
   // An idle session is quiet for longer than `detour_timeout`.
   if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);
@@ -132,9 +127,8 @@ void LeaderRoute::send_copy(const std::string& payload, GatewayId used_gateway) 
 bool LeaderRoute::forward_uplink(std::string payload, bool is_urgent) {
   if (self_.context.get_input_delay() > uplink_lifetime) return false;
   const Time now = self_.context.get_time();
-  last_uplink_time_ = now;
+  expect_reply();
   if (is_urgent) urgency_expiry_ = now + leader_timeout;
-  if (!unanswered_since_) unanswered_since_ = now;
   if (leader_) {
     if (!awaiting_receipt_since_) awaiting_receipt_since_ = now;
     send_message(payload, is_urgent && !has_input_backlog());

@@ -25,9 +25,9 @@ class LeaderRoute {
   /// Notes a message which shows that the leader does not hear this node. A Hello is due at once.
   void note_overdue_reply(const Envelope& envelope);
 
-  /// While the leader mirrors its messages through a follower, this node does so too.
-  void note_mirror_path(const Envelope& envelope);
   void note_downlink();
+  /// Searches for the leader unless it is heard soon, as after an uplink.
+  void expect_reply();
   void note_offer(ControllerId replica);
 
   /// Requires a leader. Some messages also take a second path, if urgent or if the first is in
@@ -65,9 +65,6 @@ class LeaderRoute {
   GatewayId last_heard_gateway_{};
   /// Until then the active gateway is presumed to be cut from the leader.
   Time detour_expiry_ = Time::min();
-
-  Envelope mirror_path_;
-  Time mirror_expiry_ = Time::min();
 
   std::size_t copy_count_ = 0;
   Time next_copy_time_ = Time::min();

@@ -5,11 +5,11 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "access_node/beam_allocator.hpp"
 #include "access_node/link_share.hpp"
-#include "access_node/probation_gate.hpp"
 
 namespace skylease::access_node {
 
@@ -20,35 +20,31 @@ struct GrantChange {
   std::optional<RegionId> new_region;
 };
 
-/// Turns the shares of an access node's links into grants, one epoch at a time.
+/// Turns the shares of an access node's links into grants. Each epoch is `begin_epoch`, any
+/// changes, and `place_links`. Placement counts calls and never reads a clock: it is safe if each
+/// map is for a later epoch than the previous one.
 class Placement {
  public:
   using PlanLevelGetter = std::function<int(RegionId, BeamIndex)>;
 
   explicit Placement(const Tunables& tunables) : tunables_(tunables) {}
 
+  /// No grant of the next map is renewed for more than `max_renewal_epochs`.
+  void begin_epoch(std::uint8_t max_renewal_epochs);
+  /// An absent `share` ends the link. A floor grows only by available units.
+  void set_link(UserId user, const std::optional<LinkShare>& share);
+  /// Shares shrink so that `unit_count` units become available for floors.
+  void set_awaited_units(BeamIndex beam, int unit_count);
+  /// Makes the beam's grants last one epoch for a while, so that its units need no quarantine.
+  void note_contention(BeamIndex beam);
   /// Computes the grants of the next map, and returns their changes in ascending order of users.
-  /// `updates` names each user at most once. Placement counts calls and never reads a clock: it is
-  /// safe if each map is for a later epoch than the previous one.
-  std::vector<GrantChange> place_epoch(const std::vector<LinkUpdate>& updates,
-                                       const PlanLevelGetter& get_plan_level);
+  std::vector<GrantChange> place_links(const PlanLevelGetter& get_plan_level);
 
-  /// In a shortage, a change of a large floor starts a *rearrangement* of its beam, during which
-  /// all grants of the beam last one epoch.
-  void set_shortage(bool shortage) { shortage_ = shortage; }
-  /// Limits the renewal of every grant, from the next map on.
-  void set_max_renewal(std::uint8_t epoch_count) { max_renewal_epochs_ = epoch_count; }
-
-  /// Lets a floor lend a unit to `user`, if its lease has none.
-  void allow_loan(UserId user);
-  /// Blocks no link for the units that the last epoch took from `users`.
-  void dismiss_withdrawals(std::span<const UserId> users) {
-    gate_.dismiss_withdrawals(users, epoch_);
-  }
-  /// Returns the probationary users of `region` whose floor has just become unmet by a block.
-  std::vector<UserId> list_newly_blocked_users(RegionId region) const;
-  /// The grant of `user` carries nothing. If it has a large floor, a rearrangement starts.
-  void note_unused_grant(UserId user);
+  FloorRoom compute_floor_room(BeamIndex beam) const;
+  /// Returns how many of the available units the link of `user` takes if it gets `floor`.
+  int count_added_units(UserId user, Floor floor) const;
+  /// Returns the units that the last map gave `user` on `beam`.
+  int get_unit_count(UserId user, BeamIndex beam) const;
 
   /// `user` has a link.
   Grant get_grant(UserId user) const;
@@ -66,36 +62,23 @@ class Placement {
   bool is_idle() const;
 
  private:
-  static constexpr ClaimIndex no_claim = ~ClaimIndex{0};
+  static constexpr ShareIndex no_share = ~ShareIndex{0};
 
   /// The announced state of a link.
   struct Link {
-    ClaimIndex claim_index = no_claim;
+    ShareIndex share_index = no_share;
     RegionId region{};
     BeamIndex beam = 0;
     Cqi cqi = 0;
     GrantOrigin origin = GrantOrigin::plan;
     std::uint8_t renewal_epochs = 1;
+    FloorStatus floor;
 
-    bool probationary = false;
-    std::uint16_t minimum_units = 0;
-
-    /// Compares what a map announces.
-    bool operator==(const Link& other) const {
-      return claim_index == other.claim_index && region == other.region && beam == other.beam &&
-             cqi == other.cqi && origin == other.origin && renewal_epochs == other.renewal_epochs;
-    }
-  };
-
-  /// A link's next state, which waits until its claim has `required_units`.
-  struct Transition {
-    Link link;
-    int required_units = 0;
-    Epoch deadline = 0;
+    bool operator==(const Link&) const = default;
   };
 
   struct RenewalLimits {
-    bool mostly_reserved = false;
+    bool is_contended = false;
     std::uint8_t max_epochs = UINT8_MAX;
 
     bool operator==(const RenewalLimits&) const = default;
@@ -106,36 +89,25 @@ class Placement {
     RegionLoads loads;
     Epoch loads_expiry = 0;
     bool loads_changed = true;
-    Epoch rearrangement_end = 0;
+    Epoch contention_end = 0;
     RenewalLimits limits;  ///< What the renewals of the grants were chosen for.
   };
 
   BeamAllocator& modify_beam(BeamIndex beam);
-  void remove_claim(const Link& link);
+  /// Returns `no_share` unless `user` has a share on `beam`.
+  ShareIndex find_share(UserId user, BeamIndex beam) const;
   void remove_link(UserId user);
   void update_link(UserId user, const LinkShare& share);
-  std::optional<Epoch> cancel_transition(UserId user, const Link& link);
-  void replace_link(UserId user, Link& link, const Link& next);
-  std::uint8_t get_renewal_epochs(BeamIndex beam, int floor_units, bool probationary) const;
-  int get_floor_units(const Link& link) const;
-  void note_floor_change(BeamIndex beam, int old_floor_units, int new_floor_units);
-  void start_rearrangement(BeamIndex beam);
-  bool update_renewal(Link& link);
+  void apply_limits(Link& link) const;
   void update_renewals(BeamIndex beam);
-  void complete_transitions();
-  MinimumUse get_minimum_use(UserId user) const;
-  void update_probation_gate();
   std::vector<GrantChange> take_changes();
 
   Tunables tunables_;
   Epoch epoch_ = 0;
-  bool shortage_ = false;
   std::uint8_t max_renewal_epochs_ = UINT8_MAX;
   std::array<std::unique_ptr<Beam>, beams_per_satellite> beams_;
   boost::unordered_flat_map<UserId, Link> links_;
-  boost::unordered_flat_map<UserId, Transition> transitions_;
   std::vector<GrantChange> changes_;
-  ProbationGate gate_;
 };
 
 }  // namespace skylease::access_node

@@ -12,10 +12,9 @@ namespace {
 constexpr int heartbeat_epochs = 2;
 /// A leader sends each fence through this many gateways.
 constexpr int fence_path_count = 2;
-constexpr Duration shortage_lifetime = 1s;
 constexpr std::size_t max_backlog_segments = 16'384;
-/// Reports of unused leases are repeated, so none is queued behind a longer backlog.
-constexpr std::size_t max_feedback_backlog_segments = 8;
+/// Reports of claims are repeated, so none is queued behind a longer backlog.
+constexpr std::size_t max_report_backlog_segments = ReliableStream::window_segments;
 /// A segment also carries a foreign load row of up to 8 bytes for each beam.
 constexpr std::size_t report_budget_bytes = row_budget_bytes - 8 * beams_per_satellite;
 
@@ -102,7 +101,7 @@ void RegionSession::open_session(const wire::Fence& fence) {
   fence_repeat_count_ = 0;
   if (!has_leases_) lease_expiry_ = self_.context.get_time() + shared_.lease_duration;
 
-  const std::vector<UserLease> leases = shared_.leases.list_leases(region_);
+  const std::vector<UserLease> leases = shared_.links.get_leases().list_leases(region_);
   wire::LeaseReport report;
   for (auto next = leases.begin(); !report.leases_complete();) {
     report.Clear();
@@ -131,9 +130,6 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
   } else {
     route_.note_message(envelope);
   }
-  if (segment.shortage()) {
-    shared_.shortage_expiries[region_] = self_.context.get_time() + shortage_lifetime;
-  }
   if (content.acknowledged() > 0) fence_reply_.reset();
 
   const std::vector<std::string> payloads = stream_->receive_segment(content);
@@ -158,17 +154,17 @@ PlanResult RegionSession::apply_plan(const std::string& payload, std::uint64_t s
   if (stream_->get_backlog() >= max_backlog_segments) return PlanResult::stale_session;
   const std::optional<DecodedPlan> plan = decode_plan(self_, payload);
   if (!plan) return PlanResult::malformed;
-  const std::optional<PlanOutcome> outcome =
-      shared_.leases.apply_plan(region_, *plan, /*starts_session=*/sequence == 1);
-  if (!outcome) return PlanResult::digest_mismatch;
+  const std::optional<std::vector<UserId>> unmet_users =
+      shared_.links.apply_plan(region_, *plan, /*starts_session=*/sequence == 1);
+  if (!unmet_users) return PlanResult::digest_mismatch;
 
   ++shared_.counters.accepted_plans;
-  has_leases_ = shared_.leases.has_leases(region_);
+  has_leases_ = shared_.links.get_leases().has_leases(region_);
   lease_expiry_ = self_.context.get_time() + shared_.lease_duration;
-  if (outcome->needs_report) {
+  if (std::ranges::any_of(plan->leases, [](const UserLease& row) { return row.lease.tentative; })) {
     wire::LeaseReport report;
     report.set_applied_sequence(sequence);
-    for (const UserId user : outcome->unmet_users) append_row(*report.mutable_unmet_users(), user);
+    for (const UserId user : *unmet_users) append_row(*report.mutable_unmet_users(), user);
     stream_->enqueue_payload(report.SerializeAsString());
   }
   return PlanResult::accepted;
@@ -181,7 +177,7 @@ bool RegionSession::accept_downlink(const Envelope& envelope, const wire::Downli
   }
   route_.note_downlink();
   // Leases need a session, so a downlink must not postpone the Hello that asks for one.
-  if (!has_leases_ || (stream_ && downlink.term() == term_)) route_.note_message(envelope);
+  if (!needs_leader() || (stream_ && downlink.term() == term_)) route_.note_message(envelope);
   return true;
 }
 
@@ -195,11 +191,7 @@ void RegionSession::send_heartbeat() {
 
 void RegionSession::expire_leases() {
   if (self_.context.get_time() < lease_expiry_) return;
-  // The region's minimums lose their units, so other regions must not admit new ones onto them.
-  if (has_leases_) {
-    shared_.shortage_expiries[region_] = self_.context.get_time() + shortage_lifetime;
-  }
-  shared_.leases.remove_region(region_);
+  shared_.links.expire_region(region_);
   has_leases_ = false;
   lease_expiry_ = infinite_time;
   stream_.reset();
@@ -209,27 +201,21 @@ void RegionSession::handle_epoch() {
   route_.expire_uplinks();
   if (!stream_) return;
   if (fence_reply_ && shared_.about_to_serve) send_segment(*fence_reply_);
-  report_lease_states();
-  // A leader in a shortage competes with other regions for each unit, so it needs their latest
-  // loads.
-  const bool heartbeat_due =
-      (has_leases_ && ++epochs_since_segment_ >= heartbeat_epochs) || has_shortage();
+  report_claims();
+  const bool heartbeat_due = has_leases_ && ++epochs_since_segment_ >= heartbeat_epochs;
   flush_stream(heartbeat_due || stream_->owes_acknowledgement());
 }
 
-void RegionSession::report_lease_states() {
-  if (!shared_.serving || stream_->get_backlog() > max_feedback_backlog_segments) return;
+void RegionSession::report_claims() {
+  if (!shared_.serving || stream_->get_backlog() > max_report_backlog_segments) return;
   wire::LeaseReport report;
-  const auto enqueue_report = [&] { stream_->enqueue_payload(report.SerializeAsString()); };
-  split_rows(shared_.placement.list_newly_blocked_users(region_), *report.mutable_unmet_users(),
-             enqueue_report, report_budget_bytes);
-  split_rows(shared_.leases.list_unused_users(region_), *report.mutable_unused_users(),
-             enqueue_report, report_budget_bytes);
+  split_rows(
+      shared_.links.list_due_reports(region_), *report.mutable_claims(),
+      [&] { stream_->enqueue_payload(report.SerializeAsString()); }, report_budget_bytes);
 }
 
-bool RegionSession::has_shortage() const {
-  const auto entry = shared_.shortage_expiries.find(region_);
-  return entry != shared_.shortage_expiries.end() && self_.context.get_time() < entry->second;
+void RegionSession::require_term() {
+  if (term_ == 0) route_.expect_reply();
 }
 
 bool RegionSession::is_idle() const {
@@ -267,15 +253,8 @@ void RegionSession::send_segment(wire::StreamSegment segment) {
   body.set_session(open_id_.second);
   body.set_incarnation(self_.incarnation);
   body.set_draining(shared_.draining);
-  body.set_shortage(std::ranges::any_of(shared_.shortage_expiries, [&](const auto& entry) {
-    return entry.first != region_ && self_.context.get_time() < entry.second;
-  }));
   *body.mutable_segment() = std::move(segment);
-  std::vector<ForeignLoad> loads = shared_.placement.get_foreign_loads(region_);
-  if (has_shortage() || body.shortage() || shared_.leases.has_unmet_floors()) {
-    shared_.leases.update_foreign_floors(region_, loads);
-  }
-  for (const ForeignLoad& load : loads) {
+  for (const ForeignLoad& load : shared_.links.get_foreign_loads(region_)) {
     append_row(*body.mutable_foreign_loads(), load);
   }
   route_.send_message(message.SerializeAsString());

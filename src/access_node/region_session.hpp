@@ -4,8 +4,7 @@
 #include <optional>
 
 #include "access_node/leader_route.hpp"
-#include "access_node/lease_table.hpp"
-#include "access_node/placement.hpp"
+#include "access_node/link_table.hpp"
 #include "protocol/reliable_stream.hpp"
 
 namespace skylease::access_node {
@@ -16,18 +15,15 @@ struct MessageCounters {
   std::uint64_t other_rejections = 0;
   std::uint64_t malformed_messages = 0;
   std::uint64_t dropped_uplinks = 0;
-  std::uint64_t accepted_restores = 0;
-  std::uint64_t refused_restores = 0;
 };
 
 /// What the sessions of all regions share.
 struct SharedState {
   explicit SharedState(const Tunables& tunables)
-      : lease_duration(tunables.lease_epochs * epoch_duration), placement(tunables) {}
+      : lease_duration(tunables.lease_epochs * epoch_duration), links(tunables) {}
 
   Duration lease_duration;
-  LeaseTable leases;
-  Placement placement;
+  LinkTable links;
   MessageCounters counters;
   /// While false, sessions send no segments, so that no leader moves users to this node.
   bool serving = false;
@@ -35,7 +31,6 @@ struct SharedState {
   /// so leaders keep the old links of the users that they move here.
   bool about_to_serve = false;
   bool draining = false;
-  boost::container::flat_map<RegionId, Time> shortage_expiries;
 };
 
 /// The fence of one region, and the plan stream from its leader. Callers have checked that each
@@ -50,21 +45,20 @@ class RegionSession {
   void handle_segment(const Envelope& envelope, const wire::SessionSegment& segment);
   /// Returns false, and answers the sender, if the term of `downlink` is stale.
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
-  void note_mirror_path(const Envelope& envelope) { route_.note_mirror_path(envelope); }
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
   void forward_uplink(std::string payload, bool is_urgent);
+  /// A terminal of the region looks for units, which this node can grant only with a term.
+  void require_term();
   void send_heartbeat();
 
   /// Removes the region's leases and closes the session if no plan has renewed them in time.
   void expire_leases();
   /// Sends the retransmissions and the acknowledgement that are due once per epoch.
   void handle_epoch();
-  Time get_hello_time() const { return route_.get_hello_time(has_leases_); }
+  Time get_hello_time() const { return route_.get_hello_time(needs_leader()); }
   void send_hello() { route_.send_hello(term_, stream_ ? session_ : 0); }
 
   Term get_term() const { return term_; }
-  /// True if the leader has declared a shortage within the last second.
-  bool has_shortage() const;
   /// True if the session needs no calls of `handle_epoch`.
   bool is_idle() const;
 
@@ -76,6 +70,7 @@ class RegionSession {
   }
   /// True if the last session was opened by a candidate that has not shown that it won.
   bool is_provisional() const { return open_id_.first != term_; }
+  bool needs_leader() const { return has_leases_ || shared_.links.has_claims(region_); }
   void accept_term();
   PlanResult check_fence(const wire::Fence& fence) const;
   PlanResult check_segment(const wire::SessionSegment& segment) const;
@@ -85,7 +80,7 @@ class RegionSession {
   void send_rejection(const Envelope& envelope, Term term, std::uint64_t session,
                       PlanResult result);
   void send_segment(wire::StreamSegment segment);
-  void report_lease_states();
+  void report_claims();
   void flush_stream(bool must_send);
 
   Identity self_;

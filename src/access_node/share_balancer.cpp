@@ -13,63 +13,66 @@ constexpr int max_unused_units = 250;
 /// A correction leaves this many units unused, so that the next arrivals change no other grant.
 constexpr int headroom_units = 100;
 constexpr float max_level_drift = 0.05F;
-/// A claim that takes turns is due after this many epochs without a unit.
+/// A request that takes turns is due after this many epochs without a unit.
 constexpr std::uint16_t turn_wait_epochs = 3;
 
-int clamp_units(float units, const Claim& claim) {
-  return std::clamp<int>(static_cast<int>(units), std::max<int>(claim.floor_units, 1),
-                         claim.cap_units);
+int clamp_units(float units, const ShareRequest& request) {
+  return std::clamp<int>(static_cast<int>(units), std::max<int>(request.floor_units, 1),
+                         request.cap_units);
 }
 
 }  // namespace
 
-ClaimIndex ShareBalancer::add_claim(const Claim& claim) {
+ShareIndex ShareBalancer::add_request(const ShareRequest& request) {
   if (unused_indexes_.empty()) {
     unused_indexes_.push_back(entries_.size());
     entries_.emplace_back();
   }
-  const ClaimIndex index = unused_indexes_.back();
+  const ShareIndex index = unused_indexes_.back();
   unused_indexes_.pop_back();
   entries_[index].turn_age = turn_wait_epochs - 1;
   entries_[index].had_turn = false;
-  update_claim(index, claim);
+  update_request(index, request);
   return index;
 }
 
-void ShareBalancer::update_claim(ClaimIndex index, const Claim& claim) {
+void ShareBalancer::update_request(ShareIndex index, const ShareRequest& request) {
   Entry& entry = entries_[index];
   count_entry(entry, -1);
-  entry.claim = claim;
+  entry.request = request;
   if (!entry.shares_level()) entry.target_units = 0;
   count_entry(entry, 1);
   mark_changed(entry);
-  if (entry.shares_level()) levels_.try_emplace(claim.region);
+  if (entry.shares_level()) levels_.try_emplace(request.region);
 }
 
-void ShareBalancer::remove_claim(ClaimIndex index) {
-  update_claim(index, {});
+void ShareBalancer::remove_request(ShareIndex index) {
+  update_request(index, {});
   unused_indexes_.push_back(index);
 }
 
-void ShareBalancer::repeat_turn(ClaimIndex index) {
-  Entry& entry = entries_[index];
-  if (std::exchange(entry.had_turn, false)) entry.turn_age = turn_wait_epochs - 1;
+void ShareBalancer::set_awaited_units(int unit_count) {
+  const int difference = unit_count - std::exchange(awaited_units_, unit_count);
+  target_sum_ += difference;
+  cap_sum_ += difference;
+  copy_level_share_sum_ += difference;
+  awaited_units_changed_ |= difference != 0;
 }
 
 void ShareBalancer::count_entry(const Entry& entry, int sign) {
-  const Claim& claim = entry.claim;
+  const ShareRequest& request = entry.request;
   target_sum_ += sign * entry.target_units;
   if (!entry.shares_level()) {
     copy_target_sum_ += sign * entry.target_units;
     return;
   }
-  cap_sum_ += sign * claim.cap_units;
-  copy_level_share_sum_ += sign * clamp_units(copy_level_units_, claim);
-  if (claim.floor_units == 0) best_effort_count_ += sign;
+  cap_sum_ += sign * request.cap_units;
+  copy_level_share_sum_ += sign * clamp_units(copy_level_units_, request);
+  if (request.floor_units == 0) best_effort_count_ += sign;
   if (sign > 0) {
-    water_level_.add_lease(claim.floor_units, claim.cap_units);
+    water_level_.add_lease(request.floor_units, request.cap_units);
   } else {
-    water_level_.remove_lease(claim.floor_units, claim.cap_units);
+    water_level_.remove_lease(request.floor_units, request.cap_units);
   }
 }
 
@@ -80,7 +83,7 @@ void ShareBalancer::mark_changed(Entry& entry) {
 void ShareBalancer::set_target(Entry& entry, int target_units) {
   const int difference = target_units - entry.target_units;
   if (difference == 0) return;
-  if (entry.claim.is_copy) copy_target_sum_ += difference;
+  if (entry.request.is_copy) copy_target_sum_ += difference;
   target_sum_ += difference;
   entry.target_units = target_units;
   entry.turn_age = 0;
@@ -89,23 +92,25 @@ void ShareBalancer::set_target(Entry& entry, int target_units) {
 }
 
 float ShareBalancer::get_share(const Entry& entry) const {
-  const Claim& claim = entry.claim;
-  return std::clamp<float>(levels_.at(claim.region).current, std::max<int>(claim.floor_units, 1),
-                           claim.cap_units);
+  const ShareRequest& request = entry.request;
+  return std::clamp<float>(levels_.at(request.region).current,
+                           std::max<int>(request.floor_units, 1), request.cap_units);
 }
 
-std::vector<ClaimIndex> ShareBalancer::update_targets(const PlanLevelGetter& get_plan_level) {
+std::vector<ShareIndex> ShareBalancer::update_targets(const PlanLevelGetter& get_plan_level) {
   update_copies();
-  water_level_.set_external_load(copy_target_sum_, 0);
+  water_level_.set_external_load(copy_target_sum_ + awaited_units_, 0);
   const bool review_all = update_levels(get_plan_level) || taking_turns_;
-  if (!review_all && changed_indexes_.empty()) return {};
-  taking_turns_ = get_excess_claim_count() > 0;
+  const bool has_changes =
+      std::exchange(awaited_units_changed_, false) || !changed_indexes_.empty();
+  if (!review_all && !has_changes) return {};
+  taking_turns_ = get_excess_request_count() > 0;
   if (taking_turns_) {
     rotate_turns();
   } else {
     follow_levels(review_all);
   }
-  for (const ClaimIndex index : changed_indexes_) entries_[index].changed = false;
+  for (const ShareIndex index : changed_indexes_) entries_[index].changed = false;
   return std::exchange(changed_indexes_, {});
 }
 
@@ -127,7 +132,7 @@ void ShareBalancer::follow_levels(bool review_all) {
     for (Entry& entry : entries_) enforce_tolerance(entry);
     for (auto& [region, level] : levels_) level.reviewed = level.current;
   } else {
-    for (const ClaimIndex index : changed_indexes_) enforce_tolerance(entries_[index]);
+    for (const ShareIndex index : changed_indexes_) enforce_tolerance(entries_[index]);
   }
   // The level is interpolated, so one round can be too few.
   for (float fraction = 1 - tolerance_ / 2; target_sum_ > units_per_beam; fraction *= 0.97F) {
@@ -142,21 +147,22 @@ void ShareBalancer::follow_levels(bool review_all) {
 void ShareBalancer::enforce_tolerance(Entry& entry) {
   if (!entry.shares_level()) return;
   const float share = get_share(entry);
-  const int lowest = clamp_units(std::min(share, std::ceil(share * (1 - tolerance_))), entry.claim);
+  const int lowest =
+      clamp_units(std::min(share, std::ceil(share * (1 - tolerance_))), entry.request);
   const int highest =
-      clamp_units(std::max(std::ceil(share), share * (1 + tolerance_)), entry.claim);
+      clamp_units(std::max(std::ceil(share), share * (1 + tolerance_)), entry.request);
   if (entry.target_units >= lowest && entry.target_units <= highest) return;
-  // Error diffusion spreads the fraction of the level over the claims.
+  // Error diffusion spreads the fraction of the level over the requests.
   rounding_error_ += share - std::floor(share);
   const float carry = std::floor(rounding_error_);
   rounding_error_ -= carry;
-  set_target(entry, clamp_units(share + carry, entry.claim));
+  set_target(entry, clamp_units(share + carry, entry.request));
 }
 
 template <typename PriorityGetter>
 std::vector<ShareBalancer::Entry*> ShareBalancer::rank_entries(PriorityGetter get_priority) {
-  std::vector<std::tuple<bool, float, ClaimIndex>> keys;
-  for (ClaimIndex index = 0; index < entries_.size(); ++index) {
+  std::vector<std::tuple<bool, float, ShareIndex>> keys;
+  for (ShareIndex index = 0; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
     const float priority = entry.shares_level() ? get_priority(entry) : 0;
     if (priority > 0) keys.emplace_back(!entry.changed, -priority, index);
@@ -164,14 +170,14 @@ std::vector<ShareBalancer::Entry*> ShareBalancer::rank_entries(PriorityGetter ge
   std::ranges::sort(keys);
   std::vector<Entry*> ranking;
   ranking.reserve(keys.size());
-  for (const auto& key : keys) ranking.push_back(&entries_[std::get<ClaimIndex>(key)]);
+  for (const auto& key : keys) ranking.push_back(&entries_[std::get<ShareIndex>(key)]);
   return ranking;
 }
 
 // Both corrections overshoot the share: a few large changes replace many small ones.
 void ShareBalancer::shrink_targets(float share_fraction) {
   const auto get_excess = [&](const Entry& entry) {
-    return entry.target_units - clamp_units(get_share(entry) * share_fraction, entry.claim);
+    return entry.target_units - clamp_units(get_share(entry) * share_fraction, entry.request);
   };
   const auto get_priority = [&](const Entry& entry) {
     return get_excess(entry) > 0 ? entry.target_units / get_share(entry) : 0;
@@ -188,9 +194,9 @@ void ShareBalancer::shrink_targets(float share_fraction) {
 void ShareBalancer::grow_targets() {
   constexpr int goal_units = units_per_beam - headroom_units;
   const auto get_limit = [&](const Entry& entry) {
-    const bool plan_binds = levels_.at(entry.claim.region).current < water_level_.get_level();
+    const bool plan_binds = levels_.at(entry.request.region).current < water_level_.get_level();
     const float fraction = plan_binds ? 1 : 1 + tolerance_ / 2;
-    return clamp_units(std::ceil(get_share(entry) * fraction), entry.claim);
+    return clamp_units(std::ceil(get_share(entry) * fraction), entry.request);
   };
   const auto get_priority = [&](const Entry& entry) {
     return 1 - entry.target_units / get_share(entry);
@@ -207,8 +213,8 @@ void ShareBalancer::rotate_turns() {
   std::vector<Entry*> waiting;
   for (Entry& entry : entries_) {
     if (!entry.shares_level()) continue;
-    if (entry.claim.floor_units > 0) {
-      set_target(entry, entry.claim.floor_units);
+    if (entry.request.floor_units > 0) {
+      set_target(entry, entry.request.floor_units);
       continue;
     }
     set_target(entry, std::min<int>(entry.target_units, 1));
@@ -216,7 +222,7 @@ void ShareBalancer::rotate_turns() {
     (entry.target_units > 0 ? served : waiting).push_back(&entry);
   }
   std::ranges::stable_sort(served, std::greater{}, &Entry::turn_age);
-  // A new claim can be that of a user who lost a link, and has a deadline for its first unit.
+  // A new request can be that of a user who lost a link, and has a deadline for its first unit.
   std::ranges::stable_sort(waiting, std::greater{}, [](const Entry* entry) {
     return std::pair(!entry->had_turn, entry->turn_age);
   });
@@ -238,25 +244,25 @@ void ShareBalancer::update_copies() {
     return std::max<std::int64_t>(units_per_beam - copy_level_share_sum_, 0) - copy_target_sum_;
   };
   const auto update_copy = [&](Entry& entry, int margin_units) {
-    if (!entry.claim.is_copy) return;
+    if (!entry.request.is_copy) return;
     if (get_spare_units() < 0) set_target(entry, 0);
     if (entry.target_units > 0) return;
-    if (entry.claim.cap_units + margin_units <= get_spare_units()) {
-      set_target(entry, entry.claim.cap_units);
+    if (entry.request.cap_units + margin_units <= get_spare_units()) {
+      set_target(entry, entry.request.cap_units);
     } else {
-      smallest_waiting_copy_ = std::min<int>(smallest_waiting_copy_, entry.claim.cap_units);
+      smallest_waiting_copy_ = std::min<int>(smallest_waiting_copy_, entry.request.cap_units);
     }
   };
-  for (const ClaimIndex index : changed_indexes_) update_copy(entries_[index], 0);
+  for (const ShareIndex index : changed_indexes_) update_copy(entries_[index], 0);
   // The margin keeps a copy from following every small change of demand.
   if (get_spare_units() < 0 || get_spare_units() >= smallest_waiting_copy_ + headroom_units) {
     smallest_waiting_copy_ = units_per_beam;
     // Small copies have priority, so that the spare units protect the most users.
     std::vector<Entry*> copies;
     for (Entry& entry : entries_) {
-      if (entry.claim.is_copy) copies.push_back(&entry);
+      if (entry.request.is_copy) copies.push_back(&entry);
     }
-    std::ranges::stable_sort(copies, {}, [](const Entry* copy) { return copy->claim.cap_units; });
+    std::ranges::stable_sort(copies, {}, [](const Entry* copy) { return copy->request.cap_units; });
     for (auto copy = copies.rbegin(); get_spare_units() < 0; ++copy) set_target(**copy, 0);
     for (Entry* copy : copies) update_copy(*copy, headroom_units);
   }
@@ -267,13 +273,13 @@ RegionLoads ShareBalancer::compute_loads() const {
   const float level = water_level_.get_level();
   for (const Entry& entry : entries_) {
     if (!entry.shares_level()) continue;
-    const Claim& claim = entry.claim;
-    BeamLoad& load = loads[claim.region];
-    load.floor_units += claim.floor_units;
-    if (level < claim.floor_units) {
-      load.fixed_units += claim.floor_units;
-    } else if (level > claim.cap_units || claim.floor_units == claim.cap_units) {
-      load.fixed_units += claim.cap_units;
+    const ShareRequest& request = entry.request;
+    BeamLoad& load = loads[request.region];
+    load.floor_units += request.floor_units;
+    if (level < request.floor_units) {
+      load.fixed_units += request.floor_units;
+    } else if (level > request.cap_units || request.floor_units == request.cap_units) {
+      load.fixed_units += request.cap_units;
     } else {
       ++load.elastic_count;
     }

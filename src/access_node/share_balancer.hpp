@@ -12,7 +12,7 @@
 namespace skylease::access_node {
 
 /// What one link asks of a beam.
-struct Claim {
+struct ShareRequest {
   RegionId region{};
   std::uint16_t floor_units = 0;
   std::uint16_t cap_units = 0;
@@ -20,13 +20,13 @@ struct Claim {
   /// A shared protection copy: it gets `cap_units` if that many are spare, or else nothing.
   bool is_copy = false;
 
-  bool operator==(const Claim&) const = default;
+  bool operator==(const ShareRequest&) const = default;
 };
 
-/// Identifies a claim within its beam. The index of a removed claim is used again.
-using ClaimIndex = std::uint32_t;
+/// Identifies a request within its beam. The index of a removed request is used again.
+using ShareIndex = std::uint32_t;
 
-/// At level L, a set of claims takes `fixed_units + elastic_count * L` units.
+/// At level L, a set of requests takes `fixed_units + elastic_count * L` units.
 struct BeamLoad {
   int floor_units = 0;
   int fixed_units = 0;
@@ -34,11 +34,11 @@ struct BeamLoad {
 };
 using RegionLoads = boost::container::flat_map<RegionId, BeamLoad>;
 
-/// Decides how many units each claim of one beam gets. These targets follow the water level only as
-/// closely as the tolerance and a nearly full beam require, because each change costs a grant.
+/// Decides how many units each request of one beam gets. These targets follow the water level only
+/// as closely as the tolerance and a nearly full beam require, because each change costs a grant.
 ///
-/// A changed claim costs O(1). All claims are reviewed only after changes have moved the level or
-/// the number of unused units past a threshold, and while claims take turns.
+/// A changed request costs O(1). All requests are reviewed only after changes have moved the level
+/// or the number of unused units past a threshold, and while requests take turns.
 class ShareBalancer {
  public:
   using PlanLevelGetter = std::function<int(RegionId)>;
@@ -47,23 +47,23 @@ class ShareBalancer {
       : tolerance_(static_cast<float>(tunables.share_tolerance)),
         copy_level_units_(static_cast<float>(tunables.copy_level_units)) {}
 
-  /// `claim.cap_units` is positive.
-  ClaimIndex add_claim(const Claim& claim);
-  void update_claim(ClaimIndex index, const Claim& claim);
-  void remove_claim(ClaimIndex index);
-  /// Queues the claim with the new ones, because a late map can have voided its turn.
-  void repeat_turn(ClaimIndex index);
+  /// `request.cap_units` is positive.
+  ShareIndex add_request(const ShareRequest& request);
+  void update_request(ShareIndex index, const ShareRequest& request);
+  void remove_request(ShareIndex index);
+  /// Keeps `unit_count` units out of all targets. The floors leave at least that many.
+  void set_awaited_units(int unit_count);
 
-  /// Returns the claims that changed, or whose target changed, since the last call. Afterwards the
-  /// targets fit the beam, unless the floors alone do not.
-  std::vector<ClaimIndex> update_targets(const PlanLevelGetter& get_plan_level);
+  /// Returns the requests that changed, or whose target changed, since the last call. Afterwards
+  /// the targets fit the beam, unless the floors alone do not.
+  std::vector<ShareIndex> update_targets(const PlanLevelGetter& get_plan_level);
 
-  const Claim& get_claim(ClaimIndex index) const { return entries_[index].claim; }
-  int get_target(ClaimIndex index) const { return entries_[index].target_units; }
+  const ShareRequest& get_request(ShareIndex index) const { return entries_[index].request; }
+  int get_target(ShareIndex index) const { return entries_[index].target_units; }
   std::int64_t get_floor_units() const { return water_level_.get_floor_units(); }
-  /// Returns by how many the claims without a floor outnumber the units that floors leave.
-  std::int64_t get_excess_claim_count() const {
-    return get_floor_units() + best_effort_count_ - units_per_beam;
+  /// Returns by how many the requests without a floor outnumber the units that floors leave.
+  std::int64_t get_excess_request_count() const {
+    return get_floor_units() + awaited_units_ + best_effort_count_ - units_per_beam;
   }
   bool is_empty() const { return entries_.size() == unused_indexes_.size(); }
   RegionLoads compute_loads() const;
@@ -73,14 +73,14 @@ class ShareBalancer {
 
  private:
   struct Entry {
-    Claim claim;
+    ShareRequest request;
     std::uint16_t target_units = 0;
     bool had_turn = false;
     bool changed = false;
-    /// While claims take turns: the epochs since this one's turn or wait began.
+    /// While requests take turns: the epochs since this one's turn or wait began.
     std::uint16_t turn_age = 0;
 
-    bool shares_level() const { return claim.cap_units > 0 && !claim.is_copy; }
+    bool shares_level() const { return request.cap_units > 0 && !request.is_copy; }
   };
 
   struct RegionLevel {
@@ -110,17 +110,19 @@ class ShareBalancer {
   WaterLevel water_level_;
   boost::container::flat_map<RegionId, RegionLevel> levels_;
   std::vector<Entry> entries_;
-  std::vector<ClaimIndex> unused_indexes_;
-  std::vector<ClaimIndex> changed_indexes_;
+  std::vector<ShareIndex> unused_indexes_;
+  std::vector<ShareIndex> changed_indexes_;
 
   std::int64_t target_sum_ = 0;
 
-  // Sums over the claims that share the level.
+  // Sums over the requests that share the level.
   std::int64_t cap_sum_ = 0;
   std::int64_t copy_level_share_sum_ = 0;  ///< Of their shares at `copy_level_units_`.
   int best_effort_count_ = 0;
 
   int copy_target_sum_ = 0;
+  int awaited_units_ = 0;  ///< They count in all sums, like a floor.
+  bool awaited_units_changed_ = false;
   /// No copy without units has a lower cap.
   int smallest_waiting_copy_ = units_per_beam;
   float rounding_error_ = 0;

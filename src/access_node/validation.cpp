@@ -15,17 +15,6 @@ bool is_user_of_host(const Identity& self, TerminalHostId host, UserId user) {
   return to_index(user) < self.network.user_count && self.network.get_terminal_host(user) == host;
 }
 
-template <typename Row>
-std::optional<std::vector<Row>> decode_host_rows(const Identity& self, TerminalHostId host,
-                                                 const PackedValues& values) {
-  const auto is_own_user = [&](const Row& row) { return is_user_of_host(self, host, row.user); };
-  auto rows = decode_rows<Row>(values);
-  if (!rows || !are_beams_valid(self, *rows) || !std::ranges::all_of(*rows, is_own_user)) {
-    return std::nullopt;
-  }
-  return rows;
-}
-
 }  // namespace
 
 std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& payload) {
@@ -54,23 +43,20 @@ std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& 
                      plan.digest()};
 }
 
-std::optional<std::vector<Restore>> decode_restores(const Identity& self, TerminalHostId host,
-                                                    const wire::RestoreRequest& request) {
-  return decode_host_rows<Restore>(self, host, request.restores());
-}
-
-std::optional<std::vector<UnusedLink>> decode_unused_links(const Identity& self,
-                                                           TerminalHostId host,
-                                                           const wire::LinkFeedback& feedback) {
-  return decode_host_rows<UnusedLink>(self, host, feedback.unused_links());
-}
-
-std::optional<std::vector<UserId>> decode_host_users(const Identity& self, TerminalHostId host,
-                                                     const PackedValues& values) {
-  auto users = decode_rows<UserId>(values);
-  const auto is_own_user = [&](UserId user) { return is_user_of_host(self, host, user); };
-  if (!users || !std::ranges::all_of(*users, is_own_user)) return std::nullopt;
-  return users;
+std::optional<DecodedClaims> decode_claims(const Identity& self, TerminalHostId host,
+                                           const wire::ClaimRequest& request) {
+  const auto is_region = [&](std::uint32_t index) { return index < self.network.regions.size(); };
+  const auto is_valid = [&](const Claim& claim) {
+    return is_user_of_host(self, host, claim.user) && is_region(to_index(claim.region)) &&
+           claim.floor.beam < self.network.get_beam_count(self.id);
+  };
+  auto claims = decode_rows<Claim>(request.claims());
+  auto tokens = decode_rows<AdmissionToken>(request.tokens());
+  if (!claims || !tokens || !std::ranges::all_of(*claims, is_valid) ||
+      !std::ranges::all_of(request.regions(), is_region)) {
+    return std::nullopt;
+  }
+  return DecodedClaims{std::move(*claims), std::move(*tokens)};
 }
 
 bool is_from_replica(const Network& network, const Envelope& envelope, std::uint32_t region_index) {

@@ -8,6 +8,7 @@
 #include "access_node/identity.hpp"
 #include "protocol/messages.pb.h"
 #include "protocol/rows.hpp"
+#include "protocol/token.hpp"
 
 namespace skylease::access_node {
 
@@ -22,16 +23,14 @@ struct DecodedPlan {
 /// Returns nothing if `payload` is malformed.
 std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& payload);
 
-/// Returns nothing if a row is malformed or names a user that `host` does not run.
-std::optional<std::vector<Restore>> decode_restores(const Identity& self, TerminalHostId host,
-                                                    const wire::RestoreRequest& request);
+struct DecodedClaims {
+  std::vector<Claim> claims;
+  std::vector<AdmissionToken> tokens;
+};
 
 /// Returns nothing if a row is malformed or names a user that `host` does not run.
-std::optional<std::vector<UnusedLink>> decode_unused_links(const Identity& self,
-                                                           TerminalHostId host,
-                                                           const wire::LinkFeedback& feedback);
-std::optional<std::vector<UserId>> decode_host_users(const Identity& self, TerminalHostId host,
-                                                     const PackedValues& values);
+std::optional<DecodedClaims> decode_claims(const Identity& self, TerminalHostId host,
+                                           const wire::ClaimRequest& request);
 
 /// True if the message came through a gateway from a replica of `region_index`.
 bool is_from_replica(const Network& network, const Envelope& envelope, std::uint32_t region_index);

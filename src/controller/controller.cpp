@@ -105,8 +105,6 @@ class Controller final : public Node, private raft::Host {
             {"lease_changes_total", counters.lease_changes},
             {"plan_bytes_total", counters.plan_bytes},
             {"session_resets_total", counters.session_resets},
-            {"mirrored_messages_total", counters.mirrored_messages},
-            {"suspensions_total", counters.suspensions},
             {"transfers_total", counters.transfers}};
   }
 
@@ -149,7 +147,6 @@ class Controller final : public Node, private raft::Host {
   /// Returns false if `message` is malformed, or of a kind that its sender cannot send.
   bool dispatch_message(const Envelope& envelope, const wire::Message& message) {
     if (handle_clock_message(envelope, message)) return true;
-    if (message.has_mirrored_message()) return handle_mirrored_message(envelope, message);
     if (envelope.source.role == Role::controller)
       return handle_controller_message(envelope.source, message);
     if (envelope.source.role != Role::access_node || !envelope.gateway) return false;
@@ -160,33 +157,6 @@ class Controller final : public Node, private raft::Host {
     }
     if (leadership_) return leadership_->handle_node_message(node, *envelope.gateway, message);
     if (message.has_hello()) succession_.handle_hello(node, *envelope.gateway, message.hello());
-    return true;
-  }
-
-  /// Forwards `message` between the leader and the access node that it names, unless this replica
-  /// is that leader.
-  bool handle_mirrored_message(const Envelope& envelope, const wire::Message& message) {
-    const wire::MirroredMessage& mirrored = message.mirrored_message();
-    const Network& network = environment_.network;
-    if (mirrored.access_node() >= network.get_access_node_count() ||
-        mirrored.leader() >= network.controllers.size()) {
-      return false;
-    }
-    const auto leader = to_id<ControllerId>(mirrored.leader());
-    const auto node = to_id<AccessNodeId>(mirrored.access_node());
-    if (network.get_controller(leader).region != region_) return false;
-    if (to_address(leader) == options_.address) {
-      wire::Message payload;
-      return envelope.source.role == Role::controller && find_member_index(envelope.source) &&
-             payload.ParseFromString(mirrored.payload()) &&
-             (!leadership_ || leadership_->handle_mirrored_message(node, payload));
-    }
-    if (envelope.source == to_address(leader)) {
-      environment_.send_to_node(node, network.controllers[options_.address.index].site, message);
-      return true;
-    }
-    if (envelope.source != to_address(node)) return false;
-    environment_.send_to_controller(leader, message);
     return true;
   }
 
@@ -222,7 +192,6 @@ class Controller final : public Node, private raft::Host {
 
   bool handle_controller_message(NodeAddress source, const wire::Message& message) {
     if (const std::optional<std::size_t> member_index = find_member_index(source)) {
-      if (message.has_raft()) environment_.last_heard_replica = source;
       return peers_.handle_message(*member_index, message,
                                    [this](std::size_t index, const wire::Message& payload) {
                                      return handle_member_message(index, payload);

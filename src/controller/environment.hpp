@@ -18,8 +18,6 @@ struct Counters {
   std::uint64_t lease_changes = 0;
   std::uint64_t plan_bytes = 0;
   std::uint64_t session_resets = 0;
-  std::uint64_t mirrored_messages = 0;
-  std::uint64_t suspensions = 0;
   std::uint64_t transfers = 0;
 };
 
@@ -32,7 +30,6 @@ struct Environment {
   const Ledger& ledger;
   Counters counters;
   IncarnationTable incarnations;
-  std::optional<NodeAddress> last_heard_replica;
 
   Time get_time() const { return context.get_time(); }
   /// Timeouts use this time, up to which all datagrams that arrived have been handled.

@@ -70,18 +70,6 @@ bool Leadership::handle_node_message(AccessNodeId node, GatewayId gateway,
   }
 }
 
-bool Leadership::handle_mirrored_message(AccessNodeId node, const wire::Message& message) {
-  NodeSession* session = sessions_.find_session(node);
-  if (message.has_uplink()) {
-    return !session || session->has_direct_path() || uplinks_.handle_uplink(node, message.uplink());
-  }
-  const wire::SessionSegment& segment = message.session_segment();
-  if (session && segment.term() == term_ && segment.region() == to_index(environment_.region)) {
-    session->handle_segment(segment, std::nullopt);
-  }
-  return message.has_session_segment();
-}
-
 bool Leadership::handle_region_message(RegionId source, const wire::Message& message) {
   const auto entries = decode_rows<LedgerEntry>(
       message.has_transfer() ? message.transfer().entries() : message.transfer_receipt().entries());

@@ -18,7 +18,6 @@ class Leadership {
 
   /// These two return false if `message` is malformed, or of a kind that the sender cannot send.
   bool handle_node_message(AccessNodeId node, GatewayId gateway, const wire::Message& message);
-  bool handle_mirrored_message(AccessNodeId node, const wire::Message& message);
   bool handle_region_message(RegionId source, const wire::Message& message);
   void handle_unserved_node(const wire::UnservedNode& notice, std::size_t follower_index) {
     sessions_.handle_unserved_node(notice, follower_index);

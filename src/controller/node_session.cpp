@@ -4,7 +4,6 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "protocol/mirroring.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
@@ -19,10 +18,6 @@ constexpr Duration session_timeout = 2500ms;
 /// Slightly less than 2 epochs and 1 s, so that timer jitter never skips a renewal.
 constexpr Duration renewal_interval = 150ms;
 constexpr Duration min_idle_renewal_interval = 950ms;
-/// In a shortage an access node sends a segment in every epoch.
-constexpr Duration direct_path_lifetime = 130ms;
-/// What the way through a follower adds.
-constexpr Duration mirror_round_trip = 160ms;
 constexpr int prompt_fence_count = 4;
 
 }  // namespace
@@ -99,17 +94,12 @@ void NodeSession::handle_rejection(const wire::Rejection& rejection, GatewayId g
   restart_session();
 }
 
-void NodeSession::handle_segment(const wire::SessionSegment& message,
-                                 std::optional<GatewayId> gateway) {
+void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId gateway) {
   if (message.session() != state_.number ||
       message.incarnation() != state_.incarnation.value_or(message.incarnation())) {
     return;
   }
-  if (gateway) {
-    gateway_ = *gateway;
-    direct_expiry_ = environment_.get_time() + direct_path_lifetime;
-  }
-  relies_on_mirror_ = !has_direct_path();
+  gateway_ = gateway;
   // The session timeout starts with the first segment, even if that overtook an earlier one.
   if (!state_.incarnation) last_reply_time_ = environment_.get_time();
   state_.incarnation = message.incarnation();
@@ -123,12 +113,10 @@ void NodeSession::handle_segment(const wire::SessionSegment& message,
     return restart_session();
   }
   if (!payloads.empty()) last_reply_time_ = environment_.get_time();
-  // A mirrored copy is older than the latest direct segment.
-  if (gateway || relies_on_mirror_) state_.foreign_loads = std::move(*foreign_loads);
+  state_.foreign_loads = std::move(*foreign_loads);
   if (state_.connected) {
     planner_.set_foreign_loads(node_, state_.foreign_loads);
     planner_.set_draining(node_, message.draining());
-    if (message.shortage()) planner_.declare_shortage(node_);
     confirm_passes();
   }
   send_segments(state_.stream.owes_urgent_acknowledgement());
@@ -139,8 +127,8 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   if (!report.ParseFromString(payload)) return false;
   const auto leases = decode_rows<UserLease>(report.leases());
   const auto unmet_users = decode_rows<UserId>(report.unmet_users());
-  const auto unused_users = decode_rows<UserId>(report.unused_users());
-  if (!leases || !unmet_users || !unused_users || (state_.leases_complete && !leases->empty()))
+  const auto claims = decode_rows<ClaimReport>(report.claims());
+  if (!leases || !unmet_users || !claims || (state_.leases_complete && !leases->empty()))
     return false;
   for (const UserLease& lease : *leases) {
     if (lease.lease.beam >= environment_.network.get_beam_count(node_)) return false;
@@ -150,7 +138,10 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   state_.leases_complete = state_.leases_complete || report.leases_complete();
   state_.applied_sequence = std::max(state_.applied_sequence, report.applied_sequence());
   for (const UserId user : *unmet_users) planner_.handle_unmet_lease(node_, user);
-  for (const UserId user : *unused_users) planner_.handle_unused_lease(node_, user);
+  for (const auto& [in_force, planned_floor] : *claims) {
+    if (in_force.lease.beam >= environment_.network.get_beam_count(node_)) return false;
+    if (state_.connected) planner_.adopt_claim(node_, in_force, planned_floor);
+  }
   return true;
 }
 
@@ -161,7 +152,7 @@ void NodeSession::confirm_passes() {
          passes.front().last_tentative_sequence <= state_.applied_sequence) {
     planner_.confirm_pass(node_, passes.front().pass);
     last_reply_time_ = environment_.get_time();
-    if (!relies_on_mirror_ && last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
+    if (last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
       late_reply_time_ = last_reply_time_;
     }
     passes.pop_front();
@@ -170,10 +161,8 @@ void NodeSession::confirm_passes() {
 }
 
 bool NodeSession::is_responsive(Time now) const {
-  return state_.connected &&
-         (state_.pending_passes.empty() ||
-          now - state_.pending_passes.front().sent <
-              unresponsive_timeout + (relies_on_mirror_ ? mirror_round_trip : 0ms));
+  return state_.connected && (state_.pending_passes.empty() ||
+                              now - state_.pending_passes.front().sent < unresponsive_timeout);
 }
 
 void NodeSession::connect_node() {
@@ -220,14 +209,12 @@ void NodeSession::send_fence() {
 }
 
 /// A plan per urgent pass would keep a late node late, so it gets all changes once per epoch.
-bool NodeSession::hold_changes() {
-  const bool is_late = state_.pending_passes.size() >= max_pending_pass_count;
-  state_.has_held_changes |= is_late;
-  return is_late;
+bool NodeSession::holds_changes() const {
+  return state_.pending_passes.size() >= max_pending_pass_count;
 }
 
 void NodeSession::enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch) {
-  if (!planner_.get_node(node_).get_changes().empty() && !hold_changes())
+  if (!planner_.get_node(node_).get_changes().empty() && !holds_changes())
     enqueue_plans({}, pass, plan_epoch);
 }
 
@@ -238,17 +225,15 @@ void NodeSession::duplicate_next_plan() {
 void NodeSession::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool periodic) {
   scheduler::NodeLoad& load = planner_.get_node(node_);
   const bool has_changes = !load.get_changes().empty();
-  if (!state_.incarnation || (!periodic && (!has_changes || hold_changes()))) return;
+  if (!state_.incarnation || (!periodic && (!has_changes || holds_changes()))) return;
   if (state_.connected) {
     const std::vector<BeamLevel> levels = load.take_level_changes();
     if (has_changes || !levels.empty() || environment_.get_time() >= state_.next_renewal_time) {
       enqueue_plans(levels, pass, plan_epoch);
     }
   }
-  // A leader that is still loading shows the access node that it is there. A shortage concerns
-  // nodes without leases too, which then report their loads in every epoch.
-  send_segments(state_.stream.owes_acknowledgement() || !state_.connected ||
-                (load.get_lease_count() == 0 && planner_.has_own_shortage(node_)));
+  // A leader that is still loading shows the access node that it is there.
+  send_segments(state_.stream.owes_acknowledgement() || !state_.connected);
 }
 
 void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::PassNumber pass,
@@ -271,9 +256,9 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
 
   for (const BeamLevel& level : levels) byte_count += append_row(*plan.mutable_levels(), level);
   for (const scheduler::LeaseChange& change : load.get_changes()) {
-    // The changes of several passes can name a user twice, which one plan must not.
+    // Several passes and adoptions can name a user twice, which one plan must not.
     if (byte_count >= row_budget_bytes || users.contains(change.user)) close_plan();
-    if (state_.has_held_changes) users.insert(change.user);
+    users.insert(change.user);
     if (change.before) state_.digest -= hash_lease({change.user, *change.before});
     if (change.after) {
       const UserLease lease{change.user, *change.after};
@@ -288,7 +273,6 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
 
   environment_.counters.lease_changes += load.get_changes().size();
   load.clear_changes();
-  state_.has_held_changes = false;
   pending.last_sequence = state_.enqueued_sequence;
   state_.pending_passes.push_back(pending);
   state_.next_renewal_time =
@@ -315,7 +299,6 @@ void NodeSession::send_segments(bool acknowledge) {
   const bool path_in_doubt = state_.connected && !is_responsive(input_time) &&
                              late_reply_time_ < input_time - unresponsive_timeout;
   segment.set_reply_overdue(path_in_doubt);
-  segment.set_shortage(planner_.has_own_shortage(node_));
   bool uses_two_paths = std::exchange(state_.duplicates_next_segment, false) || path_in_doubt;
   for (; next; next = state_.stream.poll_segment(environment_.get_time())) {
     *segment.mutable_segment() = std::move(*next);
@@ -330,22 +313,6 @@ void NodeSession::send_segments(bool acknowledge) {
 
 void NodeSession::send_message(const wire::Message& message) const {
   environment_.send_to_node(node_, gateway_, message);
-  // An offer tests the direct path.
-  if (!message.has_successor_offer()) mirror_message(message);
-}
-
-/// In a shortage, a minimum can depend on this one access node, and a handover would stop all plans
-/// for as long as another failover.
-void NodeSession::mirror_message(const wire::Message& message) const {
-  const std::optional<NodeAddress>& follower = environment_.last_heard_replica;
-  const bool is_congested = environment_.context.get_input_delay() > epoch_duration ||
-                            late_reply_time_ > environment_.get_time() - session_timeout;
-  if (!planner_.has_shortage(node_) || !follower || is_congested) return;
-  const NodeAddress leader = environment_.options.address;
-  if (const auto copy = encode_mirrored_message(leader, node_, message.SerializeAsString())) {
-    environment_.context.send_message({leader, *follower}, *copy);
-    ++environment_.counters.mirrored_messages;
-  }
 }
 
 void NodeSession::send_on_two_paths(const wire::Message& message) {

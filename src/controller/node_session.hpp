@@ -17,8 +17,7 @@ class NodeSession {
 
   void handle_hello(const wire::Hello& hello, GatewayId gateway);
   void handle_rejection(const wire::Rejection& rejection, GatewayId gateway);
-  /// `gateway` is absent for a copy that came through a follower.
-  void handle_segment(const wire::SessionSegment& message, std::optional<GatewayId> gateway);
+  void handle_segment(const wire::SessionSegment& message, GatewayId gateway);
   void set_gateway(GatewayId gateway) { gateway_ = gateway; }
 
   /// Repeats the fence and applies timeouts. `now` is the time of `Environment::get_input_time`.
@@ -35,7 +34,6 @@ class NodeSession {
   void duplicate_next_plan();
   void send_message(const wire::Message& message) const;
 
-  bool has_direct_path() const { return environment_.get_time() < direct_expiry_; }
   bool is_responsive(Time now) const;
   /// Returns when a plan was last acknowledged only after the node counted as unresponsive.
   Time get_late_reply_time() const { return late_reply_time_; }
@@ -59,7 +57,6 @@ class NodeSession {
     std::vector<UserLease> reported_leases;
     bool leases_complete = false;
     bool connected = false;
-    bool has_held_changes = false;
     bool duplicates_next_segment = false;
     bool provisional = false;  ///< The access node has only had fences of a candidate.
     std::vector<ForeignLoad> foreign_loads;
@@ -76,14 +73,12 @@ class NodeSession {
   void confirm_incarnation(std::uint64_t incarnation);
   void update_confirmation();
   /// Returns true if the changes of this pass wait for the periodic one.
-  bool hold_changes();
+  bool holds_changes() const;
   bool has_just_won() const;
   void send_fence();
   void enqueue_plans(std::span<const BeamLevel> levels, scheduler::PassNumber pass,
                      Epoch plan_epoch);
   void send_segments(bool acknowledge);
-  /// Sends a copy through a follower if the access node has a shortage.
-  void mirror_message(const wire::Message& message) const;
   /// Sends through the usual gateway, and through the next one of the others.
   void send_on_two_paths(const wire::Message& message);
   /// Returns false if `payload` is malformed.
@@ -99,8 +94,6 @@ class NodeSession {
   std::size_t alternative_gateway_index_ = 0;
   GatewayId gateway_;
   Time last_reply_time_ = Time::min() / 2;
-  Time direct_expiry_ = Time::min();
-  bool relies_on_mirror_ = false;  ///< Only mirrored segments arrive.
   Time last_offer_reply_time_ = Time::min();
 
   /// The incarnation that this leader saw before it requested `confirmation_round_`.

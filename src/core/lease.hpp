@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "core/floor.hpp"
 #include "core/identifiers.hpp"
 #include "core/resources.hpp"
 
@@ -22,16 +23,9 @@ struct Lease {
   /// The link carries a copy of the minimum: its floor if it has one, else `reserve_units` taken
   /// from the units that other leases leave at `Tunables::copy_level_units`.
   bool protection : 1 = false;
-  /// The access node may serve a restore request on this link.
-  bool restorable : 1 = false;
-  /// The minimum may not have had its first grant, so it yields to all others.
-  bool probationary : 1 = false;
-  /// The units that would carry the user's whole minimum, if they exceed `floor_units` and
-  /// `reserve_units`; otherwise 0. `max_minimum_units` stands for any higher count.
-  std::uint16_t minimum_units : 12 = 0;
 
-  static constexpr std::uint16_t max_minimum_units = (1 << 12) - 1;
-
+  /// Returns an empty floor on beam 0 if the lease has none.
+  Floor get_floor() const { return floor_units > 0 ? Floor{beam, cqi, floor_units} : Floor{}; }
   bool operator==(const Lease&) const = default;
 };
 

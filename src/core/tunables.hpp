@@ -26,9 +26,6 @@ struct Tunables {
   std::int64_t region_user_count = 200'000;
   /// A replica compacts its log into a snapshot when the log exceeds this size.
   std::int64_t snapshot_threshold_kib = 16'384;
-  /// A terminal that loses a link asks another access node for units, without the leader.
-  /// See journal/restore-mechanisms.md.
-  bool restore_leases = true;
   /// A standby link carries a copy of each minimum: in spare units, or reserved ones if dedicated.
   /// See journal/restore-mechanisms.md.
   bool protection_grants = true;
@@ -56,7 +53,6 @@ void visit_tunables(TunablesType& tunables, Visitor&& visit) {
   visit("share_tolerance", tunables.share_tolerance, 0.0, 0.9);
   visit("region_user_count", tunables.region_user_count, 10.0, 1e8);
   visit("snapshot_threshold_kib", tunables.snapshot_threshold_kib, 1.0, 1e6);
-  visit("restore_leases", tunables.restore_leases, 0.0, 1.0);
   visit("protection_grants", tunables.protection_grants, 0.0, 1.0);
   visit("copy_level_units", tunables.copy_level_units, 1.0, 10000.0);
   visit("beacon_link_count", tunables.beacon_link_count, 1.0, 1e9);

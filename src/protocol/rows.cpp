@@ -12,16 +12,7 @@ namespace {
 constexpr std::uint32_t tile_id_limit = 12U << 14;
 constexpr std::uint32_t max_short_id = std::numeric_limits<std::uint16_t>::max();
 constexpr double steps_per_degree = 1e4;
-constexpr std::uint32_t fine_steps_per_loss_step = 64;
-constexpr float fine_steps_per_db = loss_steps_per_db * fine_steps_per_loss_step;
-constexpr std::uint32_t shortfall_flag = 8;
-constexpr std::uint32_t satellite_excess_factor = 16;
-constexpr std::uint32_t probationary_report_flag =
-    satellite_excess_factor * fine_steps_per_loss_step;
-constexpr std::uint32_t cell_excess_factor = 2 * probationary_report_flag;
-constexpr std::uint32_t report_flag_limit = cell_excess_factor * fine_steps_per_loss_step;
-constexpr std::uint32_t probationary_lease_flag = 8;
-constexpr std::uint32_t lease_flag_limit = 16;
+constexpr std::uint32_t floor_kind_factor = 8;
 constexpr float max_loss_db = 60;
 
 std::uint32_t encode_angle(double angle_deg, double offset_deg) {
@@ -33,31 +24,11 @@ std::uint32_t encode_loss(float loss_db) {
       std::ceil(std::clamp(loss_db, 0.F, max_loss_db) * loss_steps_per_db));
 }
 
-std::uint32_t encode_flags(bool first, bool second, bool third) {
+std::uint32_t encode_flags(bool first, bool second, bool third = false) {
   return (first ? 1U : 0U) | (second ? 2U : 0U) | (third ? 4U : 0U);
 }
 
-/// Returns the fine steps by which `encode_loss` rounds up.
-std::uint32_t encode_loss_excess(float loss_db) {
-  const float excess_db = round_up_loss(loss_db) - loss_db;
-  return std::min(static_cast<std::uint32_t>(excess_db * fine_steps_per_db),
-                  fine_steps_per_loss_step - 1);
-}
-
-std::uint32_t encode_report_flags(const TerminalReport& row) {
-  const std::uint32_t flags = encode_flags(row.moving, row.underserved, row.suspended) +
-                              (row.shortfall ? shortfall_flag : 0) +
-                              (row.probationary ? probationary_report_flag : 0);
-  if (!row.underserved && row.lost_nodes.empty()) return flags;
-  return flags + encode_loss_excess(row.satellite_loss_db) * satellite_excess_factor +
-         encode_loss_excess(row.cell_loss_db) * cell_excess_factor;
-}
-
-float decode_loss(std::uint32_t loss_steps, std::uint32_t flags, std::uint32_t excess_factor) {
-  const std::uint32_t excess_steps = flags / excess_factor % fine_steps_per_loss_step;
-  return std::max(0.F, static_cast<float>(loss_steps) / loss_steps_per_db -
-                           static_cast<float>(excess_steps) / fine_steps_per_db);
-}
+float decode_loss(std::uint32_t steps) { return static_cast<float>(steps) / loss_steps_per_db; }
 
 bool is_valid_share(std::uint32_t beam, std::uint32_t cqi, std::uint32_t floor_units,
                     std::uint32_t cap_units) {
@@ -79,7 +50,7 @@ auto RowCodec<TerminalReport>::encode_row(const TerminalReport& row) -> Values {
           encode_angle(row.lon_deg, 180),
           encode_loss(row.satellite_loss_db),
           encode_loss(row.cell_loss_db),
-          encode_report_flags(row),
+          encode_flags(row.moving, row.underserved),
           encode_lost_node(0),
           encode_lost_node(1),
           encode_lost_node(2)};
@@ -89,23 +60,19 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
   const auto [user, demand_bps, tile, next_tile, latitude, longitude, satellite_loss, cell_loss,
               flags, first_lost, second_lost, third_lost] = values;
   if (tile >= tile_id_limit || next_tile > tile_id_limit || latitude > 180 * steps_per_degree ||
-      longitude > 360 * steps_per_degree || flags >= report_flag_limit ||
+      longitude > 360 * steps_per_degree || flags > encode_flags(true, true) ||
       std::max(satellite_loss, cell_loss) > encode_loss(max_loss_db)) {
     return std::nullopt;
   }
-  TerminalReport report{
-      .user = to_id<UserId>(user),
-      .demand_bps = demand_bps,
-      .tile = to_id<TileId>(tile),
-      .lat_deg = static_cast<float>(latitude / steps_per_degree - 90),
-      .lon_deg = static_cast<float>(longitude / steps_per_degree - 180),
-      .satellite_loss_db = decode_loss(satellite_loss, flags, satellite_excess_factor),
-      .cell_loss_db = decode_loss(cell_loss, flags, cell_excess_factor),
-      .moving = (flags & 1) != 0,
-      .underserved = (flags & 2) != 0,
-      .suspended = (flags & 4) != 0,
-      .shortfall = (flags & shortfall_flag) != 0,
-      .probationary = (flags & probationary_report_flag) != 0};
+  TerminalReport report{.user = to_id<UserId>(user),
+                        .demand_bps = demand_bps,
+                        .tile = to_id<TileId>(tile),
+                        .lat_deg = static_cast<float>(latitude / steps_per_degree - 90),
+                        .lon_deg = static_cast<float>(longitude / steps_per_degree - 180),
+                        .satellite_loss_db = decode_loss(satellite_loss),
+                        .cell_loss_db = decode_loss(cell_loss),
+                        .moving = (flags & 1) != 0,
+                        .underserved = (flags & 2) != 0};
   if (next_tile > 0) report.next_tile = to_id<TileId>(next_tile - 1);
   for (const std::uint32_t lost : {first_lost, second_lost, third_lost}) {
     if (lost > max_short_id) return std::nullopt;
@@ -159,27 +126,6 @@ std::optional<Answer> RowCodec<Answer>::decode_row(const Values& values) {
       min_rate_bps,        retry_after_ms, to_id<RegionId>(region)};
 }
 
-auto RowCodec<Restore>::encode_row(const Restore& row) -> Values {
-  return {to_index(row.user), row.beam, row.cqi, row.floor_units, row.cap_units};
-}
-
-std::optional<Restore> RowCodec<Restore>::decode_row(const Values& values) {
-  const auto [user, beam, cqi, floor_units, cap_units] = values;
-  if (!is_valid_share(beam, cqi, floor_units, cap_units)) return std::nullopt;
-  return Restore{to_id<UserId>(user), static_cast<BeamIndex>(beam), static_cast<Cqi>(cqi),
-                 static_cast<std::uint16_t>(floor_units), static_cast<std::uint16_t>(cap_units)};
-}
-
-auto RowCodec<UnusedLink>::encode_row(const UnusedLink& row) -> Values {
-  return {to_index(row.user), row.beam, row.cqi};
-}
-
-std::optional<UnusedLink> RowCodec<UnusedLink>::decode_row(const Values& values) {
-  const auto [user, beam, cqi] = values;
-  if (!is_valid_share(beam, cqi, 0, 0)) return std::nullopt;
-  return UnusedLink{to_id<UserId>(user), static_cast<BeamIndex>(beam), static_cast<Cqi>(cqi)};
-}
-
 auto RowCodec<UserId>::encode_row(const UserId& row) -> Values { return {to_index(row)}; }
 
 std::optional<UserId> RowCodec<UserId>::decode_row(const Values& values) {
@@ -195,9 +141,7 @@ auto RowCodec<UserLease>::encode_row(const UserLease& row) -> Values {
           lease.cap_units,
           lease.reserve_units,
           to_index(lease.protected_node),
-          encode_flags(lease.tentative, lease.protection, lease.restorable) +
-              (lease.probationary ? probationary_lease_flag : 0) +
-              lease.minimum_units * lease_flag_limit};
+          encode_flags(lease.tentative, lease.protection)};
 }
 
 std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
@@ -205,7 +149,7 @@ std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
       values;
   if (!is_valid_share(beam, cqi, floor_units, cap_units) ||
       !is_valid_share(beam, cqi, 0, reserve_units) || protected_node > max_short_id ||
-      flags / lease_flag_limit > Lease::max_minimum_units) {
+      flags > encode_flags(true, true)) {
     return std::nullopt;
   }
   return UserLease{
@@ -213,9 +157,7 @@ std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
       Lease{static_cast<BeamIndex>(beam), static_cast<Cqi>(cqi),
             static_cast<std::uint16_t>(floor_units), static_cast<std::uint16_t>(cap_units),
             static_cast<std::uint16_t>(reserve_units), to_id<AccessNodeId>(protected_node),
-            (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0,
-            (flags & probationary_lease_flag) != 0,
-            static_cast<std::uint16_t>(flags / lease_flag_limit)}};
+            (flags & 1) != 0, (flags & 2) != 0}};
 }
 
 auto RowCodec<BeamLevel>::encode_row(const BeamLevel& row) -> Values {
@@ -250,7 +192,7 @@ std::uint64_t hash_lease(const UserLease& lease) {
   return hash;
 }
 
-std::size_t append_grant(PackedValues& packed, const Grant& grant) {
+std::size_t append_grant(PackedValues& packed, const Grant& grant, std::size_t first_range) {
   std::size_t byte_count = 0;
   const auto append_values = [&](std::initializer_list<std::uint32_t> values) {
     for (const std::uint32_t value : values) {
@@ -258,32 +200,45 @@ std::size_t append_grant(PackedValues& packed, const Grant& grant) {
       byte_count += google::protobuf::io::CodedOutputStream::VarintSize32(value);
     }
   };
-  append_values({to_index(grant.user), to_index(grant.region), grant.beam, grant.cqi,
-                 to_index(grant.origin), grant.renewal_epochs,
-                 static_cast<std::uint32_t>(grant.ranges.size())});
-  for (const UnitRange& range : grant.ranges) append_values({range.first_unit, range.unit_count});
+  const auto remaining = std::span(grant.ranges.data(), grant.ranges.size()).subspan(first_range);
+  const auto ranges = remaining.first(std::min(remaining.size(), max_ranges_per_row));
+  const FloorStatus& floor = grant.floor;
+  const std::uint32_t flags =
+      encode_flags(floor.contended, floor.preempted, ranges.size() < remaining.size()) +
+      to_index(floor.kind) * floor_kind_factor;
+  append_values({to_index(grant.user), to_index(grant.region),
+                 RowCodec<Floor>::encode_row(grant.get_floor()).front(), to_index(grant.origin),
+                 grant.renewal_epochs, flags, RowCodec<Floor>::encode_row(floor.planned).front(),
+                 static_cast<std::uint32_t>(ranges.size())});
+  for (const UnitRange& range : ranges) append_values({range.first_unit, range.unit_count});
   return byte_count;
 }
 
 std::optional<std::vector<Grant>> decode_grants(const PackedValues& packed) {
-  constexpr std::size_t header_width = 7;
+  constexpr std::size_t header_width = 8;
   std::vector<Grant> grants;
   grants.reserve(packed.size() / header_width);
   for (std::span values(packed.data(), packed.size()); !values.empty();) {
     if (values.size() < header_width) return std::nullopt;
     std::array<std::uint32_t, header_width> header;
     std::copy_n(values.begin(), header_width, header.begin());
-    const auto [user, region, beam, cqi, origin, renewal_epochs, range_count] = header;
+    const auto [user, region, floor_value, origin, renewal_epochs, flags, planned_value,
+                range_count] = header;
+    const std::optional<Floor> floor = RowCodec<Floor>::decode_row({floor_value});
+    const std::optional<Floor> planned = RowCodec<Floor>::decode_row({planned_value});
+    const std::uint32_t kind = flags / floor_kind_factor;
     values = values.subspan(header_width);
-    if (region > max_short_id || beam >= beams_per_satellite || cqi > max_cqi ||
+    if (region > max_short_id || !floor || !planned || kind > to_index(FloorKind::first_unit) ||
         origin > to_index(GrantOrigin::restore) || renewal_epochs > 255 ||
-        range_count > max_ranges_per_grant || values.size() < 2 * range_count) {
+        range_count > max_ranges_per_row || values.size() < 2 * range_count) {
       return std::nullopt;
     }
     Grant& grant = grants.emplace_back(Grant{to_id<UserId>(user), to_id<RegionId>(region),
-                                             static_cast<BeamIndex>(beam), static_cast<Cqi>(cqi),
-                                             to_id<GrantOrigin>(origin),
+                                             floor->beam, floor->cqi, to_id<GrantOrigin>(origin),
                                              static_cast<std::uint8_t>(renewal_epochs)});
+    grant.floor = {*planned, floor->unit_count, to_id<FloorKind>(kind), (flags & 1) != 0,
+                   (flags & 2) != 0};
+    grant.is_continued = (flags & 4) != 0;
     // Ranges are not compared with the beam's size, so that the history shows what was announced.
     for (; grant.ranges.size() < range_count; values = values.subspan(2)) {
       if (std::max(values[0], values[1]) > max_short_id) return std::nullopt;
@@ -292,6 +247,18 @@ std::optional<std::vector<Grant>> decode_grants(const PackedValues& packed) {
     }
   }
   return grants;
+}
+
+std::optional<Grant> GrantAssembler::add_row(Grant row) {
+  if (incomplete_ && incomplete_->user == row.user) {
+    incomplete_->ranges.insert(incomplete_->ranges.end(), row.ranges.begin(), row.ranges.end());
+    row.ranges = std::move(incomplete_->ranges);
+  }
+  incomplete_.reset();
+  // No grant has more ranges than its beam has units.
+  if (!row.is_continued || row.ranges.size() >= units_per_beam) return row;
+  incomplete_ = std::move(row);
+  return std::nullopt;
 }
 
 }  // namespace skylease

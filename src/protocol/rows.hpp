@@ -6,6 +6,7 @@
 #include "core/lease.hpp"
 #include "core/report.hpp"
 #include "core/service.hpp"
+#include "protocol/claim_rows.hpp"
 #include "protocol/packed_rows.hpp"
 
 namespace skylease {
@@ -41,28 +42,10 @@ struct Answer {
   RegionId region{};                 ///< With `redirected`: the region to address from now on.
 };
 
-struct Restore {
-  UserId user{};
-  BeamIndex beam = 0;
-  Cqi cqi = 0;
-  std::uint16_t floor_units = 0;
-  std::uint16_t cap_units = 0;
-
-  bool operator==(const Restore&) const = default;
-};
-
-struct UnusedLink {
-  UserId user{};
-  BeamIndex beam = 0;
-  Cqi cqi = 0;
-};
-
 SKYLEASE_DECLARE_ROW_CODEC(TerminalReport, 12);
 SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 18);
 SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 2);
 SKYLEASE_DECLARE_ROW_CODEC(Answer, 7);
-SKYLEASE_DECLARE_ROW_CODEC(Restore, 5);
-SKYLEASE_DECLARE_ROW_CODEC(UnusedLink, 3);
 SKYLEASE_DECLARE_ROW_CODEC(UserId, 1);
 SKYLEASE_DECLARE_ROW_CODEC(UserLease, 8);
 SKYLEASE_DECLARE_ROW_CODEC(BeamLevel, 2);
@@ -73,7 +56,7 @@ SKYLEASE_DECLARE_ROW_CODEC(ForeignLoad, 4);
 std::uint64_t hash_lease(const UserLease& lease);
 
 /// Keeps a grant row within the slack that `row_budget_bytes` leaves.
-inline constexpr std::size_t max_ranges_per_grant = 16;
+inline constexpr std::size_t max_ranges_per_row = 16;
 
 /// One link in a grant map.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
@@ -85,11 +68,26 @@ struct Grant {
   GrantOrigin origin = GrantOrigin::plan;
   std::uint8_t renewal_epochs = 1;
   boost::container::small_vector<UnitRange, 4> ranges;
+  FloorStatus floor;
+  /// Set on a decoded row if the next one has further ranges of the same grant.
+  bool is_continued = false;
+
+  Floor get_floor() const { return {beam, cqi, floor.unit_count}; }
 };
 
-/// Returns the number of bytes that the grant takes on the wire.
-std::size_t append_grant(PackedValues& packed, const Grant& grant);
+/// Appends the row with the ranges from `first_range`. Returns its number of bytes on the wire.
+std::size_t append_grant(PackedValues& packed, const Grant& grant, std::size_t first_range = 0);
 /// Returns nothing if any grant is incomplete or out of range.
 std::optional<std::vector<Grant>> decode_grants(const PackedValues& packed);
+
+/// Joins the rows of one stream into whole grants.
+class GrantAssembler {
+ public:
+  /// Returns the grant if `row` is its last.
+  std::optional<Grant> add_row(Grant row);
+
+ private:
+  std::optional<Grant> incomplete_;
+};
 
 }  // namespace skylease

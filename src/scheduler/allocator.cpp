@@ -12,7 +12,8 @@ namespace {
 constexpr int margin_floor_count = 3;
 /// Traffic is split onto a further link only for this relative gain in rate.
 constexpr double min_split_gain = 0.2;
-constexpr Epoch underserved_dwell_epochs = 10;
+/// Makes the planner look for a whole floor again after 1 to 2 s.
+constexpr int kept_floor_valid_epochs = max_handover_lead_epochs + 10;
 /// A factor that outweighs any difference between the scores of a policy.
 constexpr float tier_factor = 1e7F;
 
@@ -40,20 +41,20 @@ float get_node_weight(const Candidate& candidate) {
 
 class Allocator {
  public:
-  Allocator(const UserState& user, std::span<Candidate> candidates, const Tunables& tunables)
+  Allocator(const UserState& user, std::span<Candidate> candidates, const Tunables& tunables,
+            Epoch epoch)
       : user_(user),
         candidates_(candidates),
         tunables_(tunables),
+        epoch_(epoch),
         tentative_(user.phase != UserPhase::admitted) {}
 
-  Allocation allocate_links(const Policy& policy, Epoch epoch) {
+  Allocation allocate_links(const Policy& policy) {
     if (user_.get_offered_rate_bps() > 0) {
-      score_candidates(policy, epoch);
+      score_candidates(policy);
       if (user_.has_minimum()) {
-        result_.minimum_met = place_minimum_in_shortage() || place_minimum() ||
-                              add_split(find_split(user_, candidates_));
+        result_.minimum_met = place_minimum() || (tentative_ ? place_split() : keep_floors());
       }
-      if (!result_.minimum_met && !tentative_) place_suspended_minimum();
       if (result_.links.empty()) place_best_effort();
       result_.robust &= result_.minimum_met && !result_.links.empty();
       // A link that is chosen for its best-effort rate may have no room for the minimum.
@@ -62,36 +63,17 @@ class Allocator {
     }
     keep_existing_links();
     add_required_standbys();
-    if (needs_redundant_units(user_, tunables_, epoch) && result_.minimum_met)
-      add_redundant_units();
-    for (PlannedLink& link : result_.links) {
-      link.lease.tentative = tentative_;
-      // A restore takes a floor that no plan accounts for, and hides the planned grant.
-      link.lease.restorable = tunables_.restore_leases && !tentative_ && result_.minimum_met &&
-                              !user_.shortfall && !is_scarce_floor(link);
-    }
+    for (PlannedLink& link : result_.links) link.lease.tentative = tentative_;
     return result_;
   }
 
  private:
-  /// True for a floor on a node in a shortage, and for each part of a split minimum.
-  bool is_scarce_floor(const PlannedLink& link) const {
-    const Lease& lease = link.lease;
-    return lease.floor_units > 0 &&
-           (lease.floor_units < get_units(user_.terms.min_rate_bps, lease.cqi) ||
-            std::ranges::find(candidates_, link.node, &Candidate::node)->shortage);
-  }
-
   /// Sets each score, to 0 where the candidate cannot carry traffic.
-  void score_candidates(const Policy& policy, Epoch epoch) {
+  void score_candidates(const Policy& policy) {
     const auto hysteresis = static_cast<float>(1 + tunables_.move_hysteresis);
-    // A minimum that moves keeps its old units for some epochs. If being underserved moved it at
-    // once, the moves on a full beam would keep one another underserved.
-    const Epoch resident_epochs = epoch - user_.last_move_epoch;
-    const bool may_move =
-        (user_.underserved && (!user_.suspended || user_.shortfall) &&
-         resident_epochs >= (user_.has_minimum() ? underserved_dwell_epochs : 0)) ||
-        (policy.rebalances && resident_epochs >= tunables_.dwell_epochs);
+    const Epoch resident_epochs = epoch_ - user_.last_move_epoch;
+    const bool may_move = (user_.underserved && !user_.has_minimum()) ||
+                          (policy.rebalances && resident_epochs >= tunables_.dwell_epochs);
     for (Candidate& candidate : candidates_) {
       const PlannedLink* link = candidate.link;
       const bool serving = candidate.is_serving();
@@ -105,10 +87,9 @@ class Allocator {
         score *= may_move ? hysteresis : tier_factor;
       }
       if (candidate.avoided) score /= tier_factor * tier_factor;
-      const bool keeps_working = serving && !link->unconfirmed && !user_.underserved &&
-                                 !user_.suspended && !candidate.avoided;
-      if ((!candidate.responsive && !keeps_working) || (tentative_ && candidate.shortage))
-        score = 0;
+      const bool keeps_working =
+          serving && !link->unconfirmed && !user_.underserved && !candidate.avoided;
+      if (!candidate.responsive && !keeps_working) score = 0;
       candidate.score = score;
     }
   }
@@ -143,7 +124,6 @@ class Allocator {
   void add_traffic_link(const Candidate& candidate, Cqi cqi, int floor_units, int cap_units) {
     const Lease lease{candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(cap_units)};
     add_link(candidate, lease);
-    result_.marginal |= candidate.marginal;
     result_.uncontended &= candidate.idle_units >= cap_units;
     expected_rate_bps_ +=
         std::clamp<double>(candidate.share_units, lease.floor_units, lease.cap_units) *
@@ -156,9 +136,9 @@ class Allocator {
   }
 
   bool fits_minimum_with_margin(const Candidate& candidate) const {
-    return !candidate.shortage && std::int64_t{candidate.free_floor_units - floor_slack_units} *
-                                          get_unit_rate_bps(candidate.margin_cqi) >=
-                                      user_.terms.min_rate_bps;
+    return std::int64_t{candidate.free_floor_units - floor_slack_units} *
+               get_unit_rate_bps(candidate.margin_cqi) >=
+           user_.terms.min_rate_bps;
   }
 
   /// True if a shared copy would get units, or the user needs none. A new link needs ample room.
@@ -189,33 +169,19 @@ class Allocator {
            static_cast<float>(get_unit_rate_bps(candidate.cqi));
   }
 
-  /// Moves a minimum from a full beam to one with ample room, which a suspended user may not see.
-  bool vacate_scarce_beam() {
-    const auto is_scarce = [](const Candidate& candidate) {
-      return candidate.shortage && holds_floor(candidate) &&
-             candidate.free_floor_units - candidate.link->lease.floor_units < floor_slack_units;
-    };
-    if (std::ranges::none_of(candidates_, is_scarce)) return false;
-    const Candidate* best = find_best([&](const Candidate& candidate) {
-      return has_ample_room(candidate) ? candidate.score : 0;
-    });
-    return add_minimum_link(best);
-  }
-
-  bool has_ample_room(const Candidate& candidate) const {
-    const int remaining_units =
-        candidate.free_floor_units - get_units(user_.terms.min_rate_bps, candidate.cqi);
-    return candidate.is_available() && candidate.is_durable() &&
-           (fits_minimum_with_margin(candidate) || remaining_units >= units_per_beam / 2);
+  /// The planner's loads are a round trip old, so it leaves a beam's last units to claims.
+  bool can_place_minimum(const Candidate& candidate) const {
+    const bool holds_floor = candidate.is_serving() && candidate.link->carries_minimum();
+    const int unused_units = tentative_ || holds_floor ? 0 : 2 * contention_threshold_units;
+    return !candidate.avoided && (candidate.is_durable() || tentative_) &&
+           get_units(user_.terms.min_rate_bps, candidate.cqi) + unused_units <=
+               candidate.free_floor_units;
   }
 
   bool place_minimum() {
-    return add_minimum_link(find_best(
-        [&](const Candidate& candidate) { return fits_minimum(candidate) ? candidate.score : 0; }));
-  }
-
-  /// Returns false if `best` is null.
-  bool add_minimum_link(const Candidate* best) {
+    const Candidate* best = find_best([&](const Candidate& candidate) {
+      return can_place_minimum(candidate) ? candidate.score : 0;
+    });
     if (!best) return false;
     const Cqi cqi = choose_minimum_cqi(*best);
     add_traffic_link(*best, cqi, get_units(user_.terms.min_rate_bps, cqi),
@@ -223,61 +189,41 @@ class Allocator {
     return true;
   }
 
-  bool place_minimum_in_shortage() {
-    return std::ranges::any_of(candidates_, &Candidate::shortage) &&
-           (vacate_scarce_beam() || add_split(find_split_in_place(user_, candidates_)));
-  }
-
-  /// Returns false if `split` is absent. Several parts are scarce floors, so each is also a cap.
-  bool add_split(const std::optional<MinimumSplit>& split) {
+  bool place_split() {
+    const std::optional<MinimumSplit> split = find_split(user_, candidates_);
     if (!split) return false;
-    const std::uint32_t excess_bps =
-        split->size() > 1 ? 0 : user_.get_offered_rate_bps() - user_.terms.min_rate_bps;
     for (const auto& [candidate, floor_units] : *split) {
-      add_traffic_link(*candidate, candidate->cqi, floor_units,
-                       floor_units + get_units(excess_bps, candidate->cqi));
+      add_traffic_link(*candidate, candidate->cqi, floor_units, floor_units);
     }
     return true;
   }
 
-  /// Every link of a suspended minimum carries traffic. Units that become free on its beams then
-  /// serve it from the next map, without a plan.
-  void place_suspended_minimum() {
-    if (!add_link_with_most_room()) place_best_effort();
-    keep_unresponsive_floors();
-    while (result_.links.size() < user_.terms.max_links) {
-      if (!add_link_with_most_room()) break;
-    }
-  }
-
-  /// Returns false if floors fill every beam of the unused access nodes.
-  bool add_link_with_most_room() {
-    const Candidate* best = find_best([](const Candidate& candidate) {
-      const float free_rate_bps = static_cast<float>(candidate.free_floor_units) *
-                                  static_cast<float>(get_unit_rate_bps(candidate.cqi));
-      if (candidate.score == 0) return 0.0F;
-      if (candidate.avoided || !candidate.is_durable()) return free_rate_bps / tier_factor;
-      return candidate.is_serving() ? 2 * free_rate_bps : free_rate_bps;
-    });
-    if (best) add_best_effort_link(*best);
-    return best != nullptr;
-  }
-
-  void add_best_effort_link(const Candidate& candidate) {
-    add_traffic_link(candidate, candidate.cqi, 0,
-                     get_units(user_.get_offered_rate_bps(), candidate.cqi));
-  }
-
-  /// An access node is often unresponsive for one lost datagram, and its floors then work on.
-  void keep_unresponsive_floors() {
-    for (const Candidate& candidate : candidates_) {
-      const PlannedLink* link = candidate.link;
-      if (!candidate.responsive && link && link->carries_traffic() && link->lease.floor_units > 0 &&
-          link->lease.beam == candidate.beam && result_.links.size() < user_.terms.max_links &&
-          !find_link(result_.links, candidate.node)) {
-        add_link(candidate, link->lease);
+  /// Without room for a whole floor, the terminal's claims decide where the minimum is. The plan
+  /// only raises their modulation. Returns true if they carry the minimum.
+  bool keep_floors() {
+    std::int64_t rate_sum_bps = 0;
+    for (const PlannedLink& link : user_.links) {
+      if (!link.carries_minimum() || user_.avoids_node(link.node, epoch_)) continue;
+      Lease lease = link.lease;
+      const std::uint32_t rate_bps =
+          std::min(lease.floor_units * get_unit_rate_bps(lease.cqi), user_.terms.min_rate_bps);
+      for (const Candidate& candidate : candidates_) {
+        if (candidate.link != &link || !candidate.is_serving() || candidate.cqi <= lease.cqi)
+          continue;
+        lease.cqi = candidate.cqi;
+        lease.floor_units = get_units(rate_bps, lease.cqi);
       }
+      const bool is_whole = rate_bps == user_.terms.min_rate_bps;
+      lease.cap_units = std::max(
+          lease.floor_units,
+          clamp_to_beam(is_whole ? get_units(user_.get_offered_rate_bps(), lease.cqi) : 0));
+      result_.links.push_back({link.node, lease});
+      rate_sum_bps += rate_bps;
     }
+    result_.robust = false;
+    result_.validity.valid_epochs = kept_floor_valid_epochs;
+    has_scarce_floors_ = true;
+    return rate_sum_bps >= user_.terms.min_rate_bps;
   }
 
   void place_best_effort() {
@@ -286,7 +232,8 @@ class Allocator {
       return candidate.free_floor_units > 0 ? candidate.score
                                             : candidate.score / (tier_factor * tier_factor);
     });
-    if (best) add_best_effort_link(*best);
+    if (best)
+      add_traffic_link(*best, best->cqi, 0, get_units(user_.get_offered_rate_bps(), best->cqi));
   }
 
   /// Returns the rate that a further link may take without lowering the sum of log rates: idle
@@ -298,18 +245,10 @@ class Allocator {
                              candidate.share_units * unit_rate_bps - expected_rate_bps_));
   }
 
-  /// Units above a floor on another beam would carry part of the minimum, and leave units of the
-  /// scarce floor unneeded while a suspended user waits for them.
-  bool holds_scarce_floor() const {
-    return result_.minimum_met &&
-           std::ranges::any_of(result_.links,
-                               [this](const PlannedLink& link) { return is_scarce_floor(link); });
-  }
-
   /// Returns by how much a split onto `candidate` exceeds the least gain that justifies it.
   float get_split_surplus_bps(const Candidate& candidate) const {
     if (candidate.score == 0 || candidate.avoided || !candidate.is_durable()) return 0;
-    if (holds_scarce_floor()) return 0;
+    if (has_scarce_floors_) return 0;
     const double gain = min_split_gain + (candidate.link ? 0 : tunables_.move_hysteresis / 2);
     return static_cast<float>(get_split_rate_bps(candidate) - expected_rate_bps_ * gain);
   }
@@ -345,7 +284,8 @@ class Allocator {
     if (!candidate.avoided) rank += 128;
     if (candidate.visible_epochs > max_handover_lead_epochs) rank += 64;
     if (reserves && candidate.is_durable()) rank += 32;
-    if (reserves && fits_minimum(candidate)) rank += 16;
+    if (reserves && (link ? fits_minimum(candidate) : fits_minimum_with_margin(candidate)))
+      rank += 16;
     if (reserves && fits_minimum_with_margin(candidate)) rank += 8;
     if (reserves && can_carry_copy(candidate)) rank += 4;
     if (link) rank += 2;
@@ -395,20 +335,6 @@ class Allocator {
     }
   }
 
-  /// Gives each standby best-effort units: enough for the minimum that it reserves, or else one.
-  void add_redundant_units() {
-    for (const Candidate& candidate : candidates_) {
-      PlannedLink* link = find_link(result_.links, candidate.node);
-      if (!link || link->lease.cap_units > 0 || link->lease.protection || candidate.shortage ||
-          !candidate.is_available() || !candidate.is_durable()) {
-        continue;
-      }
-      if (link->lease.cqi == 0) link->lease = {candidate.beam, candidate.margin_cqi};
-      link->lease.cap_units =
-          holds_scarce_floor() ? 1 : std::max<std::uint16_t>(link->lease.reserve_units, 1);
-    }
-  }
-
   /// A link that exists costs nothing, and can save a link change later.
   void keep_existing_links() {
     for (const Candidate& candidate : candidates_) {
@@ -423,7 +349,9 @@ class Allocator {
   const UserState& user_;
   std::span<Candidate> candidates_;
   const Tunables& tunables_;
+  Epoch epoch_;
   bool tentative_;
+  bool has_scarce_floors_ = false;  ///< No beam has room, so further demand gets no link.
   double expected_rate_bps_ = 0;
   Allocation result_;
 };
@@ -432,7 +360,7 @@ class Allocator {
 
 Allocation allocate_links(const UserState& user, std::span<Candidate> candidates,
                           const Policy& policy, const Tunables& tunables, Epoch epoch) {
-  return Allocator(user, candidates, tunables).allocate_links(policy, epoch);
+  return Allocator(user, candidates, tunables, epoch).allocate_links(policy);
 }
 
 }  // namespace skylease::scheduler

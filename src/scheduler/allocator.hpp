@@ -37,18 +37,10 @@ struct Allocation {
   bool minimum_met = true;
   /// False if a link is missing or fragile, or a minimum has no fade margin.
   bool robust = true;
-  bool marginal = false;  ///< A link with traffic is on a marginal candidate.
   /// False if idle units do not carry the whole demand and the protection copy.
   bool uncontended = true;
   LeaseValidity validity;
 };
-
-/// True shortly after a lost link, if restores are disabled. The standbys then get units too,
-/// because a replacement link that fails would cost another timeout and another plan.
-inline bool needs_redundant_units(const UserState& user, const Tunables& tunables, Epoch epoch) {
-  return !tunables.restore_leases && user.phase == UserPhase::admitted &&
-         user.get_offered_rate_bps() > 0 && user.is_recovering(epoch);
-}
 
 /// Places the user's minimum, then its further demand, then standbys. No floor exceeds the free
 /// units of its beam. Overwrites the scores of `candidates`.

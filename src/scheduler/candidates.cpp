@@ -9,12 +9,9 @@ namespace {
 /// How far a user can be from its reported position: rounding on the wire, or travel.
 constexpr double fixed_position_error_km = 0.02;
 constexpr double moving_position_error_km = 0.6;
-/// Half the diagonal of the 1e-4 degrees to which reports round positions.
-constexpr double max_rounding_error_km = 0.008;
 constexpr int moving_cell_visible_epochs = 600;
 /// The validity of a beam that the user is about to leave at an unknown time.
 constexpr int uncertain_valid_epochs = 3;
-constexpr float max_snr_bound_error_db = 1;
 constexpr int uncontended_idle_units = units_per_beam / 5;
 
 /// Limits `candidate` to what also holds on the tile of `next_view`.
@@ -32,11 +29,6 @@ void restrict_to_next_tile(Candidate& candidate, const TileView& next_view, floa
   }
   candidate.valid_epochs = std::min(candidate.valid_epochs, valid_epochs);
   candidate.visible_epochs = std::min(candidate.visible_epochs, visible_epochs);
-}
-
-void raise_signal(Candidate& candidate, float exact_snr_db) {
-  candidate.marginal = get_cqi(exact_snr_db) > get_cqi(candidate.snr_db);
-  if (candidate.marginal) candidate.snr_db = exact_snr_db;
 }
 
 }  // namespace
@@ -78,7 +70,6 @@ class CandidateFinder::Search {
   void add_node(AccessNodeId node, const PlannedLink* link);
   void add_pass(const TilePass& pass, const PlannedLink* link);
   void add_cell(AccessNodeId node, const PlannedLink* link);
-  void apply_exact_signal(Candidate& candidate) const;
   /// Adds the load to `*end_`, whose geometry and link are set, and keeps it if it is usable.
   void complete_candidate();
 
@@ -174,25 +165,7 @@ void CandidateFinder::Search::add_sampled_satellites() {
            .visible_epochs = pass.set_offset - offset,
            .link = link};
   if (next_view_) restrict_to_next_tile(*end_, *next_view_, user_.satellite_loss_db, epoch_);
-  if (scope_ == SearchScope::exact_signals) apply_exact_signal(*end_);
   complete_candidate();
-}
-
-void CandidateFinder::Search::apply_exact_signal(Candidate& candidate) const {
-  // Under congestion every access node seems unresponsive, and can then only keep a minimum.
-  const bool responsive = finder_.nodes_[to_index(candidate.node)].status == NodeStatus::responsive;
-  if (!responsive && !(candidate.link && user_.has_minimum())) return;
-  const Cqi safe_cqi = get_cqi(candidate.snr_db);
-  if (get_cqi(candidate.snr_db + max_snr_bound_error_db) == safe_cqi) return;
-  const Vec3 centre = get_tile_centre(user_.tile);
-  const auto compute_snr_db = [&](Epoch offset) {
-    const auto frame =
-        compute_satellite_frame(finder_.network_, candidate.node, get_epoch_start(epoch_ + offset));
-    return frame ? static_cast<float>(get_clear_sky_snr_db(*frame, centre, candidate.beam)) -
-                       user_.satellite_loss_db
-                 : candidate.snr_db;
-  };
-  raise_signal(candidate, std::min(compute_snr_db(2), compute_snr_db(marginal_epochs)));
 }
 
 bool CandidateFinder::Search::accept_sample() {
@@ -205,8 +178,7 @@ bool CandidateFinder::Search::accept_sample() {
         std::int64_t{candidate.free_floor_units} / 2 * get_unit_rate_bps(candidate.margin_cqi);
     // An unresponsive satellite counts. If a whole sample is, the cause is congestion, and an
     // unused satellite only seems responsive because it has no plan to acknowledge.
-    if (candidate.avoided || (candidate.shortage && user_.has_minimum()) ||
-        !candidate.is_durable() || free_rate_bps <= user_.terms.min_rate_bps ||
+    if (candidate.avoided || !candidate.is_durable() || free_rate_bps <= user_.terms.min_rate_bps ||
         candidate.node == counted_node) {
       continue;
     }
@@ -236,19 +208,12 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km);
   // A position this near the edge can be on either side of it.
   const bool may_be_outside = distance_km > cell.radius_km - fixed_position_error_km;
-  if (may_be_outside && (user_.misses_cell || (link && link->unused))) return;
   *end_ = {.node = node,
            .avoided = may_be_outside && (user_.moving || user_.underserved),
            .snr_db = static_cast<float>(snr_db) - user_.cell_loss_db,
            .valid_epochs = epochs,
            .visible_epochs = epochs,
            .link = link};
-  // A minimum in a shortage gives up the allowance for travel. It reports a grant that fails.
-  if (scope_ == SearchScope::exact_signals && user_.has_minimum() && !may_be_outside) {
-    const double exact_snr_db =
-        get_cell_snr_db(distance_km + max_rounding_error_km, cell.radius_km);
-    raise_signal(*end_, static_cast<float>(exact_snr_db) - user_.cell_loss_db);
-  }
   complete_candidate();
 }
 
@@ -262,20 +227,17 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   candidate.margin_cqi =
       std::max<Cqi>(get_cqi(candidate.snr_db - finder_.tunables_.fade_margin_db), 1);
   candidate.responsive = node.status == NodeStatus::responsive;
-  candidate.shortage = epoch_ < node.shortage_until_epoch || user_.suspended;
   candidate.avoided |= user_.avoids_node(candidate.node, epoch_);
 
   const BeamLoad& beam = node.get_beam(candidate.beam);
   candidate.share_units = beam.water.get_newcomer_share();
   candidate.free_floor_units = beam.get_free_floor_units();
-  const bool may_preempt = user_.suspended && !user_.probationary;
-  if (may_preempt) candidate.free_floor_units += beam.probationary_floor_units;
   candidate.idle_units = beam.water.get_idle_units();
   candidate.free_copy_units = candidate.idle_units - beam.copy_units;
   candidate.node_minimum_count = node.get_minimum_count();
   if (candidate.link && candidate.link->lease.beam == candidate.beam) {
     const Lease& lease = candidate.link->lease;
-    if (!may_preempt || !lease.probationary) candidate.free_floor_units += lease.floor_units;
+    candidate.free_floor_units = std::max(candidate.free_floor_units, 0) + lease.floor_units;
     if (lease.protection) candidate.free_copy_units += lease.reserve_units;
     if (lease.cap_units > 0) candidate.share_units = beam.water.get_level();
     if (candidate.share_units >= units_per_beam) candidate.idle_units += lease.cap_units;

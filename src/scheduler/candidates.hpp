@@ -17,8 +17,6 @@ namespace skylease::scheduler {
 inline constexpr int max_handover_lead_epochs = 28;
 static_assert(max_handover_lead_epochs < min_view_lookahead_epochs);
 
-inline constexpr int marginal_epochs = 6;
-
 /// A plan takes effect one or two epochs after it is sent in `epoch`.
 constexpr bool is_plannable(Epoch start_epoch, Epoch end_epoch, Epoch epoch) {
   return start_epoch <= epoch + 1 && end_epoch > epoch + 2;
@@ -31,8 +29,6 @@ struct Candidate {
   Cqi margin_cqi = 0;  ///< The modulation that survives a fade of `fade_margin_db`.
   bool responsive = false;
   bool avoided = false;
-  bool shortage = false;
-  bool marginal = false;  ///< `cqi` holds for `marginal_epochs` only.
   float snr_db = 0;
   /// The units that the user would get here without a cap: the inverse of the beam's price.
   float share_units = 0;
@@ -64,9 +60,6 @@ struct Candidate {
 enum class SearchScope : std::uint8_t {
   linked_nodes,
   all_nodes,
-  /// All nodes, with their signal in the next epochs where that supports a higher modulation than
-  /// its lower bound over the next seconds.
-  exact_signals,
 };
 
 class CandidateFinder {

@@ -27,8 +27,7 @@ struct LinkOption {
 };
 
 bool is_ordinary(const UserState& user) {
-  return user.phase == UserPhase::admitted && !user.shortfall && !user.underserved &&
-         !user.suspended && !user.marginal && !user.silent && user.next_tile == user.tile &&
+  return user.phase == UserPhase::admitted && !user.underserved && user.next_tile == user.tile &&
          user.links.size() <= user.terms.max_links;
 }
 
@@ -243,13 +242,11 @@ class FastPath::Attempt {
   }
 
   void commit_link(const LinkOption& option, PassNumber pass) {
-    const bool restorable = path_.tunables_.restore_leases;
     const bool is_serving = &option == serving_;
     const Lease lease = is_serving ? Lease{.beam = option.beam,
                                            .cqi = option.cqi,
-                                           .cap_units = clamp_to_beam(get_demand_units(option.cqi)),
-                                           .restorable = restorable}
-                                   : Lease{.restorable = restorable};
+                                           .cap_units = clamp_to_beam(get_demand_units(option.cqi))}
+                                   : Lease{};
     NodeLoad& node = get_node(option.node);
     PlannedLink* link = option.link;
     const bool starts_traffic = is_serving && !(link && link->carries_traffic());
@@ -261,7 +258,6 @@ class FastPath::Attempt {
       node.replace_lease(user_.id, link->lease, lease);
       link->lease = lease;
     }
-    link->unused = false;
     link->unconfirmed = starts_traffic || (is_serving && !node.is_confirmed(*link));
     if (starts_traffic) {
       link->pass = static_cast<std::uint16_t>(pass);
@@ -295,7 +291,7 @@ bool FastPath::try_stop_traffic(UserState& user, Epoch epoch) {
   if (!user.only_demand_changed || validity_.visible_epochs < min_trusted_visible_epochs) {
     return false;
   }
-  const Lease standby{.restorable = tunables_.restore_leases};
+  const Lease standby;
   for (PlannedLink& link : user.links) {
     if (link.lease.cap_units == 0) continue;
     nodes_[to_index(link.node)].replace_lease(user.id, link.lease, standby);
@@ -314,8 +310,7 @@ bool FastPath::try_change_cap(UserState& user, Epoch epoch) {
   }
   PlannedLink& link = *std::ranges::find_if(user.links, is_elastic);
   NodeLoad& node = nodes_[to_index(link.node)];
-  if (!link.carries_traffic() || link.unused || node.status != NodeStatus::responsive ||
-      epoch < node.shortage_until_epoch) {
+  if (!link.carries_traffic() || node.status != NodeStatus::responsive) {
     return false;
   }
   const WaterLevel& water = node.get_beam(link.lease.beam).water;

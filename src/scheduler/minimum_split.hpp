@@ -1,4 +1,4 @@
-// Divides one minimum among beams, where no beam has room for it or room is scarce.
+// Divides one minimum among beams, where no beam has room for it.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -19,14 +19,6 @@ struct FloorPart {
 
 /// Floors on different access nodes that together carry a minimum.
 using MinimumSplit = boost::container::static_vector<FloorPart, max_links_per_user>;
-
-/// True if the user has a floor on the candidate's beam, and can keep it.
-bool holds_floor(const Candidate& candidate);
-
-/// Splits the minimum over the beams on which it has floors. A move holds units on two beams for a
-/// while, so in a shortage no minimum moves by choice. `candidates` have scores.
-std::optional<MinimumSplit> find_split_in_place(const UserState& user,
-                                                std::span<const Candidate> candidates);
 
 /// Splits the minimum over the beams with the most room. `candidates` have scores.
 std::optional<MinimumSplit> find_split(const UserState& user,

@@ -10,23 +10,17 @@ void NodeLoad::connect(int beam_count) {
   beams_.resize(beam_count);
 }
 
-// The shortage outlasts a restart, so that fade margins do not take the returning capacity.
-void NodeLoad::disconnect() {
-  shortage_until_epoch = std::exchange(*this, NodeLoad()).shortage_until_epoch;
-}
+void NodeLoad::disconnect() { *this = NodeLoad(); }
 
-bool NodeLoad::set_foreign_loads(std::span<const ForeignLoad> loads) {
+void NodeLoad::set_foreign_loads(std::span<const ForeignLoad> loads) {
   std::array<ForeignLoad, beams_per_satellite> loads_by_beam{};
   for (const ForeignLoad& load : loads) loads_by_beam[load.beam] = load;
-  bool has_lower_floors = false;
   for (std::size_t index = 0; index < beams_.size(); ++index) {
     BeamLoad& beam = beams_[index];
     if (beam.foreign == loads_by_beam[index]) continue;
-    has_lower_floors |= loads_by_beam[index].floor_units < beam.foreign.floor_units;
     beam.foreign = loads_by_beam[index];
     beam.water.set_external_load(beam.foreign.fixed_units, beam.foreign.elastic_count);
   }
-  return has_lower_floors;
 }
 
 std::vector<BeamLevel> NodeLoad::take_level_changes() {

@@ -30,7 +30,6 @@ struct BeamLoad {
   }
 
   ForeignLoad foreign;
-  int probationary_floor_units = 0;  ///< Of this region. Other minimums preempt them.
   int copy_units = 0;  ///< What the shared protection copies would take of the idle units.
   std::uint16_t planned_level_units = 0;  ///< As last sent. 0: not sent yet.
   WaterLevel water;
@@ -58,9 +57,8 @@ class NodeLoad {
     queue_change(user, lease, std::nullopt);
     count_lease(lease, -1);
   }
-  /// Beams that `loads` does not name have no foreign load. Returns true if the floors of a beam
-  /// fell.
-  bool set_foreign_loads(std::span<const ForeignLoad> loads);
+  /// Beams that `loads` does not name have no foreign load.
+  void set_foreign_loads(std::span<const ForeignLoad> loads);
 
   const BeamLoad& get_beam(BeamIndex beam) const { return beams_[beam]; }
   std::size_t get_beam_count() const { return beams_.size(); }
@@ -82,10 +80,6 @@ class NodeLoad {
   bool draining = false;
   /// The access node has applied every plan up to this pass.
   PassNumber confirmed_pass = 0;
-  /// Before this epoch a minimum nearby is short of units. The node then carries no fade margin,
-  /// dedicated copy or new admission.
-  Epoch shortage_until_epoch = std::numeric_limits<Epoch>::min();
-  Epoch own_shortage_until_epoch = std::numeric_limits<Epoch>::min();
 
  private:
   void queue_change(UserId user, const auto& before, const auto& after) {
@@ -100,7 +94,6 @@ class NodeLoad {
     if (lease.cap_units > 0)
       beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, sign);
     if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
-    if (lease.probationary) beams_[lease.beam].probationary_floor_units += sign * lease.floor_units;
     lease_count_ += sign;
     if (lease.floor_units > 0 && !lease.protection) minimum_count_ += sign;
   }

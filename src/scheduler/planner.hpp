@@ -12,20 +12,13 @@
 #include "core/token_bucket.hpp"
 #include "core/user_index_map.hpp"
 #include "scheduler/fast_path.hpp"
-#include "scheduler/hedging.hpp"
 #include "scheduler/review_schedule.hpp"
 #include "scheduler/user_queue.hpp"
 
 namespace skylease::scheduler {
 
 struct UserEvent {
-  enum class Kind : std::uint8_t {
-    reserved,
-    reserved_unprotected,
-    reservation_failed,
-    suspended,
-    resumed
-  };
+  enum class Kind : std::uint8_t { reserved, reserved_unprotected, reservation_failed };
 
   UserId user{};
   Kind kind = Kind::reserved;
@@ -57,9 +50,6 @@ class Planner {
   /// Turns the tentative leases of a reserved user into real ones.
   void admit_user(UserId id);
   void remove_user(UserId id);
-  /// The user's release is not committed yet, but its terminal has dropped its links. It is removed
-  /// as soon as any minimum waits for a floor.
-  void anticipate_release(UserId id);
   /// Has no effect if the user is absent or a report with a higher version has been applied.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId uplink_node);
   /// Starts loading the users of up to a datagram's `reports`, so that their cache misses overlap.
@@ -81,21 +71,11 @@ class Planner {
   void set_responsive(AccessNodeId id, bool responsive);
   void set_draining(AccessNodeId id, bool draining);
   void set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads);
-  /// The access node has no room for the floor or the reservation of the user.
+  /// The access node has no room for the tentative lease of the user.
   void handle_unmet_lease(AccessNodeId node, UserId id);
-  /// The access node hears nothing on the units of the user.
-  void handle_unused_lease(AccessNodeId node, UserId id);
-  /// A minimum of any region is short of units near the access node.
-  void declare_shortage(AccessNodeId id);
-  bool has_shortage(AccessNodeId id) const {
-    return epoch_ < nodes_[to_index(id)].shortage_until_epoch;
-  }
-  /// True if that was just the case for one of this region.
-  bool has_own_shortage(AccessNodeId id) const {
-    return epoch_ < nodes_[to_index(id)].own_shortage_until_epoch;
-  }
-  /// True if the user has a link to an access node in a shortage.
-  bool is_in_shortage(UserId id) const;
+  /// Makes `in_force` the user's lease on the access node, unless the floor of that lease is no
+  /// longer `planned_floor`.
+  void adopt_claim(AccessNodeId node, const UserLease& in_force, Floor planned_floor);
   NodeLoad& get_node(AccessNodeId id) { return nodes_[to_index(id)]; }
   /// True if the access node covers, or is about to cover, a tile with users or subscribers.
   bool needs_node(AccessNodeId id) const { return epoch_ < needed_until_epochs_[to_index(id)]; }
@@ -129,10 +109,7 @@ class Planner {
   void mark_needed_nodes(TileTable& tile);
   void enter_tile(UserState& user, TileId tile);
   void leave_tile(const UserState& user);
-  void declare_own_shortage(AccessNodeId id);
   void queue_users_of_changed_nodes();
-  void queue_unplaced_users();
-  void remove_releasing_users();
   void assign_lease(AccessNodeId id, const UserLease& row);
 
   /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
@@ -147,7 +124,6 @@ class Planner {
                                   PlannedLinks& links) const;
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
   int plan_unreported_user(UserState& user);
-  void remove_unused_links(UserState& user);
   void replace_links(UserState& user, const PlannedLinks& links);
   int choose_review_delay(const UserState& user, const LeaseValidity& validity);
 
@@ -162,7 +138,6 @@ class Planner {
   std::vector<NodeLoad> nodes_;
   CandidateFinder finder_;
   FastPath fast_path_{tunables_, policy_, finder_, nodes_};
-  Hedging hedging_{tunables_};
   std::vector<Epoch> needed_until_epochs_;
   std::set<AccessNodeId> needed_nodes_;  ///< Those for which `needs_node` is true.
   Epoch sweep_phase_ = 0;
@@ -179,11 +154,6 @@ class Planner {
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
   TokenBucket prompt_reservation_tokens_{200, 25ms};
-  /// The admitted users whose last plan found no room for their minimum.
-  boost::unordered_flat_set<UserId> unplaced_users_;
-  boost::unordered_flat_set<UserId> releasing_users_;
-  /// One of those may fit now, so the end of the next pass queues them.
-  bool may_have_new_room_ = false;
   ReviewSchedule reviews_;
   std::array<UserQueue, to_index(Priority::none)> queues_;
 };

@@ -9,17 +9,8 @@ namespace skylease::scheduler {
 namespace {
 
 constexpr Epoch avoid_epochs = 15;
-/// More users without service than this are a storm, which periodic passes plan.
-constexpr std::size_t max_promoted_user_count = 128;
-/// Older feedback than this cannot have crossed a report in flight.
-constexpr std::uint16_t feedback_delay_epochs = 5;
-/// For this long after a plan, feedback can still describe the previous grant.
-constexpr Epoch plan_feedback_epochs = 4;
-constexpr Epoch shortage_epochs = 30;
-/// Two plans in a row tell the access node, which tells the other regions.
-constexpr Epoch own_shortage_epochs = 4;
-/// A beam with less room than this may be short of units for a minimum of another region.
-constexpr int shortage_threshold_units = units_per_beam / 20;
+/// The next plan of a user waits this long after an adoption, for the reports of its other links.
+constexpr Epoch adoption_review_epochs = 8;
 /// Every populated tile is searched for rising satellites this often, which is well within the
 /// lookahead of a view.
 constexpr Epoch tile_sweep_epochs = 16;
@@ -27,16 +18,11 @@ constexpr Epoch needed_epochs = 4 * tile_sweep_epochs;
 constexpr int initial_tile_count = 1000;
 constexpr int prefetch_batch_size = 64;
 
-/// Only some reports have the exact loss, and a rounded one must not replace it.
-float merge_loss(float stored_db, float reported_db) {
-  return reported_db == round_up_loss(stored_db) ? stored_db : reported_db;
-}
-
 bool changes_only_demand(const UserState& user, const TerminalReport& report) {
   return user.report_version > 0 && report.demand_bps != user.demand_bps && !report.moving &&
          report.lost_nodes.empty() && report.tile == user.tile && report.lat_deg == user.lat_deg &&
          report.lon_deg == user.lon_deg && report.satellite_loss_db == user.satellite_loss_db &&
-         report.cell_loss_db == user.cell_loss_db && report.probationary == user.probationary;
+         report.cell_loss_db == user.cell_loss_db;
 }
 
 }  // namespace
@@ -104,23 +90,9 @@ void Planner::remove_user(UserId id) {
   replace_links(user, {});
   leave_tile(user);
   user = {};
-  unplaced_users_.erase(id);
-  releasing_users_.erase(id);
   reviews_.cancel_review(*found);
-  hedging_.remove_user(id);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
-  if (std::exchange(may_have_new_room_, false)) queue_unplaced_users();
-}
-
-void Planner::anticipate_release(UserId id) {
-  if (find_user(id)) releasing_users_.insert(id);
-  remove_releasing_users();
-}
-
-void Planner::remove_releasing_users() {
-  if (unplaced_users_.empty() && queues_[to_index(Priority::lost_minimum)].empty()) return;
-  for (const UserId id : std::exchange(releasing_users_, {})) remove_user(id);
 }
 
 void Planner::apply_report(const TerminalReport& report, std::uint64_t version,
@@ -146,18 +118,14 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.lat_deg = report.lat_deg;
   user.lon_deg = report.lon_deg;
   user.report_version = version;
-  user.report_epoch = static_cast<std::uint16_t>(epoch_);
   user.uplink_node = uplink_node;
   user.demand_bps = report.demand_bps;
   user.next_tile = report.next_tile.value_or(report.tile);
-  user.satellite_loss_db = merge_loss(user.satellite_loss_db, report.satellite_loss_db);
-  user.cell_loss_db = merge_loss(user.cell_loss_db, report.cell_loss_db);
+  user.satellite_loss_db = report.satellite_loss_db;
+  user.cell_loss_db = report.cell_loss_db;
   user.moving = report.moving;
   user.underserved = report.underserved;
-  user.probationary = user.terms.min_rate_bps > 0 && (report.probationary || version == 0);
-  bool lost_link = user.silent;
-  user.silent = false;
-  user.shortfall = report.shortfall && user.has_minimum();
+  bool lost_link = false;
 
   // After a further loss, a node that has returned must rank above the one that has just failed.
   const auto is_new_loss = [&](AccessNodeId node) {
@@ -170,10 +138,9 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   }
   // A new leader has never known the link that such a user lost.
   lost_link |=
-      (report.underserved || !report.lost_nodes.empty()) && report.demand_bps > 0 &&
-      !user.suspended && get_urgent_user_count() < max_promoted_user_count &&
+      !report.lost_nodes.empty() && report.demand_bps > 0 &&
       std::ranges::none_of(user.links, [](const auto& link) { return link.carries_traffic(); });
-  if (lost_link || (report.underserved && user.has_minimum() && !user.suspended)) {
+  if (lost_link || (report.underserved && user.has_minimum())) {
     queue_urgent_user(index);
   } else if (user.get_offered_rate_bps() == 0 && user.links.empty()) {
     queue_user(index, Priority::review);
@@ -198,7 +165,6 @@ void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
   NodeLoad& node = get_node(id);
   node.connect(network_.get_beam_count(id));
   node.confirmed_pass = result_.pass;
-  queue_unplaced_users();
   for (std::size_t index = 0; index < leases.size(); ++index) {
     if (index % prefetch_batch_size == 0) {
       for (const UserLease& next : leases.subspan(index) | std::views::take(prefetch_batch_size)) {
@@ -223,8 +189,6 @@ void Planner::assign_lease(AccessNodeId id, const UserLease& row) {
     return get_node(id).release_lease(user_id, lease);
   }
   user->links.push_back({id, lease});
-  if (user->report_version == 0 && !lease.probationary && !lease.tentative)
-    user->probationary = false;
   if (user->report_version == 0 && lease.cap_units > lease.floor_units) {
     user->demand_bps = std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi));
   }
@@ -267,7 +231,6 @@ void Planner::confirm_pass(AccessNodeId id, PassNumber pass) {
 void Planner::set_responsive(AccessNodeId id, bool responsive) {
   NodeLoad& node = get_node(id);
   if (node.status == NodeStatus::disconnected) return;
-  if (responsive && node.status == NodeStatus::unresponsive) queue_unplaced_users();
   node.status = responsive ? NodeStatus::responsive : NodeStatus::unresponsive;
 }
 
@@ -276,14 +239,7 @@ void Planner::set_draining(AccessNodeId id, bool draining) {
 }
 
 void Planner::set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads) {
-  NodeLoad& node = get_node(id);
-  if (node.set_foreign_loads(loads) && has_own_shortage(id)) queue_unplaced_users();
-  for (const ForeignLoad& load : loads) {
-    if (load.beam < node.get_beam_count() &&
-        node.get_beam(load.beam).get_free_floor_units() < shortage_threshold_units) {
-      declare_shortage(id);
-    }
-  }
+  get_node(id).set_foreign_loads(loads);
 }
 
 void Planner::handle_unmet_lease(AccessNodeId node, UserId id) {
@@ -291,41 +247,45 @@ void Planner::handle_unmet_lease(AccessNodeId node, UserId id) {
   if (!found) return;
   UserState& user = users_[*found];
   const PlannedLink* link = find_link(user.links, node);
-  if (!link || (link->lease.floor_units == 0 && !link->lease.tentative)) return;
+  if (!link || user.phase != UserPhase::reserving) return;
   avoid_node(user, node);
   user.avoid_until_epoch = epoch_ + avoid_epochs;  // Also if the node was avoided already.
-  if (user.phase == UserPhase::reserving) {
-    ++user.unmet_count;
-    replace_links(user, {});
-    queue_user(*found, Priority::changed);
-  } else {
-    if (find_link(user.links, node)->carries_traffic()) declare_own_shortage(node);
-    queue_urgent_user(*found);
-  }
+  ++user.unmet_count;
+  replace_links(user, {});
+  queue_user(*found, Priority::changed);
 }
 
-void Planner::handle_unused_lease(AccessNodeId node, UserId id) {
-  const auto found = indexes_.find_index(id);
-  if (!found) return;
+void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force, Floor planned_floor) {
+  const auto found = indexes_.find_index(in_force.user);
+  if (!found || users_[*found].phase != UserPhase::admitted) return;
   UserState& user = users_[*found];
-  PlannedLink* unused_link = find_link(user.links, node);
-  if (!unused_link || !unused_link->carries_traffic() || user.phase != UserPhase::admitted) return;
-  const auto report_age_epochs = static_cast<std::uint16_t>(epoch_ - user.report_epoch);
-  if (report_age_epochs < feedback_delay_epochs) {
-    if (!network_.is_satellite(node) && !user.misses_cell) {
-      user.misses_cell = true;
-      queue_urgent_user(*found);
-    }
+  PlannedLinks links = user.links;
+  PlannedLink* link = find_link(links, node);
+  if ((link ? link->lease.get_floor() : Floor{}) != planned_floor) return;
+  const Lease& lease = in_force.lease;
+  // A share needs no adoption if it is an idle user's first unit, or a plan is about to end it.
+  if (lease.floor_units == 0 && planned_floor.is_empty() &&
+      (user.get_offered_rate_bps() == 0 || (link && !get_node(node).is_confirmed(*link)))) {
     return;
   }
-  // The feedback can describe a superseded copy, which has since become the link with traffic.
-  if (epoch_ < user.last_move_epoch + plan_feedback_epochs) return;
-  unused_link->unused = true;
-  user.silent = std::ranges::all_of(user.links, [this](const PlannedLink& link) {
-    return link.unused || !link.carries_traffic() ||
-           get_node(link.node).status != NodeStatus::responsive;
-  });
-  if (user.silent) queue_user(*found, Priority::lost_minimum);
+  if (!link && links.size() < PlannedLinks::static_capacity) {
+    links.push_back({});
+    link = &links.back();
+  } else if (!link) {
+    link = std::ranges::min_element(links, {}, [](const PlannedLink& other) {
+      return std::pair(other.carries_minimum(), other.lease.cap_units);
+    });
+  }
+  *link = {node, lease};
+  replace_links(user, links);
+  if (lease.cap_units > 0) {
+    user.last_move_epoch = epoch_;
+    const auto avoided = std::ranges::find(user.avoided_nodes, node);
+    if (avoided != user.avoided_nodes.end()) user.avoided_nodes.erase(avoided);
+  }
+  user.only_demand_changed = false;
+  user.first_set_epoch = static_cast<std::uint32_t>(epoch_);
+  reviews_.set_review(*found, epoch_ + adoption_review_epochs);
 }
 
 void Planner::begin_epoch(Epoch epoch) {
@@ -341,7 +301,6 @@ void Planner::begin_epoch(Epoch epoch) {
         &users_[due_users[std::min(position + prefetch_batch_size, due_users.size() - 1)]]);
     const UserIndex index = due_users[position];
     const UserState& user = users_[index];
-    if (user.suspended) queue_urgent_user(index);
     queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
   }
 }
@@ -360,11 +319,6 @@ void Planner::queue_user(UserIndex index, Priority priority) {
 
 void Planner::queue_urgent_user(UserIndex index) {
   queue_user(index, users_[index].has_minimum() ? Priority::lost_minimum : Priority::lost_link);
-}
-
-void Planner::queue_unplaced_users() {
-  if (unplaced_users_.size() > max_promoted_user_count) return;
-  for (const UserId id : unplaced_users_) queue_urgent_user(indexes_.find_index(id).value());
 }
 
 void Planner::avoid_node(UserState& user, AccessNodeId node) const {
@@ -399,23 +353,6 @@ void Planner::enter_tile(UserState& user, TileId tile) {
 
 void Planner::leave_tile(const UserState& user) {
   if (--user.tile_table->population == 0) tiles_.erase(user.tile);
-}
-
-bool Planner::is_in_shortage(UserId id) const {
-  const UserState* user = find_user(id);
-  return user && std::ranges::any_of(
-                     user->links, [&](const PlannedLink& link) { return has_shortage(link.node); });
-}
-
-void Planner::declare_own_shortage(AccessNodeId id) {
-  get_node(id).own_shortage_until_epoch = epoch_ + own_shortage_epochs;
-  declare_shortage(id);
-}
-
-void Planner::declare_shortage(AccessNodeId id) {
-  NodeLoad& node = get_node(id);
-  if (!has_shortage(id)) changed_nodes_.push_back(id);
-  node.shortage_until_epoch = epoch_ + shortage_epochs;
 }
 
 // Access nodes change rarely, so one scan is cheaper than keeping a list of users per node.

@@ -25,37 +25,8 @@ bool is_served(const UserState& user) {
   return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);
 }
 
-bool has_floor(const PlannedLink& link) {
-  return link.carries_traffic() && link.lease.floor_units > 0;
-}
-
-bool has_unconfirmed_floor(const PlannedLink& link) { return link.unconfirmed && has_floor(link); }
-
-/// Tells access nodes which units carry a minimum, and whether that yields to the others.
-void describe_minimum(const UserState& user, Lease& lease) {
-  lease.probationary = user.probationary && !lease.tentative;
-  const std::uint32_t unit_count =
-      lease.cap_units > 0 ? get_required_units(user.terms.min_rate_bps, lease.cqi) : 0;
-  lease.minimum_units = unit_count > std::max(lease.floor_units, lease.reserve_units)
-                            ? std::min<std::uint32_t>(unit_count, Lease::max_minimum_units)
-                            : 0;
-}
-
-bool frees_floor_units(const Lease& before, const PlannedLink* after) {
-  return before.floor_units >
-         (after && after->lease.beam == before.beam ? after->lease.floor_units : 0);
-}
-
-/// That is a last resort, so no available access node had room for the floor.
-bool has_floor_on_avoided_node(const PlannedLinks& links, std::span<const Candidate> candidates) {
-  return std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-    const PlannedLink* link = candidate.avoided ? find_link(links, candidate.node) : nullptr;
-    return link && has_floor(*link);
-  });
-}
-
-bool has_best_effort_room(const Candidate& candidate) {
-  return candidate.is_available() && candidate.free_floor_units >= units_per_beam / 100;
+bool has_unconfirmed_floor(const PlannedLink& link) {
+  return link.unconfirmed && link.carries_minimum();
 }
 
 /// A new leader learns of a fade from the user's report, and of its floor from an access node. A
@@ -66,7 +37,8 @@ bool awaits_inherited_state(const UserState& user, Epoch epoch) {
   }
 
   return epoch < user.last_move_epoch + inherited_state_timeout_epochs &&
-         (user.report_version == 0 || std::ranges::none_of(user.links, has_floor));
+         (user.report_version == 0 ||
+          std::ranges::none_of(user.links, &PlannedLink::carries_minimum));
 }
 
 /// The ledger's position of a moving user is out of date. A minimum that has never been served can
@@ -94,7 +66,6 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
                              Priority lowest_priority, std::size_t max_review_count) {
   result_ = {.pass = result_.pass + 1};
   queue_users_of_changed_nodes();
-  remove_releasing_users();
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
       prefetch_queue(queue);
@@ -111,23 +82,12 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
       }
     }
   }
-  // No plan may name a user twice, so those users wait for the next pass.
-  if (std::exchange(may_have_new_room_, false)) queue_unplaced_users();
   return result_;
-}
-
-/// Frees the units of a silent user that cannot be planned.
-void Planner::remove_unused_links(UserState& user) {
-  if (!user.silent) return;
-  PlannedLinks links;
-  std::ranges::copy_if(user.links, std::back_inserter(links), std::not_fn(&PlannedLink::unused));
-  replace_links(user, links);
 }
 
 /// The user's leases stay until it reports. One that cannot report, as in a tunnel, must not keep a
 /// node from draining or hold an unused floor.
 int Planner::plan_unreported_user(UserState& user) {
-  remove_unused_links(user);
   PlannedLinks links;
   std::ranges::copy_if(user.links, std::back_inserter(links),
                        [&](const PlannedLink& link) { return !get_node(link.node).draining; });
@@ -141,11 +101,9 @@ int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
   if (awaits_first_report(user)) return plan_unreported_user(user);
-  const bool has_hedges = hedging_.update_user(user, epoch_);
-  if (!has_hedges && fast_path_.try_change_cap(user, epoch_)) return 0;
+  if (fast_path_.try_change_cap(user, epoch_)) return 0;
   user.tile_table->update_view(coverage_, epoch_);
-  if (has_hedges || needs_redundant_units(user, tunables_, epoch_) ||
-      !fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
+  if (!fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
     return plan_with_allocator(user);
   }
   user.inherited = false;
@@ -163,10 +121,9 @@ int Planner::plan_with_allocator(UserState& user) {
 
   if (awaits_inherited_state(user, epoch_)) return 1;
   user.inherited = false;
-  const bool is_hedged = hedging_.is_hedged(user.id);
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {
-    if ((user.underserved || is_hedged) && (link.carries_traffic() || user.links.size() == 1) &&
+    if (user.underserved && (link.carries_traffic() || user.links.size() == 1) &&
         get_node(link.node).status == NodeStatus::unresponsive) {
       avoid_node(user, link.node);
     }
@@ -175,63 +132,24 @@ int Planner::plan_with_allocator(UserState& user) {
   // Most changes fit the links that the user has, which are a tenth of the beams in view.
   std::span<Candidate> candidates;
   Allocation allocation{.robust = false};
-  if (!user.links.empty() && !user.underserved && !user.marginal && !is_hedged) {
+  if (!user.links.empty() && !user.underserved) {
     candidates = finder_.find_candidates(user, SearchScope::linked_nodes, epoch_);
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
   }
   if (!allocation.robust || is_search_worthwhile(user, allocation)) {
-    const bool is_short = user.suspended || user.marginal;
-    if (!is_short) candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
-    if (is_short || std::ranges::none_of(candidates, &Candidate::is_available)) {
-      candidates = finder_.find_candidates(user, SearchScope::exact_signals, epoch_);
-    }
+    candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
     // A leader that reaches no access node can improve nothing, and must not dismantle what works.
     if (!candidates.empty() && std::ranges::none_of(candidates, &Candidate::responsive)) {
-      remove_unused_links(user);
       return retry_epochs;
     }
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
     user.last_search_epoch = epoch_;
   }
-  const bool lacks_turns = std::exchange(user.underserved, false) && !user.has_minimum() &&
-                           user.demand_bps > 0 &&
-                           std::ranges::none_of(candidates, has_best_effort_room);
-  user.marginal = allocation.marginal;
-  // The terminal's shortfall counts too, because an access node can lack room for a planned floor.
-  const bool suspended = user.silent ? user.suspended : !allocation.minimum_met || user.shortfall;
-  const bool was_suspended = std::exchange(user.suspended, suspended);
-  if (was_suspended != suspended) {
-    result_.events.push_back(
-        {user.id, user.suspended ? UserEvent::Kind::suspended : UserEvent::Kind::resumed});
-  }
-  if (allocation.minimum_met) {
-    if (was_suspended) unplaced_users_.erase(user.id);
-  } else {
-    // The second attempt has the exact signals.
-    may_have_new_room_ |= unplaced_users_.insert(user.id).second;
-  }
-  const bool lacks_minimum = user.suspended && !user.silent;
-  const bool lacks_room =
-      user.has_minimum() && has_floor_on_avoided_node(allocation.links, candidates);
-  if (lacks_minimum || lacks_turns || lacks_room) {
-    for (const Candidate& candidate : candidates) {
-      if (lacks_minimum || lacks_turns || candidate.is_available())
-        declare_own_shortage(candidate.node);
-    }
-  }
+  user.underserved = false;
   mark_unconfirmed_links(user, allocation.links);
-  // The best-effort links of a suspended minimum must not take the slots of its new floors.
-  const bool in_handover = !(was_suspended && allocation.minimum_met) &&
-                           keep_links_until_confirmed(user, candidates, allocation.links);
-  if (is_hedged && allocation.minimum_met) add_hedges(user, candidates, allocation.links);
-  if (user.terms.min_rate_bps > 0) {
-    for (PlannedLink& link : allocation.links) describe_minimum(user, link.lease);
-  }
+  const bool in_handover = keep_links_until_confirmed(user, candidates, allocation.links);
   replace_links(user, allocation.links);
-  if (lacks_minimum && candidates.empty()) return 1;  // A session can open at any time.
-  return in_handover || lacks_minimum || user.marginal
-             ? retry_epochs
-             : choose_review_delay(user, allocation.validity);
+  return in_handover ? retry_epochs : choose_review_delay(user, allocation.validity);
 }
 
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
@@ -304,9 +222,6 @@ bool Planner::keep_links_until_confirmed(const UserState& user,
       })) {
     return false;
   }
-  // Beside a split over all of the user's links, an old link would take the slot of a part.
-  if (std::ranges::count_if(links, has_floor) >= std::max<int>(user.terms.max_links, 2))
-    return false;
   const auto is_serving = [&](const PlannedLink& link) {
     const AccessNodeId node = link.lease.protected_node;
     return link.carries_traffic() ||
@@ -319,9 +234,6 @@ bool Planner::keep_links_until_confirmed(const UserState& user,
     if (!before || !is_serving(*before) || before->lease.tentative || candidate.avoided) {
       continue;
     }
-    const bool has_failed =
-        before->lease.beam == candidate.beam && before->lease.cqi > candidate.cqi;
-    if (candidate.shortage && has_failed) continue;
     PlannedLink* after = find_link(links, before->node);
     if (!after && links.size() < PlannedLinks::static_capacity) {
       links.push_back(*before);
@@ -368,12 +280,11 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
   if (std::ssize(user.links) < user.get_required_link_count()) {
     delay = std::min(delay, lead_epochs);
   }
-  if (has_demand && !is_served(user)) delay = 0;
+  if (has_demand && !user.has_minimum() && !is_served(user)) delay = 0;
   // A terminal cannot report the loss of a node that fails before its first map.
   if (std::ranges::any_of(user.links, has_unconfirmed_floor)) {
     delay = std::min(delay, confirmation_timeout_epochs);
   }
-  if (hedging_.is_hedged(user.id)) delay = std::min(delay, confirmation_timeout_epochs);
   return std::max(delay, retry_epochs);
 }
 

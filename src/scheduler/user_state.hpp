@@ -21,10 +21,10 @@ struct PlannedLink {
   Lease lease;
   /// The access node has yet to acknowledge `pass`, in which the link got its units.
   bool unconfirmed = false;
-  bool unused = false;     ///< The access node has said so since the user was last planned.
   std::uint16_t pass = 0;  ///< Modulo 2^16.
 
   bool carries_traffic() const { return lease.cap_units > 0 && !lease.protection; }
+  bool carries_minimum() const { return carries_traffic() && lease.floor_units > 0; }
 };
 
 /// During a handover a user has its old links besides its new ones.
@@ -52,21 +52,11 @@ struct alignas(64) UserState {
   ServiceTerms terms;
   UserPhase phase = UserPhase::absent;
   Priority queued_priority = Priority::none;
-  bool suspended = false;
   bool underserved = false;
   bool moving : 1 = false;
-  bool shortfall : 1 = false;
   bool inherited : 1 = false;  ///< Another leader planned it, and this one has not yet.
-  /// A link has a modulation that only the exact signal of the next epochs supports.
-  bool marginal : 1 = false;
-  /// No access node hears the user. It is planned as an idle one until it reports again.
-  bool silent : 1 = false;
-  /// A cell has not heard the user at its present position, although another access node has.
-  bool misses_cell : 1 = false;
   /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
-  /// Neither a report nor a lease of an earlier leader shows that the minimum has had a grant.
-  bool probationary : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;
@@ -93,20 +83,14 @@ struct alignas(64) UserState {
   /// `avoided_nodes` are a last resort before this epoch.
   Epoch avoid_until_epoch = 0;
   InlineVector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
-  /// The epoch of the last report, modulo 2^16.
-  std::uint16_t report_epoch = 0;
   PlannedLinks links;
 
   int get_required_link_count() const { return std::min<int>(2, terms.max_links); }
   bool avoids_node(AccessNodeId node, Epoch epoch) const {
     return epoch < avoid_until_epoch && std::ranges::count(avoided_nodes, node) > 0;
   }
-  /// It has just lost a link. An idle terminal then reports a demand of 1 bit/s.
-  bool is_recovering(Epoch epoch) const { return demand_bps == 1 || epoch < avoid_until_epoch; }
-  bool has_minimum() const { return terms.min_rate_bps > 0 && !silent; }
-  std::uint32_t get_offered_rate_bps() const {
-    return silent ? 0 : std::max(demand_bps, terms.min_rate_bps);
-  }
+  bool has_minimum() const { return terms.min_rate_bps > 0; }
+  std::uint32_t get_offered_rate_bps() const { return std::max(demand_bps, terms.min_rate_bps); }
 };
 
 static_assert(sizeof(UserState) == 192);

@@ -1,0 +1,112 @@
+#include "access_node/claim_service.hpp"
+
+#include <algorithm>
+
+#include "access_node/validation.hpp"
+#include "core/timing.hpp"
+#include "radio/link_budget.hpp"
+
+namespace skylease::access_node {
+
+std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
+                                                  std::span<const AdmissionToken> tokens,
+                                                  const NodeStatus& status) const {
+  if (claim.kind == ClaimKind::release) return Rank{};
+  if (std::ranges::count(status.fenced_regions, claim.region) == 0) return std::nullopt;
+  if (claim.kind == ClaimKind::share) {
+    const Lease* lease = links_.get_leases().find_lease(claim.region, claim.user);
+    if (lease && !lease->tentative) return Rank{};
+  }
+  const auto token = std::ranges::find(tokens, claim.user, &AdmissionToken::user);
+  if (token == tokens.end() || !is_token_valid(token_key_, *token, status.next_map_epoch)) {
+    return std::nullopt;
+  }
+  const bool is_minimum = claim.kind == ClaimKind::minimum;
+  const std::uint32_t max_units =
+      is_minimum ? get_required_units(token->min_rate_bps, claim.floor.cqi) : 1;
+  if (claim.floor.unit_count > max_units) return std::nullopt;
+  return Rank{is_minimum ? FloorKind::confirmed : FloorKind::first_unit, token->priority,
+              token->admission_epoch, claim.user};
+}
+
+bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest& request,
+                                  const NodeStatus& status) {
+  const std::optional<DecodedClaims> decoded = decode_claims(self_, host, request);
+  if (!decoded) return false;
+  const Time sent{request.sent_us()};
+  const Time now = get_epoch_start(status.next_map_epoch);
+  Time& highest_time = request_times_.try_emplace(host, Time::min()).first->second;
+  if (sent < std::max(highest_time, now - max_claim_age) || sent > now + max_claim_age) return true;
+  highest_time = sent;
+
+  std::vector<ClaimResult> results;
+  unsigned beam_mask = request.beam_mask();
+  for (const Claim& claim : decoded->claims) {
+    const std::optional<Rank> rank = authorize_claim(claim, decoded->tokens, status);
+    ClaimOutcome outcome = rank ? ClaimOutcome::granted : ClaimOutcome::unauthorized;
+    if (rank && !links_.apply_claim(claim, *rank, get_epoch(sent))) {
+      outcome = ClaimOutcome::full;
+      beam_mask |= 1U << claim.floor.beam;
+    }
+    ++(outcome == ClaimOutcome::granted ? granted_count_ : refused_count_);
+    // The next map is the result of a granted share or release.
+    if (outcome != ClaimOutcome::granted || !claim.floor.is_empty()) {
+      results.push_back({claim.user, outcome});
+    }
+  }
+  if (!results.empty() || beam_mask != 0) send_reply(host, results, beam_mask, status);
+  send_notices(status);
+  return true;
+}
+
+void ClaimService::send_notices(const NodeStatus& status) {
+  std::map<TerminalHostId, std::vector<ClaimResult>> notices;
+  for (const ClaimResult& notice : links_.take_notices(status.next_map_epoch)) {
+    notices[self_.network.get_terminal_host(notice.user)].push_back(notice);
+  }
+  for (const auto& [host, results] : notices) send_reply(host, results, 0, status);
+}
+
+void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> results,
+                              unsigned beam_mask, const NodeStatus& status) {
+  if (!status.is_serving) return;
+  wire::Message message;
+  wire::ClaimReply& reply = *message.mutable_claim_reply();
+  const auto request_time = request_times_.find(host);
+  if (request_time != request_times_.end()) reply.set_request_us(request_time->second.count());
+  reply.set_epoch(status.next_map_epoch);
+  reply.set_draining(status.is_draining);
+  for (const RegionId region : status.fenced_regions) reply.add_fenced_regions(to_index(region));
+  const auto send_message = [&] {
+    self_.context.send_message({to_address(self_.id), to_address(host)},
+                               message.SerializeAsString());
+  };
+
+  // The rooms go first, so that a terminal's reaction to its result can use them.
+  const FloorTable& floors = links_.get_floors();
+  for (BeamIndex beam = 0; beam < self_.network.get_beam_count(self_.id); ++beam) {
+    if ((beam_mask >> beam & 1) == 0) continue;
+    wire::BeamRoom room;
+    room.set_beam(beam);
+    room.set_free_units(floors.get_free_units(beam));
+    for (const RankedUnits& row : floors.list_lowest_ranks(beam)) {
+      append_row(*room.mutable_lowest_ranks(), row);
+    }
+    if (reply.ByteSizeLong() + room.ByteSizeLong() > row_budget_bytes) {
+      send_message();
+      reply.clear_rooms();
+    }
+    *reply.add_rooms() = std::move(room);
+  }
+  if (reply.rooms_size() > 0) send_message();
+  reply.clear_rooms();
+  reply.clear_fenced_regions();
+  split_rows(results, *reply.mutable_results(), send_message);
+}
+
+void ClaimService::add_metrics(Metrics& metrics) const {
+  metrics["accepted_restores_total"] = granted_count_;
+  metrics["refused_restores_total"] = refused_count_;
+}
+
+}  // namespace skylease::access_node

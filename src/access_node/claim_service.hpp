@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+
+#include "access_node/identity.hpp"
+#include "access_node/link_table.hpp"
+#include "protocol/messages.pb.h"
+#include "protocol/token.hpp"
+
+namespace skylease::access_node {
+
+/// Authorizes and answers the claims of terminal hosts.
+class ClaimService {
+ public:
+  /// What replies say about the node.
+  struct NodeStatus {
+    bool is_serving = false;  ///< Otherwise no reply is sent.
+    bool is_draining = false;
+    Epoch next_map_epoch = 0;
+    std::vector<RegionId> fenced_regions;  ///< Those whose term this incarnation has accepted.
+  };
+
+  ClaimService(const Identity& self, const TokenKey& token_key, LinkTable& links)
+      : self_(self), token_key_(token_key), links_(links) {}
+
+  /// Returns false, and changes nothing, if `request` is malformed.
+  bool handle_request(TerminalHostId host, const wire::ClaimRequest& request,
+                      const NodeStatus& status);
+  /// Tells hosts of coming preemptions, and of requests that higher ranks have displaced.
+  void send_notices(const NodeStatus& status);
+  void add_metrics(Metrics& metrics) const;
+
+ private:
+  /// Returns nothing if the claim is not authorized.
+  std::optional<Rank> authorize_claim(const Claim& claim, std::span<const AdmissionToken> tokens,
+                                      const NodeStatus& status) const;
+  void send_reply(TerminalHostId host, std::span<const ClaimResult> results, unsigned beam_mask,
+                  const NodeStatus& status);
+
+  Identity self_;
+  TokenKey token_key_;
+  LinkTable& links_;
+  std::map<TerminalHostId, Time> request_times_;  ///< The highest of each host.
+  std::uint64_t granted_count_ = 0;
+  std::uint64_t refused_count_ = 0;
+};
+
+}  // namespace skylease::access_node

@@ -1,0 +1,203 @@
+#include "access_node/floor_table.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/hash_tables.hpp"
+
+namespace skylease::access_node {
+namespace {
+
+int get_entry_units(const FloorTable::Entry& entry, BeamIndex beam) {
+  return std::max(entry.held.get_units_on_beam(beam), entry.requested.get_units_on_beam(beam));
+}
+
+}  // namespace
+
+FloorTable::Entry FloorTable::get_entry(UserId user) const {
+  const auto found = entries_.find(user);
+  return found == entries_.end() ? Entry{} : found->second;
+}
+
+void FloorTable::count_entry(const Entry& entry, int sign) {
+  const auto count_beam = [&](BeamIndex index) {
+    const int unit_count = get_entry_units(entry, index);
+    if (unit_count == 0) return;
+    Beam& beam = beams_[index];
+    beam.unit_count += sign * unit_count;
+    beam.held_unit_count += sign * entry.held.get_units_on_beam(index);
+    if (sign > 0) {
+      beam.units_by_rank.emplace(entry.rank, unit_count);
+    } else {
+      beam.units_by_rank.erase(entry.rank);
+    }
+  };
+  count_beam(entry.held.beam);
+  if (entry.requested.beam != entry.held.beam) count_beam(entry.requested.beam);
+}
+
+void FloorTable::write_entry(UserId user, const Entry& entry) {
+  count_entry(get_entry(user), -1);
+  count_entry(entry, 1);
+  if (entry.held.is_empty() && entry.requested.is_empty()) {
+    entries_.erase(user);
+  } else {
+    entries_[user] = entry;
+  }
+  if (entry.requested.is_empty()) {
+    requesting_users_.erase(user);
+  } else {
+    requesting_users_.insert(user);
+  }
+  updated_users_.push_back(user);
+}
+
+bool FloorTable::request_floor(const Rank& rank, Floor floor,
+                               std::optional<Epoch> preemption_epoch) {
+  Entry entry = get_entry(rank.user);
+  if (floor.unit_count <= entry.held.get_units_on_beam(floor.beam)) {
+    write_entry(rank.user, {rank, floor});
+    return true;
+  }
+  if (std::exchange(entry.rank, rank) != rank) write_entry(rank.user, entry);
+
+  const int missing_units = floor.unit_count - get_entry_units(entry, floor.beam);
+  int obtainable_units = get_free_units(floor.beam);
+  for (const auto& [other_rank, unit_count] : beams_[floor.beam].units_by_rank) {
+    if (!preemption_epoch || other_rank >= rank || obtainable_units >= missing_units) break;
+    obtainable_units += unit_count;
+  }
+  if (missing_units > std::max(obtainable_units, 0)) return false;
+  write_entry(rank.user, {rank, entry.held, floor, preemption_epoch});
+  return true;
+}
+
+void FloorTable::demote_floor(UserId user) {
+  Entry entry = get_entry(user);
+  if (entry.rank.kind <= FloorKind::offered) return;
+  entry.rank.kind = FloorKind::offered;
+  write_entry(user, entry);
+}
+
+// The result is that of keeping whole floors in descending order of rank while they fit, and giving
+// the remainder to the first one that does not.
+std::vector<FloorTable::Cut> FloorTable::list_cuts(BeamIndex index, bool includes_requests) const {
+  const Beam& beam = beams_[index];
+  int free_units = units_per_beam - (includes_requests ? beam.unit_count : beam.held_unit_count);
+  std::vector<std::pair<UserId, int>> lowest_floors;
+  for (const auto& [rank, unit_count] : beam.units_by_rank) {
+    if (free_units >= 0) break;
+    lowest_floors.emplace_back(rank.user, includes_requests
+                                              ? unit_count
+                                              : get_entry(rank.user).held.get_units_on_beam(index));
+    free_units += lowest_floors.back().second;
+  }
+  std::vector<Cut> cuts;
+  for (const auto& [user, unit_count] : lowest_floors | std::views::reverse) {
+    if (unit_count <= free_units) {
+      free_units -= unit_count;
+    } else {
+      cuts.push_back({user});
+    }
+  }
+  if (!cuts.empty() && get_entry(cuts.front().user).rank.kind != FloorKind::copy) {
+    cuts.front().kept_units = free_units;
+  }
+  return cuts;
+}
+
+bool FloorTable::drop_cut_requests(BeamIndex beam, std::span<const Cut> cuts,
+                                   std::vector<ClaimResult>& notices) {
+  const std::size_t previous_count = notices.size();
+  for (const Cut& cut : cuts) {
+    const Entry entry = get_entry(cut.user);
+    if (entry.requested.get_units_on_beam(beam) == 0) continue;
+    write_entry(cut.user, {entry.rank, entry.held});
+    notices.push_back({cut.user, ClaimOutcome::full});
+  }
+  return notices.size() > previous_count;
+}
+
+Epoch FloorTable::find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const {
+  std::optional<Epoch> first_epoch;
+  for (const UserId user : requesting_users_) {
+    const Entry& entry = entries_.at(user);
+    if (entry.requested.beam != beam || !entry.preemption_epoch) continue;
+    first_epoch = std::min(*entry.preemption_epoch, first_epoch.value_or(*entry.preemption_epoch));
+  }
+  return std::clamp(first_epoch.value_or(epoch), epoch, epoch + UINT8_MAX);
+}
+
+std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch) {
+  std::vector<ClaimResult> notices;
+  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    if (get_free_units(beam) >= 0) continue;
+    std::vector<Cut> cuts = list_cuts(beam, true);
+    while (drop_cut_requests(beam, cuts, notices)) cuts = list_cuts(beam, true);
+    const Epoch delay_epochs = find_first_preemption_epoch(beam, epoch) - epoch;
+    for (const auto& [user, kept_units] : cuts) {
+      const ClaimResult notice{user, ClaimOutcome::preempted,
+                               static_cast<std::uint16_t>(kept_units),
+                               static_cast<std::uint8_t>(delay_epochs)};
+      if (std::exchange(sent_notices_[user], notice) != notice) notices.push_back(notice);
+    }
+  }
+  return notices;
+}
+
+std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& placement) {
+  sent_notices_ = {};
+  shrink_if_sparse(entries_);
+  std::vector<Entry> requests;
+  requests.reserve(requesting_users_.size());
+  for (const UserId user : requesting_users_) requests.push_back(entries_.at(user));
+  // A link whose share already has the units goes first, so that no other request takes them.
+  std::ranges::sort(requests, std::greater{}, [&](const Entry& entry) {
+    const int unit_count = placement.get_unit_count(entry.rank.user, entry.requested.beam);
+    return std::tuple(!entry.preemption_epoch, unit_count >= entry.requested.unit_count,
+                      entry.rank);
+  });
+
+  std::array<std::optional<FloorRoom>, beams_per_satellite> rooms;
+  for (const Entry& entry : requests) {
+    const BeamIndex beam = entry.requested.beam;
+    std::optional<FloorRoom>& room = rooms[beam];
+    if (!room) room = placement.compute_floor_room(beam);
+    const int added_units = placement.count_added_units(entry.rank.user, entry.requested);
+    const bool may_preempt = room->is_reassignable && epoch >= entry.preemption_epoch;
+    if (added_units > std::max(room->available_units, 0) && !may_preempt) continue;
+    room->available_units -= added_units;
+    write_entry(entry.rank.user, {entry.rank, entry.requested});
+  }
+  return cut_held_floors();
+}
+
+std::vector<UserId> FloorTable::cut_held_floors() {
+  std::vector<UserId> preempted_users;
+  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    for (const auto& [user, kept_units] : list_cuts(beam, false)) {
+      Entry entry = get_entry(user);
+      entry.held.unit_count = kept_units;
+      if (kept_units == 0) entry.held = {};
+      write_entry(user, entry);
+      preempted_users.push_back(user);
+    }
+  }
+  return preempted_users;
+}
+
+std::vector<RankedUnits> FloorTable::list_lowest_ranks(BeamIndex beam) const {
+  std::vector<RankedUnits> rows;
+  std::size_t floor_count = 0;
+  std::size_t next_listed_count = 1;
+  std::uint32_t unit_sum = 0;
+  for (const auto& [rank, unit_count] : beams_[beam].units_by_rank) {
+    unit_sum += unit_count;
+    if (++floor_count < std::min(next_listed_count, beams_[beam].units_by_rank.size())) continue;
+    rows.push_back({rank, unit_sum});
+    next_listed_count += 1 + floor_count / 4;
+  }
+  return rows;
+}
+
+}  // namespace skylease::access_node

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "access_node/placement.hpp"
+#include "core/floor.hpp"
+#include "core/time.hpp"
+#include "protocol/claim_rows.hpp"
+
+namespace skylease::access_node {
+
+/// The floors of all beams of one access node. Plans and claims are both requests to it.
+///
+/// A link has at most one *held* floor, which maps announce, and one *requested* floor, which
+/// replaces it in the first map that has all of its units. After `grant_requests`, the held floors
+/// of each beam fit it. A held floor shrinks without a request only if the held floors of higher
+/// rank leave no room for it.
+class FloorTable {
+ public:
+  struct Entry {
+    Rank rank;
+    Floor held;
+    Floor requested;
+    /// The first epoch in which `requested` may take the units of lower ranks.
+    std::optional<Epoch> preemption_epoch;
+  };
+
+  /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps the
+  /// link's floors, if the beam is full.
+  bool request_floor(const Rank& rank, Floor floor, std::optional<Epoch> preemption_epoch);
+  void release_floor(UserId user) { write_entry(user, {}); }
+  /// Lowers a confirmed floor to the kind `offered`.
+  void demote_floor(UserId user);
+
+  /// Drops the requests that higher ranks have since taken the room of. Returns those as `full`,
+  /// and the coming preemptions that have not been returned in this epoch.
+  std::vector<ClaimResult> take_notices(Epoch epoch);
+
+  /// Makes the requests held whose units are available in the map of `epoch`, and returns the users
+  /// that this preempts. It follows `take_notices`, and `placement` has all held floors.
+  std::vector<UserId> grant_requests(Epoch epoch, const Placement& placement);
+
+  /// Returns an empty entry for a link without floors.
+  Entry get_entry(UserId user) const;
+  /// Returns the users whose entries were written since the last call.
+  std::vector<UserId> take_updated_users() { return std::exchange(updated_users_, {}); }
+
+  /// Returns the units that no floor holds or requests. Negative while a preemption is pending.
+  int get_free_units(BeamIndex beam) const { return units_per_beam - beams_[beam].unit_count; }
+  /// Returns the units that requests wait for.
+  int get_awaited_units(BeamIndex beam) const {
+    return std::min(beams_[beam].unit_count, units_per_beam) - beams_[beam].held_unit_count;
+  }
+  /// Returns cumulative units in ascending order of rank: exact for the lowest ranks, then sampled.
+  std::vector<RankedUnits> list_lowest_ranks(BeamIndex beam) const;
+  std::size_t get_request_count() const { return requesting_users_.size(); }
+
+ private:
+  struct Beam {
+    std::map<Rank, int> units_by_rank;  ///< Held or requested, whichever is more.
+    int unit_count = 0;                 ///< The sum of those.
+    int held_unit_count = 0;
+  };
+
+  /// A floor that does not fit its beam.
+  struct Cut {
+    UserId user{};
+    int kept_units = 0;
+  };
+
+  void count_entry(const Entry& entry, int sign);
+  void write_entry(UserId user, const Entry& entry);
+  std::vector<Cut> list_cuts(BeamIndex beam, bool includes_requests) const;
+  /// Returns false if no request is among `cuts`.
+  bool drop_cut_requests(BeamIndex beam, std::span<const Cut> cuts,
+                         std::vector<ClaimResult>& notices);
+  Epoch find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const;
+  std::vector<UserId> cut_held_floors();
+
+  boost::unordered_flat_map<UserId, Entry> entries_;
+  std::array<Beam, beams_per_satellite> beams_;
+  std::set<UserId> requesting_users_;
+  boost::unordered_flat_map<UserId, ClaimResult> sent_notices_;
+  std::vector<UserId> updated_users_;
+};
+
+}  // namespace skylease::access_node

@@ -1,0 +1,226 @@
+#include "access_node/link_table.hpp"
+
+#include <algorithm>
+
+#include "core/hash_tables.hpp"
+#include "core/timing.hpp"
+
+namespace skylease::access_node {
+namespace {
+
+LinkShare make_planned_share(const RegionLease& planned) {
+  const auto& [region, lease] = planned;
+  LinkShare share{
+      .region = region, .beam = lease.beam, .cqi = lease.cqi, .cap_units = lease.cap_units};
+  if (lease.protection && lease.floor_units == 0 && lease.cap_units <= lease.reserve_units) {
+    share.origin = GrantOrigin::protection;
+    share.cap_units = lease.reserve_units;
+    share.is_copy = true;
+  } else if (lease.protection && lease.floor_units > 0) {
+    share.origin = GrantOrigin::protection;
+  } else if (lease.cap_units > 0) {
+    share.floor.planned = {lease.beam, lease.cqi, lease.floor_units};
+  }
+  return share;
+}
+
+/// A copy that its terminal relies on is no longer what the leader planned.
+bool is_floor_planned(const FloorTable::Entry& entry, const Lease& lease) {
+  if (entry.held != lease.get_floor()) return false;
+  return entry.held.is_empty() || lease.protection == (entry.rank.kind == FloorKind::copy);
+}
+
+}  // namespace
+
+std::optional<std::vector<UserId>> LinkTable::apply_plan(RegionId region, const DecodedPlan& plan,
+                                                         bool starts_session) {
+  if (!leases_.apply_plan(region, plan, starts_session)) return std::nullopt;
+  for (const UserId user : plan.removed_users) follow_plan(user);
+  for (const UserLease& row : plan.leases) follow_plan(row.user);
+  std::vector<UserId> unmet_users;
+  for (const auto& [user, lease] : plan.leases) {
+    if (lease.tentative && !leases_.reserve_admission(region, user, floors_)) {
+      unmet_users.push_back(user);
+    }
+  }
+  return unmet_users;
+}
+
+void LinkTable::follow_plan(UserId user) {
+  updated_users_.push_back(user);
+  const FloorTable::Entry entry = floors_.get_entry(user);
+  const std::optional<RegionLease> planned = leases_.find_lease_in_force(user, entry.held);
+  const Lease lease = planned ? planned->lease : Lease{};
+  if (lease.floor_units == 0 && !states_.contains(user)) return;
+
+  LinkState& state = states_[user];
+  if (planned && (lease.cap_units > 0 || state.cap_units == 0)) state.claimed_share.reset();
+  const bool is_copy = lease.protection && lease.floor_units > 0;
+  if (state.planned_floor == lease.get_floor() && state.is_planned_copy == is_copy) return;
+  state.planned_floor = lease.get_floor();
+  state.is_planned_copy = is_copy;
+  mismatch_epochs_.erase(user);
+  if (entry.rank.kind >= FloorKind::confirmed) return;
+  if (lease.floor_units > 0) {
+    state.region = planned->region;
+    offer_planned_floor(user, state);
+  } else if (entry.rank.kind == FloorKind::copy || entry.held.is_empty()) {
+    floors_.release_floor(user);
+  }
+}
+
+void LinkTable::offer_planned_floor(UserId user, LinkState& state) {
+  const Rank rank{.kind = state.is_planned_copy ? FloorKind::copy : FloorKind::offered,
+                  .user = user};
+  state.is_preempted &= !floors_.request_floor(rank, state.planned_floor, std::nullopt);
+}
+
+void LinkTable::expire_region(RegionId region) {
+  const std::vector<UserLease> rows = leases_.list_leases(region);
+  leases_.remove_region(region);
+  for (const auto& [user, lease] : rows) {
+    follow_plan(user);
+    if (lease.tentative || states_.contains(user) || leases_.find_lease_in_force(user, {}))
+      continue;
+    states_[user] = {region, lease.cap_units, Floor{lease.beam, lease.cqi}};
+  }
+}
+
+bool LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
+  const UserId user = claim.user;
+  if (claim.floor.is_empty()) {
+    floors_.release_floor(user);
+  } else {
+    std::optional<Epoch> preemption_epoch;
+    if (claim.preemption_delay_epochs) preemption_epoch = epoch + *claim.preemption_delay_epochs;
+    if (!floors_.request_floor(rank, claim.floor, preemption_epoch)) return false;
+  }
+  updated_users_.push_back(user);
+  LinkState& state = states_[user];
+  state.is_preempted = false;
+  if (claim.kind == ClaimKind::release) {
+    state.claimed_share.reset();
+    if (state.is_planned_copy) offer_planned_floor(user, state);
+    return true;
+  }
+  state.region = claim.region;
+  state.cap_units = claim.cap_units;
+  state.claimed_share = claim.kind == ClaimKind::share ? std::optional(claim.floor) : std::nullopt;
+  return true;
+}
+
+void LinkTable::handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims) {
+  for (auto& [user, state] : states_) {
+    if (!is_silent(user)) continue;
+    floors_.demote_floor(user);
+    if (!ends_claims || !mismatch_epochs_.contains(user)) continue;
+    floors_.release_floor(user);
+    state.claimed_share.reset();
+    state.is_preempted = false;
+  }
+}
+
+std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
+  const FloorTable::Entry entry = floors_.get_entry(user);
+  const std::optional<RegionLease> planned = leases_.find_lease_in_force(user, entry.held);
+  std::optional<LinkShare> share;
+  if (planned) share = make_planned_share(*planned);
+  const auto stored = states_.find(user);
+  if (stored == states_.end()) return share;
+
+  LinkState& state = stored->second;
+  if (entry.rank.kind == FloorKind::none && !state.claimed_share && !state.is_preempted &&
+      state.planned_floor.is_empty()) {
+    states_.erase(stored);
+    mismatch_epochs_.erase(user);
+    return share;
+  }
+  if (planned && !state.claimed_share && is_floor_planned(entry, planned->lease)) {
+    mismatch_epochs_.erase(user);
+    if (entry.requested.is_empty()) {
+      state.region = planned->region;
+      state.cap_units = planned->lease.cap_units;
+    }
+  } else {
+    mismatch_epochs_.try_emplace(user, 0);
+    if (!planned || state.claimed_share || !entry.held.is_empty()) {
+      const Floor terms =
+          entry.held.is_empty() ? state.claimed_share.value_or(Floor{}) : entry.held;
+      share = {.region = state.region,
+               .beam = terms.beam,
+               .cqi = terms.cqi,
+               .cap_units =
+                   terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : std::uint16_t{0},
+               .origin = GrantOrigin::restore,
+               .floor = {.planned = share ? share->floor.planned : Floor{}}};
+    }
+  }
+  share->floor.unit_count = entry.held.unit_count;
+  share->floor.kind = entry.held.is_empty() ? FloorKind::none : entry.rank.kind;
+  share->floor.preempted = state.is_preempted;
+  return share;
+}
+
+void LinkTable::update_links() {
+  std::vector<UserId> users = std::exchange(updated_users_, {});
+  std::ranges::copy(floors_.take_updated_users(), std::back_inserter(users));
+  std::ranges::sort(users);
+  users.erase(std::unique(users.begin(), users.end()), users.end());
+  for (const UserId user : users) placement_.set_link(user, resolve_link(user));
+}
+
+std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs) {
+  placement_.begin_epoch(max_renewal_epochs);
+  update_links();
+  for (const UserId user : floors_.grant_requests(epoch, placement_)) {
+    states_.at(user).is_preempted = true;
+    ++preemption_count_;
+  }
+  update_links();
+  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    placement_.set_awaited_units(beam, floors_.get_awaited_units(beam));
+    if (floors_.get_free_units(beam) < contention_threshold_units) placement_.note_contention(beam);
+  }
+
+  claimed_regions_.clear();
+  for (auto& [user, epoch_count] : mismatch_epochs_) {
+    const LinkState& state = states_.at(user);
+    // A planned floor that only waits for a quarantine is about to match.
+    epoch_count +=
+        state.planned_floor.is_empty() || floors_.get_entry(user).requested != state.planned_floor;
+    claimed_regions_.insert(state.region);
+  }
+  shrink_if_sparse(states_);
+  shrink_if_sparse(mismatch_epochs_);
+  return placement_.place_links(std::bind_front(&LeaseTable::get_level, &leases_));
+}
+
+std::vector<ClaimReport> LinkTable::list_due_reports(RegionId region) const {
+  std::vector<ClaimReport> reports;
+  for (const auto& [user, epoch_count] : mismatch_epochs_) {
+    const LinkState& state = states_.at(user);
+    const int overdue_epochs =
+        epoch_count - (state.claimed_share ? share_report_delay_epochs : floor_report_delay_epochs);
+    if (overdue_epochs < 0 || overdue_epochs % claim_report_interval_epochs != 0) continue;
+    const FloorTable::Entry entry = floors_.get_entry(user);
+    const Lease* lease = leases_.find_lease(region, user);
+    const Floor planned_floor = lease ? lease->get_floor() : Floor{};
+    const Floor terms = state.claimed_share.value_or(entry.held);
+    const std::uint16_t cap_units = terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : 0;
+    const bool is_relevant = (state.region == region && cap_units > 0) || !planned_floor.is_empty();
+    if (!is_relevant || entry.rank.kind == FloorKind::first_unit) continue;
+    reports.push_back(
+        {{user, {terms.beam, terms.cqi, terms.unit_count, cap_units}}, planned_floor});
+  }
+  return reports;
+}
+
+void LinkTable::add_metrics(Metrics& metrics) const {
+  metrics["links"] = placement_.get_link_count();
+  metrics["leases"] = leases_.count_leases();
+  metrics["restores"] = mismatch_epochs_.size();
+  metrics["unmet_floors"] = floors_.get_request_count();
+  metrics["preempted_floors_total"] = preemption_count_;
+}
+
+}  // namespace skylease::access_node

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "access_node/floor_table.hpp"
+#include "access_node/lease_table.hpp"
+#include "access_node/placement.hpp"
+#include "protocol/claim_rows.hpp"
+
+namespace skylease::access_node {
+
+/// Joins the leases that leaders plan and the claims that terminals make into one grant per link.
+///
+/// A plan never ends or changes a floor that a terminal relies on. It can only add a floor in free
+/// units, or propose one. While plan and link differ, the link has the origin `restore` and is
+/// reported to the leader.
+class LinkTable {
+ public:
+  explicit LinkTable(const Tunables& tunables) : placement_(tunables) {}
+
+  /// Returns the users whose tentative leases do not fit. Returns nothing, and changes nothing, if
+  /// the leases would not have the digest of `plan`.
+  std::optional<std::vector<UserId>> apply_plan(RegionId region, const DecodedPlan& plan,
+                                                bool starts_session);
+  /// Removes the region's leases. Their floors and shares continue as claims.
+  void expire_region(RegionId region);
+  /// Returns false if the beam is full. `claim` is authorized, and was sent in `epoch`.
+  bool apply_claim(const Claim& claim, const Rank& rank, Epoch epoch);
+  /// Makes the floors of the users for which `is_silent` holds yield to all confirmed ones.
+  /// `ends_claims` also ends what no lease covers.
+  void handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims);
+  std::vector<ClaimResult> take_notices(Epoch epoch) { return floors_.take_notices(epoch); }
+
+  /// Computes the grants of the map of `epoch`, and returns their changes.
+  std::vector<GrantChange> place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs);
+  /// Returns the reports that are due to the leader of `region` after the last map.
+  std::vector<ClaimReport> list_due_reports(RegionId region) const;
+  /// True if a link of `region` differed from its lease in the last map.
+  bool has_claims(RegionId region) const { return claimed_regions_.contains(region); }
+
+  const LeaseTable& get_leases() const { return leases_; }
+  const FloorTable& get_floors() const { return floors_; }
+  const Placement& get_placement() const { return placement_; }
+  std::vector<ForeignLoad> get_foreign_loads(RegionId region) {
+    return placement_.get_foreign_loads(region);
+  }
+  bool is_idle() const { return updated_users_.empty() && placement_.is_idle(); }
+  void add_metrics(Metrics& metrics) const;
+
+ private:
+  /// Exists for a link with a planned floor, a floor or a claim.
+  struct LinkState {
+    /// The region and cap that apply while no lease matches the floor or the claimed share.
+    RegionId region{};
+    std::uint16_t cap_units = 0;
+    std::optional<Floor> claimed_share;  ///< Its beam and modulation.
+    /// Of the lease in force after the last plan. Only a change of these makes an offer.
+    Floor planned_floor;
+    bool is_planned_copy = false;
+    bool is_preempted = false;
+  };
+
+  void follow_plan(UserId user);
+  void offer_planned_floor(UserId user, LinkState& state);
+  void update_links();
+  /// Returns nothing if the link has ended. Also updates `states_` and `mismatch_epochs_`.
+  std::optional<LinkShare> resolve_link(UserId user);
+
+  LeaseTable leases_;
+  FloorTable floors_;
+  Placement placement_;
+  boost::unordered_flat_map<UserId, LinkState> states_;
+  /// For each link that differs from its lease, the number of maps in which it has.
+  boost::unordered_flat_map<UserId, int> mismatch_epochs_;
+  boost::container::flat_set<RegionId> claimed_regions_;
+  std::vector<UserId> updated_users_;
+  std::uint64_t preemption_count_ = 0;
+};
+
+}  // namespace skylease::access_node

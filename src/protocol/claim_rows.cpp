@@ -1,0 +1,100 @@
+#include "protocol/claim_rows.hpp"
+
+namespace skylease {
+namespace {
+
+constexpr std::uint32_t cqi_factor = beams_per_satellite;
+constexpr std::uint32_t unit_factor = cqi_factor * (max_cqi + 1);
+
+std::uint32_t encode_floor(Floor floor) { return RowCodec<Floor>::encode_row(floor).front(); }
+
+/// Returns nothing unless `cap_units` is a valid cap above the floor.
+std::optional<Floor> decode_capped_floor(std::uint32_t value, std::uint32_t cap_units) {
+  const std::optional<Floor> floor = RowCodec<Floor>::decode_row({value});
+  if (!floor || cap_units < floor->unit_count || cap_units > units_per_beam ||
+      (cap_units > 0 && floor->cqi == 0)) {
+    return std::nullopt;
+  }
+  return floor;
+}
+
+}  // namespace
+
+auto RowCodec<Floor>::encode_row(const Floor& row) -> Values {
+  return {row.beam + row.cqi * cqi_factor + row.unit_count * unit_factor};
+}
+
+std::optional<Floor> RowCodec<Floor>::decode_row(const Values& values) {
+  const std::uint32_t unit_count = values[0] / unit_factor;
+  const auto cqi = static_cast<Cqi>(values[0] % unit_factor / cqi_factor);
+  if (unit_count > units_per_beam || (unit_count > 0 && cqi == 0)) return std::nullopt;
+  return Floor{static_cast<BeamIndex>(values[0] % cqi_factor), cqi,
+               static_cast<std::uint16_t>(unit_count)};
+}
+
+auto RowCodec<Claim>::encode_row(const Claim& row) -> Values {
+  return {to_index(row.user), to_index(row.region),
+          to_index(row.kind), encode_floor(row.floor),
+          row.cap_units,      row.preemption_delay_epochs ? *row.preemption_delay_epochs + 1U : 0U};
+}
+
+std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
+  const auto [user, region, kind, floor_value, cap_units, preemption] = values;
+  const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
+  if (!floor || region > UINT16_MAX || kind > to_index(ClaimKind::first_unit) ||
+      preemption > UINT8_MAX || floor->is_empty() != (kind < to_index(ClaimKind::minimum))) {
+    return std::nullopt;
+  }
+  Claim claim{to_id<UserId>(user), to_id<RegionId>(region), to_id<ClaimKind>(kind), *floor,
+              static_cast<std::uint16_t>(cap_units)};
+  if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
+  return claim;
+}
+
+auto RowCodec<ClaimResult>::encode_row(const ClaimResult& row) -> Values {
+  return {to_index(row.user), to_index(row.outcome), row.kept_units, row.delay_epochs};
+}
+
+std::optional<ClaimResult> RowCodec<ClaimResult>::decode_row(const Values& values) {
+  const auto [user, outcome, kept_units, delay_epochs] = values;
+  if (outcome > to_index(ClaimOutcome::preempted) || kept_units > units_per_beam ||
+      delay_epochs > UINT8_MAX) {
+    return std::nullopt;
+  }
+  return ClaimResult{to_id<UserId>(user), to_id<ClaimOutcome>(outcome),
+                     static_cast<std::uint16_t>(kept_units),
+                     static_cast<std::uint8_t>(delay_epochs)};
+}
+
+auto RowCodec<RankedUnits>::encode_row(const RankedUnits& row) -> Values {
+  return {to_index(row.rank.kind), row.rank.priority, row.rank.admission_epoch,
+          to_index(row.rank.user), row.unit_count};
+}
+
+std::optional<RankedUnits> RowCodec<RankedUnits>::decode_row(const Values& values) {
+  const auto [kind, priority, admission_epoch, user, unit_count] = values;
+  if (kind > to_index(FloorKind::first_unit) || priority > UINT8_MAX || unit_count > UINT16_MAX) {
+    return std::nullopt;
+  }
+  return RankedUnits{{to_id<FloorKind>(kind), static_cast<std::uint8_t>(priority), admission_epoch,
+                      to_id<UserId>(user)},
+                     unit_count};
+}
+
+auto RowCodec<ClaimReport>::encode_row(const ClaimReport& row) -> Values {
+  const auto& [user, lease] = row.in_force;
+  return {to_index(user), encode_floor({lease.beam, lease.cqi, lease.floor_units}), lease.cap_units,
+          encode_floor(row.planned_floor)};
+}
+
+std::optional<ClaimReport> RowCodec<ClaimReport>::decode_row(const Values& values) {
+  const auto [user, floor_value, cap_units, planned_value] = values;
+  const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
+  const std::optional<Floor> planned = RowCodec<Floor>::decode_row({planned_value});
+  if (!floor || !planned) return std::nullopt;
+  const Lease lease{floor->beam, floor->cqi, floor->unit_count,
+                    static_cast<std::uint16_t>(cap_units)};
+  return ClaimReport{{to_id<UserId>(user), lease}, *planned};
+}
+
+}  // namespace skylease

@@ -1,0 +1,62 @@
+// The row types of claims, their results and their reports to leaders.
+#pragma once
+
+#include <optional>
+
+#include "core/floor.hpp"
+#include "core/lease.hpp"
+#include "protocol/packed_rows.hpp"
+
+namespace skylease {
+
+enum class ClaimKind : std::uint8_t {
+  release,     ///< Ends the link's floor and claim.
+  share,       ///< Best-effort units up to `cap_units`, or a standby if that is 0.
+  minimum,     ///< A floor for the minimum or a part of it.
+  first_unit,  ///< A floor of one unit.
+};
+
+/// The whole state that a terminal asks one access node for.
+struct Claim {
+  UserId user{};
+  RegionId region{};
+  ClaimKind kind = ClaimKind::release;
+  Floor floor;  ///< For a share, only the beam and the modulation.
+  std::uint16_t cap_units = 0;
+  /// If set, the floor may preempt lower ranks, this many epochs after that of the request.
+  std::optional<std::uint8_t> preemption_delay_epochs;
+
+  bool operator==(const Claim&) const = default;
+};
+
+enum class ClaimOutcome : std::uint8_t { granted, full, unauthorized, preempted };
+
+struct ClaimResult {
+  UserId user{};
+  ClaimOutcome outcome = ClaimOutcome::granted;
+  /// With `preempted`: the floor has `kept_units` from `delay_epochs` after the reply's epoch.
+  std::uint16_t kept_units = 0;
+  std::uint8_t delay_epochs = 0;
+
+  bool operator==(const ClaimResult&) const = default;
+};
+
+/// The floors of a beam up to and including `rank` have `unit_count` units.
+struct RankedUnits {
+  Rank rank;
+  std::uint32_t unit_count = 0;
+};
+
+/// A link whose terms in force differ from its lease.
+struct ClaimReport {
+  UserLease in_force;
+  Floor planned_floor;  ///< That of the lease, by which the leader detects a crossing plan.
+};
+
+SKYLEASE_DECLARE_ROW_CODEC(Floor, 1);
+SKYLEASE_DECLARE_ROW_CODEC(Claim, 6);
+SKYLEASE_DECLARE_ROW_CODEC(ClaimResult, 4);
+SKYLEASE_DECLARE_ROW_CODEC(RankedUnits, 5);
+SKYLEASE_DECLARE_ROW_CODEC(ClaimReport, 4);
+
+}  // namespace skylease
