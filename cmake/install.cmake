@@ -39,5 +39,5 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS libtimezonemap-data)
 # Only programs that use the terminal library need these.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
-  "libboost1.81-dev, libfmt-dev, libhealpix-cxx-dev, libprotobuf-dev, libspdlog-dev")
+  "libboost1.81-dev, libfmt-dev, libhealpix-cxx-dev, libprotobuf-dev, libsodium-dev, libspdlog-dev")
 include(CPack)

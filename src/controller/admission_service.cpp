@@ -174,6 +174,7 @@ bool AdmissionService::try_decide_admission(Proposal& proposal) {
   if (!verdict) return false;
   entry.state = verdict->admitted ? LedgerState::admitted : LedgerState::refused;
   entry.reason = verdict->reason;
+  entry.set_admission(epoch_, entry.tile);
   if (!verdict->admitted || entry.terms.min_rate_bps == 0) {
     proposals_.release_proposal(entry.user);
   } else {
@@ -222,6 +223,7 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     const TileId previous_tile = user->tile;
     apply_report(report, version, node);
     if (user->tile != previous_tile) loads_.move_user(user->id, user->tile);
+    if (report.needs_token) send_token(user->id);
     if (user->suspended != report.suspended && user->phase == UserPhase::admitted)
       send_notice(*user);
   }
@@ -229,6 +231,14 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     const LedgerEntry* entry = environment_.ledger.find_entry(report.user);
     if (entry && entry->state == LedgerState::transferred)
       downlinks_.add_answer(node, make_answer(*entry));
+  }
+}
+
+void AdmissionService::send_token(UserId id) {
+  const LedgerEntry* entry = environment_.ledger.find_entry(id);
+  if (environment_.replica.has_applied_earlier_terms() && entry && entry->is_served() &&
+      !proposals_.contains(id) && !has_expired(id, entry->sequence)) {
+    downlinks_.add_answer(planner_.find_user(id)->uplink_node, make_answer(*entry));
   }
 }
 
@@ -347,6 +357,11 @@ Answer AdmissionService::make_answer(const LedgerEntry& entry) {
   } else if (entry.state == LedgerState::transferred) {
     answer.kind = AnswerKind::redirected;
     answer.region = entry.destination;
+  } else {
+    const auto expiry_epoch = static_cast<std::uint32_t>(epoch_ + token_lifetime / epoch_duration);
+    answer.token = sign_token(
+        environment_.options.token_key,
+        {entry.user, entry.sequence, answer.min_rate_bps, entry.admission_epoch, expiry_epoch});
   }
   return answer;
 }

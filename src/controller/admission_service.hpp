@@ -78,6 +78,8 @@ class AdmissionService {
   bool try_decide_admission(Proposal& proposal);
   /// Removes the leases of a transferred user when they are due. Returns false until then.
   bool try_end_departure(const Departure& departure);
+  /// Repeats the acknowledgement of a served user, unless its entry is about to change.
+  void send_token(UserId id);
   void start_serving(const Proposal& proposal);
   void stop_serving(UserId user);
   Answer make_answer(const LedgerEntry& entry);

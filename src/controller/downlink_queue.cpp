@@ -1,5 +1,7 @@
 #include "controller/downlink_queue.hpp"
 
+#include "protocol/answers.hpp"
+
 namespace skylease::controller {
 
 void DownlinkQueue::add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id) {
@@ -32,7 +34,7 @@ void DownlinkQueue::flush_messages(
       send_if_above(row_budget_bytes);
     }
     for (const Answer& answer : entry.second.answers) {
-      byte_count += append_row(*downlink.mutable_answers(), answer);
+      byte_count += append_answer(downlink, answer);
       send_if_above(row_budget_bytes);
     }
     send_if_above(0);

@@ -7,6 +7,7 @@
 #include "controller/ledger.pb.h"
 #include "core/prefetch.hpp"
 #include "raft/host.hpp"
+#include "topology/tiles.hpp"
 
 namespace skylease {
 
@@ -18,14 +19,14 @@ auto RowCodec<LedgerEntry>::encode_row(const LedgerEntry& row) -> Values {
   return join_values(
       RowCodec<AdmissionRequest>::encode_row({row.make_report(), row.sequence, false, row.terms}),
       std::array{row.transfer_count, to_index(row.state), to_index(row.reason),
-                 to_index(row.destination)});
+                 to_index(row.destination), row.admission_epoch, to_index(row.admission_tile)});
 }
 
 std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& values) {
-  const auto [head, tail] = split_values<4>(values);
+  const auto [head, tail] = split_values<6>(values);
   const auto request = RowCodec<AdmissionRequest>::decode_row(head);
-  const auto [transfer_count, state, reason, destination] = tail;
-  if (!request || state > to_index(LedgerState::transferred) ||
+  const auto [transfer_count, state, reason, destination, admission_epoch, admission_tile] = tail;
+  if (!request || admission_tile >= tile_count || state > to_index(LedgerState::transferred) ||
       reason > to_index(AdmissionReason::commit_timeout)) {
     return std::nullopt;
   }
@@ -37,13 +38,29 @@ std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& value
                     to_id<RegionId>(destination),
                     request->terms};
   entry.set_report(request->report);
+  entry.admission_epoch = admission_epoch;
+  entry.admission_tile = to_id<TileId>(admission_tile);
   return entry;
 }
+
+/// A row of format version 1, which ends before `admission_epoch`.
+struct Version1Entry : LedgerEntry {};
+
+template <>
+struct RowCodec<Version1Entry> {
+  using Values = std::array<std::uint32_t, 22>;
+  static std::optional<Version1Entry> decode_row(const Values& values) {
+    auto entry = RowCodec<LedgerEntry>::decode_row(join_values(values, std::array{0U, 0U}));
+    if (!entry) return std::nullopt;
+    entry->admission_tile = entry->tile;
+    return Version1Entry{*entry};
+  }
+};
 
 namespace controller {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
 /// Several Raft entries, so that a snapshot overtakes an admission burst. It takes about 70 us.
 constexpr std::size_t entries_per_snapshot_step = 512;
 
@@ -81,13 +98,16 @@ std::vector<std::string> encode_ledger_batches(std::span<const LedgerEntry> entr
 
 std::vector<LedgerEntry> decode_ledger_batch(std::string_view bytes) {
   wire::LedgerBatch batch;
-  if (batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-      batch.format_version() == format_version) {
+  const bool is_parsed = batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  if (is_parsed && batch.format_version() == format_version) {
     if (auto entries = decode_rows<LedgerEntry>(batch.entries())) return std::move(*entries);
+  } else if (is_parsed && batch.format_version() == 1) {
+    if (const auto entries = decode_rows<Version1Entry>(batch.entries()))
+      return {entries->begin(), entries->end()};
   }
-  throw std::runtime_error(
-      fmt::format("cannot decode a ledger batch of {} bytes with format version {}; expected {}",
-                  bytes.size(), batch.format_version(), format_version));
+  throw std::runtime_error(fmt::format(
+      "cannot decode a ledger batch of {} bytes with format version {}; expected 1 to {}",
+      bytes.size(), batch.format_version(), format_version));
 }
 
 void Ledger::store_entry(const LedgerEntry& entry) {

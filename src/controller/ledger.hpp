@@ -33,12 +33,19 @@ struct LedgerEntry {
   float lon_deg = 0;
   float loss_db = 0;
   bool moving = false;
+  /// When a leader admitted the user, or last lowered its rank. 0 in entries of format version 1.
+  std::uint32_t admission_epoch = 0;
+  TileId admission_tile{};  ///< The tile that this decision was for.
 
   bool is_served() const {
     return state == LedgerState::admitted || state == LedgerState::transferring;
   }
   /// Orders the entries of one user across regions.
   auto get_version() const { return std::pair(sequence, transfer_count); }
+  void set_admission(Epoch epoch, TileId decided_tile) {
+    admission_epoch = std::max<Epoch>(epoch, 1);
+    admission_tile = decided_tile;
+  }
   void set_report(const TerminalReport& report);
   TerminalReport make_report() const;
 };
@@ -77,6 +84,6 @@ class Ledger {
 
 }  // namespace controller
 
-SKYLEASE_DECLARE_ROW_CODEC(controller::LedgerEntry, 22);
+SKYLEASE_DECLARE_ROW_CODEC(controller::LedgerEntry, 24);
 
 }  // namespace skylease

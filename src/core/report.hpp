@@ -31,6 +31,7 @@ struct TerminalReport {
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
   bool moving = false;
+  bool needs_token = false;  ///< Asks for an `admitted` answer with a new token.
   /// The planned grants or links have not matched this state for a while.
   bool underserved = false;
   /// The last notice that the terminal received was `suspended`.

@@ -19,7 +19,8 @@ constexpr std::uint32_t satellite_excess_factor = 16;
 constexpr std::uint32_t probationary_report_flag =
     satellite_excess_factor * fine_steps_per_loss_step;
 constexpr std::uint32_t cell_excess_factor = 2 * probationary_report_flag;
-constexpr std::uint32_t report_flag_limit = cell_excess_factor * fine_steps_per_loss_step;
+constexpr std::uint32_t needs_token_flag = cell_excess_factor * fine_steps_per_loss_step;
+constexpr std::uint32_t report_flag_limit = 2 * needs_token_flag;
 constexpr std::uint32_t probationary_lease_flag = 8;
 constexpr std::uint32_t lease_flag_limit = 16;
 constexpr float max_loss_db = 60;
@@ -79,7 +80,7 @@ auto RowCodec<TerminalReport>::encode_row(const TerminalReport& row) -> Values {
           encode_angle(row.lon_deg, 180),
           encode_loss(row.satellite_loss_db),
           encode_loss(row.cell_loss_db),
-          encode_report_flags(row),
+          encode_report_flags(row) + (row.needs_token ? needs_token_flag : 0),
           encode_lost_node(0),
           encode_lost_node(1),
           encode_lost_node(2)};
@@ -102,6 +103,7 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
       .satellite_loss_db = decode_loss(satellite_loss, flags, satellite_excess_factor),
       .cell_loss_db = decode_loss(cell_loss, flags, cell_excess_factor),
       .moving = (flags & 1) != 0,
+      .needs_token = (flags & needs_token_flag) != 0,
       .underserved = (flags & 2) != 0,
       .suspended = (flags & 4) != 0,
       .shortfall = (flags & shortfall_flag) != 0,

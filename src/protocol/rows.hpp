@@ -7,6 +7,7 @@
 #include "core/report.hpp"
 #include "core/service.hpp"
 #include "protocol/packed_rows.hpp"
+#include "protocol/token.hpp"
 
 namespace skylease {
 
@@ -37,8 +38,9 @@ struct Answer {
   AnswerKind kind = AnswerKind::admitted;
   AdmissionReason reason = AdmissionReason::none;
   std::uint32_t min_rate_bps = 0;
-  std::uint32_t retry_after_ms = 0;  ///< With `refused`.
-  RegionId region{};                 ///< With `redirected`: the region to address from now on.
+  std::uint32_t retry_after_ms = 0;     ///< With `refused`.
+  RegionId region{};                    ///< With `redirected`: the region to address from now on.
+  std::optional<AdmissionToken> token;  ///< With `admitted`. It has a row of its own.
 };
 
 struct Restore {

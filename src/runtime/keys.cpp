@@ -82,6 +82,16 @@ Key read_key_file(const std::filesystem::path& path) {
   return derive_key({}, contents);
 }
 
+Key parse_key(std::string_view bytes, std::string_view description) {
+  if (bytes.size() != key_bytes) {
+    throw InputError(
+        fmt::format("{} has {} bytes, expected {}", description, bytes.size(), key_bytes));
+  }
+  Key key{};
+  std::ranges::copy(bytes, key.begin());
+  return key;
+}
+
 Key derive_key(const Key& parent, std::string_view context) {
   initialize_sodium();
   Key key{};

@@ -24,6 +24,8 @@ std::uint64_t generate_seed();
 std::string read_secret_file(const std::filesystem::path& path, std::string_view description);
 /// Throws InputError unless `path` holds at least 32 bytes and only its owner can access it.
 Key read_key_file(const std::filesystem::path& path);
+/// Throws InputError, which starts with `description`, unless `bytes` has the size of a key.
+Key parse_key(std::string_view bytes, std::string_view description);
 /// Keys for different values of `context` are independent, and none reveals `parent`.
 Key derive_key(const Key& parent, std::string_view context);
 
@@ -31,6 +33,10 @@ Key derive_key(const Key& parent, std::string_view context);
 wire::Credential derive_credential(const Key& run_key, NodeAddress node,
                                    std::span<const NodeAddress> nodes);
 std::optional<Key> find_pair_key(const wire::Credential& credential, NodeAddress peer);
+
+constexpr bool holds_token_key(Role role) {
+  return role == Role::controller || role == Role::access_node;
+}
 
 void append_tag(const Key& key, std::string& message);
 /// Returns `tagged_message` without its tag, or nothing if the tag is wrong.

@@ -189,6 +189,10 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
     setup.endpoints = set_up_loopback(deployment, setup);
     if (!options.state) directory.create_exclusively(serialize_scenario(deployment.scenario));
   }
+  setup.token_key = derive_key(setup.run_key, "admission tokens");
+  // Without a key file, each start has another run key, and stored tokens must stay valid.
+  if (options.state && !options.host)
+    setup.token_key = options.state->load_or_store_token_key(setup.token_key);
   directory.write_network(deployment.network);
   directory.write_world(deployment.scenario);
   std::vector<NodeAddress> local_nodes;
@@ -228,7 +232,9 @@ void write_peer_files(const Deployment& deployment, const LaunchOptions& options
     config.set_forwarder_port(setup.host->bundling->get_outbound_port());
   directory.write_config(std::move(config));
   for (const NodeAddress node : local_nodes) {
-    directory.write_credential(node, derive_credential(setup.run_key, node, deployment.nodes));
+    wire::Credential credential = derive_credential(setup.run_key, node, deployment.nodes);
+    if (holds_token_key(node.role)) credential.set_token_key(setup.token_key.data(), key_bytes);
+    directory.write_credential(node, std::move(credential));
   }
 }
 

@@ -24,6 +24,7 @@ struct HostSetup {
 struct MachineSetup {
   std::uint32_t ipv4_address = 0;
   Key run_key{};
+  Key token_key{};
   EndpointMap endpoints;
   SocketMap sockets;
   std::size_t local_node_count = 0;

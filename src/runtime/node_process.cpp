@@ -118,6 +118,10 @@ void run_node_process(const NodeProcessOptions& options) {
   const std::unique_ptr<World> world = load_world(directory, address.role);
 
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
+  if (holds_token_key(address.role)) {
+    node_options.token_key =
+        parse_key(credential.token_key(), "the token_key that the launcher wrote");
+  }
   std::filesystem::create_directory(directory.get_data_path(address));
   std::unique_ptr<DiskWriter> disk;
   if (address.role == Role::controller) {

@@ -92,6 +92,18 @@ void StateDirectory::store_scenario(const Scenario& scenario) const {
   writer.wait_until_idle();
 }
 
+Key StateDirectory::load_or_store_token_key(const Key& new_key) const {
+  const fs::path path = directory_.get_cluster_path() / "token.key";
+  if (!fs::exists(path)) {
+    const fs::path temporary_path = path.string() + ".new";
+    write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_SYNC, 0600),
+              std::string(new_key.begin(), new_key.end()));
+    fs::rename(temporary_path, path);
+    sync_path(path.parent_path());
+  }
+  return parse_key(history::read_file(path), path.string());
+}
+
 bool StateDirectory::is_first_start(const std::optional<HostOptions>& host) const {
   return !has_started() && (!host || opening_time_ < host->start_time);
 }

@@ -7,6 +7,7 @@
 
 #include "runtime/cluster_directory.hpp"
 #include "runtime/disk_writer.hpp"
+#include "runtime/keys.hpp"
 #include "runtime/launcher.hpp"
 
 namespace skylease::runtime {
@@ -27,6 +28,9 @@ class StateDirectory {
   void store_scenario(const Scenario& scenario) const;
   /// Identifies the scenario of the first start.
   const std::string& get_scenario_digest() const { return state_.scenario_digest(); }
+
+  /// Returns the stored key of admission tokens. If there is none, it first stores `new_key`.
+  Key load_or_store_token_key(const Key& new_key) const;
 
   /// False until the first call of `record_start` in this directory.
   bool has_started() const { return state_.has_start_time_us(); }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <limits>
+#include <tuple>
+
+#include "core/random.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -12,6 +15,25 @@ constexpr Duration retransmission_timeout = 900ms;
 constexpr Duration answer_timeout = 1200ms;
 /// Leaves time for further failures within the 5 s in which an answer is owed.
 constexpr Duration overdue_request_age = 2300ms;
+/// A renewal starts this long before the token expires, and up to `renewal_spread` earlier.
+constexpr Duration min_renewal_lead = min_token_validity + 1min;
+constexpr Duration renewal_spread = (token_lifetime - min_renewal_lead) / 2;
+constexpr Duration min_renewal_backoff = 400ms;
+constexpr Duration max_renewal_backoff = 15s;
+
+/// Stores `token` unless the terminal has a newer one. Returns false in that case.
+bool try_store_token(AdmissionState& admission, const AdmissionToken& token) {
+  const auto get_version = [](const AdmissionToken& value) {
+    return std::tuple(value.sequence, value.admission_epoch, value.expiry_epoch);
+  };
+  if (get_version(token) < get_version(admission.token)) return false;
+  admission.token = token;
+  const std::uint64_t hash =
+      mix_bits(std::uint64_t{token.expiry_epoch} << 32 | to_index(token.user));
+  admission.token_renewal_time = get_epoch_start(token.expiry_epoch) - min_renewal_lead -
+                                 Duration(hash % renewal_spread.count());
+  return true;
+}
 
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
   admission.phase = phase;
@@ -41,13 +63,20 @@ void AdmissionClient::record_event(const Terminal& terminal, AdmissionEvent even
 }
 
 void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) {
-  context_.get_history().add_record(AdmissionRecord{clock_.get_time(), answer.user, answer.sequence,
-                                                    answer.min_rate_bps, event, answer.reason});
+  AdmissionRecord record{clock_.get_time(),   answer.user, answer.sequence,
+                         answer.min_rate_bps, event,       answer.reason};
+  if (event == AdmissionEvent::admitted && answer.token) {
+    record.priority = answer.token->priority;
+    record.admission_epoch = answer.token->admission_epoch;
+  }
+  context_.get_history().add_record(record);
 }
 
 void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   AdmissionState& admission = terminal.admission;
   ++admission.sequence;
+  admission.token = {};
+  admission.token_renewal_time = initial_time;
   admission.has_had_units = false;
   admission.timeout_mask <<= 1;
   admission.committed_mask <<= 1;
@@ -100,6 +129,20 @@ bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
          clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
 }
 
+void AdmissionClient::schedule_token_renewal(Terminal& terminal) {
+  if (!terminal.is_admitted()) return;
+  Time& renewal_time = terminal.admission.token_renewal_time;
+  if (renewal_time == initial_time) renewal_time = clock_.get_time();
+  const auto get_retry_time = [&](Time sent) {
+    return sent + std::clamp(sent - renewal_time, min_renewal_backoff, max_renewal_backoff);
+  };
+  const Time sent = terminal.report.last_transmission;
+  const Time due_time = sent < renewal_time ? renewal_time : get_retry_time(sent);
+  if (clock_.get_time() < due_time) return reviews_.schedule_review(terminal.user, due_time);
+  terminal.mark_changed(Priority::routine);
+  reviews_.schedule_review(terminal.user, get_retry_time(clock_.get_time()));
+}
+
 void AdmissionClient::handle_request_receipt(Terminal& terminal, Time sent) {
   AdmissionState& admission = terminal.admission;
   if (admission.awaits_answer && admission.last_transmission == sent) {
@@ -114,7 +157,7 @@ void AdmissionClient::handle_leader_change(Terminal& terminal) {
       admission.next_transmission, admission.last_transmission + first_retransmission_timeout);
 }
 
-void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const Answer& answer) {
+void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer answer) {
   AdmissionState& admission = terminal.admission;
   const bool is_decision =
       answer.kind == AnswerKind::admitted || answer.kind == AnswerKind::refused;
@@ -124,6 +167,11 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const A
   const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
+  // An answer that a newer one has overtaken can state a rank that the user no longer has.
+  if (is_applicable && answer.token && !try_store_token(admission, *answer.token)) {
+    answer.token = admission.token;
+    answer.reason = admission.reason;
+  }
   if (is_applicable && is_decision) admission.reason = answer.reason;
   // A notice can overtake the acknowledgement. The leader repeats it once the terminal reports.
   const bool is_notice = answer.kind == AnswerKind::suspended || answer.kind == AnswerKind::resumed;
@@ -164,7 +212,8 @@ void AdmissionClient::record_admission_state(const Terminal& terminal) {
   Answer answer{.user = terminal.user,
                 .sequence = admission.sequence,
                 .reason = admission.reason,
-                .min_rate_bps = admission.terms.min_rate_bps};
+                .min_rate_bps = admission.terms.min_rate_bps,
+                .token = admission.get_token()};
   if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
   if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);
   if (admission.phase == Phase::refused) record_answer(answer, AdmissionEvent::refused);

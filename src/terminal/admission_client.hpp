@@ -33,11 +33,18 @@ class AdmissionClient {
   void handle_request_receipt(Terminal& terminal, Time sent);
   /// Shortens the timeout of an unanswered request, which the previous leader may have lost.
   void handle_leader_change(Terminal& terminal);
-  void handle_answer(Terminal& terminal, RegionId sender, const Answer& answer);
+  void handle_answer(Terminal& terminal, RegionId sender, Answer answer);
   /// Records the rows from which a reader derives the current state without the earlier rows.
   void record_admission_state(const Terminal& terminal);
   /// True if the leader should refuse the transmitted request unless it can commit an answer soon.
   bool is_request_overdue(const Terminal& terminal) const;
+
+  /// True if the terminal's reports ask for a new token.
+  bool needs_token(const Terminal& terminal) const {
+    return terminal.is_admitted() && clock_.get_time() >= terminal.admission.token_renewal_time;
+  }
+  /// Makes a report due while the terminal needs a token, with exponential backoff.
+  void schedule_token_renewal(Terminal& terminal);
 
   /// Returns how much longer than usual the leader of `region` takes for answers and first links.
   Duration get_leader_backlog(RegionId region) const { return leader_backlogs_[to_index(region)]; }

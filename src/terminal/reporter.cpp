@@ -235,6 +235,7 @@ TerminalReport Reporter::transmit_report(Terminal& terminal) {
                      .satellite_loss_db = report.satellite_loss_db,
                      .cell_loss_db = report.cell_loss_db,
                      .moving = observation.moving,
+                     .needs_token = admissions_.needs_token(terminal),
                      .underserved = report.underserved,
                      .suspended = terminal.admission.suspended,
                      .shortfall = report.shortfall_time <= clock_.get_time(),

@@ -53,6 +53,8 @@ struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
   Time first_transmission = initial_time;
   Time last_transmission = initial_time;
+  Time token_renewal_time = initial_time;  ///< From when an admitted terminal asks for a token.
+  AdmissionToken token;  ///< The newest of this admission. Read it with `get_token`.
   ServiceTerms terms;
   std::uint32_t sequence = 0;
   /// Bit `i`: the first answer to `sequence - i` was a `commit_timeout`, or a committed one.
@@ -67,6 +69,11 @@ struct AdmissionState {
   bool has_had_units = false;  ///< Since the current request began, so it has been committed.
   bool last_answer_refused = false;
   bool suspended = false;
+
+  /// Returns the newest token, which can have expired, or nothing if this admission has none.
+  std::optional<AdmissionToken> get_token() const {
+    return token.sequence > 0 ? std::optional(token) : std::nullopt;
+  }
 };
 
 struct LostNode {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/errors.hpp"
+#include "protocol/answers.hpp"
 #include "terminal/persistence.hpp"
 
 namespace skylease::terminal {
@@ -159,7 +160,7 @@ bool TerminalGroup::dispatch_message(const Envelope& envelope, std::string_view 
 }
 
 bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& downlink) {
-  const auto answers = decode_rows<Answer>(downlink.answers());
+  const auto answers = decode_answers(downlink);
   const auto is_valid = [&](const Answer& answer) {
     return terminals_.contains_user(answer.user) && to_index(answer.region) < terms_.size();
   };
@@ -220,6 +221,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     const Observation observation = radio_.get_observation(terminal.user);
     assessment = assessor_.assess_links(terminal);
     reporter_.update_report(terminal, observation, assessment);
+    admissions_.schedule_token_renewal(terminal);
     if (assessment.has_suspected_link || terminal.recovery_epoch)
       uplink_.expedite_request(terminal);
     // The signal is discontinuous at a tile's edge, so no prediction across it is a bound.

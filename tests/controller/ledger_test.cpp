@@ -29,6 +29,26 @@ TEST(LedgerTest, ReadsABatchOfFormatVersion1) {
   EXPECT_FLOAT_EQ(entry.lon_deg, -8.5);
   EXPECT_FLOAT_EQ(entry.loss_db, 1.5);
   EXPECT_TRUE(entry.moving);
+  EXPECT_EQ(entry.admission_epoch, 0);
+  EXPECT_EQ(entry.admission_tile, entry.tile);
+}
+
+TEST(LedgerTest, ReadsASnapshotOfFormatVersion1) {
+  // Each step of a snapshot appends one batch.
+  const std::vector<LedgerEntry> entries =
+      decode_ledger_batch(get_version_1_batch() + get_version_1_batch() + "\x08\x01");
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries.back().user, UserId{123'456});
+  EXPECT_EQ(entries.back().destination, RegionId{9});
+}
+
+TEST(LedgerTest, StoresTheAdmissionEpochAndTileInFormatVersion2) {
+  LedgerEntry entry{UserId{1}, 1};
+  entry.set_admission(77, TileId{5});
+  const std::string batch = encode_ledger_batches({&entry, 1}).at(0);
+  EXPECT_TRUE(batch.starts_with("\x08\x02"));
+  EXPECT_EQ(decode_ledger_batch(batch).at(0).admission_epoch, 77);
+  EXPECT_EQ(decode_ledger_batch(batch).at(0).admission_tile, TileId{5});
 }
 
 TEST(LedgerTest, RejectsAnUnknownVersionAndATruncatedBatch) {

@@ -4,6 +4,7 @@
 
 #include "deployment/node_set.hpp"
 #include "deployment/nodes.hpp"
+#include "protocol/answers.hpp"
 #include "support/test_network.hpp"
 
 namespace skylease::controller {
@@ -40,7 +41,7 @@ void ScriptedHost::enqueue_batch(RegionId region, wire::UplinkBatch batch,
 void ScriptedHost::handle_message(const Envelope& /*envelope*/, std::string_view payload) {
   wire::Message message;
   ASSERT_TRUE(message.ParseFromString(std::string(payload)));
-  const std::vector<Answer> answers = decode_rows<Answer>(message.downlink().answers()).value();
+  const std::vector<Answer> answers = decode_answers(message.downlink()).value();
   answers_.insert(answers_.end(), answers.begin(), answers.end());
 }
 
@@ -69,6 +70,7 @@ ScriptedClusterTest::ScriptedClusterTest()
 std::unique_ptr<Node> ScriptedClusterTest::start_node(NodeOptions options, NodeContext& context) {
   options.tunables.best_effort_floor_kbps = 0;
   options.tunables.snapshot_threshold_kib = 64;
+  options.token_key = token_key;
   if (options.address.role != Role::terminal_host) {
     return make_node(network, nullptr, std::move(options), context);
   }

@@ -39,6 +39,7 @@ class ScriptedClusterTest : public testing::Test {
   static constexpr RegionId home_region{0};
   static constexpr RegionId other_region{1};
   static constexpr std::uint32_t users_per_host = 250'000;
+  static constexpr TokenKey token_key{1, 2, 3};
 
   ScriptedClusterTest();
   void TearDown() override;

@@ -90,7 +90,12 @@ class GroupFixture : public testing::Test {
     }
   }
 
-  void send_answer(const Answer& answer) {
+  /// Adds a token to an `admitted` answer that has none.
+  void send_answer(Answer answer) {
+    if (answer.kind == AnswerKind::admitted && !answer.token) {
+      answer.token = {answer.user, answer.sequence, answer.min_rate_bps, 1,
+                      static_cast<std::uint32_t>(get_epoch(context.now + token_lifetime))};
+    }
     deliver_message(make_downlink(AccessNodeId{0}, {.answers = {answer}}));
   }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/answers.hpp"
 #include "protocol/messages.pb.h"
 #include "protocol/rows.hpp"
 #include "support/fake_context.hpp"
@@ -77,7 +78,7 @@ inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& conte
   downlink.set_term(content.term);
   downlink.set_backlog_ms(content.backlog / 1ms);
   for (const std::uint64_t id : content.batch_ids) downlink.add_received_batch_ids(id);
-  for (const Answer& answer : content.answers) append_row(*downlink.mutable_answers(), answer);
+  for (const Answer& answer : content.answers) append_answer(downlink, answer);
   return {{to_address(node), to_address(TerminalHostId{0})}, message.SerializeAsString()};
 }
 

@@ -1,0 +1,63 @@
+#include "controller/scripted_cluster.hpp"
+
+namespace skylease::controller {
+namespace {
+
+constexpr std::uint32_t min_rate_bps = 256'000;
+
+class TokenTest : public ScriptedClusterTest {
+ protected:
+  AdmissionToken request_token(std::uint32_t sequence, RegionId region = home_region) {
+    return request_answer(make_request(3, sequence, min_rate_bps), region).token.value();
+  }
+
+  std::vector<Answer> exchange_report(const TerminalReport& report) {
+    wire::UplinkBatch batch;
+    append_row(*batch.mutable_reports(), report);
+    host->enqueue_batch(home_region, batch);
+    run_for(2s);
+    return host->take_answers();
+  }
+};
+
+TEST_F(TokenTest, AcknowledgementHasATokenThatIsValidFor30Minutes) {
+  run_for(2s);
+  const AdmissionToken token = request_token(1);
+  EXPECT_EQ(token.user, UserId{3});
+  EXPECT_EQ(token.min_rate_bps, min_rate_bps);
+  EXPECT_NEAR(token.admission_epoch, 22, 3);
+  EXPECT_TRUE(is_token_valid(token_key, token, get_epoch(30min)));
+  EXPECT_FALSE(is_token_valid(token_key, token, get_epoch(30min + 4s)));
+}
+
+TEST_F(TokenTest, AdmissionEpochSurvivesAFailoverAndATransferButNoRelease) {
+  const std::uint32_t epoch = request_token(1).admission_epoch;
+  apply_operation(FaultCommand::Operation::kill, find_leader());
+  EXPECT_EQ(request_token(1).admission_epoch, epoch);
+  EXPECT_EQ(request_token(2).admission_epoch, epoch);
+
+  TerminalReport report = make_report(3, other_region);
+  report.moving = true;
+  ASSERT_EQ(exchange_report(report).at(0).kind, AnswerKind::redirected);
+  EXPECT_EQ(request_token(2, other_region).admission_epoch, epoch);
+
+  EXPECT_FALSE(request_answer(make_release(3, 3), other_region).token);
+  EXPECT_GT(request_token(4, other_region).admission_epoch, epoch);
+}
+
+TEST_F(TokenTest, OnlyAnAdmittedUserThatAsksGetsANewToken) {
+  const AdmissionToken first_token = request_token(1);
+  TerminalReport report = make_report(3);
+  EXPECT_TRUE(exchange_report(report).empty());
+
+  report.needs_token = true;
+  const AdmissionToken token = exchange_report(report).at(0).token.value();
+  EXPECT_TRUE(is_token_valid(token_key, token, first_token.expiry_epoch));
+  EXPECT_EQ(token.admission_epoch, first_token.admission_epoch);
+
+  ASSERT_EQ(request_answer(make_release(3, 2)).kind, AnswerKind::released);
+  EXPECT_TRUE(exchange_report(report).empty());
+}
+
+}  // namespace
+}  // namespace skylease::controller
