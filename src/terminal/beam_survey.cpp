@@ -1,0 +1,62 @@
+#include "terminal/beam_survey.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace skylease::terminal {
+
+void BeamSurvey::add_beams(const Terminal& terminal, AccessNodeId node) {
+  const Epoch epoch = clock_.get_current_epoch();
+  if (radio_.get_cqi(terminal.user, node, all_beams, epoch) == 0) return;
+  for (unsigned mask = radio_.get_beams(terminal.user, node, epoch + 1); mask != 0; mask &= mask - 1) {
+    const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
+    const Cqi cqi = radio_.get_cqi(terminal.user, node, to_beam_mask(beam), epoch + 1);
+    if (cqi > 0) beams_.push_back({node, beam, cqi});
+  }
+}
+
+void BeamSurvey::select_linked_beams(const Terminal& terminal) {
+  beams_.clear();
+  for (const Link& link : terminal.links) {
+    if (link.held) add_beams(terminal, link.node);
+  }
+}
+
+bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
+  beams_.clear();
+  for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user)) add_beams(terminal, node);
+  bool is_complete = true;
+  for (const BeamOption& beam : beams_) {
+    is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);
+  }
+  return is_complete;
+}
+
+std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoch epoch_count) {
+  options_.clear();
+  for (BeamOption option : beams_) {
+    const NodeState& node = nodes_.get_node(option.node);
+    if (node.is_serving() && !node.users.empty() && !node.is_healthy()) continue;
+    const Link* link = terminal.find_link(option.node);
+    option.has_link = link && link->held;
+    const bool is_linked_beam = option.has_link && link->grant.beam == option.beam;
+    option.has_units = is_linked_beam && link->has_units() && link->grant.cqi <= option.cqi;
+    if (const BeamRoom* room = rooms_.find_room(option.node, option.beam)) {
+      if (std::ranges::count(room->fenced_regions, terminal.admission.region) == 0) continue;
+      option.free_units = room->free_units;
+      option.lowest_ranks = room->lowest_ranks;
+      option.is_draining = room->is_draining;
+    } else if (!option.has_link || !node.is_healthy()) {
+      continue;
+    } else if (!is_linked_beam || !link->grant.floor.contended) {
+      option.free_units = units_per_beam;
+    }
+    option.free_units -= rooms_.get_claimed_units(option.node, option.beam);
+    option.cqi = std::min(option.cqi, radio_.get_cqi(terminal.user, option.node, to_beam_mask(option.beam),
+                                                     clock_.get_current_epoch() + epoch_count));
+    if (option.cqi > 0) options_.push_back(option);
+  }
+  return options_;
+}
+
+}  // namespace skylease::terminal

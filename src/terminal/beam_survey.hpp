@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "terminal/floor_search.hpp"
+#include "terminal/node_table.hpp"
+#include "terminal/radio.hpp"
+#include "terminal/room_cache.hpp"
+
+namespace skylease::terminal {
+
+/// Lists the beams on which one terminal at a time could claim units.
+class BeamSurvey {
+ public:
+  BeamSurvey(const HostClock& clock, Radio& radio, const NodeTable& nodes, RoomCache& rooms)
+      : clock_(clock), radio_(radio), nodes_(nodes), rooms_(rooms) {}
+
+  /// Selects the beams of the terminal's held links. It sends no query.
+  void select_linked_beams(const Terminal& terminal);
+  /// Selects all beams that the terminal hears, and queries their rooms. Returns false while a first
+  /// answer can still be in flight.
+  bool select_visible_beams(const Terminal& terminal);
+
+  /// Returns the selected beams that accept claims, each with the CQI that holds for the next
+  /// `epoch_count` epochs. A held link's beam of unknown room is presumed free, unless its map says
+  /// that it is contended. The result is valid until the next call or claim.
+  std::vector<BeamOption>& list_options(const Terminal& terminal, Epoch epoch_count);
+  bool has_beams() const { return !beams_.empty(); }
+
+ private:
+  void add_beams(const Terminal& terminal, AccessNodeId node);
+
+  const HostClock& clock_;
+  Radio& radio_;
+  const NodeTable& nodes_;
+  RoomCache& rooms_;
+  std::vector<BeamOption> beams_;  ///< With the CQI of the next epoch.
+  std::vector<BeamOption> options_;
+};
+
+}  // namespace skylease::terminal

@@ -1,0 +1,150 @@
+#include "terminal/claim_sender.hpp"
+
+#include <algorithm>
+
+#include "core/hash_tables.hpp"
+#include "core/timing.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+bool is_shown_by_map(const Claim& claim, const Link* link) {
+  if (!link) return claim.kind == ClaimKind::release;
+  const Grant& grant = link->grant;
+  if (claim.cap_units == 0 && grant.origin != GrantOrigin::restore) {
+    return grant.floor.kind <= FloorKind::copy;
+  }
+  return claim.kind != ClaimKind::release && grant.get_floor() == claim.floor &&
+         (claim.floor.is_empty() ? grant.origin == GrantOrigin::restore
+                                 : grant.floor.kind >= FloorKind::confirmed) &&
+         (grant.region == claim.region || grant.origin != GrantOrigin::restore);
+}
+
+template <typename Rows, typename Predicate>
+void erase_rows(Rows& rows, Predicate predicate) {
+  rows.erase(std::remove_if(rows.begin(), rows.end(), predicate), rows.end());
+}
+
+}  // namespace
+
+const Claim* ClaimState::find_claim(AccessNodeId node) const {
+  const auto pending = std::ranges::find(claims, node, &PendingClaim::node);
+  return pending == claims.end() || pending->is_refused ? nullptr : &pending->claim;
+}
+
+void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim claim) {
+  claim.user = terminal.user;
+  claim.region = terminal.admission.region;
+  const Link* link = terminal.find_link(node);
+  const bool has_floor = !claim.floor.is_empty();
+  const bool is_leased =
+      link && link->grant.origin != GrantOrigin::restore && link->grant.region == claim.region;
+  const bool needs_token = has_floor || (claim.kind == ClaimKind::share && !is_leased);
+  queues_[node].push_back({claim, needs_token ? terminal.get_token() : std::nullopt});
+  claim_count_ += claim.kind != ClaimKind::release;
+
+  const Floor held_floor = link ? link->grant.get_floor() : Floor{};
+  if (has_floor || !held_floor.is_empty()) next_flush_ = clock_.get_time();
+  const int added_units = claim.floor.unit_count - held_floor.get_units_on_beam(claim.floor.beam);
+  if (added_units > 0) rooms_.add_claim(node, claim.floor.beam, added_units, get_next_request_time());
+
+  const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_claim_timeout);
+  auto& claims = states_[terminal.user].claims;
+  erase_rows(claims, [&](const PendingClaim& pending) { return pending.node == node; });
+  claims.push_back({node, claim, false, get_next_request_time(), expiry});
+  reviews_.schedule_review(terminal.user, expiry);
+}
+
+ClaimState ClaimSender::update_state(const Terminal& terminal) {
+  const auto stored = states_.find(terminal.user);
+  if (stored == states_.end()) return {};
+  ClaimState& state = stored->second;
+  erase_rows(state.claims, [&](const PendingClaim& pending) {
+    return clock_.get_time() >= pending.expiry ||
+           is_shown_by_map(pending.claim, terminal.find_link(pending.node));
+  });
+  erase_rows(state.notices, [&](const PreemptionNotice& notice) {
+    const Link* link = terminal.find_link(notice.node);
+    return clock_.get_current_epoch() >= notice.epoch || !link ||
+           link->grant.floor.unit_count <= notice.kept_units;
+  });
+  for (const PendingClaim& pending : state.claims) {
+    reviews_.schedule_review(terminal.user, pending.expiry);
+  }
+  for (const PreemptionNotice& notice : state.notices) {
+    reviews_.schedule_review(terminal.user, get_epoch_start(notice.epoch));
+  }
+  if (!state.claims.empty() || !state.notices.empty()) return state;
+  states_.erase(stored);
+  shrink_if_sparse(states_);
+  return {};
+}
+
+bool ClaimSender::handle_reply(AccessNodeId node, const wire::ClaimReply& reply) {
+  const auto results = decode_rows<ClaimResult>(reply.results());
+  const auto is_local = [&](const ClaimResult& result) { return terminals_.contains_user(result.user); };
+  const Epoch max_offset = max_claim_age / epoch_duration;
+  if (!results || !std::ranges::all_of(*results, is_local) ||
+      reply.epoch() > clock_.get_current_epoch() + max_offset || !rooms_.apply_reply(node, reply)) {
+    return false;
+  }
+  for (const ClaimResult& result : *results) apply_result(node, reply, result);
+  return true;
+}
+
+void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
+                               const ClaimResult& result) {
+  if (result.outcome == ClaimOutcome::preempted) {
+    auto& notices = states_[result.user].notices;
+    erase_rows(notices, [&](const PreemptionNotice& notice) { return notice.node == node; });
+    notices.push_back({node, result.kept_units, reply.epoch() + result.delay_epochs});
+    return reviews_.request_review(result.user, Priority::urgent);
+  }
+  const auto stored = states_.find(result.user);
+  if (stored == states_.end()) return;
+  for (PendingClaim& pending : stored->second.claims) {
+    if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
+    // An unauthorized claim stays pending, so that it is not repeated at once.
+    pending.is_refused = result.outcome == ClaimOutcome::full;
+    pending.expiry = clock_.get_time() + (result.outcome == ClaimOutcome::unauthorized
+                                              ? share_claim_timeout
+                                              : granted_claim_timeout);
+    if (pending.is_refused) reviews_.request_review(result.user, Priority::urgent);
+  }
+}
+
+void ClaimSender::send_request(AccessNodeId node, std::span<const QueuedClaim> claims,
+                               const RoomQuery& query) {
+  wire::Message message;
+  wire::ClaimRequest& request = *message.mutable_claim_request();
+  request.set_sent_us(request_time_.count());
+  std::size_t byte_count = 0;
+  for (const auto& [claim, token] : claims) {
+    if (byte_count >= row_budget_bytes) {
+      sender_.send_message(node, message);
+      request.clear_claims();
+      request.clear_tokens();
+      byte_count = 0;
+    }
+    byte_count += append_row(*request.mutable_claims(), claim);
+    if (token) byte_count += append_row(*request.mutable_tokens(), *token);
+  }
+  // The query is last, so that its answer counts all claims with this `sent_us`.
+  request.set_beam_mask(query.beam_mask);
+  for (const RegionId region : query.regions) request.add_regions(to_index(region));
+  sender_.send_message(node, message);
+}
+
+void ClaimSender::flush_requests() {
+  if (congestion_.is_congested() && clock_.get_time() < next_flush_ && !rooms_.has_queries()) return;
+  std::map<AccessNodeId, RoomQuery> queries = rooms_.take_queries();
+  for (const auto& [node, query] : queries) queues_.try_emplace(node);
+  if (queues_.empty()) return;
+  next_flush_ = get_next_uplink_instant(clock_.get_time());
+  request_time_ = get_next_request_time();
+  for (const auto& [node, claims] : std::exchange(queues_, {})) {
+    send_request(node, claims, queries[node]);
+  }
+}
+
+}  // namespace skylease::terminal

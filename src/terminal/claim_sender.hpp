@@ -1,0 +1,86 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "terminal/congestion_monitor.hpp"
+#include "terminal/message_sender.hpp"
+#include "terminal/room_cache.hpp"
+#include "terminal/terminal_table.hpp"
+
+namespace skylease::terminal {
+
+/// A claim that no map shows yet.
+struct PendingClaim {
+  AccessNodeId node{};
+  Claim claim;
+  bool is_refused = false;
+  Time request_time{};
+  Time expiry{};
+};
+
+/// The floor on `node` has only `kept_units` from `epoch` on.
+struct PreemptionNotice {
+  AccessNodeId node{};
+  std::uint16_t kept_units = 0;
+  Epoch epoch = 0;
+};
+
+/// What a terminal knows about its links beyond the maps.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
+struct ClaimState {
+  boost::container::small_vector<PendingClaim, 1> claims;  ///< At most one per access node.
+  std::vector<PreemptionNotice> notices;
+
+  /// Returns null if no claim on `node` is in flight or granted.
+  const Claim* find_claim(AccessNodeId node) const;
+};
+
+/// Sends the claims and room queries of a host in batches, and tracks each claim until a map shows
+/// it or it expires. It repeats nothing: a terminal decides again from its maps, which also corrects
+/// any lost or replayed message.
+class ClaimSender {
+ public:
+  ClaimSender(const HostClock& clock, const TerminalTable& terminals, ReviewQueue& reviews,
+              const CongestionMonitor& congestion, const MessageSender& sender, RoomCache& rooms)
+      : clock_(clock), terminals_(terminals), reviews_(reviews), congestion_(congestion),
+        sender_(sender), rooms_(rooms) {}
+
+  /// Sets the user and region of `claim`, and queues it.
+  void send_claim(const Terminal& terminal, AccessNodeId node, Claim claim);
+  /// Forgets what maps show or has expired, schedules the next review, and returns the rest.
+  ClaimState update_state(const Terminal& terminal);
+  /// Returns false if `reply` is malformed.
+  bool handle_reply(AccessNodeId node, const wire::ClaimReply& reply);
+  /// A congested host sends only once per epoch, unless a floor depends on it.
+  void flush_requests();
+
+  std::uint64_t get_claim_count() const { return claim_count_; }
+
+ private:
+  struct QueuedClaim {
+    Claim claim;
+    std::optional<AdmissionToken> token;
+  };
+
+  Time get_next_request_time() const { return std::max(clock_.get_time(), request_time_ + 1us); }
+  void apply_result(AccessNodeId node, const wire::ClaimReply& reply, const ClaimResult& result);
+  void send_request(AccessNodeId node, std::span<const QueuedClaim> claims, const RoomQuery& query);
+
+  const HostClock& clock_;
+  const TerminalTable& terminals_;
+  ReviewQueue& reviews_;
+  const CongestionMonitor& congestion_;
+  const MessageSender& sender_;
+  RoomCache& rooms_;
+  boost::unordered_flat_map<UserId, ClaimState> states_;
+  std::map<AccessNodeId, std::vector<QueuedClaim>> queues_;
+  Time request_time_ = initial_time;  ///< Of the last requests.
+  Time next_flush_ = initial_time;
+  std::uint64_t claim_count_ = 0;
+};
+
+}  // namespace skylease::terminal

@@ -1,0 +1,244 @@
+#include "terminal/floor_keeper.hpp"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "core/timing.hpp"
+#include "radio/link_budget.hpp"
+#include "terminal/assessment.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+std::size_t hash_search(TileId tile, const FloorNeed& need, std::span<const BeamOption> options) {
+  std::size_t hash = boost::hash_value(std::tuple(tile, need.rate_bps, need.max_part_count));
+  for (const BeamOption& option : options) {
+    boost::hash_combine(hash, std::tuple(option.node, option.beam, option.cqi));
+  }
+  return hash;
+}
+
+}  // namespace
+
+FloorSet FloorKeeper::read_floors(const Terminal& terminal, const ClaimState& claims) const {
+  return {terminal, claims, nodes_, radio_, clock_.get_current_epoch()};
+}
+
+void FloorKeeper::claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
+                              std::optional<Epoch> preemption_delay_epochs) {
+  const bool is_whole = get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps;
+  const std::uint16_t demand_units = is_whole ? get_beam_units(terminal.demand_bps, floor.cqi) : 0;
+  claims_.send_claim(terminal, node,
+                     {.kind = ClaimKind::minimum,
+                      .floor = floor,
+                      .cap_units = std::max(floor.unit_count, demand_units),
+                      .preemption_delay_epochs = preemption_delay_epochs});
+}
+
+bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const {
+  if (proposal.is_empty() || proposal == view.link->grant.get_floor()) return false;
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  const auto part_bps = std::min<std::uint32_t>(get_rate_bps(view.floor), min_rate_bps);
+  return (proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi) ||
+          proposal.unit_count == get_required_units(part_bps, proposal.cqi)) &&
+         count_working_epochs(radio_, terminal.user, view.node, proposal,
+                              clock_.get_current_epoch()) == claim_lead_epochs;
+}
+
+bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors) {
+  const bool has_new_demand =
+      std::exchange(terminal.claimed_demand_bps, terminal.demand_bps) != terminal.demand_bps;
+  bool has_claimed = false;
+  for (const FloorView& view : floors) {
+    // A refused claim counts, so that it is not repeated before the plan can have changed.
+    if (std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0 ||
+        view.floor != view.link->grant.get_floor() || !view.link->held) {
+      continue;
+    }
+    const Grant& grant = view.link->grant;
+    const bool is_outdated = grant.origin == GrantOrigin::restore &&
+                             (has_new_demand || grant.region != terminal.admission.region);
+    if (is_acceptable(terminal, view, grant.floor.planned)) {
+      claim_floor(terminal, view.node, grant.floor.planned);
+    } else if (view.working_bps > 0 && (grant.floor.kind == FloorKind::offered || is_outdated)) {
+      claim_floor(terminal, view.node, view.floor);
+    } else {
+      continue;
+    }
+    has_claimed = true;
+  }
+  return has_claimed;
+}
+
+// A planned floor is the leader's to remove, unless other minimums may need its units.
+void FloorKeeper::release_floor(const Terminal& terminal, const FloorView& view) {
+  if (view.is_suspected) return;
+  if (!view.link || view.link->grant.origin == GrantOrigin::restore ||
+      view.link->grant.floor.contended || view.floor != view.link->grant.get_floor()) {
+    claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
+  }
+}
+
+void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floors) {
+  std::int64_t missing_bps = terminal.admission.terms.min_rate_bps;
+  const FloorView* last_needed = nullptr;
+  for (const FloorView& view : floors) {
+    if (missing_bps <= 0 || !view.is_established()) continue;
+    missing_bps -= get_rate_bps(view.floor);
+    last_needed = &view;
+  }
+  if (missing_bps > 0 || !last_needed) return;
+  for (const FloorView& view : floors) {
+    if (view.is_pending || (view.is_established() && &view <= last_needed)) continue;
+    release_floor(terminal, view);
+  }
+  Floor trimmed = last_needed->floor;
+  trimmed.unit_count = get_beam_units(get_rate_bps(trimmed) + missing_bps, trimmed.cqi);
+  if (trimmed != last_needed->floor) claim_floor(terminal, last_needed->node, trimmed);
+}
+
+void FloorKeeper::set_suspended(Terminal& terminal, bool is_suspended) {
+  if (terminal.admission.suspended == is_suspended) return;
+  suspension_count_ += is_suspended;
+  admissions_.set_suspended(terminal, is_suspended);
+}
+
+void FloorKeeper::update_search(const Terminal& terminal, bool needs_search) {
+  Search search;
+  if (const auto stored = search_ranks_.find(terminal.user); stored != search_ranks_.end()) {
+    search.unserved_since = searches_.extract(stored->second).mapped().unserved_since;
+    search_ranks_.erase(stored);
+  }
+  if (!needs_search) return;
+  const Rank rank = terminal.get_rank(FloorKind::confirmed);
+  searches_.emplace(rank, search);
+  search_ranks_.emplace(terminal.user, rank);
+  has_changed_search_ = true;
+}
+
+void FloorKeeper::review_floors(Terminal& terminal) {
+  if (!terminal.is_admitted() || terminal.admission.terms.min_rate_bps == 0) {
+    if (!searches_.empty()) update_search(terminal, false);
+    return;
+  }
+  const ClaimState claims = claims_.update_state(terminal);
+  FloorSet floors = read_floors(terminal, claims);
+  if (terminal.get_token() && accept_plans(terminal, claims, floors)) {
+    floors = read_floors(terminal, claims_.update_state(terminal));
+  }
+  release_surplus(terminal, floors);
+  const auto is_preempted = [](const Link& link) { return link.grant.floor.preempted; };
+  if (floors.is_served() || std::ranges::any_of(terminal.links, is_preempted)) {
+    set_suspended(terminal, !floors.is_served());
+  }
+  update_search(terminal, !floors.is_served() || !floors.is_secured(false));
+}
+
+std::span<const BeamOption> FloorKeeper::list_options(const Terminal& terminal,
+                                                      const FloorSet& floors, Epoch epoch_count) {
+  std::vector<BeamOption>& options = survey_.list_options(terminal, epoch_count);
+  for (BeamOption& option : options) {
+    const FloorView* view = floors.find_floor(option.node);
+    if (view && view->floor.beam == option.beam) {
+      option.own_units = view->floor.unit_count;
+      if (view->is_durable) option.cqi = std::max(option.cqi, view->floor.cqi);
+    } else if (const Link* link = view ? nullptr : terminal.find_link(option.node);
+               link && link->grant.floor.kind == FloorKind::copy) {
+      option.own_units = link->grant.get_floor().get_units_on_beam(option.beam);
+    }
+  }
+  return options;
+}
+
+FloorParts FloorKeeper::find_durable_floors(const Terminal& terminal, const FloorNeed& need,
+                                            const FloorSet& floors) {
+  for (const auto find_floors : {find_free_floors, find_preempting_floors}) {
+    for (const Epoch epoch_count : {preferred_claim_epochs, claim_lead_epochs}) {
+      FloorParts parts = find_floors(need, list_options(terminal, floors, epoch_count));
+      if (!parts.empty()) return parts;
+    }
+    if (floors.is_secured(true)) break;  // A suspicion preempts nothing.
+  }
+  return {};
+}
+
+void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
+                              const FloorParts& parts) {
+  std::int64_t surplus_bps = floors.get_working_bps() - terminal.admission.terms.min_rate_bps;
+  const auto try_give_up = [&](std::int64_t rate_bps) {
+    if (rate_bps <= 0 || !floors.is_served()) return true;
+    if (rate_bps > surplus_bps) return false;
+    surplus_bps -= rate_bps;
+    return true;
+  };
+  for (const auto& [node, floor, preempts] : parts) {
+    const FloorView* view = floors.find_floor(node);
+    if (view && (view->floor == floor || !try_give_up(view->working_bps - get_rate_bps(floor)))) continue;
+    claim_floor(terminal, node, floor,
+                preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt);
+  }
+  for (const FloorView& view : floors) {
+    if (view.working_bps == 0 && std::ranges::count(parts, view.node, &FloorPart::node) == 0) {
+      release_floor(terminal, view);
+    }
+  }
+}
+
+void FloorKeeper::continue_search(Terminal& terminal, const FloorNeed& need, Search& search) {
+  const Time now = clock_.get_time();
+  const FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
+  search.signature.reset();
+  search.unserved_since = floors.is_served() ? infinite_time : std::min(search.unserved_since, now);
+  if (now - suspension_timeout >= search.unserved_since) set_suspended(terminal, true);
+  if (floors.is_secured(false) || !terminal.get_token()) return;
+
+  survey_.select_linked_beams(terminal);
+  FloorParts parts = find_free_floors({need.rate_bps}, list_options(terminal, floors, preferred_claim_epochs));
+  if (parts.empty()) {
+    if (!survey_.select_visible_beams(terminal)) return;
+    parts = find_durable_floors(terminal, need, floors);
+  }
+  if (parts.empty() && !floors.is_served()) {
+    // Even units that work for one more epoch must not stay spare beside a waiting minimum.
+    const bool precedes_maps = now - get_epoch_start(clock_.get_current_epoch()) < map_window_start;
+    const auto options = list_options(terminal, floors, precedes_maps ? 1 : 2);
+    parts = find_free_floors(need, options);
+    if (parts.empty()) {
+      set_suspended(terminal, true);
+      parts = find_partial_floors(need, options);
+    }
+    if (parts.empty()) {
+      search.signature = hash_search(terminal.report.tile, need, options);
+      search.signature_expiry = now + suspension_timeout;
+    }
+  }
+  if (!parts.empty() || !floors.is_served()) claim_parts(terminal, floors, parts);
+}
+
+Time FloorKeeper::get_next_search_time() const {
+  if (searches_.empty()) return infinite_time;
+  const bool has_changes = has_changed_search_ || searched_revision_ != rooms_.get_revision();
+  return last_search_time_ + (has_changes ? min_search_interval : room_query_interval);
+}
+
+void FloorKeeper::run_searches() {
+  if (clock_.get_time() < get_next_search_time()) return;
+  boost::unordered_flat_set<std::size_t> failed_signatures;
+  for (auto& [rank, search] : searches_) {
+    if (search.signature && clock_.get_time() < search.signature_expiry &&
+        failed_signatures.contains(*search.signature)) {
+      continue;
+    }
+    Terminal& terminal = terminals_.get_terminal(rank.user);
+    const ServiceTerms& terms = terminal.admission.terms;
+    if (!terminal.is_admitted() || terms.min_rate_bps == 0) continue;
+    continue_search(terminal, {terms.min_rate_bps, terms.max_links, rank}, search);
+    if (search.signature) failed_signatures.insert(*search.signature);
+  }
+  has_changed_search_ = false;
+  searched_revision_ = rooms_.get_revision();
+  last_search_time_ = clock_.read_precise_time();
+}
+
+}  // namespace skylease::terminal

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "terminal/admission_client.hpp"
+#include "terminal/beam_survey.hpp"
+#include "terminal/floor_set.hpp"
+
+namespace skylease::terminal {
+
+/// Keeps the minimum of each admitted terminal on floors, without a leader. See docs/floors.md.
+///
+/// It never gives up a working floor that the minimum needs. A terminal whose floors fail, or are
+/// about to, *searches* until it has others. Searches run in descending order of rank.
+class FloorKeeper {
+ public:
+  FloorKeeper(const HostClock& clock, Radio& radio, TerminalTable& terminals, const NodeTable& nodes,
+              AdmissionClient& admissions, const RoomCache& rooms, BeamSurvey& survey,
+              ClaimSender& claims)
+      : clock_(clock), radio_(radio), terminals_(terminals), nodes_(nodes), admissions_(admissions),
+        rooms_(rooms), survey_(survey), claims_(claims) {}
+
+  /// Accepts what plans offer, releases surplus floors, and starts or ends the terminal's search.
+  void review_floors(Terminal& terminal);
+  /// Continues all searches if they are due.
+  void run_searches();
+  Time get_next_search_time() const;
+
+  std::uint64_t get_suspension_count() const { return suspension_count_; }
+
+ private:
+  struct Search {
+    Time unserved_since = infinite_time;
+    /// Set while the terminal has no floor and can get none. It hashes the tile, the need and the
+    /// options, so a search fails if one of a higher rank with the same signature just has.
+    std::optional<std::size_t> signature;
+    Time signature_expiry{};
+  };
+
+  FloorSet read_floors(const Terminal& terminal, const ClaimState& claims) const;
+  void claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
+                   std::optional<Epoch> preemption_delay_epochs = std::nullopt);
+  /// Returns true if it sent a claim.
+  bool accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors);
+  bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
+  void release_floor(const Terminal& terminal, const FloorView& view);
+  void release_surplus(const Terminal& terminal, const FloorSet& floors);
+  void update_search(const Terminal& terminal, bool needs_search);
+  void set_suspended(Terminal& terminal, bool is_suspended);
+
+  void continue_search(Terminal& terminal, const FloorNeed& need, Search& search);
+  std::span<const BeamOption> list_options(const Terminal& terminal, const FloorSet& floors,
+                                           Epoch epoch_count);
+  FloorParts find_durable_floors(const Terminal& terminal, const FloorNeed& need,
+                                 const FloorSet& floors);
+  void claim_parts(const Terminal& terminal, const FloorSet& floors, const FloorParts& parts);
+
+  const HostClock& clock_;
+  Radio& radio_;
+  TerminalTable& terminals_;
+  const NodeTable& nodes_;
+  AdmissionClient& admissions_;
+  const RoomCache& rooms_;
+  BeamSurvey& survey_;
+  ClaimSender& claims_;
+
+  std::map<Rank, Search, std::greater<>> searches_;
+  boost::unordered_flat_map<UserId, Rank> search_ranks_;
+  bool has_changed_search_ = false;
+  std::uint64_t searched_revision_ = 0;  ///< Of the rooms.
+  Time last_search_time_ = initial_time;
+  std::uint64_t suspension_count_ = 0;
+};
+
+}  // namespace skylease::terminal

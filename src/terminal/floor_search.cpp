@@ -1,0 +1,135 @@
+#include "terminal/floor_search.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "radio/link_budget.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+int get_own_units(const BeamOption& option) { return option.own_units; }
+
+int get_unpreempted_units(const BeamOption& option) {
+  return option.own_units + std::max(option.free_units, 0);
+}
+
+int get_obtainable_units(const BeamOption& option, const Rank& rank) {
+  const auto end = std::ranges::lower_bound(option.lowest_ranks, rank, {}, &RankedUnits::rank);
+  const int lower_units = end == option.lowest_ranks.begin() ? 0 : std::prev(end)->unit_count;
+  return option.own_units + std::max(option.free_units + lower_units, 0);
+}
+
+/// Returns the highest rank that a floor of `unit_count` preempts.
+Rank find_preempted_rank(const BeamOption& option, int unit_count) {
+  const int missing_units = unit_count - option.own_units - option.free_units;
+  for (const RankedUnits& row : option.lowest_ranks) {
+    if (missing_units > 0 && static_cast<int>(row.unit_count) >= missing_units) return row.rank;
+  }
+  return {};
+}
+
+class PartBuilder {
+ public:
+  explicit PartBuilder(const FloorNeed& need) : missing_bps_(need.rate_bps) {}
+
+  void add_part(const BeamOption& option, int max_units) {
+    if (is_complete() || max_units <= 0) return;
+    const auto unit_count = static_cast<std::uint16_t>(std::min<std::int64_t>(
+        {get_required_units(missing_bps_, option.cqi), max_units, units_per_beam}));
+    parts_.push_back({option.node, {option.beam, option.cqi, unit_count},
+                      unit_count > get_unpreempted_units(option)});
+    missing_bps_ -= std::int64_t{unit_count} * get_unit_rate_bps(option.cqi);
+  }
+
+  /// Adds parts of `get_units(option)`, in descending order of the rate of `get_key_units(option)`.
+  template <typename KeyGetter, typename UnitGetter>
+  void add_best_parts(std::span<const BeamOption> options, std::size_t max_part_count,
+                      KeyGetter get_key_units, UnitGetter get_units) {
+    const auto get_rate_bps = [&](const BeamOption& option) {
+      return std::ranges::count(parts_, option.node, &FloorPart::node) > 0
+                 ? 0
+                 : std::int64_t{get_key_units(option)} * get_unit_rate_bps(option.cqi);
+    };
+    while (!is_complete() && parts_.size() < max_part_count) {
+      const auto best = std::ranges::max_element(options, {}, get_rate_bps);
+      if (best == options.end() || get_rate_bps(*best) == 0) return;
+      add_part(*best, get_units(*best));
+    }
+  }
+
+  bool is_complete() const { return missing_bps_ <= 0; }
+  const FloorParts& get_parts() const { return parts_; }
+  FloorParts get_complete_parts() const { return is_complete() ? parts_ : FloorParts{}; }
+
+ private:
+  std::int64_t missing_bps_;
+  FloorParts parts_;
+};
+
+/// Keeps the terminal's floors on other nodes, and puts the rest into `max_units` of `option`.
+FloorParts complete_on_beam(const FloorNeed& need, std::span<const BeamOption> options,
+                            const BeamOption& option, int max_units) {
+  PartBuilder builder(need);
+  const auto get_kept_units = [&](const BeamOption& other) {
+    return other.node == option.node ? 0 : other.own_units;
+  };
+  builder.add_best_parts(options, need.max_part_count - 1, get_kept_units, get_own_units);
+  builder.add_part(option, max_units);
+  return builder.get_complete_parts();
+}
+
+template <typename UnitGetter>
+FloorParts split_over_best_beams(const FloorNeed& need, std::span<const BeamOption> options,
+                                 UnitGetter get_units) {
+  PartBuilder builder(need);
+  builder.add_best_parts(options, need.max_part_count, get_units, get_units);
+  return builder.get_complete_parts();
+}
+
+}  // namespace
+
+FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> options) {
+  FloorParts best_parts;
+  std::tuple<bool, bool, bool, bool, bool, bool, Cqi, int> best_key;
+  for (const BeamOption& option : options) {
+    const int max_units = get_unpreempted_units(option);
+    if (max_units == 0) continue;
+    const int left_units = max_units - static_cast<int>(get_required_units(need.rate_bps, option.cqi));
+    const bool is_whole = left_units >= 0;
+    const std::tuple key{is_whole, !option.is_draining, option.own_units > 0, option.has_units,
+                         left_units >= contention_threshold_units, option.has_link, option.cqi,
+                         left_units};
+    if (!best_parts.empty() && key <= best_key) continue;
+    const FloorParts parts = complete_on_beam(need, options.first(is_whole ? 0 : options.size()), option, max_units);
+    if (parts.empty()) continue;
+    best_parts = parts;
+    best_key = key;
+  }
+  return best_parts.empty() ? split_over_best_beams(need, options, get_unpreempted_units) : best_parts;
+}
+
+FloorParts find_preempting_floors(const FloorNeed& need, std::span<const BeamOption> options) {
+  const auto get_units = [&](const BeamOption& option) { return get_obtainable_units(option, need.rank); };
+  FloorParts best_parts;
+  std::pair<bool, Rank> best_key;
+  for (const BeamOption& option : options) {
+    if (get_units(option) == get_unpreempted_units(option)) continue;
+    const FloorParts parts = complete_on_beam(need, options, option, get_units(option));
+    if (parts.empty()) continue;
+    const std::pair key{option.own_units == 0, find_preempted_rank(option, parts.back().floor.unit_count)};
+    if (!best_parts.empty() && key >= best_key) continue;
+    best_parts = parts;
+    best_key = key;
+  }
+  return best_parts.empty() ? split_over_best_beams(need, options, get_units) : best_parts;
+}
+
+FloorParts find_partial_floors(const FloorNeed& need, std::span<const BeamOption> options) {
+  PartBuilder builder(need);
+  builder.add_best_parts(options, need.max_part_count, get_own_units, get_unpreempted_units);
+  builder.add_best_parts(options, need.max_part_count, get_unpreempted_units, get_unpreempted_units);
+  return builder.get_parts();
+}
+
+}  // namespace skylease::terminal

@@ -1,0 +1,52 @@
+// Chooses the floors that carry one minimum.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+#include <span>
+
+#include "protocol/claim_rows.hpp"
+
+namespace skylease::terminal {
+
+/// A beam on which a terminal could claim units.
+struct BeamOption {
+  AccessNodeId node{};
+  BeamIndex beam = 0;
+  Cqi cqi = 0;
+  int own_units = 0;  ///< Of the terminal's floor on this beam.
+  int free_units = 0;
+  std::span<const RankedUnits> lowest_ranks;
+  bool has_link = false;
+  bool has_units = false;  ///< The link has working units on this beam.
+  bool is_draining = false;
+};
+
+struct FloorNeed {
+  std::uint32_t rate_bps = 0;
+  std::size_t max_part_count = 1;
+  Rank rank;
+};
+
+struct FloorPart {
+  AccessNodeId node{};
+  Floor floor;
+  bool preempts = false;
+
+  bool operator==(const FloorPart&) const = default;
+};
+
+/// Floors on different access nodes.
+using FloorParts = boost::container::static_vector<FloorPart, max_links_per_user>;
+
+/// Returns floors that carry `need` in own and free units, or none. It prefers a whole floor, and
+/// then the fewest changes.
+FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> options);
+/// Returns floors that carry `need` if they also take the units of lower ranks, or none. It prefers
+/// a beam on which the terminal has a floor, and then the lowest ranks.
+FloorParts find_preempting_floors(const FloorNeed& need, std::span<const BeamOption> options);
+/// Returns the terminal's floors, extended by free units. A waiting minimum holds these, so a freed
+/// unit goes to the first waiter instead of staying spare.
+FloorParts find_partial_floors(const FloorNeed& need, std::span<const BeamOption> options);
+
+}  // namespace skylease::terminal

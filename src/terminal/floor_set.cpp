@@ -1,0 +1,97 @@
+#include "terminal/floor_set.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/timing.hpp"
+#include "radio/link_budget.hpp"
+#include "terminal/assessment.hpp"
+
+namespace skylease::terminal {
+
+std::int64_t get_rate_bps(Floor floor) {
+  return std::int64_t{floor.unit_count} * get_unit_rate_bps(floor.cqi);
+}
+
+FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const NodeTable& nodes,
+                   Radio& radio, Epoch epoch)
+    : terms_(terminal.admission.terms) {
+  const auto count_epochs = [&](AccessNodeId node, Floor floor) {
+    return count_working_epochs(radio, terminal.user, node, floor, epoch);
+  };
+  for (const Link& link : terminal.links) {
+    const FloorKind kind = link.grant.floor.kind;
+    const NodeState& node = nodes.get_node(link.node);
+    const Claim* claim = claims.find_claim(link.node);
+    if ((kind != FloorKind::offered && kind != FloorKind::confirmed) || node.has_failed(epoch) ||
+        (claim && claim->kind != ClaimKind::minimum)) {
+      continue;
+    }
+    FloorView view{link.node, &link, link.grant.get_floor()};
+    view.working_epochs = count_epochs(link.node, view.floor);
+    view.is_durable = view.working_epochs == claim_lead_epochs;
+    view.is_suspected = !node.is_healthy();
+    view.is_pending = link.start_epoch > epoch + 1;
+    if (link.held && view.working_epochs > 0) view.working_bps = get_rate_bps(view.floor);
+    for (const PreemptionNotice& notice : claims.notices) {
+      if (notice.node != link.node) continue;
+      view.floor.unit_count = notice.kept_units;
+      view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
+    }
+    views_.push_back(view);
+  }
+  for (const PendingClaim& pending : claims.claims) {
+    const NodeState& node = nodes.get_node(pending.node);
+    const bool is_monitored = node.has_session && !node.users.empty();
+    if (pending.is_refused || pending.claim.kind != ClaimKind::minimum ||
+        (is_monitored && node.has_failed(epoch) && epoch > get_epoch(pending.request_time) + 1)) {
+      continue;
+    }
+    auto view = std::ranges::find(views_, pending.node, &FloorView::node);
+    if (view == views_.end()) view = views_.insert(view, {pending.node, terminal.find_link(pending.node)});
+    view->floor = pending.claim.floor;
+    view->is_pending = true;
+    view->is_durable = count_epochs(pending.node, view->floor) == claim_lead_epochs;
+    view->is_suspected = is_monitored && node.is_serving() && !node.is_healthy();
+  }
+  std::ranges::stable_sort(views_, std::greater{}, [&](const FloorView& view) {
+    return std::tuple(std::min<std::int64_t>(get_rate_bps(view.floor), terms_.min_rate_bps),
+                      view.link && view.link->grant.origin == GrantOrigin::plan,
+                      view.link && !view.link->grant.floor.contended);
+  });
+}
+
+const FloorView* FloorSet::find_floor(AccessNodeId node) const {
+  const auto view = std::ranges::find(views_, node, &FloorView::node);
+  return view == views_.end() ? nullptr : &*view;
+}
+
+std::int64_t FloorSet::get_working_bps() const {
+  std::int64_t rate_bps = 0;
+  for (const FloorView& view : views_) rate_bps += view.working_bps;
+  return rate_bps;
+}
+
+bool FloorSet::is_secured(bool trusts_suspected_nodes) const {
+  std::int64_t rate_bps = 0;
+  int part_count = 0;
+  for (const FloorView& view : views_) {
+    if (view.is_durable && (trusts_suspected_nodes || !view.is_suspected) &&
+        ++part_count <= terms_.max_links) {
+      rate_bps += get_rate_bps(view.floor);
+    }
+  }
+  return rate_bps >= terms_.min_rate_bps;
+}
+
+Epoch FloorSet::get_served_epochs() const {
+  for (Epoch epoch_count = 0;; ++epoch_count) {
+    std::int64_t rate_bps = 0;
+    for (const FloorView& view : views_) {
+      if (view.working_epochs > epoch_count) rate_bps += view.working_bps;
+    }
+    if (rate_bps < terms_.min_rate_bps) return epoch_count;
+  }
+}
+
+}  // namespace skylease::terminal

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "terminal/claim_sender.hpp"
+#include "terminal/node_table.hpp"
+#include "terminal/radio.hpp"
+
+namespace skylease::terminal {
+
+std::int64_t get_rate_bps(Floor floor);
+
+/// A terminal's floor on one access node.
+struct FloorView {
+  AccessNodeId node{};
+  const Link* link = nullptr;  ///< Null until a map shows the link.
+  /// What the link will hold after its pending claim or preemption.
+  Floor floor;
+  /// What the floor of the last map carries in the next epoch, and for how many epochs it does.
+  std::int64_t working_bps = 0;
+  Epoch working_epochs = 0;
+  bool is_pending = false;
+  bool is_durable = false;    ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
+  bool is_suspected = false;  ///< Its node may have failed.
+
+  /// True if the terminal can give up other floors for this one.
+  bool is_established() const {
+    return is_durable && !is_pending && !is_suspected && working_bps > 0 &&
+           link->grant.floor.kind == FloorKind::confirmed;
+  }
+};
+
+/// The floors of one minimum at one instant, without copies and first units.
+class FloorSet {
+ public:
+  FloorSet(const Terminal& terminal, const ClaimState& claims, const NodeTable& nodes, Radio& radio,
+           Epoch epoch);
+
+  auto begin() const { return views_.begin(); }
+  auto end() const { return views_.end(); }
+  const FloorView* find_floor(AccessNodeId node) const;
+
+  std::int64_t get_working_bps() const;
+  bool is_served() const { return get_working_bps() >= terms_.min_rate_bps; }
+  /// True if durable floors, pending ones included, carry the minimum within the link limit.
+  bool is_secured(bool trusts_suspected_nodes) const;
+  /// Returns the number of epochs, from the next one, for which the minimum is still served.
+  Epoch get_served_epochs() const;
+
+ private:
+  ServiceTerms terms_;
+  /// In the order in which the terminal keeps them: by rate, then planned, then uncontended.
+  boost::container::small_vector<FloorView, 4> views_;
+};
+
+}  // namespace skylease::terminal

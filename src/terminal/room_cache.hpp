@@ -1,0 +1,65 @@
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/claim_rows.hpp"
+#include "protocol/messages.pb.h"
+#include "terminal/host_clock.hpp"
+
+namespace skylease::terminal {
+
+/// What an access node last said about the floors of one beam.
+struct BeamRoom {
+  int free_units = 0;
+  std::vector<RankedUnits> lowest_ranks;
+  std::vector<RegionId> fenced_regions;
+  bool is_draining = false;
+};
+
+struct RoomQuery {
+  unsigned beam_mask = 0;
+  boost::container::flat_set<RegionId> regions;
+};
+
+/// The rooms of the beams that a host's terminals search, less the claims that are in flight.
+class RoomCache {
+ public:
+  explicit RoomCache(const HostClock& clock) : clock_(clock) {}
+
+  /// Returns null unless the node has answered recently. The result is valid until the next call
+  /// that is not const.
+  const BeamRoom* find_room(AccessNodeId node, BeamIndex beam) const;
+  /// Returns the units of the claims that the room does not count yet.
+  int get_claimed_units(AccessNodeId node, BeamIndex beam) const;
+  /// Queues a query if one is due. Returns true while the first answer can still be in flight.
+  bool refresh_room(AccessNodeId node, BeamIndex beam, RegionId region);
+  void add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time);
+  /// Returns false if `reply` is malformed.
+  bool apply_reply(AccessNodeId node, const wire::ClaimReply& reply);
+
+  bool has_queries() const { return !queries_.empty(); }
+  std::map<AccessNodeId, RoomQuery> take_queries();
+  /// Rises whenever a room appears or its free units change.
+  std::uint64_t get_revision() const { return revision_; }
+
+ private:
+  struct Entry {
+    BeamRoom room;
+    Time reply_time = initial_time;
+    Time first_query_time = initial_time;  ///< Of the current series of queries.
+    Time last_query_time = initial_time;
+    std::map<Time, int> claimed_units;  ///< By request time.
+  };
+
+  const HostClock& clock_;
+  boost::unordered_flat_map<std::pair<AccessNodeId, BeamIndex>, Entry> entries_;
+  std::map<AccessNodeId, RoomQuery> queries_;
+  std::uint64_t revision_ = 0;
+  Time next_cleanup_ = initial_time;
+};
+
+}  // namespace skylease::terminal

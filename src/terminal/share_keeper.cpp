@@ -1,0 +1,174 @@
+#include "terminal/share_keeper.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "core/random.hpp"
+#include "core/timing.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+bool has_admitted_minimum(const Terminal& terminal) {
+  return terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
+}
+
+/// True if `link` has a claim or a floor that `FloorKeeper` does not manage.
+bool is_managed(const Terminal& terminal, const Link& link) {
+  const FloorKind kind = link.grant.floor.kind;
+  if (kind == FloorKind::offered && terminal.admission.phase == Phase::requesting) return false;
+  if (kind == FloorKind::offered || kind == FloorKind::confirmed) return !has_admitted_minimum(terminal);
+  return link.grant.origin == GrantOrigin::restore;
+}
+
+bool has_pending_claim(const ClaimState& claims, ClaimKind lowest_kind) {
+  return std::ranges::any_of(claims.claims, [&](const PendingClaim& pending) {
+    return !pending.is_refused && pending.claim.kind >= lowest_kind;
+  });
+}
+
+}  // namespace
+
+bool ShareKeeper::is_usable(const Link& link, Floor terms) const {
+  const NodeState& node = nodes_.get_node(link.node);
+  return link.held && terms.cqi > 0 && node.is_announcing() && !node.is_suspected() &&
+         assessor_.get_sustained_cqi(link, terms.beam, durable_epochs) >= terms.cqi;
+}
+
+bool ShareKeeper::needs_units(const Terminal& terminal, const Assessment& assessment) const {
+  if (!terminal.is_admitted() || assessment.has_durable_units) return false;
+  if (terminal.recovery_epoch) return true;
+  if (terminal.demand_bps == 0 || has_admitted_minimum(terminal)) return false;
+  bool has_claim = false;
+  for (const Link& link : terminal.links) {
+    if (is_usable(link, link.grant.floor.planned)) return false;  // It can be waiting for a turn.
+    has_claim |= is_managed(terminal, link) && link.grant.cqi > 0;
+  }
+  // New demand is for the leader to place, if it answers. Its plan can have gone to a failed node.
+  return has_claim || (!congestion_.is_congested() &&
+                       (assessment.has_failing_planned_units || assessment.has_suspected_link ||
+                        terminal.report.timeout_count > 0));
+}
+
+void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
+  const Time now = clock_.get_time();
+  const auto find_best_option = [&]() -> std::optional<BeamOption> {
+    for (const Epoch epoch_count : {preferred_claim_epochs, durable_epochs + 1}) {
+      const std::vector<BeamOption>& options = survey_.list_options(terminal, epoch_count);
+      if (options.empty()) continue;
+      return std::ranges::max(options, {}, [&](const BeamOption& option) {
+        return std::tuple(option.free_units > 0, !option.is_draining, option.has_units, option.cqi,
+                          mix_bits(to_index(terminal.user) + to_index(option.node)));
+      });
+    }
+    return std::nullopt;
+  };
+  survey_.select_linked_beams(terminal);
+  std::optional<BeamOption> option = find_best_option();
+  const bool is_surveyed = option || survey_.select_visible_beams(terminal);
+  if (!option && is_surveyed) option = find_best_option();
+  if (!option) {
+    const Duration delay = survey_.has_beams() ? Duration(epoch_duration) : suspension_timeout;
+    return reviews_.schedule_review(terminal.user, now + (is_surveyed ? delay : room_query_interval));
+  }
+  if (needs_units && !terminal.recovery_epoch && !optional_claims_.take_tokens(now, 1)) {
+    return reviews_.schedule_review(terminal.user, now + suspension_timeout);
+  }
+  Claim claim{.kind = ClaimKind::share};
+  if (needs_units) {
+    claim.floor = {option->beam, option->cqi};
+    claim.cap_units = get_beam_units(std::max(terminal.demand_bps, 1U), option->cqi);
+  }
+  terminal.claimed_demand_bps = terminal.demand_bps;
+  claims_.send_claim(terminal, option->node, claim);
+}
+
+void ShareKeeper::claim_first_unit(const Terminal& terminal) {
+  const Time now = clock_.get_time();
+  const bool is_surveyed = survey_.select_visible_beams(terminal);
+  const Duration delay = survey_.has_beams() ? Duration(epoch_duration) : suspension_timeout;
+  reviews_.schedule_review(terminal.user, now + (is_surveyed ? delay : room_query_interval));
+  if (!is_surveyed) return;
+  const FloorNeed need{.rate_bps = 1, .rank = terminal.get_rank(FloorKind::first_unit)};
+  const std::vector<BeamOption>& options = survey_.list_options(terminal, durable_epochs + 1);
+  FloorParts parts = find_free_floors(need, options);
+  if (parts.empty() && now >= terminal.first_unit_wait_start + first_unit_preemption_delay) {
+    parts = find_preempting_floors(need, options);
+  }
+  for (const auto& [node, floor, preempts] : parts) {
+    claims_.send_claim(terminal, node,
+                       {.kind = ClaimKind::first_unit, .floor = floor, .cap_units = 1,
+                        .preemption_delay_epochs = preempts ? std::optional<std::uint8_t>(1) : std::nullopt});
+  }
+}
+
+const Link* ShareKeeper::claim_units(Terminal& terminal, const Assessment& assessment,
+                                     const ClaimState& claims) {
+  const Link* claimed_link = nullptr;
+  for (const Link& link : terminal.links) {
+    const Claim* claim = claims.find_claim(link.node);
+    if (is_managed(terminal, link) && is_usable(link, link.grant.get_floor()) &&
+        (!claim || claim->cap_units > 0) && (!claimed_link || link.has_units())) {
+      claimed_link = &link;
+    }
+  }
+  if (terminal.recovery_epoch && !terminal.had_recovery_grant && assessment.renewed_rate_bps == 0) {
+    const Time escalation_time = terminal.first_unit_wait_start + first_unit_delay;
+    if (clock_.get_time() < escalation_time) {
+      reviews_.schedule_review(terminal.user, escalation_time);
+    } else if (terminal.get_token()) {
+      if (!has_pending_claim(claims, ClaimKind::minimum)) claim_first_unit(terminal);
+      return claimed_link;
+    }
+  }
+  const bool is_current = claimed_link && (terminal.claimed_demand_bps == terminal.demand_bps ||
+                                           claimed_link->grant.floor.kind == FloorKind::first_unit);
+  const bool is_pending = std::ranges::any_of(claims.claims, [&](const PendingClaim& pending) {
+    return !pending.is_refused && pending.claim.cap_units > 0 &&
+           !nodes_.get_node(pending.node).is_suspected();
+  });
+  const bool ends_first_unit = claimed_link && !terminal.recovery_epoch &&
+                               claimed_link->grant.floor.kind == FloorKind::first_unit;
+  if ((!is_current || ends_first_unit) && !is_pending && !has_admitted_minimum(terminal)) {
+    claim_share(terminal, true);
+  }
+  return ends_first_unit ? nullptr : claimed_link;
+}
+
+void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& claims,
+                                 const Link* kept_link) {
+  const auto remains = [&](const Link& link) {
+    const Claim* claim = claims.find_claim(link.node);
+    return link.held && (&link == kept_link || !is_managed(terminal, link) ||
+                         (claim && claim->kind != ClaimKind::release));
+  };
+  bool needs_standby = terminal.is_admitted() && std::ranges::none_of(terminal.links, remains);
+  for (const Link& link : terminal.links) {
+    if (&link == kept_link || !is_managed(terminal, link) || claims.find_claim(link.node)) continue;
+    if (!nodes_.get_node(link.node).is_announcing()) {
+      reviews_.schedule_review(terminal.user, clock_.get_time() + suspension_timeout);
+    } else if (!link.held || !std::exchange(needs_standby, false)) {
+      claims_.send_claim(terminal, link.node, {.kind = ClaimKind::release});
+    } else if (link.grant.cqi > 0) {
+      claims_.send_claim(terminal, link.node, {.kind = ClaimKind::share});
+    }
+  }
+}
+
+void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment) {
+  const ClaimState claims = claims_.update_state(terminal);
+  const Link* kept_link = nullptr;
+  if (needs_units(terminal, assessment)) {
+    kept_link = claim_units(terminal, assessment, claims);
+    // A claim that is about to fail still works until its replacement does.
+    if (!kept_link && assessment.renewed_rate_bps > 0) return;
+  } else if (terminal.is_admitted() && !assessment.has_link && terminal.report.underserved &&
+             !has_pending_claim(claims, ClaimKind::share)) {
+    claim_share(terminal, false);
+  }
+  if (std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {
+    release_claims(terminal, claims_.update_state(terminal), kept_link);
+  }
+}
+
+}  // namespace skylease::terminal

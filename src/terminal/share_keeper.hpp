@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/token_bucket.hpp"
+#include "terminal/assessment.hpp"
+#include "terminal/beam_survey.hpp"
+#include "terminal/claim_sender.hpp"
+
+namespace skylease::terminal {
+
+/// Makes and ends the claims that carry no minimum: best-effort units while no plan serves the
+/// demand, the first unit after a lost link, and a standby for a terminal without any link.
+class ShareKeeper {
+ public:
+  ShareKeeper(const HostClock& clock, const NodeTable& nodes, ReviewQueue& reviews,
+              const CongestionMonitor& congestion, const LinkAssessor& assessor, BeamSurvey& survey,
+              ClaimSender& claims)
+      : clock_(clock), nodes_(nodes), reviews_(reviews), congestion_(congestion),
+        assessor_(assessor), survey_(survey), claims_(claims) {}
+
+  void review_shares(Terminal& terminal, const Assessment& assessment);
+
+ private:
+  /// True if `link` is held, its node is healthy, and the beam and modulation of `terms` last.
+  bool is_usable(const Link& link, Floor terms) const;
+  bool needs_units(const Terminal& terminal, const Assessment& assessment) const;
+  /// Returns the link that keeps its claim, if any.
+  const Link* claim_units(Terminal& terminal, const Assessment& assessment, const ClaimState& claims);
+  void claim_share(Terminal& terminal, bool needs_units);
+  void claim_first_unit(const Terminal& terminal);
+  void release_claims(const Terminal& terminal, const ClaimState& claims, const Link* kept_link);
+
+  const HostClock& clock_;
+  const NodeTable& nodes_;
+  ReviewQueue& reviews_;
+  const CongestionMonitor& congestion_;
+  const LinkAssessor& assessor_;
+  BeamSurvey& survey_;
+  ClaimSender& claims_;
+  /// Limits the claims that no promise needs.
+  TokenBucket optional_claims_{60'000, 200us};
+};
+
+}  // namespace skylease::terminal
