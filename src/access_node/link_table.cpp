@@ -98,7 +98,9 @@ bool LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
   updated_users_.push_back(user);
   LinkState& state = states_[user];
   state.is_preempted = false;
-  if (claim.kind == ClaimKind::release) {
+  // A lease is all that a standby needs.
+  if (claim.kind == ClaimKind::release ||
+      (claim.cap_units == 0 && leases_.find_lease_in_force(user, {}))) {
     state.claimed_share.reset();
     if (state.is_planned_copy) offer_planned_floor(user, state);
     return true;

@@ -13,8 +13,6 @@ constexpr Epoch overdue_request_epochs = 25;
 /// A transferred user keeps its leases this long, so that the new region's begin before they end.
 constexpr Epoch departure_epochs = 30;
 constexpr std::size_t prefetch_distance = 3;
-/// In a shortage, other minimums wait for those units. This covers a redirect, a report and a plan.
-constexpr Epoch shortage_departure_epochs = 5;
 constexpr double min_retry_after_ms = 5'000;
 constexpr double max_retry_after_ms = 20'000;
 /// A stall usually ends sooner than a lack of capacity.
@@ -43,8 +41,7 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   const scheduler::UserState* user = planner_.find_user(entry.user);
   const bool keeps_state = user && needs_service && user->terms == entry.terms &&
                            (!user->links.empty() || user->report_version > 0);
-  if (early_sequences_.erase(entry.user) > 0 && keeps_state)
-    unregistered_users_.push_back(entry.user);
+  if (early_users_.erase(entry.user) > 0 && keeps_state) unregistered_users_.push_back(entry.user);
   if (user && !keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
@@ -133,7 +130,6 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
-    planner_.anticipate_release(user);
   } else if (committed && committed->is_served()) {
     proposals_.submit_proposal(proposal);
   } else {
@@ -198,7 +194,7 @@ const LedgerEntry* AdmissionService::find_unapplied_entry(UserId user) {
 void AdmissionService::serve_unapplied_admission(UserId user) {
   const LedgerEntry* entry = find_unapplied_entry(user);
   if (!entry || !entry->is_served()) return;
-  early_sequences_[user] = entry->sequence;
+  early_users_.insert(user);
   planner_.add_user(entry->make_report(), 0, AccessNodeId{}, entry->terms, UserPhase::admitted);
 }
 
@@ -224,8 +220,6 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     apply_report(report, version, node);
     if (user->tile != previous_tile) loads_.move_user(user->id, user->tile);
     if (report.needs_token) send_token(user->id);
-    if (user->suspended != report.suspended && user->phase == UserPhase::admitted)
-      send_notice(*user);
   }
   if (!user || report.moving) {
     const LedgerEntry* entry = environment_.ledger.find_entry(report.user);
@@ -256,11 +250,6 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
       return proposals_.release_proposal(event.user);
     case UserEvent::Kind::reserved:
       return proposals_.release_proposal(event.user);
-    case UserEvent::Kind::suspended:
-      ++environment_.counters.suspensions;
-      [[fallthrough]];
-    case UserEvent::Kind::resumed:
-      return send_notice(*planner_.find_user(event.user));
   }
 }
 
@@ -323,9 +312,7 @@ bool AdmissionService::try_end_departure(const Departure& departure) {
   if (entry.state != LedgerState::transferred || entry.transfer_count != departure.transfer_count) {
     return true;
   }
-  const Epoch duration_epochs =
-      planner_.is_in_shortage(departure.user) ? shortage_departure_epochs : departure_epochs;
-  if (epoch_ < departure.start_epoch + duration_epochs) return false;
+  if (epoch_ < departure.start_epoch + departure_epochs) return false;
   stop_serving(departure.user);
   return true;
 }
@@ -364,18 +351,6 @@ Answer AdmissionService::make_answer(const LedgerEntry& entry) {
         {entry.user, entry.sequence, answer.min_rate_bps, entry.admission_epoch, expiry_epoch});
   }
   return answer;
-}
-
-void AdmissionService::send_notice(const scheduler::UserState& user) {
-  const auto early = early_sequences_.find(user.id);
-  const std::uint32_t sequence = early != early_sequences_.end()
-                                     ? early->second
-                                     : environment_.ledger.find_entry(user.id)->sequence;
-  downlinks_.add_answer(
-      user.uplink_node,
-      {user.id, sequence, user.suspended ? AnswerKind::suspended : AnswerKind::resumed,
-       user.suspended ? AdmissionReason::no_capacity : AdmissionReason::none,
-       user.terms.min_rate_bps});
 }
 
 }  // namespace skylease::controller

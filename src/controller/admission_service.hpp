@@ -2,6 +2,8 @@
 // See docs/admission.md.
 #pragma once
 
+#include <set>
+
 #include "controller/downlink_queue.hpp"
 #include "controller/load_registry.hpp"
 #include "controller/newcomer_queue.hpp"
@@ -83,7 +85,6 @@ class AdmissionService {
   void start_serving(const Proposal& proposal);
   void stop_serving(UserId user);
   Answer make_answer(const LedgerEntry& entry);
-  void send_notice(const scheduler::UserState& user);
 
   Environment& environment_;
   scheduler::Planner& planner_;
@@ -97,8 +98,8 @@ class AdmissionService {
   std::map<UserId, TimeoutRefusal> timeout_refusals_;
   /// The entries of earlier terms that await the first commit, once a report has needed them.
   std::optional<Ledger> unapplied_entries_;
-  /// The sequence numbers of the users that are served from those entries.
-  std::map<UserId, std::uint32_t> early_sequences_;
+  /// The users that are served from those entries.
+  std::set<UserId> early_users_;
   std::deque<DelayedAnswer> delayed_answers_;
   std::deque<Departure> departures_;
 };

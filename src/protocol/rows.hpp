@@ -24,14 +24,7 @@ struct OverdueRequest {
   std::uint32_t sequence = 0;
 };
 
-enum class AnswerKind : std::uint8_t {
-  admitted,
-  refused,
-  released,
-  suspended,
-  resumed,
-  redirected
-};
+enum class AnswerKind : std::uint8_t { admitted, refused, released, redirected };
 
 struct Answer {
   UserId user{};

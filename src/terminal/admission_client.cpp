@@ -83,7 +83,6 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.suspended = false;
-  probations_.restart_probation(terminal);
 }
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
@@ -173,9 +172,6 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
     answer.reason = admission.reason;
   }
   if (is_applicable && is_decision) admission.reason = answer.reason;
-  // A notice can overtake the acknowledgement. The leader repeats it once the terminal reports.
-  const bool is_notice = answer.kind == AnswerKind::suspended || answer.kind == AnswerKind::resumed;
-  if (is_notice && terminal.is_active() && !terminal.is_admitted()) return;
   switch (answer.kind) {
     case AnswerKind::admitted:
       record_answer(answer, AdmissionEvent::admitted);
@@ -192,19 +188,20 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
         finish_request(admission, Phase::released, infinite_time);
       }
       break;
-    case AnswerKind::suspended:
-      record_answer(answer, AdmissionEvent::suspended);
-      if (is_applicable) admission.suspended = true;
-      break;
-    case AnswerKind::resumed:
-      record_answer(answer, AdmissionEvent::resumed);
-      if (is_applicable) admission.suspended = false;
-      break;
     case AnswerKind::redirected:
       if (sender == admission.region) follow_redirect(terminal, answer.region);
       break;
   }
   reviews_.request_review(terminal.user, Priority::routine);
+}
+
+void AdmissionClient::set_suspended(Terminal& terminal, bool is_suspended) {
+  terminal.admission.suspended = is_suspended;
+  record_answer({.user = terminal.user,
+                 .sequence = terminal.admission.sequence,
+                 .reason = is_suspended ? AdmissionReason::no_capacity : AdmissionReason::none,
+                 .min_rate_bps = terminal.admission.terms.min_rate_bps},
+                is_suspended ? AdmissionEvent::suspended : AdmissionEvent::resumed);
 }
 
 void AdmissionClient::record_admission_state(const Terminal& terminal) {

@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "terminal/probation.hpp"
 #include "terminal/terminal.hpp"
 #include "topology/network.hpp"
 
@@ -16,12 +15,11 @@ inline constexpr Duration max_leader_backlog = 2s;
 class AdmissionClient {
  public:
   AdmissionClient(const Network& network, NodeContext& context, const HostClock& clock,
-                  ReviewQueue& reviews, ProbationMonitor& probations)
+                  ReviewQueue& reviews)
       : network_(network),
         context_(context),
         clock_(clock),
         reviews_(reviews),
-        probations_(probations),
         leader_backlogs_(network.regions.size()) {}
 
   /// Makes a request due now: the same one again, or a new one if the last was refused or released.
@@ -62,7 +60,6 @@ class AdmissionClient {
   NodeContext& context_;
   const HostClock& clock_;
   ReviewQueue& reviews_;
-  ProbationMonitor& probations_;
   std::vector<Duration> leader_backlogs_;
 };
 

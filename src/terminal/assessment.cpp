@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::terminal {
@@ -14,6 +15,21 @@ constexpr std::array<Epoch, 3> horizon_epochs = {128, 32, 8};
 constexpr Cqi dip_tolerant_cqi = 4;
 
 }  // namespace
+
+std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi) {
+  return std::min<std::uint32_t>(get_required_units(rate_bps, cqi), units_per_beam);
+}
+
+Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor floor, Epoch epoch) {
+  const auto works_after = [&](Epoch epoch_count) {
+    return radio.get_cqi(user, node, to_beam_mask(floor.beam), epoch + epoch_count) >= floor.cqi;
+  };
+  if (!works_after(1)) return 0;
+  if (works_after(claim_lead_epochs)) return claim_lead_epochs;
+  Epoch epoch_count = 1;
+  while (works_after(epoch_count + 1)) ++epoch_count;
+  return epoch_count;
+}
 
 std::uint64_t get_rate_bps(const Grant& grant) {
   std::uint64_t unit_count = 0;
@@ -48,10 +64,8 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
   const bool is_working = works_in(epoch + 1);
   const Epoch horizon = is_working ? find_horizon(link, beam, grant.cqi) : 1;
   const bool is_durable = is_working && !node.is_suspected() &&
-                          !(node.probe_missed && has_floor(grant)) &&
                           (horizon > durable_epochs || works_in(epoch + durable_epochs));
   const std::uint64_t rate_bps = is_working ? get_rate_bps(grant) : 0;
-  const std::uint64_t durable_rate_bps = is_durable ? rate_bps : 0;
 
   assessment.working_rate_bps += rate_bps;
   if (!node.map_overdue) assessment.renewed_rate_bps += rate_bps;
@@ -61,19 +75,16 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
   if (is_working && !node.map_overdue && link.start_epoch <= epoch &&
       epoch < nodes_.get_expiry_epoch(link) && works_in(epoch)) {
     assessment.has_started_grant = true;
-    assessment.started_grant_node = link.node;
   }
   if (grant.origin == GrantOrigin::plan) {
     assessment.has_planned_units = true;
     assessment.has_failing_planned_units |= !is_durable;
     assessment.planned_rate_bps += rate_bps;
-    assessment.durable_planned_rate_bps += durable_rate_bps;
-  } else if (grant.origin == GrantOrigin::restore) {
-    assessment.durable_restored_rate_bps += durable_rate_bps;
-  } else if (has_floor(grant)) {
-    assessment.durable_dedicated_rate_bps += durable_rate_bps;
   }
-  return std::max<Epoch>(horizon - durable_epochs, 1);
+  const bool has_minimum = grant.floor.unit_count > 0 && grant.floor.kind != FloorKind::first_unit;
+  assessment.has_durable_units |=
+      is_durable && (grant.origin != GrantOrigin::restore || has_minimum);
+  return std::max<Epoch>(horizon - (has_minimum ? claim_lead_epochs : durable_epochs), 1);
 }
 
 bool LinkAssessor::is_decodable(const Link& link) const {

@@ -8,7 +8,8 @@ namespace skylease::terminal {
 void BeamSurvey::add_beams(const Terminal& terminal, AccessNodeId node) {
   const Epoch epoch = clock_.get_current_epoch();
   if (radio_.get_cqi(terminal.user, node, all_beams, epoch) == 0) return;
-  for (unsigned mask = radio_.get_beams(terminal.user, node, epoch + 1); mask != 0; mask &= mask - 1) {
+  for (unsigned mask = radio_.get_beams(terminal.user, node, epoch + 1); mask != 0;
+       mask &= mask - 1) {
     const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
     const Cqi cqi = radio_.get_cqi(terminal.user, node, to_beam_mask(beam), epoch + 1);
     if (cqi > 0) beams_.push_back({node, beam, cqi});
@@ -24,7 +25,8 @@ void BeamSurvey::select_linked_beams(const Terminal& terminal) {
 
 bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
   beams_.clear();
-  for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user)) add_beams(terminal, node);
+  for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user))
+    add_beams(terminal, node);
   bool is_complete = true;
   for (const BeamOption& beam : beams_) {
     is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);
@@ -52,8 +54,9 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
       option.free_units = units_per_beam;
     }
     option.free_units -= rooms_.get_claimed_units(option.node, option.beam);
-    option.cqi = std::min(option.cqi, radio_.get_cqi(terminal.user, option.node, to_beam_mask(option.beam),
-                                                     clock_.get_current_epoch() + epoch_count));
+    option.cqi =
+        std::min(option.cqi, radio_.get_cqi(terminal.user, option.node, to_beam_mask(option.beam),
+                                            clock_.get_current_epoch() + epoch_count));
     if (option.cqi > 0) options_.push_back(option);
   }
   return options_;

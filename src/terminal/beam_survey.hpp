@@ -17,8 +17,8 @@ class BeamSurvey {
 
   /// Selects the beams of the terminal's held links. It sends no query.
   void select_linked_beams(const Terminal& terminal);
-  /// Selects all beams that the terminal hears, and queries their rooms. Returns false while a first
-  /// answer can still be in flight.
+  /// Selects all beams that the terminal hears, and queries their rooms. Returns false while a
+  /// first answer can still be in flight.
   bool select_visible_beams(const Terminal& terminal);
 
   /// Returns the selected beams that accept claims, each with the CQI that holds for the next

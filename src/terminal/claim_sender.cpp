@@ -46,7 +46,8 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   const Floor held_floor = link ? link->grant.get_floor() : Floor{};
   if (has_floor || !held_floor.is_empty()) next_flush_ = clock_.get_time();
   const int added_units = claim.floor.unit_count - held_floor.get_units_on_beam(claim.floor.beam);
-  if (added_units > 0) rooms_.add_claim(node, claim.floor.beam, added_units, get_next_request_time());
+  if (added_units > 0)
+    rooms_.add_claim(node, claim.floor.beam, added_units, get_next_request_time());
 
   const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_claim_timeout);
   auto& claims = states_[terminal.user].claims;
@@ -82,7 +83,9 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
 
 bool ClaimSender::handle_reply(AccessNodeId node, const wire::ClaimReply& reply) {
   const auto results = decode_rows<ClaimResult>(reply.results());
-  const auto is_local = [&](const ClaimResult& result) { return terminals_.contains_user(result.user); };
+  const auto is_local = [&](const ClaimResult& result) {
+    return terminals_.contains_user(result.user);
+  };
   const Epoch max_offset = max_claim_age / epoch_duration;
   if (!results || !std::ranges::all_of(*results, is_local) ||
       reply.epoch() > clock_.get_current_epoch() + max_offset || !rooms_.apply_reply(node, reply)) {
@@ -106,9 +109,9 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // An unauthorized claim stays pending, so that it is not repeated at once.
     pending.is_refused = result.outcome == ClaimOutcome::full;
-    pending.expiry = clock_.get_time() + (result.outcome == ClaimOutcome::unauthorized
-                                              ? share_claim_timeout
-                                              : granted_claim_timeout);
+    pending.expiry =
+        clock_.get_time() + (result.outcome == ClaimOutcome::unauthorized ? share_claim_timeout
+                                                                          : granted_claim_timeout);
     if (pending.is_refused) reviews_.request_review(result.user, Priority::urgent);
   }
 }
@@ -136,7 +139,8 @@ void ClaimSender::send_request(AccessNodeId node, std::span<const QueuedClaim> c
 }
 
 void ClaimSender::flush_requests() {
-  if (congestion_.is_congested() && clock_.get_time() < next_flush_ && !rooms_.has_queries()) return;
+  if (congestion_.is_congested() && clock_.get_time() < next_flush_ && !rooms_.has_queries())
+    return;
   std::map<AccessNodeId, RoomQuery> queries = rooms_.take_queries();
   for (const auto& [node, query] : queries) queues_.try_emplace(node);
   if (queues_.empty()) return;

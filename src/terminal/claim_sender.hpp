@@ -40,14 +40,18 @@ struct ClaimState {
 };
 
 /// Sends the claims and room queries of a host in batches, and tracks each claim until a map shows
-/// it or it expires. It repeats nothing: a terminal decides again from its maps, which also corrects
-/// any lost or replayed message.
+/// it or it expires. It repeats nothing: a terminal decides again from its maps, which also
+/// corrects any lost or replayed message.
 class ClaimSender {
  public:
   ClaimSender(const HostClock& clock, const TerminalTable& terminals, ReviewQueue& reviews,
               const CongestionMonitor& congestion, const MessageSender& sender, RoomCache& rooms)
-      : clock_(clock), terminals_(terminals), reviews_(reviews), congestion_(congestion),
-        sender_(sender), rooms_(rooms) {}
+      : clock_(clock),
+        terminals_(terminals),
+        reviews_(reviews),
+        congestion_(congestion),
+        sender_(sender),
+        rooms_(rooms) {}
 
   /// Sets the user and region of `claim`, and queues it.
   void send_claim(const Terminal& terminal, AccessNodeId node, Claim claim);

@@ -36,7 +36,8 @@ void FloorKeeper::claim_floor(const Terminal& terminal, AccessNodeId node, Floor
                       .preemption_delay_epochs = preemption_delay_epochs});
 }
 
-bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const {
+bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
+                                Floor proposal) const {
   if (proposal.is_empty() || proposal == view.link->grant.get_floor()) return false;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   const auto part_bps = std::min<std::uint32_t>(get_rate_bps(view.floor), min_rate_bps);
@@ -46,7 +47,8 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
                               clock_.get_current_epoch()) == claim_lead_epochs;
 }
 
-bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors) {
+bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
+                               const FloorSet& floors) {
   const bool has_new_demand =
       std::exchange(terminal.claimed_demand_bps, terminal.demand_bps) != terminal.demand_bps;
   bool has_claimed = false;
@@ -174,7 +176,8 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
   };
   for (const auto& [node, floor, preempts] : parts) {
     const FloorView* view = floors.find_floor(node);
-    if (view && (view->floor == floor || !try_give_up(view->working_bps - get_rate_bps(floor)))) continue;
+    if (view && (view->floor == floor || !try_give_up(view->working_bps - get_rate_bps(floor))))
+      continue;
     claim_floor(terminal, node, floor,
                 preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt);
   }
@@ -194,7 +197,8 @@ void FloorKeeper::continue_search(Terminal& terminal, const FloorNeed& need, Sea
   if (floors.is_secured(false) || !terminal.get_token()) return;
 
   survey_.select_linked_beams(terminal);
-  FloorParts parts = find_free_floors({need.rate_bps}, list_options(terminal, floors, preferred_claim_epochs));
+  FloorParts parts =
+      find_free_floors({need.rate_bps}, list_options(terminal, floors, preferred_claim_epochs));
   if (parts.empty()) {
     if (!survey_.select_visible_beams(terminal)) return;
     parts = find_durable_floors(terminal, need, floors);

@@ -15,11 +15,17 @@ namespace skylease::terminal {
 /// about to, *searches* until it has others. Searches run in descending order of rank.
 class FloorKeeper {
  public:
-  FloorKeeper(const HostClock& clock, Radio& radio, TerminalTable& terminals, const NodeTable& nodes,
-              AdmissionClient& admissions, const RoomCache& rooms, BeamSurvey& survey,
-              ClaimSender& claims)
-      : clock_(clock), radio_(radio), terminals_(terminals), nodes_(nodes), admissions_(admissions),
-        rooms_(rooms), survey_(survey), claims_(claims) {}
+  FloorKeeper(const HostClock& clock, Radio& radio, TerminalTable& terminals,
+              const NodeTable& nodes, AdmissionClient& admissions, const RoomCache& rooms,
+              BeamSurvey& survey, ClaimSender& claims)
+      : clock_(clock),
+        radio_(radio),
+        terminals_(terminals),
+        nodes_(nodes),
+        admissions_(admissions),
+        rooms_(rooms),
+        survey_(survey),
+        claims_(claims) {}
 
   /// Accepts what plans offer, releases surplus floors, and starts or ends the terminal's search.
   void review_floors(Terminal& terminal);

@@ -37,7 +37,8 @@ class PartBuilder {
     if (is_complete() || max_units <= 0) return;
     const auto unit_count = static_cast<std::uint16_t>(std::min<std::int64_t>(
         {get_required_units(missing_bps_, option.cqi), max_units, units_per_beam}));
-    parts_.push_back({option.node, {option.beam, option.cqi, unit_count},
+    parts_.push_back({option.node,
+                      {option.beam, option.cqi, unit_count},
                       unit_count > get_unpreempted_units(option)});
     missing_bps_ -= std::int64_t{unit_count} * get_unit_rate_bps(option.cqi);
   }
@@ -95,29 +96,40 @@ FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> o
   for (const BeamOption& option : options) {
     const int max_units = get_unpreempted_units(option);
     if (max_units == 0) continue;
-    const int left_units = max_units - static_cast<int>(get_required_units(need.rate_bps, option.cqi));
+    const int left_units =
+        max_units - static_cast<int>(get_required_units(need.rate_bps, option.cqi));
     const bool is_whole = left_units >= 0;
-    const std::tuple key{is_whole, !option.is_draining, option.own_units > 0, option.has_units,
-                         left_units >= contention_threshold_units, option.has_link, option.cqi,
+    const std::tuple key{is_whole,
+                         !option.is_draining,
+                         option.own_units > 0,
+                         option.has_units,
+                         left_units >= contention_threshold_units,
+                         option.has_link,
+                         option.cqi,
                          left_units};
     if (!best_parts.empty() && key <= best_key) continue;
-    const FloorParts parts = complete_on_beam(need, options.first(is_whole ? 0 : options.size()), option, max_units);
+    const FloorParts parts =
+        complete_on_beam(need, options.first(is_whole ? 0 : options.size()), option, max_units);
     if (parts.empty()) continue;
     best_parts = parts;
     best_key = key;
   }
-  return best_parts.empty() ? split_over_best_beams(need, options, get_unpreempted_units) : best_parts;
+  return best_parts.empty() ? split_over_best_beams(need, options, get_unpreempted_units)
+                            : best_parts;
 }
 
 FloorParts find_preempting_floors(const FloorNeed& need, std::span<const BeamOption> options) {
-  const auto get_units = [&](const BeamOption& option) { return get_obtainable_units(option, need.rank); };
+  const auto get_units = [&](const BeamOption& option) {
+    return get_obtainable_units(option, need.rank);
+  };
   FloorParts best_parts;
   std::pair<bool, Rank> best_key;
   for (const BeamOption& option : options) {
     if (get_units(option) == get_unpreempted_units(option)) continue;
     const FloorParts parts = complete_on_beam(need, options, option, get_units(option));
     if (parts.empty()) continue;
-    const std::pair key{option.own_units == 0, find_preempted_rank(option, parts.back().floor.unit_count)};
+    const std::pair key{option.own_units == 0,
+                        find_preempted_rank(option, parts.back().floor.unit_count)};
     if (!best_parts.empty() && key >= best_key) continue;
     best_parts = parts;
     best_key = key;
@@ -128,7 +140,8 @@ FloorParts find_preempting_floors(const FloorNeed& need, std::span<const BeamOpt
 FloorParts find_partial_floors(const FloorNeed& need, std::span<const BeamOption> options) {
   PartBuilder builder(need);
   builder.add_best_parts(options, need.max_part_count, get_own_units, get_unpreempted_units);
-  builder.add_best_parts(options, need.max_part_count, get_unpreempted_units, get_unpreempted_units);
+  builder.add_best_parts(options, need.max_part_count, get_unpreempted_units,
+                         get_unpreempted_units);
   return builder.get_parts();
 }
 

@@ -48,7 +48,8 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
       continue;
     }
     auto view = std::ranges::find(views_, pending.node, &FloorView::node);
-    if (view == views_.end()) view = views_.insert(view, {pending.node, terminal.find_link(pending.node)});
+    if (view == views_.end())
+      view = views_.insert(view, {pending.node, terminal.find_link(pending.node)});
     view->floor = pending.claim.floor;
     view->is_pending = true;
     view->is_durable = count_epochs(pending.node, view->floor) == claim_lead_epochs;

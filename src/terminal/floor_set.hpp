@@ -20,7 +20,7 @@ struct FloorView {
   std::int64_t working_bps = 0;
   Epoch working_epochs = 0;
   bool is_pending = false;
-  bool is_durable = false;    ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
+  bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
 
   /// True if the terminal can give up other floors for this one.

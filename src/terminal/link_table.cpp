@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "core/hash_tables.hpp"
+#include "core/timing.hpp"
+#include "radio/link_budget.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -29,10 +31,6 @@ void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time 
   link.received = now;
   link.start_epoch = get_first_usable_epoch(map.epoch, std::max(now, link.start));
   link.version_recorded = false;
-  if (link.grant.origin == GrantOrigin::restore) return;
-  link.planned_beam = link.grant.beam;
-  link.planned_cqi =
-      link.has_units() && link.grant.origin == GrantOrigin::plan ? link.grant.cqi : 0;
 }
 
 }  // namespace
@@ -77,17 +75,26 @@ void LinkTable::end_unusable_links(Terminal& terminal) {
   }
 }
 
+LinkTable::LinkClass LinkTable::classify_link(const Terminal& terminal, const Link& link) const {
+  using enum LinkClass;
+  const Grant& grant = link.grant;
+  const bool is_own_region = grant.region == terminal.admission.region;
+  if (!link.has_units()) return is_own_region && grant.cqi > 0 ? reserving_standby : standby;
+  const Epoch working_epochs = count_working_epochs(radio_, terminal.user, link.node,
+                                                    grant.get_floor(), clock_.get_current_epoch());
+  if (nodes_.get_node(link.node).map_overdue || working_epochs == 0) return failing_units;
+  if (grant.origin == GrantOrigin::protection) return copy;
+  if (grant.floor.unit_count > 0)
+    return working_epochs < claim_lead_epochs ? expiring_floor : floor;
+  return is_own_region ? own_region_units : previous_region_units;
+}
+
 LinkTable::RetentionRank LinkTable::get_retention_rank(const Terminal& terminal,
                                                        const Link& link) const {
-  using enum RetentionRank;
-  const bool is_own_region = link.grant.region == terminal.admission.region;
-  if (!link.has_units()) return is_own_region && link.grant.cqi > 0 ? reserving_standby : standby;
-  if (nodes_.get_node(link.node).map_overdue || !assessor_.is_decodable(link)) return failing_units;
-  const bool is_partial_restore = link.grant.origin == GrantOrigin::restore &&
-                                  get_rate_bps(link.grant) < terminal.admission.terms.min_rate_bps;
-  if (link.grant.origin == GrantOrigin::protection || is_partial_restore)
-    return copy_or_partial_restore;
-  return is_own_region ? own_region_units : previous_region_units;
+  const Grant& grant = link.grant;
+  const std::uint32_t floor_bps = grant.floor.unit_count * get_unit_rate_bps(grant.cqi);
+  return {classify_link(terminal, link), std::min(floor_bps, terminal.admission.terms.min_rate_bps),
+          floor_bps > 0 && grant.origin != GrantOrigin::restore};
 }
 
 /// Returns the oldest link of the lowest rank. The terminal holds at least one link.
@@ -98,11 +105,23 @@ Link& LinkTable::select_link_to_evict(Terminal& terminal) {
 }
 
 /// Only new units evict a link of the same rank; otherwise two such links would evict each other.
+/// No eviction takes a terminal under its minimum.
 bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_units) {
   if (has_free_slot(terminal)) return true;
   const RetentionRank rank = get_retention_rank(terminal, link);
-  const RetentionRank evicted_rank = get_retention_rank(terminal, select_link_to_evict(terminal));
-  return rank > evicted_rank || (has_new_units && rank == evicted_rank);
+  const Link& evicted = select_link_to_evict(terminal);
+  const RetentionRank evicted_rank = get_retention_rank(terminal, evicted);
+  if (rank < evicted_rank || (rank == evicted_rank && !has_new_units)) return false;
+
+  const auto get_working_bps = [&](const Link& other) {
+    return classify_link(terminal, other) > LinkClass::failing_units ? get_rate_bps(other.grant)
+                                                                     : 0;
+  };
+  std::uint64_t rate_bps = 0;
+  for (const Link& other : terminal.links) rate_bps += other.held ? get_working_bps(other) : 0;
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  return rate_bps < min_rate_bps ||
+         rate_bps + get_working_bps(link) - get_working_bps(evicted) >= min_rate_bps;
 }
 
 void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
@@ -148,8 +167,6 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
 
   const LinkEndReason end_reason = find_end_reason(terminal, link);
   if (link.held && end_reason != LinkEndReason::none) drop_link(terminal, link, end_reason);
-  feedback_.note_link_change(terminal, map.node);
-  if (grant.origin != link.grant.origin) feedback_.forget_link(terminal.user, map.node);
   const bool had_units = link.has_units();
   const Epoch start_epoch = get_first_usable_epoch(map.epoch, clock_.get_time());
   if (link.held && had_units) {
@@ -176,7 +193,6 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
 void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   const auto link = find_link(terminal, map.node);
   if (link == terminal.links.end()) return;
-  feedback_.note_link_change(terminal, map.node);
   if (link->held && radio_.has_signal(terminal.user, map.node, clock_.get_current_epoch())) {
     end_link(terminal, *link, LinkEndReason::removed,
              get_first_usable_epoch(map.epoch, clock_.get_time()));
@@ -187,7 +203,6 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   if (link->has_units()) node.users_with_units.erase(terminal.user);
   terminal.links.erase(link);
   node.users.erase(terminal.user);
-  feedback_.forget_link(terminal.user, map.node);
   shrink_if_sparse(node.users);
   shrink_if_sparse(node.users_with_units);
   expire_removals(node, clock_.get_time());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "terminal/assessment.hpp"
-#include "terminal/link_feedback.hpp"
 #include "terminal/link_recorder.hpp"
 #include "terminal/recovery_queue.hpp"
 
@@ -30,7 +29,7 @@ class LinkTable {
  public:
   LinkTable(const HostClock& clock, Radio& radio, TerminalTable& terminals, NodeTable& nodes,
             ReviewQueue& reviews, const CongestionMonitor& congestion, const LinkAssessor& assessor,
-            const LinkRecorder& recorder, RecoveryQueue& recoveries, LinkFeedback& feedback)
+            const LinkRecorder& recorder, RecoveryQueue& recoveries)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
@@ -39,8 +38,7 @@ class LinkTable {
         congestion_(congestion),
         assessor_(assessor),
         recorder_(recorder),
-        recoveries_(recoveries),
-        feedback_(feedback) {}
+        recoveries_(recoveries) {}
 
   /// Makes `grant` the link's new version, or records it as discarded if it is not newer.
   void apply_grant(const MapHeader& map, Grant grant, Term term);
@@ -60,19 +58,24 @@ class LinkTable {
   void review_active_users(const NodeState& node);
 
  private:
-  enum class RetentionRank : std::uint8_t {
+  enum class LinkClass : std::uint8_t {
     standby,
     reserving_standby,
     failing_units,
-    copy_or_partial_restore,
+    copy,
     previous_region_units,
-    own_region_units
+    own_region_units,
+    expiring_floor,
+    floor
   };
+  /// The class, then the part of the minimum that the link carries, then whether it is planned.
+  using RetentionRank = std::tuple<LinkClass, std::uint64_t, bool>;
 
   void end_link(Terminal& terminal, Link& link, LinkEndReason reason, Epoch end_epoch);
   void drop_link(Terminal& terminal, Link& link, LinkEndReason reason);
   LinkEndReason find_end_reason(const Terminal& terminal, const Link& link) const;
   void end_unusable_links(Terminal& terminal);
+  LinkClass classify_link(const Terminal& terminal, const Link& link) const;
   RetentionRank get_retention_rank(const Terminal& terminal, const Link& link) const;
   Link& select_link_to_evict(Terminal& terminal);
   bool can_adopt(Terminal& terminal, const Link& link, bool has_new_units);
@@ -88,7 +91,6 @@ class LinkTable {
   const LinkAssessor& assessor_;
   const LinkRecorder& recorder_;
   RecoveryQueue& recoveries_;
-  LinkFeedback& feedback_;
 };
 
 }  // namespace skylease::terminal

@@ -232,7 +232,6 @@ void MapReceiver::close_session(AccessNodeId node_id) {
     if (terminal.recovery_epoch) reviews_.request_review(user, Priority::urgent);
   }
   node = {.failure_time = node.failure_time};
-  feedback_.forget_node(node_id);
 }
 
 void MapReceiver::apply_part(Session& session, MapPart part) {
@@ -252,12 +251,14 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   // An access node sends no maps while it has no links, so the timeout starts with the first link.
   if (node.users.empty()) session.last_map_time = clock_.get_running_time();
   terminals_.prefetch_terminals(part.grants, &Grant::user);
-  for (Grant& grant : part.grants) {
-    const Term term = find_term(map, grant.region);
+  for (Grant& row : part.grants) {
+    std::optional<Grant> grant = session.grants.add_row(std::move(row));
+    if (!grant) continue;
+    const Term term = find_term(map, grant->region);
     if (is_regression) {
-      links_.discard_grant(header, std::move(grant), term);
+      links_.discard_grant(header, std::move(*grant), term);
     } else {
-      links_.apply_grant(header, std::move(grant), term);
+      links_.apply_grant(header, std::move(*grant), term);
     }
   }
   if (is_regression) return;
@@ -265,7 +266,6 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   for (const std::uint32_t user : map.removed_users()) {
     links_.remove_link(terminals_.get_terminal(to_id<UserId>(user)), header);
   }
-  feedback_.send_queued_feedback(session.node, map.epoch());
   for (const wire::RegionTerm& entry : map.terms()) {
     observe_term_(to_id<RegionId>(entry.region()), entry.term());
   }
@@ -278,7 +278,6 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     resume_service(session, header);
     set_alerts(session.node, map.gateway_overdue(),
                map.probe_missed() && !congestion_.is_congested());
-    feedback_.handle_shortage_flag(session.node, node, map.shortage());
     if (map.gateway_overdue()) handle_overdue_gateway(session);
   }
 }

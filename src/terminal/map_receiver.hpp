@@ -23,7 +23,7 @@ class MapReceiver {
   MapReceiver(const Network& network, const HostClock& clock, TerminalTable& terminals,
               NodeTable& nodes, ReviewQueue& reviews, CongestionMonitor& congestion,
               LinkTable& links, const LinkRecorder& recorder, RecoveryQueue& recoveries,
-              LinkFeedback& feedback, const MessageSender& sender, TermCallback observe_term)
+              const MessageSender& sender, TermCallback observe_term)
       : network_(network),
         clock_(clock),
         terminals_(terminals),
@@ -33,7 +33,6 @@ class MapReceiver {
         links_(links),
         recorder_(recorder),
         recoveries_(recoveries),
-        feedback_(feedback),
         sender_(sender),
         observe_term_(std::move(observe_term)) {}
 
@@ -57,6 +56,7 @@ class MapReceiver {
     Epoch last_epoch = initial_epoch;
     Epoch received_epoch = initial_epoch;  ///< The highest of any part, applied or buffered.
     ReliableStream stream{radio_stream_timeouts};
+    GrantAssembler grants;
     Time last_map_time{};            ///< In running time.
     bool timeout_extended = false;   ///< The node is silent, and its links are kept.
     bool expected_lateness = false;  ///< At the last usable map.
@@ -122,7 +122,6 @@ class MapReceiver {
   LinkTable& links_;
   const LinkRecorder& recorder_;
   RecoveryQueue& recoveries_;
-  LinkFeedback& feedback_;
   const MessageSender& sender_;
   TermCallback observe_term_;
   std::map<AccessNodeId, Session> sessions_;

@@ -49,6 +49,11 @@ struct NodeState {
   /// The node has probably failed, so its terminals restore elsewhere.
   bool is_suspected() const { return map_overdue || beacon_missed; }
   bool is_announcing() const { return is_serving() && !map_overdue && !users.empty(); }
+  bool is_healthy() const { return is_serving() && !is_suspected() && !probe_missed; }
+  /// True if the node has not renewed its grants for `epoch` or the one before.
+  bool has_failed(Epoch epoch) const {
+    return !is_serving() || (map_overdue && renewed_epoch < epoch - 1);
+  }
 };
 
 /// Stores the state of each access node, at a fixed address from its first mutable access.

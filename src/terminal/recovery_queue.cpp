@@ -40,16 +40,7 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
                                 std::ranges::none_of(terminal.links, needs_recovery))) {
     return clear_deferral(terminal.user);
   }
-  if (!has_announcing_link(terminal) && !should_ask_leader(terminal)) return;
-  // Restored floors can fill a beam, and only the leader can spread them.
-  const auto has_silent_floor = [&](const Link& link) {
-    return terminal.admission.terms.min_rate_bps > 0 && link.held && link.planned_cqi > 0 &&
-           !nodes_.get_node(link.node).is_announcing();
-  };
-  if (!has_restorable_link(terminal) ||
-      (std::ranges::any_of(terminal.links, has_silent_floor) && should_ask_leader(terminal))) {
-    report_silent_links(terminal);
-  }
+  if (!has_announcing_link(terminal) && should_ask_leader(terminal)) report_silent_links(terminal);
   start_recovery(terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {
@@ -134,13 +125,13 @@ bool RecoveryQueue::is_interrupted_since(const Link& link, Time time) const {
 }
 
 void RecoveryQueue::start_recovery(Terminal& terminal) {
+  if (!terminal.recovery_epoch || terminal.had_recovery_grant) {
+    terminal.first_unit_wait_start = clock_.get_time();
+  }
   terminal.recovery_epoch = clock_.get_current_epoch() + 1;
   terminal.had_recovery_grant = false;
   terminal.recovery_time = clock_.get_time();
   clear_deferral(terminal.user);
-  if (restore_leases_ && std::ranges::any_of(terminal.links, &Link::held)) return;
-  terminal.reports_recovery = true;
-  terminal.mark_changed(Priority::routine);
 }
 
 bool RecoveryQueue::has_announcing_link(const Terminal& terminal) const {
@@ -149,17 +140,12 @@ bool RecoveryQueue::has_announcing_link(const Terminal& terminal) const {
   });
 }
 
-bool RecoveryQueue::has_restorable_link(const Terminal& terminal) const {
-  return restore_leases_ && has_announcing_link(terminal);
-}
-
 void RecoveryQueue::report_silent_links(Terminal& terminal) {
   for (const Link& link : terminal.links) {
     if (link.held && !nodes_.get_node(link.node).is_announcing()) {
       add_lost_node(terminal, link.node);
     }
   }
-  terminal.reports_recovery = true;
 }
 
 void RecoveryQueue::recover_interrupted_links(Terminal& terminal) {

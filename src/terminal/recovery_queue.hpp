@@ -17,15 +17,13 @@ namespace skylease::terminal {
 class RecoveryQueue {
  public:
   RecoveryQueue(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-                const NodeTable& nodes, ReviewQueue& reviews, const CongestionMonitor& congestion,
-                bool restore_leases)
+                const NodeTable& nodes, ReviewQueue& reviews, const CongestionMonitor& congestion)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         nodes_(nodes),
         reviews_(reviews),
         congestion_(congestion),
-        restore_leases_(restore_leases),
         deferrals_(terminals.get_users().user_count) {}
 
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
@@ -41,10 +39,6 @@ class RecoveryQueue {
   bool request_recovery(Terminal& terminal);
   /// Starts a recovery if a held link's node stopped serving and returned since the last call.
   void recover_interrupted_links(Terminal& terminal);
-  /// Makes the next report name the held links whose nodes send no maps as lost, but keeps them.
-  void report_silent_links(Terminal& terminal);
-  /// True if restores are enabled, and the node of a held link sends maps.
-  bool has_restorable_link(const Terminal& terminal) const;
   std::uint64_t get_lost_link_count() const { return lost_link_count_; }
 
  private:
@@ -59,6 +53,8 @@ class RecoveryQueue {
   void clear_deferral(UserId user);
   bool is_unrecovered(const Terminal& terminal, const Link& link) const;
   bool should_ask_leader(const Terminal& terminal);
+  /// Makes the next report name the held links whose nodes send no maps as lost, but keeps them.
+  void report_silent_links(Terminal& terminal);
   void try_recovery(Terminal& terminal);
   void add_lost_node(Terminal& terminal, AccessNodeId node);
   bool is_interrupted_since(const Link& link, Time time) const;
@@ -70,7 +66,6 @@ class RecoveryQueue {
   const NodeTable& nodes_;
   ReviewQueue& reviews_;
   const CongestionMonitor& congestion_;
-  bool restore_leases_;
   std::vector<Deferral> deferrals_;
   std::size_t deferral_count_ = 0;  ///< Of the elements of `deferrals_` other than `none`.
   std::uint64_t lost_link_count_ = 0;

@@ -12,9 +12,6 @@ constexpr Duration lost_node_timeout = 1500ms;
 /// A leader that failed may not have acted on a report of this age.
 constexpr Duration recent_report_age = 3s;
 constexpr Duration underserved_interval = 400ms;
-/// The plan that answers a report takes effect within this time of the receipt.
-constexpr Duration plan_timeout = 400ms;
-constexpr Duration suspended_interval = 1s;
 constexpr int max_backoff_exponent = 3;
 
 void update_location(Terminal& terminal, const Observation& observation) {
@@ -35,6 +32,15 @@ bool differs_from_default(const Terminal& terminal, const Observation& observati
          now - terminal.report.last_transmission <= recent_report_age;
 }
 
+/// A suspended minimum's claims look for room, and access nodes report their results.
+bool has_mismatch(const Terminal& terminal, const Assessment& assessment) {
+  if (!assessment.has_link) return true;
+  const std::uint32_t required_rate_bps =
+      std::max(terminal.admission.terms.min_rate_bps, std::min(terminal.demand_bps, 1U));
+  if (required_rate_bps == 0) return assessment.has_planned_units;
+  return assessment.planned_rate_bps < required_rate_bps && !terminal.admission.suspended;
+}
+
 }  // namespace
 
 void Reporter::update_loss(Terminal& terminal, const Observation& observation) {
@@ -43,10 +49,8 @@ void Reporter::update_loss(Terminal& terminal, const Observation& observation) {
                          observation.cell_loss_db > report.cell_loss_db;
   const bool has_fallen = observation.satellite_loss_db < report.satellite_loss_db ||
                           observation.cell_loss_db < report.cell_loss_db;
-  // In a shortage, another minimum waits for the units that a better modulation frees.
   if (has_fallen && !has_risen && terminal.minimum_served && !terminal.links.empty() &&
-      clock_.get_time() < report.loss_decrease_time &&
-      (terminal.admission.terms.min_rate_bps == 0 || !feedback_.is_in_shortage(terminal))) {
+      clock_.get_time() < report.loss_decrease_time) {
     report.loss_decrease_time =
         std::min(report.loss_decrease_time, clock_.get_time() + loss_decrease_delay);
     reviews_.schedule_review(terminal.user, report.loss_decrease_time);
@@ -81,59 +85,16 @@ void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment)
   if (has_grant && !std::exchange(terminal.had_recovery_grant, true)) {
     terminal.recovery_epoch = epoch + grant_confirmation_epochs;
     reviews_.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
-  } else if (has_grant) {
+  } else if (has_grant || (terminal.had_recovery_grant &&
+                           epoch > *terminal.recovery_epoch + grant_confirmation_epochs)) {
     terminal.recovery_epoch.reset();
-    if (std::exchange(terminal.reports_recovery, false) && terminal.demand_bps == 0) {
-      terminal.mark_changed(Priority::routine);
-    }
-  } else if (assessment.working_rate_bps > 0) {
+  } else if (assessment.working_rate_bps > 0 || terminal.had_recovery_grant) {
     reviews_.schedule_review(terminal.user,
                              get_epoch_start(std::max(epoch + 1, *terminal.recovery_epoch)));
   }
 }
 
-/// Without a restore, the leader must learn of a silent link before its timeout ends it.
-void Reporter::report_suspected_links(Terminal& terminal, const Assessment& assessment) {
-  const auto is_unreported = [&](const Link& link) {
-    const NodeState& node = nodes_.get_node(link.node);
-    return link.held && node.map_overdue && !congestion_.expects_lateness(node) &&
-           std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) == 0;
-  };
-  if (!assessment.has_suspected_link ||
-      assessment.renewed_rate_bps >= terminal.get_required_rate_bps() ||
-      std::ranges::none_of(terminal.links, is_unreported) ||
-      recoveries_.has_restorable_link(terminal)) {
-    return;
-  }
-  recoveries_.start_recovery(terminal);
-  recoveries_.report_silent_links(terminal);
-  terminal.mark_changed(Priority::urgent);
-}
-
-bool Reporter::has_mismatch(const Terminal& terminal, const Assessment& assessment) const {
-  const std::uint32_t required_rate_bps = terminal.get_required_rate_bps();
-  // A congested host keeps links that it has reported as lost. Their units are no service.
-  if (terminal.reports_recovery && !terminal.had_recovery_grant &&
-      assessment.renewed_rate_bps == 0 &&
-      std::ranges::any_of(terminal.links, [&](const Link& link) {
-        return link.held && std::ranges::count(terminal.lost_nodes, link.node, &LostNode::node) > 0;
-      })) {
-    return true;
-  }
-  // An idle terminal's recovery needs no plan once it has a grant, or only late maps delay that.
-  if (terminal.recovery_epoch && (terminal.had_recovery_grant || congestion_.is_congested()) &&
-      assessment.working_rate_bps > 0 && terminal.demand_bps == 0 &&
-      terminal.admission.terms.min_rate_bps == 0) {
-    return false;
-  }
-  // A suspended terminal whose minimum is carried has missed the `resumed` notice.
-  return !assessment.has_link || assessment.planned_rate_bps < required_rate_bps ||
-         (required_rate_bps == 0 && assessment.has_planned_units) || terminal.admission.suspended;
-}
-
 Duration Reporter::get_underserved_interval(const Terminal& terminal) const {
-  if (terminal.recovery_epoch) return underserved_interval;
-  if (terminal.admission.suspended) return suspended_interval;
   if (terminal.admission.terms.min_rate_bps > 0) return underserved_interval;
   // Best-effort users that take turns on a full beam are without units most of the time.
   const int exponent = terminal.report.underserved_count + (terminal.demand_bps == 0 ? 1 : 0);
@@ -148,19 +109,8 @@ void Reporter::update_underserved(Terminal& terminal, const Assessment& assessme
     report.underserved_time = infinite_time;
     return;
   }
-  // A new leader has no plan under way. A repeated request can have been answered by one. A
-  // suspended minimum may fit with the exact loss, which only such a report has.
-  const bool expects_no_plan =
-      !terminal.minimum_served && !report.underserved &&
-      (report.term_changed || terminal.admission.suspended ||
-       (!assessment.has_link && terminal.admission.transmission_count > 1));
-  if (clock_.get_time() >= report.underserved_time || expects_no_plan) {
+  if (clock_.get_time() >= report.underserved_time) {
     report.underserved = true;
-    terminal.reports_recovery = terminal.recovery_epoch.has_value();
-    if (terminal.recovery_epoch && !terminal.had_recovery_grant &&
-        assessment.working_rate_bps == 0) {
-      feedback_.request_loan(terminal);
-    }
     report.underserved_time = infinite_time;
     if (report.underserved_count < max_backoff_exponent) ++report.underserved_count;
     terminal.mark_changed(Priority::routine);
@@ -170,33 +120,12 @@ void Reporter::update_underserved(Terminal& terminal, const Assessment& assessme
   reviews_.schedule_review(terminal.user, report.underserved_time);
 }
 
-void Reporter::update_shortfall(Terminal& terminal, const Assessment& assessment) {
-  // A new leader, or one that has just got a path to the terminal again, needs its time to plan.
-  if (assessment.working_rate_bps < terminal.admission.terms.min_rate_bps && assessment.has_link &&
-      !terminal.report.term_changed) {
-    const Time shortfall_time = terminal.report.shortfall_time;
-    if (shortfall_time > clock_.get_time()) {
-      if (shortfall_time != infinite_time) reviews_.schedule_review(terminal.user, shortfall_time);
-    } else if (terminal.report.last_transmission < shortfall_time &&
-               !terminal.admission.suspended) {
-      terminal.mark_changed(Priority::urgent);
-    }
-    return;
-  }
-  if (std::exchange(terminal.report.shortfall_time, infinite_time) <= clock_.get_time()) {
-    terminal.mark_changed(Priority::urgent);
-  }
-}
-
 void Reporter::update_report(Terminal& terminal, const Observation& observation,
                              const Assessment& assessment) {
   update_location(terminal, observation);
   update_loss(terminal, observation);
-  report_suspected_links(terminal, assessment);
   update_recovery(terminal, assessment);
-  probations_.update_probation(terminal, assessment);
   update_underserved(terminal, assessment);
-  update_shortfall(terminal, assessment);
   if (std::exchange(terminal.report.term_changed, false) &&
       differs_from_default(terminal, observation, clock_.get_time())) {
     terminal.mark_changed(terminal.recovery_epoch ? Priority::urgent : Priority::routine);
@@ -209,9 +138,6 @@ void Reporter::update_report(Terminal& terminal, const Observation& observation,
 void Reporter::handle_report_receipt(Terminal& terminal) {
   ReportState& report = terminal.report;
   report.timeout_count = 0;
-  if (report.underserved && !terminal.minimum_served && !terminal.admission.suspended) {
-    report.shortfall_time = std::min(report.shortfall_time, clock_.get_time() + plan_timeout);
-  }
 }
 
 TerminalReport Reporter::transmit_report(Terminal& terminal) {
@@ -227,7 +153,7 @@ TerminalReport Reporter::transmit_report(Terminal& terminal) {
 
   const LatLon coordinates = to_lat_lon(observation.position);
   TerminalReport row{.user = terminal.user,
-                     .demand_bps = terminal.get_reported_demand_bps(),
+                     .demand_bps = terminal.demand_bps,
                      .tile = report.tile,
                      .next_tile = report.next_tile,
                      .lat_deg = static_cast<float>(coordinates.lat_deg),
@@ -236,10 +162,7 @@ TerminalReport Reporter::transmit_report(Terminal& terminal) {
                      .cell_loss_db = report.cell_loss_db,
                      .moving = observation.moving,
                      .needs_token = admissions_.needs_token(terminal),
-                     .underserved = report.underserved,
-                     .suspended = terminal.admission.suspended,
-                     .shortfall = report.shortfall_time <= clock_.get_time(),
-                     .probationary = probations_.is_probationary(terminal.user)};
+                     .underserved = report.underserved};
   for (const LostNode& lost : terminal.lost_nodes) row.lost_nodes.push_back(lost.node);
   return row;
 }

@@ -3,8 +3,6 @@
 #include "core/report.hpp"
 #include "terminal/admission_client.hpp"
 #include "terminal/assessment.hpp"
-#include "terminal/link_feedback.hpp"
-#include "terminal/recovery_queue.hpp"
 
 namespace skylease::terminal {
 
@@ -12,17 +10,8 @@ namespace skylease::terminal {
 class Reporter {
  public:
   Reporter(const HostClock& clock, Radio& radio, const NodeTable& nodes, ReviewQueue& reviews,
-           const CongestionMonitor& congestion, const AdmissionClient& admissions,
-           RecoveryQueue& recoveries, LinkFeedback& feedback, ProbationMonitor& probations)
-      : clock_(clock),
-        radio_(radio),
-        nodes_(nodes),
-        reviews_(reviews),
-        congestion_(congestion),
-        admissions_(admissions),
-        recoveries_(recoveries),
-        feedback_(feedback),
-        probations_(probations) {}
+           const AdmissionClient& admissions)
+      : clock_(clock), radio_(radio), nodes_(nodes), reviews_(reviews), admissions_(admissions) {}
 
   /// Updates the reported state, marks it as changed if the leader needs it, and schedules the
   /// reviews that its timeouts require.
@@ -36,21 +25,14 @@ class Reporter {
   void update_loss(Terminal& terminal, const Observation& observation);
   void update_lost_nodes(Terminal& terminal);
   void update_recovery(Terminal& terminal, const Assessment& assessment);
-  void report_suspected_links(Terminal& terminal, const Assessment& assessment);
-  bool has_mismatch(const Terminal& terminal, const Assessment& assessment) const;
   Duration get_underserved_interval(const Terminal& terminal) const;
   void update_underserved(Terminal& terminal, const Assessment& assessment);
-  void update_shortfall(Terminal& terminal, const Assessment& assessment);
 
   const HostClock& clock_;
   Radio& radio_;
   const NodeTable& nodes_;
   ReviewQueue& reviews_;
-  const CongestionMonitor& congestion_;
   const AdmissionClient& admissions_;
-  RecoveryQueue& recoveries_;
-  LinkFeedback& feedback_;
-  ProbationMonitor& probations_;
 };
 
 }  // namespace skylease::terminal

@@ -37,7 +37,8 @@ bool RoomCache::refresh_room(AccessNodeId node, BeamIndex beam, RegionId region)
 
 void RoomCache::add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time) {
   auto& claimed_units = entries_[{node, beam}].claimed_units;
-  claimed_units.erase(claimed_units.begin(), claimed_units.lower_bound(request_time - room_lifetime));
+  claimed_units.erase(claimed_units.begin(),
+                      claimed_units.lower_bound(request_time - room_lifetime));
   claimed_units[request_time] += unit_count;
 }
 

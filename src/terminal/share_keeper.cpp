@@ -17,7 +17,8 @@ bool has_admitted_minimum(const Terminal& terminal) {
 bool is_managed(const Terminal& terminal, const Link& link) {
   const FloorKind kind = link.grant.floor.kind;
   if (kind == FloorKind::offered && terminal.admission.phase == Phase::requesting) return false;
-  if (kind == FloorKind::offered || kind == FloorKind::confirmed) return !has_admitted_minimum(terminal);
+  if (kind == FloorKind::offered || kind == FloorKind::confirmed)
+    return !has_admitted_minimum(terminal);
   return link.grant.origin == GrantOrigin::restore;
 }
 
@@ -69,7 +70,8 @@ void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
   if (!option && is_surveyed) option = find_best_option();
   if (!option) {
     const Duration delay = survey_.has_beams() ? Duration(epoch_duration) : suspension_timeout;
-    return reviews_.schedule_review(terminal.user, now + (is_surveyed ? delay : room_query_interval));
+    return reviews_.schedule_review(terminal.user,
+                                    now + (is_surveyed ? delay : room_query_interval));
   }
   if (needs_units && !terminal.recovery_epoch && !optional_claims_.take_tokens(now, 1)) {
     return reviews_.schedule_review(terminal.user, now + suspension_timeout);
@@ -96,9 +98,12 @@ void ShareKeeper::claim_first_unit(const Terminal& terminal) {
     parts = find_preempting_floors(need, options);
   }
   for (const auto& [node, floor, preempts] : parts) {
-    claims_.send_claim(terminal, node,
-                       {.kind = ClaimKind::first_unit, .floor = floor, .cap_units = 1,
-                        .preemption_delay_epochs = preempts ? std::optional<std::uint8_t>(1) : std::nullopt});
+    claims_.send_claim(
+        terminal, node,
+        {.kind = ClaimKind::first_unit,
+         .floor = floor,
+         .cap_units = 1,
+         .preemption_delay_epochs = preempts ? std::optional<std::uint8_t>(1) : std::nullopt});
   }
 }
 

@@ -14,8 +14,13 @@ class ShareKeeper {
   ShareKeeper(const HostClock& clock, const NodeTable& nodes, ReviewQueue& reviews,
               const CongestionMonitor& congestion, const LinkAssessor& assessor, BeamSurvey& survey,
               ClaimSender& claims)
-      : clock_(clock), nodes_(nodes), reviews_(reviews), congestion_(congestion),
-        assessor_(assessor), survey_(survey), claims_(claims) {}
+      : clock_(clock),
+        nodes_(nodes),
+        reviews_(reviews),
+        congestion_(congestion),
+        assessor_(assessor),
+        survey_(survey),
+        claims_(claims) {}
 
   void review_shares(Terminal& terminal, const Assessment& assessment);
 
@@ -24,7 +29,8 @@ class ShareKeeper {
   bool is_usable(const Link& link, Floor terms) const;
   bool needs_units(const Terminal& terminal, const Assessment& assessment) const;
   /// Returns the link that keeps its claim, if any.
-  const Link* claim_units(Terminal& terminal, const Assessment& assessment, const ClaimState& claims);
+  const Link* claim_units(Terminal& terminal, const Assessment& assessment,
+                          const ClaimState& claims);
   void claim_share(Terminal& terminal, bool needs_units);
   void claim_first_unit(const Terminal& terminal);
   void release_claims(const Terminal& terminal, const ClaimState& claims, const Link* kept_link);

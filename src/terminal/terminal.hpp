@@ -35,9 +35,6 @@ struct Link {
   /// The terminal has adopted the link. Otherwise it waits for a signal or a free slot.
   bool held = false;
   bool version_recorded = false;
-  /// The planned grant that a restore replaced. The CQI is 0 if there was none.
-  BeamIndex planned_beam = 0;
-  Cqi planned_cqi = 0;
 
   bool has_units() const { return !grant.ranges.empty(); }
 };
@@ -91,7 +88,6 @@ struct ReportState {
   Time backoff_end = initial_time;
   Time loss_decrease_time = infinite_time;  ///< When to report a loss that has fallen.
   Time underserved_time = infinite_time;    ///< When to report a mismatch of grants and state.
-  Time shortfall_time = infinite_time;      ///< From when a missing minimum is a shortfall.
   TileId tile{};
   std::optional<TileId> next_tile;
   float satellite_loss_db = 0;
@@ -118,8 +114,9 @@ struct Terminal {
   AdmissionState admission;
   /// It lost a link and has not had a working grant since the epoch `recovery_epoch` began.
   std::optional<Epoch> recovery_epoch;
-  Time recovery_time = initial_time;  ///< When its last recovery started.
-  bool reports_recovery = false;  ///< It asks the leader, not only access nodes, for that grant.
+  Time recovery_time = initial_time;          ///< When its last recovery started.
+  Time first_unit_wait_start = initial_time;  ///< When the first unfinished recovery started.
+  std::uint32_t claimed_demand_bps = 0;       ///< The demand that the caps of its claims are for.
   bool had_recovery_grant = false;
   bool minimum_served = false;
   ServiceStatus service;
@@ -130,8 +127,13 @@ struct Terminal {
   bool is_active() const {
     return admission.phase != Phase::inactive && admission.phase != Phase::released;
   }
-  std::uint32_t get_reported_demand_bps() const {
-    return std::max(demand_bps, reports_recovery ? 1U : 0U);
+  const Link* find_link(AccessNodeId node) const {
+    const auto link = std::ranges::find(links, node, &Link::node);
+    return link == links.end() ? nullptr : &*link;
+  }
+  std::optional<AdmissionToken> get_token() const { return admission.get_token(); }
+  Rank get_rank(FloorKind kind) const {
+    return {kind, admission.token.priority, admission.token.admission_epoch, user};
   }
   /// Returns the lowest rate at which the terminal counts as served.
   std::uint32_t get_required_rate_bps() const {

@@ -52,31 +52,30 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
     : network_(network),
       radio_(radio),
       context_(context),
-      restore_leases_(options.tunables.restore_leases),
       clock_(context),
       sender_(context, options.address),
       congestion_(clock_),
       reviews_(get_host_users(network, options.address.index), clock_.get_time()),
       terminals_(get_host_users(network, options.address.index), radio, reviews_),
       nodes_(network.get_access_node_count()),
-      assessor_(clock_, radio, nodes_, options.tunables),
+      assessor_(clock_, radio, nodes_),
       recorder_(context, nodes_),
-      feedback_(radio, reviews_, assessor_, sender_, nodes_.get_node_count()),
-      probations_(clock_, nodes_, reviews_, terminals_.get_users()),
-      recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_, restore_leases_),
+      recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_),
       links_(clock_, radio, terminals_, nodes_, reviews_, congestion_, assessor_, recorder_,
-             recoveries_, feedback_),
-      admissions_(network, context, clock_, reviews_, probations_),
-      reporter_(clock_, radio, nodes_, reviews_, congestion_, admissions_, recoveries_, feedback_,
-                probations_),
+             recoveries_),
+      admissions_(network, context, clock_, reviews_),
+      reporter_(clock_, radio, nodes_, reviews_, admissions_),
       maps_(network, clock_, terminals_, nodes_, reviews_, congestion_, links_, recorder_,
-            recoveries_, feedback_, sender_,
+            recoveries_, sender_,
             [this](RegionId region, Term term) { observe_term(region, term); }),
       beacons_(clock_, nodes_, congestion_, links_),
       uplink_(clock_, radio, terminals_, reviews_, congestion_, admissions_, reporter_, sender_,
               UplinkRouter(network, clock_, radio, nodes_, congestion_, context.draw_random())),
-      restores_(clock_, radio, nodes_, reviews_, congestion_, assessor_, sender_,
-                terminals_.get_users()),
+      rooms_(clock_),
+      survey_(clock_, radio, nodes_, rooms_),
+      claims_(clock_, terminals_, reviews_, congestion_, sender_, rooms_),
+      floors_(clock_, radio, terminals_, nodes_, admissions_, rooms_, survey_, claims_),
+      shares_(clock_, nodes_, reviews_, congestion_, assessor_, survey_, claims_),
       terms_(network.regions.size()),
       next_review_slice_(clock_.get_time()),
       next_tick_(reviews_.get_next_tick()) {}
@@ -152,6 +151,7 @@ bool TerminalGroup::dispatch_message(const Envelope& envelope, std::string_view 
     return true;
   }
   if (message.has_map_segment()) return maps_.handle_segment(node, message.map_segment());
+  if (message.has_claim_reply()) return claims_.handle_reply(node, message.claim_reply());
   if (message.has_time_request()) {
     sender_.send_message(node, make_time_response(message.time_request(), clock_.get_time()));
     return true;
@@ -232,12 +232,12 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
             : std::clamp(observation.expiry_epoch, next_epoch, assessment.expiry_epoch);
     reviews_.schedule_review(terminal.user, get_epoch_start(expiry_epoch));
   }
-  feedback_.update_unused_links(terminal);
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   terminal.minimum_served = assessment.working_rate_bps >= min_rate_bps;
   service_meter_.update_status(terminal.service, clock_.get_current_epoch(),
                                make_service_review(radio_, terminal, assessment));
-  if (restore_leases_) restores_.update_restore(terminal, assessment);
+  floors_.review_floors(terminal);
+  shares_.review_shares(terminal, assessment);
   uplink_.schedule_transmission(terminal);
 }
 
@@ -257,7 +257,8 @@ void TerminalGroup::review_terminals() {
     review_count_ += users.size();
     if (clock_.read_precise_time() >= slice_end) break;
   }
-  restores_.flush_requests();
+  floors_.run_searches();
+  claims_.flush_requests();
   if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(slice_pause);
 }
 
@@ -272,8 +273,9 @@ void TerminalGroup::handle_timer() {
 }
 
 Time TerminalGroup::get_next_timer() const {
-  const Time next_review = std::max(
-      next_review_slice_, reviews_.has_backlog() ? clock_.get_time() : reviews_.get_next_tick());
+  const Time next_work = std::min(reviews_.get_next_tick(), floors_.get_next_search_time());
+  const Time next_review = std::max({next_review_slice_, clock_.get_time(),
+                                     reviews_.has_backlog() ? clock_.get_time() : next_work});
   const Time beacon_deadline = std::max(beacons_.get_next_timer(), maps_.get_detection_start());
   const Time next_slice =
       congestion_.yields_to_maps() ? next_tick_ : std::min(next_review, uplink_.get_next_timer());
@@ -330,7 +332,8 @@ Metrics TerminalGroup::get_metrics() const {
                      {"min_rate_users_served", served_count},
                      {"recent_removals", nodes_.count_removals()},
                      {"reviews_total", review_count_},
-                     {"restores_total", restores_.get_restore_count()},
+                     {"restores_total", claims_.get_claim_count()},
+                     {"suspensions_total", floors_.get_suspension_count()},
                      {"lost_links_total", recoveries_.get_lost_link_count()},
                      {"stall_seconds_total", to_seconds(clock_.get_stall_duration())},
                      {"late_maps_total", maps_.get_late_map_count()},

@@ -6,9 +6,10 @@
 
 #include "core/node.hpp"
 #include "terminal/beacon_monitor.hpp"
+#include "terminal/floor_keeper.hpp"
 #include "terminal/map_receiver.hpp"
 #include "terminal/radio.hpp"
-#include "terminal/restore_sender.hpp"
+#include "terminal/share_keeper.hpp"
 #include "terminal/uplink_sender.hpp"
 
 namespace skylease::terminal {
@@ -72,7 +73,6 @@ class TerminalGroup : public Node {
   const Network& network_;
   Radio& radio_;
   NodeContext& context_;
-  bool restore_leases_;
   bool is_stopped_ = false;
   // Each part refers only to parts above it.
   HostClock clock_;
@@ -83,8 +83,6 @@ class TerminalGroup : public Node {
   NodeTable nodes_;
   LinkAssessor assessor_;
   LinkRecorder recorder_;
-  LinkFeedback feedback_;
-  ProbationMonitor probations_;
   RecoveryQueue recoveries_;
   LinkTable links_;
   AdmissionClient admissions_;
@@ -92,7 +90,11 @@ class TerminalGroup : public Node {
   MapReceiver maps_;
   BeaconMonitor beacons_;
   UplinkSender uplink_;
-  RestoreSender restores_;
+  RoomCache rooms_;
+  BeamSurvey survey_;
+  ClaimSender claims_;
+  FloorKeeper floors_;
+  ShareKeeper shares_;
   ServiceMeter service_meter_;
   std::vector<Term> terms_;  ///< The highest seen, by region.
   Time next_review_slice_;

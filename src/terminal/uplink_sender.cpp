@@ -22,8 +22,6 @@ constexpr int max_unwindowed_repeat_count = 2;
 constexpr Duration fast_repeat_interval = 30ms;
 constexpr Duration early_repeat_interval = 80ms;
 constexpr std::size_t max_early_repeat_rows = 1024;
-/// A longer recovery with receipts waits for capacity, not for a path.
-constexpr Epoch early_repeat_epochs = 20;
 constexpr Duration repeat_backoff = 500ms;
 /// This transmission of a request is over 2 s after the first, unless the leader has changed.
 constexpr int overdue_transmission_count = 4;
@@ -41,11 +39,6 @@ UplinkSender::RowClass UplinkSender::classify_row(const Terminal& terminal, bool
 }
 
 void UplinkSender::schedule_transmission(Terminal& terminal) {
-  if (terminal.admission.suspended &&
-      router_.probe_nodes_in_view(terminal.user, terminal.admission.region)) {
-    may_have_due_rows_ = true;
-    reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
-  }
   ReportState& report = terminal.report;
   Priority priority = terminal.is_admitted() ? report.pending : Priority::none;
   if (priority == Priority::routine && clock_.get_time() < report.backoff_end) {
@@ -216,12 +209,9 @@ bool UplinkSender::schedule_overdue_repeat(Terminal& terminal) {
 bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
   const bool is_unserved = (terminal.recovery_epoch && !terminal.had_recovery_grant) ||
                            (!terminal.minimum_served && !terminal.admission.suspended);
-  const bool awaits_plan =
-      terminal.recovery_epoch && terminal.reports_recovery &&
-      clock_.get_current_epoch() < *terminal.recovery_epoch + early_repeat_epochs;
   const bool used_other_node = std::exchange(terminal.report.repeats_on_other_node, false);
   const RegionQueues& region = regions_[terminal.admission.region];
-  if (!is_unserved || (terminal.report.timeout_count == 0 && !awaits_plan) ||
+  if (!is_unserved || terminal.report.timeout_count == 0 ||
       region.sent_rows >= max_early_repeat_rows) {
     return false;
   }

@@ -1,0 +1,52 @@
+// The protocol's timings, and the sums that show that they meet each deadline.
+#pragma once
+
+#include "core/time.hpp"
+
+namespace skylease {
+
+// ---- Claims. See docs/floors.md. ----
+
+/// A terminal replaces a floor this long before it stops working, which covers any quarantine.
+inline constexpr Epoch claim_lead_epochs = 6;
+/// Claims prefer a beam and modulation that work for this long.
+inline constexpr Epoch preferred_claim_epochs = 20;
+/// A beam's grants last one epoch until it has not been contended for this long.
+inline constexpr Epoch contention_epochs = 20;
+/// Exceeds a radio round trip, so it is also the timeout of a first answer.
+inline constexpr Duration room_query_interval = 20ms;
+inline constexpr Duration room_lifetime = 5 * room_query_interval;
+inline constexpr Duration min_search_interval = room_query_interval / 4;
+inline constexpr Duration claim_result_timeout = 2 * room_query_interval;
+/// Maps show a granted floor within the first time, and any other claim within the second.
+inline constexpr Duration granted_claim_timeout = (claim_lead_epochs + 1) * epoch_duration;
+inline constexpr Duration share_claim_timeout = epoch_duration + claim_result_timeout;
+/// Exceeds the clock error of an access node.
+inline constexpr Duration max_claim_age = 1s;
+/// A minimum that stays unserved for this long is suspended, whatever its claims' results.
+inline constexpr Duration suspension_timeout = 300ms;
+/// After a lost link and this long without units, a terminal claims a floor of one unit...
+inline constexpr Duration first_unit_delay = 2 * share_claim_timeout;
+/// ...which may preempt after this long.
+inline constexpr Duration first_unit_preemption_delay = first_unit_delay + 2 * epoch_duration;
+/// The longest that a terminal takes to detect a killed, paused or cut access node.
+inline constexpr Duration max_drop_detection_time = 500ms;
+/// The floors of a host that is silent for this long yield to all others.
+inline constexpr int host_silence_epochs = 12;
+
+/// An access node reports a link that has differed from its lease in this many maps. Most shares
+/// end sooner, because the terminal's own report makes the leader replace them.
+inline constexpr int floor_report_delay_epochs = 2;
+inline constexpr int share_report_delay_epochs = 7;
+inline constexpr int claim_report_interval_epochs = 2;
+
+// With the default renewal of 3 epochs, a preemption takes effect in the third map after its claim.
+inline constexpr Duration max_claim_latency = 2 * room_query_interval + 4 * epoch_duration;
+inline constexpr Duration restore_deadline = 2s;
+static_assert(max_drop_detection_time + first_unit_preemption_delay + max_claim_latency <=
+              restore_deadline * 3 / 4);
+static_assert(max_drop_detection_time + suspension_timeout <= restore_deadline * 3 / 4);
+static_assert(host_silence_epochs * epoch_duration + 2 * room_query_interval + 2 * epoch_duration <=
+              restore_deadline * 3 / 4);
+
+}  // namespace skylease
