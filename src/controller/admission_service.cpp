@@ -73,7 +73,7 @@ void AdmissionService::register_load(UserId id) {
   const scheduler::UserState* user = planner_.find_user(id);
   if (!user) return;
   loads_.add_user(*environment_.ledger.find_entry(id));
-  loads_.move_user(id, user->tile);
+  loads_.update_user(id, user->tile, user->satellite_loss_db);
 }
 
 bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
@@ -170,7 +170,8 @@ void AdmissionService::send_timeout_refusal(UserId user, std::uint32_t sequence,
 
 bool AdmissionService::try_decide_admission(Proposal& proposal) {
   LedgerEntry& entry = proposal.entry;
-  const std::optional<AdmissionVerdict> verdict = loads_.try_add_user(entry, epoch_);
+  const std::optional<AdmissionVerdict> verdict =
+      loads_.try_add_user(entry, proposal.report.satellite_loss_db, epoch_);
   if (!verdict) return false;
   entry.state = verdict->admitted ? LedgerState::admitted : LedgerState::refused;
   entry.reason = verdict->reason;
@@ -208,7 +209,11 @@ void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t 
       !proposals_.contains(user.id)) {
     planner_.admit_user(user.id);
   }
+  const std::pair previous(user.tile, user.satellite_loss_db);
   planner_.apply_report(report, version, node);
+  if (std::pair(user.tile, user.satellite_loss_db) != previous) {
+    loads_.update_user(user.id, user.tile, user.satellite_loss_db);
+  }
 }
 
 void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t version,
@@ -219,9 +224,7 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     user = planner_.find_user(report.user);
   }
   if (user) {
-    const TileId previous_tile = user->tile;
     apply_report(report, version, node);
-    if (user->tile != previous_tile) loads_.move_user(user->id, user->tile);
     if (user->suspended != report.suspended && user->phase == UserPhase::admitted)
       send_notice(*user);
   }

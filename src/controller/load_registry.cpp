@@ -11,8 +11,10 @@ AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) {
   return entry.moving ? load : cells_.assign_cell(load, {entry.lat_deg, entry.lon_deg});
 }
 
-std::optional<AdmissionVerdict> LoadRegistry::try_add_user(const LedgerEntry& entry, Epoch epoch) {
-  const AdmissionLoad load = make_load(entry);
+std::optional<AdmissionVerdict> LoadRegistry::try_add_user(const LedgerEntry& entry,
+                                                           float satellite_loss_db, Epoch epoch) {
+  AdmissionLoad load = make_load(entry);
+  load.rain_loss_db = satellite_loss_db - load.loss_db;
   if (loads_.contains(entry.user)) return forecast_.try_evaluate_request(load, epoch);
   const std::optional<AdmissionVerdict> verdict = forecast_.try_admit_request(load, epoch);
   if (verdict && verdict->admitted) loads_.insert_value(entry.user, load);
@@ -27,18 +29,24 @@ void LoadRegistry::add_load(UserId user, const AdmissionLoad& load) {
   forecast_.add_load(load);
 }
 
-void LoadRegistry::move_user(UserId user, TileId tile) {
+void LoadRegistry::update_user(UserId user, TileId tile, float satellite_loss_db) {
   if (!loads_.contains(user)) return;
   AdmissionLoad& load = loads_.get_value(user);
-  if (load.tile == tile) return;
+  const float rain_loss_db = satellite_loss_db - load.loss_db;
+  if (load.tile == tile && load.rain_loss_db == rain_loss_db) return;
   forecast_.remove_load(load);
+  if (load.tile != tile) load.cell.reset();
   load.tile = tile;
-  load.cell.reset();
+  load.rain_loss_db = rain_loss_db;
   forecast_.add_load(load);
 }
 
 void LoadRegistry::remove_user(UserId user) {
   if (loads_.contains(user)) forecast_.remove_load(loads_.take_value(user));
+}
+
+bool LoadRegistry::is_admissible(UserId user, Epoch epoch) {
+  return !loads_.contains(user) || forecast_.is_admissible(loads_.get_value(user), epoch);
 }
 
 }  // namespace skylease::controller

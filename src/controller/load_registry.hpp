@@ -12,11 +12,14 @@ class LoadRegistry {
   explicit LoadRegistry(const Environment& environment);
 
   /// Adds the user's load if the verdict admits it. Returns nothing if it needs another call.
-  std::optional<AdmissionVerdict> try_add_user(const LedgerEntry& entry, Epoch epoch);
+  std::optional<AdmissionVerdict> try_add_user(const LedgerEntry& entry, float satellite_loss_db,
+                                               Epoch epoch);
   void add_user(const LedgerEntry& entry);
   /// These two have no effect on a user without a load.
-  void move_user(UserId user, TileId tile);
+  void update_user(UserId user, TileId tile, float satellite_loss_db);
   void remove_user(UserId user);
+  /// Returns false if the user has a load that would now be refused in its tile.
+  bool is_admissible(UserId user, Epoch epoch);
 
   CapacityForecast& get_forecast() { return forecast_; }
 

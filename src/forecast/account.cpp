@@ -77,6 +77,11 @@ bool has_minimums(const SatelliteLoad& load) { return load.minimum + load.cell_b
 
 }  // namespace
 
+void Quota::update_limit(double capacity, double free_capacity) {
+  if (free_capacity > 0) overdraft = 0;
+  limit = std::min(capacity, reserved - overdraft + free_capacity);
+}
+
 double TileAccount::get_required(Constraint constraint, const SatelliteLoad& load) const {
   const double copies = outlook.min_satellite_count >= 2 ? load.dedicated_copies : 0;
   if (constraint == Constraint::floors) {
@@ -105,8 +110,10 @@ void TileAccount::trim_quotas(Epoch epoch) {
     Quota& quota = quotas[to_index(constraint)];
     const double required = get_required(constraint, load);
     const bool keeps_chunk = epoch < quota.survey_epoch + chunk_lifetime_epochs;
-    quota.reserved =
-        std::min(quota.reserved, keeps_chunk ? get_target_quota(required, quota.limit) : required);
+    const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
+    if (target >= quota.reserved) continue;
+    quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
+    quota.reserved = target;
   }
 }
 
@@ -145,9 +152,9 @@ std::size_t TileSurveyor::survey_floors(TileAccount& account, Epoch epoch) {
   quota.survey_epoch = epoch;
   quota.efficiency = get_efficiency(profile);
   if (account.is_covered) {
-    quota.limit = std::min(find_tightest_capacity(sample_links_.first(regular_sample_count),
-                                                  quota.efficiency, Constraint::floors),
-                           quota.reserved + find_free_capacity(Constraint::floors, quota));
+    quota.update_limit(find_tightest_capacity(sample_links_.first(regular_sample_count),
+                                              quota.efficiency, Constraint::floors),
+                       find_free_capacity(Constraint::floors, quota));
     return 0;
   }
   // A short pass can lie between two samples.
@@ -202,7 +209,7 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
   const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
   outlook.is_contended =
       used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
-  quota.limit = std::min(surviving, quota.reserved + free_capacity);
+  quota.update_limit(surviving, free_capacity);
   return work;
 }
 
@@ -244,6 +251,7 @@ void TileSurveyor::grow_quotas(TileAccount& account) {
                                                         target - quota.reserved);
     }
     quota.reserved = target;
+    quota.overdraft = std::max(0.0, target - quota.limit);
   }
 }
 

@@ -11,7 +11,12 @@ namespace skylease::forecast {
 
 /// Loads are in reference units.
 struct Quota {
+  /// Sets `limit` from the tile's `capacity` on empty beams and the ledgers' `free_capacity`.
+  void update_limit(double capacity, double free_capacity);
+
   double reserved = 0;
+  /// The part of `reserved` that did not fit. It is not available to later requests.
+  double overdraft = 0;
   /// The greatest load that fitted at `survey_epoch`.
   double limit = 0;
   Epoch survey_epoch = std::numeric_limits<Epoch>::min();

@@ -34,6 +34,12 @@ constexpr std::size_t max_request_work = 50'000;
 /// of the time in the long run. Beyond that, minimums that need a scan are refused.
 constexpr Epoch max_scan_delay_epochs = 10;
 
+enum class Evaluation : std::uint8_t {
+  query,
+  query_without_scan,
+  admission,  ///< Keeps the load if it is admitted.
+};
+
 }  // namespace
 
 class CapacityForecast::Implementation {
@@ -41,7 +47,6 @@ class CapacityForecast::Implementation {
   Implementation(const Network& network, const Tunables& tunables, RegionId region)
       : network_(network),
         region_(region),
-        fade_margin_db_(tunables.fade_margin_db),
         unit_costs_(tunables),
         beam_reach_(network),
         window_(network),
@@ -49,10 +54,11 @@ class CapacityForecast::Implementation {
         surveyor_(window_, has_dense_sky_) {}
 
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch,
-                                                       bool keeps_admitted_load) {
+                                                       Evaluation evaluation) {
     if (!advance_window(epoch)) return std::nullopt;
     request_work_ = 0;
-    is_scan_blocking_ = false;
+    may_scan_ = evaluation != Evaluation::query_without_scan;
+    if (may_scan_) is_scan_blocking_ = false;
     const std::uint32_t index = find_account(load.tile);
     TileAccount& account = accounts_[index];
     const bool fits_cell = update_demand(account, load, 1);
@@ -60,7 +66,7 @@ class CapacityForecast::Implementation {
                                          ? evaluate_minimum(index, load, fits_cell)
                                          : evaluate_best_effort(index, load, fits_cell);
     const bool is_decided = request_work_ < max_request_work;
-    if (is_decided && verdict.admitted && keeps_admitted_load) {
+    if (is_decided && verdict.admitted && evaluation == Evaluation::admission) {
       handle_own_demand_change(index);
     } else {
       update_demand(account, load, -1);
@@ -217,7 +223,8 @@ class CapacityForecast::Implementation {
   bool fits_link_limit(const TileAccount& account, const AdmissionLoad& load) const {
     std::uint64_t rate_bps = 0;
     for (int rank = 0; rank < std::min<int>(load.terms.max_links, max_links_per_user); ++rank) {
-      const Cqi cqi = get_cqi(account.outlook.link_snrs_db[rank] - load.loss_db - fade_margin_db_);
+      const Cqi cqi = get_cqi(account.outlook.link_snrs_db[rank] -
+                              unit_costs_.get_charged_satellite_loss_db(load));
       rate_bps += std::uint64_t{units_per_beam} * get_unit_rate_bps(cqi);
     }
     return load.terms.min_rate_bps <= rate_bps;
@@ -237,10 +244,11 @@ class CapacityForecast::Implementation {
         return false;
       }
     }
+    const bool uses_scans = may_scan_ && constraint == Constraint::minimums;
     do {
       if (request_work_ >= max_request_work) return false;
       surveyor_.survey_tile(account, epoch_);
-      if (constraint == Constraint::minimums) freeze_unscanned_quota(account);
+      if (uses_scans) freeze_unscanned_quota(account);
       if (account.get_required(constraint, load) > quota.limit) {
         if (constraint == Constraint::minimums &&
             quota.limit < account.outlook.surviving_capacity) {
@@ -249,7 +257,7 @@ class CapacityForecast::Implementation {
         return false;
       }
     } while (reserve_for_competitors(index, load) ||
-             (constraint == Constraint::minimums && sample_contended_instants(account)));
+             (uses_scans && sample_contended_instants(account)));
     grow_quotas(index);
     return true;
   }
@@ -360,7 +368,6 @@ class CapacityForecast::Implementation {
 
   const Network& network_;
   RegionId region_;
-  double fade_margin_db_;
   forecast::UnitCosts unit_costs_;
   forecast::BeamReach beam_reach_;
   forecast::ForecastWindow window_;
@@ -385,6 +392,7 @@ class CapacityForecast::Implementation {
   bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
   bool needs_rebuild_ = false;
   bool is_window_complete_ = false;
+  bool may_scan_ = true;          ///< In the current call of `try_evaluate_request`.
   std::size_t request_work_ = 0;  ///< In the current call of `try_evaluate_request`.
 };
 
@@ -403,12 +411,12 @@ AdmissionVerdict CapacityForecast::evaluate_request(const AdmissionLoad& load, E
 
 std::optional<AdmissionVerdict> CapacityForecast::try_evaluate_request(const AdmissionLoad& load,
                                                                        Epoch epoch) {
-  return implementation_->try_evaluate_request(load, epoch, /*keeps_admitted_load=*/false);
+  return implementation_->try_evaluate_request(load, epoch, Evaluation::query);
 }
 
 std::optional<AdmissionVerdict> CapacityForecast::try_admit_request(const AdmissionLoad& load,
                                                                     Epoch epoch) {
-  return implementation_->try_evaluate_request(load, epoch, /*keeps_admitted_load=*/true);
+  return implementation_->try_evaluate_request(load, epoch, Evaluation::admission);
 }
 
 void CapacityForecast::add_load(const AdmissionLoad& load) {
@@ -417,6 +425,16 @@ void CapacityForecast::add_load(const AdmissionLoad& load) {
 
 void CapacityForecast::remove_load(const AdmissionLoad& load) {
   implementation_->update_load(load, -1);
+}
+
+bool CapacityForecast::is_admissible(const AdmissionLoad& load, Epoch epoch) {
+  remove_load(load);
+  std::optional<AdmissionVerdict> verdict;
+  while (!verdict) {
+    verdict = implementation_->try_evaluate_request(load, epoch, Evaluation::query_without_scan);
+  }
+  add_load(load);
+  return verdict->admitted;
 }
 
 bool CapacityForecast::is_window_complete() const { return implementation_->is_window_complete(); }

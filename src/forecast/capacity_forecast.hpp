@@ -18,9 +18,10 @@ namespace skylease {
 struct AdmissionLoad {
   TileId tile{};
   ServiceTerms terms;
-  float loss_db = 0;                     ///< The user's excess satellite loss.
+  float loss_db = 0;                     ///< The user's lasting loss on all links.
   std::optional<AccessNodeId> cell;      ///< The nearest cell that covers a stationary user.
   float cell_snr_db = cell_edge_snr_db;  ///< `get_cell_snr_db` at the user's position.
+  float rain_loss_db = 0;  ///< The further loss on satellite links that the user reports now.
 };
 
 struct AdmissionVerdict {
@@ -64,6 +65,9 @@ class CapacityForecast {
   void add_load(const AdmissionLoad& load);
   /// `load` equals one that was added.
   void remove_load(const AdmissionLoad& load);
+  /// Returns whether `load`, which was added, would be admitted beside all other loads. Takes
+  /// amortised constant time, and unlike a request it never scans the orbit for further samples.
+  bool is_admissible(const AdmissionLoad& load, Epoch epoch);
 
   /// Call once per epoch. Rolls the window and reclaims released capacity, with bounded work.
   void advance_epoch(Epoch epoch);

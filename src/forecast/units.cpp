@@ -39,8 +39,9 @@ UserCost UnitCosts::get_user_cost(const AdmissionLoad& load) {
   const Table& table = has_minimum ? get_min_rate_table(load.terms) : best_effort_table_;
   // Minimums are charged at the bottom of a bin and best effort at its middle.
   const double loss_db = load.loss_db + (has_minimum ? fade_margin_db_ : -0.5 / bins_per_db);
+  const double satellite_loss_db = has_minimum ? get_charged_satellite_loss_db(load) : loss_db;
   const auto offset = static_cast<std::size_t>(
-      clamp_index((max_loss_db - loss_db) * bins_per_db, max_loss_db * bins_per_db));
+      clamp_index((max_loss_db - satellite_loss_db) * bins_per_db, max_loss_db * bins_per_db));
   const auto cell_index = static_cast<std::size_t>(clamp_index(
       (load.cell_snr_db - loss_db - lowest_table_snr_db) * bins_per_db, table.size() - 1));
   return {std::span(table).subspan(offset).first<snr_bin_count>(), table[cell_index]};

@@ -46,9 +46,13 @@ class UnitCosts {
  public:
   explicit UnitCosts(const Tunables& tunables);
 
-  /// A minimum takes whole units at the fade margin; best effort takes the floor's exact fraction.
+  /// A minimum takes whole units at its charged loss; best effort takes the floor's exact fraction.
   /// The result is valid until the next call.
   UserCost get_user_cost(const AdmissionLoad& load);
+  /// Returns the satellite loss at which a minimum must fit.
+  double get_charged_satellite_loss_db(const AdmissionLoad& load) const {
+    return load.loss_db + std::max<double>(fade_margin_db_, load.rain_loss_db);
+  }
 
  private:
   static constexpr int max_loss_db = 24;

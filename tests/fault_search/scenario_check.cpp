@@ -27,8 +27,8 @@ bool has_failure(const std::string& toml, const std::string& counter, int limit_
   }
 }
 
-/// Returns false if a fault, datagram loss or reordering lasts until the end of the run. A user can
-/// then be waiting at the end without a violation.
+/// Returns false if a fault, a fade, datagram loss or reordering lasts until the end of the run. A
+/// user can then be waiting at the end without a violation.
 bool is_healed_at_end(const Scenario& scenario) {
   const auto is_permanent = [](const FaultSpec& fault) {
     return !fault.duration && fault.action != FaultAction::replay &&
@@ -38,7 +38,9 @@ bool is_healed_at_end(const Scenario& scenario) {
     return relay.end >= scenario.run.duration &&
            (relay.loss > 0 || relay.radio_loss > 0 || relay.reorder > 0);
   };
+  const auto fades_at_end = [&](const FadeSpec& fade) { return fade.end >= scenario.run.duration; };
   return std::ranges::none_of(scenario.faults, is_permanent) &&
+         std::ranges::none_of(scenario.fades, fades_at_end) &&
          std::ranges::none_of(scenario.relay, is_lossy_at_end);
 }
 

@@ -217,5 +217,95 @@ TEST(CapacityForecast, DedicatedProtectionReservesACopy) {
   EXPECT_NEAR(dedicated_count / shared_count, 0.56, 0.05);
 }
 
+AdmissionLoad add_rain(AdmissionLoad load, float rain_loss_db) {
+  load.rain_loss_db = rain_loss_db;
+  return load;
+}
+
+TEST(CapacityForecast, ChargesTheWorseOfFadeMarginAndRain) {
+  const AdmissionLoad load = make_load({1'000'000});
+  const auto margin_db = static_cast<float>(Tunables{}.fade_margin_db);
+  const int clear_sky_count = Fixture().admit_until_refused(load);
+  EXPECT_EQ(Fixture().admit_until_refused(add_rain(load, margin_db)), clear_sky_count);
+
+  AdmissionLoad shadowed = load;
+  shadowed.loss_db = 4;
+  const int rain_count = Fixture().admit_until_refused(add_rain(load, margin_db + 4));
+  EXPECT_EQ(rain_count, Fixture().admit_until_refused(shadowed));
+  EXPECT_LT(rain_count, clear_sky_count * 3 / 4);
+}
+
+TEST(CapacityForecast, RainDoesNotReduceTheCapacityOfACell) {
+  const TestNetworkOptions options{.shell = single_satellite, .towns = {{70, 0}}, .cell_count = 1};
+  Fixture fixture(options);
+  AdmissionLoad load = make_load({1'000'000}, {70, 0});
+  load.cell = fixture.network.get_cell_id(0);
+  EXPECT_EQ(fixture.admit_until_refused(add_rain(load, 10)),
+            Fixture(options).admit_until_refused(load));
+}
+
+TEST(CapacityForecast, QuotaThatRainOverdrewAdmitsNobody) {
+  Fixture fixture;
+  const std::array loads = {make_load({1'000'000}), make_load({1'000'000}, {0.2, 10.7})};
+  const int capacity = Fixture().admit_until_refused(loads[0]);
+  std::vector<AdmissionLoad> users(capacity / 2, loads[0]);
+  for (const AdmissionLoad& user : users) fixture.forecast.add_load(user);
+  // Rebuilds of the ledgers free capacity, so one round of requests does not fill the area.
+  for (int round = 0; round < 6; ++round) {
+    const AdmissionLoad& load = loads[1 - round % 2];
+    users.insert(users.end(), fixture.admit_until_refused(load), load);
+    fixture.advance_epochs(30);
+  }
+  const auto set_rain = [&](float rain_loss_db) {
+    for (AdmissionLoad& user : users) {
+      fixture.forecast.remove_load(user);
+      user.rain_loss_db = rain_loss_db;
+      fixture.forecast.add_load(user);
+    }
+  };
+
+  set_rain(5);
+  fixture.advance_epochs(30);
+  EXPECT_EQ(fixture.admit_until_refused(users.back()), 0);
+  fixture.forecast.remove_load(users.back());
+  users.pop_back();
+  EXPECT_EQ(fixture.admit_until_refused(users.back()), 0);
+  set_rain(0);
+  EXPECT_LT(fixture.admit_until_refused(loads[0]) + fixture.admit_until_refused(loads[1]),
+            capacity / 100);
+}
+
+TEST(CapacityForecast, MovedLoadIsAdmissibleUntilTheTileIsFull) {
+  const AdmissionLoad load = make_load({1'000'000});
+  const int capacity = Fixture().admit_until_refused(load);
+  Fixture fixture;
+  int admissible_count = 0;
+  for (int user = 0; user < 2 * capacity; ++user) {
+    fixture.forecast.add_load(load);
+    fixture.advance_epochs(user % 20 == 0 ? 1 : 0);
+    admissible_count += fixture.forecast.is_admissible(load, fixture.epoch);
+  }
+  EXPECT_NEAR(admissible_count, capacity, capacity * 0.02);
+
+  for (int user = 0; user < capacity * 3 / 2; ++user) fixture.forecast.remove_load(load);
+  fixture.advance_epochs(30);
+  EXPECT_TRUE(fixture.forecast.is_admissible(load, fixture.epoch));
+}
+
+TEST(CapacityForecast, MovedLoadIsNotAdmissibleBesideAFullTile) {
+  Fixture fixture;
+  const int capacity = fixture.admit_until_refused(make_load({1'000'000}));
+  const AdmissionLoad adjacent = make_load({1'000'000}, {0.2, 10.7});
+  const AdmissionLoad distant = make_load({1'000'000}, {0.2, 40});
+  for (int user = 0; user < capacity / 4; ++user) {
+    fixture.forecast.add_load(adjacent);
+    fixture.forecast.add_load(distant);
+  }
+  EXPECT_FALSE(fixture.forecast.is_admissible(adjacent, fixture.epoch));
+  fixture.advance_epochs(100);
+  EXPECT_FALSE(fixture.forecast.is_admissible(adjacent, fixture.epoch));
+  EXPECT_TRUE(fixture.forecast.is_admissible(distant, fixture.epoch));
+}
+
 }  // namespace
 }  // namespace skylease

@@ -1,0 +1,30 @@
+# The realistic fault search
+
+## Problem
+
+The small search stops at 300 users and failed about once in 100,000 seeds. Written cases with full beams, rain and lossy
+relays failed on most seeds.
+
+## Generator
+
+Independent draws of size, latitude and rate seldom fill an area: a tile carries 3 Gbit/s at the equator and 7 at latitude 48.
+The user count is therefore drawn first, and the rest is drawn again until the minimums exceed an estimate of the capacity.
+Small counts consequently get high rates and low latitudes.
+
+A run ends 6 s after its last event, and only 30% of the seeds with faults may have faults that outlast a lease. Only 15% start all 40
+gateways. In a profile of 24 seeds no function had more than 3%, so nothing was optimized.
+
+"Unserved throughout the last second" is stricter than the 2 s and 5 s limits. It applies only if every fault, fade and relay
+loss has ended, as in all small scenarios and all earlier regressions.
+
+## The protocol and checker of a14b530
+
+`fault_search --class no-fault,single,several --count 100`, with the generator of commit 5bba6fb, on a shared machine:
+
+| Class | Failed of 100 | `unserved_minimum` | `slow_restore` | Refused a minimum | Availability: median, lowest | Core-s per seed |
+|---|---|---|---|---|---|---|
+| `no-fault` | 12 | 12 | 0 | 95 | 99.994%, 74.9% | 1.17 |
+| `single` | 8 | 8 | 2 | 97 | 99.829%, 86.4% | 1.50 |
+| `several` | 9 | 7 | 2 | 95 | 99.565%, 31.4% | 1.36 |
+
+The 120 regressions passed with their own seeds and seeds 1 to 3. The four known failures failed 7 of those 16 runs.
