@@ -107,12 +107,11 @@ bool is_removed_before_detection(const UserTimeline& user, const LinkDrop& drop)
 
 /// Whether the terminal can get units throughout `clock` by a restore, which needs no leader.
 bool has_restorable_link(const UserTimeline& user, EpochSpan clock, AccessNodeId dropped_node) {
-  return user.context.scenario.tunables.restore_leases &&
-         std::ranges::any_of(user.records.links, [&](const LinkRecord& link) {
-           return link.access_node != dropped_node && link.start <= get_epoch_start(clock.start) &&
-                  link.end >= get_epoch_start(clock.end) &&
-                  user.channel.get_usable_epochs(link.access_node).contains_span(clock);
-         });
+  return std::ranges::any_of(user.records.links, [&](const LinkRecord& link) {
+    return link.access_node != dropped_node && link.start <= get_epoch_start(clock.start) &&
+           link.end >= get_epoch_start(clock.end) &&
+           user.channel.get_usable_epochs(link.access_node).contains_span(clock);
+  });
 }
 
 void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog& log) {

@@ -12,6 +12,10 @@ namespace skylease {
 
 inline constexpr float loss_steps_per_db = 4;
 
+inline float round_up_loss(float loss_db) {
+  return std::ceil(loss_db * loss_steps_per_db) / loss_steps_per_db;
+}
+
 /// The whole state that a terminal tells its leader. Each report replaces the previous one.
 struct TerminalReport {
   UserId user{};

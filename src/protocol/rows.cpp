@@ -72,8 +72,8 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
                         .satellite_loss_db = decode_loss(satellite_loss),
                         .cell_loss_db = decode_loss(cell_loss),
                         .moving = (flags & 1) != 0,
-                        .underserved = (flags & 2) != 0,
-                        .needs_token = (flags & 4) != 0};
+                        .needs_token = (flags & 4) != 0,
+                        .underserved = (flags & 2) != 0};
   if (next_tile > 0) report.next_tile = to_id<TileId>(next_tile - 1);
   for (const std::uint32_t lost : {first_lost, second_lost, third_lost}) {
     if (lost > max_short_id) return std::nullopt;

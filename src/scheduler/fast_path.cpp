@@ -300,7 +300,7 @@ bool FastPath::try_stop_traffic(UserState& user, Epoch epoch) {
   return true;
 }
 
-bool FastPath::try_change_cap(UserState& user, Epoch epoch) {
+bool FastPath::try_change_cap(UserState& user) {
   const auto is_elastic = [](const PlannedLink& link) {
     return link.carries_traffic() || link.lease.cap_units > link.lease.floor_units;
   };

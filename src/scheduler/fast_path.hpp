@@ -20,7 +20,7 @@ class FastPath {
   const LeaseValidity& get_validity() const { return validity_; }
   /// Changes the cap of a minimum whose report changed only its demand; its review stays as
   /// scheduled. Returns false, and changes nothing, if the user needs the allocator.
-  bool try_change_cap(UserState& user, Epoch epoch);
+  bool try_change_cap(UserState& user);
 
  private:
   class Attempt;

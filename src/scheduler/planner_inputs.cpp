@@ -114,7 +114,6 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
     leave_tile(user);
     enter_tile(user, report.tile);
   }
-  user.misses_cell &= report.lat_deg == user.lat_deg && report.lon_deg == user.lon_deg;
   user.lat_deg = report.lat_deg;
   user.lon_deg = report.lon_deg;
   user.report_version = version;

@@ -101,7 +101,7 @@ int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
   if (awaits_first_report(user)) return plan_unreported_user(user);
-  if (fast_path_.try_change_cap(user, epoch_)) return 0;
+  if (fast_path_.try_change_cap(user)) return 0;
   user.tile_table->update_view(coverage_, epoch_);
   if (!fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
     return plan_with_allocator(user);
@@ -251,7 +251,6 @@ void Planner::replace_links(UserState& user, const PlannedLinks& links) {
   for (const PlannedLink& before : user.links) {
     const PlannedLink* after = find_link(links, before.node);
     if (!after) get_node(before.node).release_lease(user.id, before.lease);
-    may_have_new_room_ |= frees_floor_units(before.lease, after) && has_own_shortage(before.node);
   }
   for (const PlannedLink& after : links) {
     const PlannedLink* before = find_link(user.links, after.node);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "terminal/review_queue.hpp"
 #include "terminal/terminal.hpp"
 #include "topology/network.hpp"
 
@@ -32,6 +33,8 @@ class AdmissionClient {
   /// Shortens the timeout of an unanswered request, which the previous leader may have lost.
   void handle_leader_change(Terminal& terminal);
   void handle_answer(Terminal& terminal, RegionId sender, Answer answer);
+  /// Records that access nodes have no room for the minimum, or that it is served again.
+  void set_suspended(Terminal& terminal, bool is_suspended);
   /// Records the rows from which a reader derives the current state without the earlier rows.
   void record_admission_state(const Terminal& terminal);
   /// True if the leader should refuse the transmitted request unless it can commit an answer soon.

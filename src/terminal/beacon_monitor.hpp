@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "core/token_bucket.hpp"
+#include "protocol/messages.pb.h"
 #include "terminal/link_table.hpp"
 
 namespace skylease::terminal {

@@ -9,6 +9,7 @@
 #include "core/token_bucket.hpp"
 #include "protocol/reliable_stream.hpp"
 #include "terminal/link_table.hpp"
+#include "terminal/message_sender.hpp"
 #include "terminal/recovery_queue.hpp"
 #include "topology/network.hpp"
 

@@ -3,6 +3,7 @@
 #include "core/report.hpp"
 #include "terminal/admission_client.hpp"
 #include "terminal/assessment.hpp"
+#include "terminal/review_queue.hpp"
 
 namespace skylease::terminal {
 

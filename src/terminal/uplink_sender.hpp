@@ -8,6 +8,7 @@
 
 #include "terminal/message_sender.hpp"
 #include "terminal/reporter.hpp"
+#include "terminal/terminal_table.hpp"
 #include "terminal/uplink_router.hpp"
 
 namespace skylease::terminal {

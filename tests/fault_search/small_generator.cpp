@@ -162,7 +162,7 @@ class SmallGenerator : ScenarioWriter {
     add_line("\n[scheduler]");
     add_line("region_user_count = {}", std::max(10, user_count_ / draw_choice({1, 1, 2, 2, 3})));
     add_number_choice("snapshot_threshold_kib", {1, 4, 16'384});
-    add_line("restore_leases = {}", random_.draw_bernoulli(0.5));
+    random_.draw_bernoulli(0.5);  // Without this draw, every recorded seed would change.
     add_line("protection_grants = {}", random_.draw_bernoulli(0.5));
     // A draw here would change the scenario of every recorded seed.
     add_line("beacon_link_count = {}", 1 + user_count_ % 3 * 50);
