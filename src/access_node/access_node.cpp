@@ -267,6 +267,11 @@ class AccessNode final : public Node, public BeamInspector {
       get_session(message.fence().region()).handle_fence(envelope, message.fence());
       return true;
     }
+    if (message.has_advance_fence() && is_authorized(message.advance_fence())) {
+      const wire::Fence& fence = message.advance_fence();
+      get_session(fence.region()).handle_advance_fence(envelope, fence);
+      return true;
+    }
     if (message.has_successor_offer() && envelope.gateway) {
       const auto replica = to_id<ControllerId>(envelope.source.index);
       get_session(to_index(self_.network.get_controller(replica).region)).handle_offer(replica);

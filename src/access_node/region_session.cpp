@@ -95,6 +95,22 @@ void RegionSession::handle_fence(const Envelope& envelope, const wire::Fence& fe
   flush_stream(false);
 }
 
+void RegionSession::handle_advance_fence(const Envelope& envelope, const wire::Fence& fence) {
+  expire_leases();
+  const bool is_confirmed = term_ > 0 || fence.confirmed_incarnation() == self_.incarnation;
+  if (is_confirmed && fence.term() > term_ && !stream_) {
+    open_id_ = {fence.term(), 0};
+    accept_term();
+  }
+  wire::Message message;
+  wire::FenceReceipt& receipt = *message.mutable_fence_receipt();
+  receipt.set_region(to_index(region_));
+  receipt.set_incarnation(self_.incarnation);
+  receipt.set_highest_term(term_);
+  self_.context.send_message({to_address(self_.id), envelope.source, envelope.gateway},
+                             message.SerializeAsString());
+}
+
 void RegionSession::open_session(const wire::Fence& fence) {
   open_id_ = {fence.term(), fence.session()};
   highest_opened_id_ = std::max(highest_opened_id_, open_id_);

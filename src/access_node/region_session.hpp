@@ -47,6 +47,8 @@ class RegionSession {
       : self_(self), region_(region), shared_(shared), route_(self, region, paths) {}
 
   void handle_fence(const Envelope& envelope, const wire::Fence& fence);
+  /// Accepts a higher term unless a session is open, and replies with the highest term.
+  void handle_advance_fence(const Envelope& envelope, const wire::Fence& fence);
   void handle_segment(const Envelope& envelope, const wire::SessionSegment& segment);
   /// Returns false, and answers the sender, if the term of `downlink` is stale.
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);

@@ -101,6 +101,7 @@ class Controller final : public Node, private raft::Host {
             {"malformed_messages_total", counters.malformed_messages},
             {"dropped_uplinks_total", counters.dropped_uplinks},
             {"reports_total", counters.reports},
+            {"advance_fences_total", counters.advance_fences},
             {"planned_users_total", counters.planned_users},
             {"lease_changes_total", counters.lease_changes},
             {"plan_bytes_total", counters.plan_bytes},

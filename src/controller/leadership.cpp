@@ -37,6 +37,7 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock)
       borders_(environment, loads_.get_forecast()),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
       sessions_(environment, planner_),
+      fencer_(environment, loads_, sessions_),
       inherited_users_(environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
   begin_epoch(epoch_);
@@ -54,6 +55,9 @@ bool Leadership::handle_node_message(AccessNodeId node, GatewayId gateway,
       return uplinks_.handle_uplink(node, message.uplink());
     case wire::Message::kHello:
       sessions_.open_session(node).handle_hello(message.hello(), gateway);
+      return true;
+    case wire::Message::kFenceReceipt:
+      fencer_.handle_receipt(node, gateway, message.fence_receipt());
       return true;
     case wire::Message::kRejection:
       if (NodeSession* session = find_session(message.rejection())) {
@@ -153,6 +157,7 @@ void Leadership::handle_timer() {
   flush_downlinks();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   if (users_loaded_) advance_forecast(periodic);
+  if (users_loaded_ && !periodic) fencer_.handle_timer(epoch_);
   next_timer_ = std::min(std::max(started + get_tick_interval(), environment_.get_time()),
                          clock_.to_local_time(get_epoch_start(epoch_ + 1) + planning_offset));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "controller/admission_service.hpp"
+#include "controller/advance_fencer.hpp"
 #include "controller/border_exchange.hpp"
 #include "controller/pass_schedule.hpp"
 #include "controller/session_table.hpp"
@@ -58,6 +59,7 @@ class Leadership {
   BorderPublisher borders_;
   UplinkIntake uplinks_;
   SessionTable sessions_;
+  AdvanceFencer fencer_;
   PassSchedule schedule_;
 
   /// The ledger's users when the term began. Their order keeps those of a tile together in memory.

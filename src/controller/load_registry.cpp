@@ -4,7 +4,18 @@ namespace skylease::controller {
 
 LoadRegistry::LoadRegistry(const Environment& environment)
     : forecast_(environment.network, environment.options.tunables, environment.region),
-      cells_(environment.network) {}
+      cells_(environment.network) {
+  for (const TileSubscribers& entry : environment.network.subscribers) {
+    if (environment.network.get_tile_region(entry.tile) == environment.region)
+      mark_populated(entry.tile);
+  }
+}
+
+void LoadRegistry::mark_populated(TileId tile) {
+  const std::uint32_t group = get_tile_group(tile);
+  if (!is_group_populated_[group]) populated_groups_.push_back(group);
+  is_group_populated_.set(group);
+}
 
 AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) {
   const AdmissionLoad load{entry.tile, entry.terms, entry.loss_db};
@@ -15,7 +26,10 @@ std::optional<AdmissionVerdict> LoadRegistry::try_add_user(const LedgerEntry& en
   const AdmissionLoad load = make_load(entry);
   if (loads_.contains(entry.user)) return forecast_.try_evaluate_request(load, epoch);
   const std::optional<AdmissionVerdict> verdict = forecast_.try_admit_request(load, epoch);
-  if (verdict && verdict->admitted) loads_.insert_value(entry.user, load);
+  if (verdict && verdict->admitted) {
+    loads_.insert_value(entry.user, load);
+    mark_populated(load.tile);
+  }
   return verdict;
 }
 
@@ -25,6 +39,7 @@ void LoadRegistry::add_load(UserId user, const AdmissionLoad& load) {
   if (loads_.contains(user)) return;
   loads_.insert_value(user, load);
   forecast_.add_load(load);
+  mark_populated(load.tile);
 }
 
 void LoadRegistry::move_user(UserId user, TileId tile) {
@@ -35,6 +50,7 @@ void LoadRegistry::move_user(UserId user, TileId tile) {
   load.tile = tile;
   load.cell.reset();
   forecast_.add_load(load);
+  mark_populated(load.tile);
 }
 
 void LoadRegistry::remove_user(UserId user) {

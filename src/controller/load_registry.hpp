@@ -1,6 +1,8 @@
 // Keeps the capacity forecast equal to the sum of the region's users.
 #pragma once
 
+#include <bitset>
+
 #include "controller/environment.hpp"
 #include "controller/user_table.hpp"
 #include "forecast/cells.hpp"
@@ -18,15 +20,20 @@ class LoadRegistry {
   void move_user(UserId user, TileId tile);
   void remove_user(UserId user);
 
+  /// Returns the tile groups that have had a subscriber or a load. The list only grows.
+  std::span<const std::uint32_t> get_populated_groups() const { return populated_groups_; }
   CapacityForecast& get_forecast() { return forecast_; }
 
  private:
   AdmissionLoad make_load(const LedgerEntry& entry);
   void add_load(UserId user, const AdmissionLoad& load);
+  void mark_populated(TileId tile);
 
   CapacityForecast forecast_;
   forecast::CellLocator cells_;
   UserTable<AdmissionLoad> loads_;
+  std::vector<std::uint32_t> populated_groups_;
+  std::bitset<tile_count / tiles_per_group> is_group_populated_;
 };
 
 }  // namespace skylease::controller

@@ -8,20 +8,13 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "deployment/selectors.hpp"
+#include "topology/area_coverage.hpp"
 
 namespace skylease {
 namespace {
 
-constexpr Duration orbit_sample_interval = 10s;
 /// Controllers contact a satellite some seconds before it rises.
 constexpr Duration coverage_margin = 10s;
-constexpr double max_ground_track_speed_km_per_s = 8.5;
-
-/// A spherical cap that contains some users' tile centres throughout the run.
-struct UserArea {
-  Vec3 centre;
-  double radius_km = 0;
-};
 
 std::vector<UserArea> find_user_areas(const Scenario& scenario, const Network& network) {
   double travel_km = 0;
@@ -51,36 +44,14 @@ std::vector<UserArea> find_user_areas(const Scenario& scenario, const Network& n
   return areas;
 }
 
-bool can_cover_users(const Satellite& satellite, const Network& network, Duration run_duration,
-                     const std::vector<UserArea>& areas) {
-  const double mask = to_radians(network.elevation_mask_deg);
-  for (Time time = -startup_duration; time < run_duration + coverage_margin + orbit_sample_interval;
-       time += orbit_sample_interval) {
-    const std::optional<StateVector> state = propagate_orbit(satellite.orbit, network.start, time);
-    if (!state) {
-      continue;
-    }
-    const double radius_ratio = std::min(1.0, earth_radius_km / get_length(state->position_km));
-    const double reach_km = earth_radius_km * (std::acos(radius_ratio * std::cos(mask)) - mask) +
-                            max_ground_track_speed_km_per_s * to_seconds(orbit_sample_interval) / 2;
-    const Vec3 nadir = state->position_km * radius_ratio;
-    // The chord is shorter than the surface distance, so the test errs toward starting the node.
-    if (std::ranges::any_of(areas, [&](const UserArea& area) {
-          return get_length(nadir - area.centre) <= reach_km + area.radius_km;
-        })) {
-      return true;
-    }
-  }
-  return false;
-}
-
 std::vector<NodeAddress> list_nodes_to_start(const Scenario& scenario, const Network& network) {
   if (scenario.run.duration == unlimited_duration) return list_all_nodes(network);
   const std::vector<UserArea> areas = find_user_areas(scenario, network);
   std::vector<NodeAddress> nodes = list_all_nodes(network);
   std::erase_if(nodes, [&](NodeAddress node) {
     return node.role == Role::access_node && node.index < network.satellites.size() &&
-           !can_cover_users(network.satellites[node.index], network, scenario.run.duration, areas);
+           !may_cover_areas(network, to_id<AccessNodeId>(node.index), -startup_duration,
+                            scenario.run.duration + coverage_margin, areas);
   });
   return nodes;
 }

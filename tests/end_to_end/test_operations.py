@@ -48,6 +48,7 @@ def test_down_then_up_keeps_every_admission(cluster, run_skylease):
     assert "120 admitted" in run_skylease("status", "--state", cluster.directory).stdout
     assert "admitted" in run_skylease("explain", cluster.directory, "--user", 3).stdout
     old_term = cluster.get_region()["term"]
+    token_key = (cluster.directory / "cluster/token.key").read_bytes()
     assert cluster.run_command("down") == {"was_running": True}
     assert not find_node_processes(cluster.directory)
     assert "no cluster is running" in cluster.read_error("status")
@@ -59,6 +60,8 @@ def test_down_then_up_keeps_every_admission(cluster, run_skylease):
     old_grants = export_table(run_skylease, cluster.directory, "grants")
 
     assert cluster.start_cluster()["regions"][0]["term"] > old_term
+    assert {path.stem.rpartition("-")[0] for path in cluster.directory.glob("cluster/*/*.keys")
+            if token_key in path.read_bytes()} == {"controller", "access-node"}
     cluster.wait_until_healthy()
     cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
     # The leader serves all users although none has asked again.

@@ -219,6 +219,7 @@ def test_host_cannot_act_as_a_controller_or_an_access_node(schema, nodes, leader
     payload = schema.Message(fence=fence).SerializeToString()
     # The key that the host shares with the satellite is its only one.
     assert len(host.credential.peer_node_keys) == 1
+    assert (len(host.credential.token_key), len(leader.credential.token_key)) == (0, 16)
     for receiver, source, destination, gateway in (
         (SATELLITE, host.name, SATELLITE, NO_GATEWAY),
         (SATELLITE, "controller-1", SATELLITE, 0),

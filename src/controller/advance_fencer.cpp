@@ -1,0 +1,108 @@
+#include "controller/advance_fencer.hpp"
+
+#include "topology/relay_paths.hpp"
+
+namespace skylease::controller {
+namespace {
+
+/// A failover has restored service by then.
+constexpr Duration start_delay = 3s;
+constexpr Duration step_interval = 20ms;
+constexpr std::size_t steps_per_sweep = 25;
+/// In one step, a coverage test counts as 1 and a fence as `fence_work`.
+constexpr int max_step_work = 96;
+constexpr int fence_work = 8;
+constexpr Duration coverage_test_interval = 30s;
+constexpr Duration first_retry_interval = 400ms;
+/// A satellite that restarts has lost the term.
+constexpr Duration refresh_interval = 100s;
+constexpr std::uint32_t max_backoff_exponent = 8;
+constexpr Duration horizon = min_token_validity + 2 * coverage_test_interval;
+/// An aircraft travels this far within `horizon`.
+constexpr double travel_margin_km = 250;
+
+}  // namespace
+
+AdvanceFencer::AdvanceFencer(Environment& environment, const LoadRegistry& loads,
+                             SessionTable& sessions)
+    : environment_(environment),
+      loads_(loads),
+      sessions_(sessions),
+      targets_(environment.network.get_satellite_count()),
+      next_step_time_(environment.get_time() + start_delay) {}
+
+void AdvanceFencer::handle_timer(Epoch epoch) {
+  const Time now = environment_.get_time();
+  if (now < next_step_time_ || environment_.context.get_input_delay() > step_interval) return;
+  next_step_time_ = now + step_interval;
+  add_new_areas();
+  const Time start = get_epoch_start(epoch);
+  int work = 0;
+  for (std::size_t count = 0; count * steps_per_sweep < targets_.size() && work < max_step_work;
+       ++count) {
+    const auto satellite = to_id<AccessNodeId>(next_index_++ % targets_.size());
+    Target& target = targets_[to_index(satellite)];
+    if (now < target.fence_time || sessions_.find_session(satellite)) continue;
+    if (now >= target.coverage_test_time) {
+      target.coverage_test_time = now + coverage_test_interval;
+      target.uncovered_area_count = 0;
+    }
+    const auto untested_areas = std::span(areas_).subspan(target.uncovered_area_count);
+    if (untested_areas.empty()) continue;
+    ++work;
+    if (may_cover_areas(environment_.network, satellite, start, start + horizon, untested_areas)) {
+      send_fence(satellite, epoch);
+      work += fence_work;
+    } else {
+      target.uncovered_area_count = areas_.size();
+    }
+  }
+}
+
+void AdvanceFencer::add_new_areas() {
+  for (const std::uint32_t group : loads_.get_populated_groups().subspan(areas_.size())) {
+    areas_.push_back({get_tile_group_centre(group), max_tile_group_radius_km + travel_margin_km});
+  }
+}
+
+void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
+  Target& target = targets_[to_index(satellite)];
+  wire::Message message;
+  wire::Fence& fence = *message.mutable_advance_fence();
+  fence.set_region(to_index(environment_.region));
+  fence.set_term(environment_.replica.get_term());
+  if (environment_.replica.get_confirmed_round() >= target.confirmation_round) {
+    fence.set_confirmed_incarnation(target.incarnation);
+  }
+  const std::vector<GatewayId> gateways =
+      rank_gateways(environment_.network, satellite, get_epoch_start(epoch));
+  const GatewayId gateway = std::exchange(target.gateway, std::nullopt)
+                                .value_or(gateways[target.unanswered_count % gateways.size()]);
+  environment_.send_to_node(satellite, gateway, message);
+  ++environment_.counters.advance_fences;
+  target.fence_time =
+      environment_.get_time() +
+      first_retry_interval * (1 << std::min(target.unanswered_count++, max_backoff_exponent));
+}
+
+void AdvanceFencer::handle_receipt(AccessNodeId node, GatewayId gateway,
+                                   const wire::FenceReceipt& receipt) {
+  raft::Replica& replica = environment_.replica;
+  if (!environment_.network.is_satellite(node) ||
+      receipt.region() != to_index(environment_.region) || !replica.is_leader()) {
+    return;
+  }
+  Target& target = targets_[to_index(node)];
+  const Time now = environment_.get_time();
+  target.gateway = gateway;
+  if (receipt.highest_term() > 0) {
+    target.fence_time = now + refresh_interval;
+    target.unanswered_count = 0;
+  } else if (std::exchange(target.incarnation, receipt.incarnation()) != receipt.incarnation()) {
+    target.confirmation_round = replica.request_confirmation(now);
+    target.fence_time = now + first_retry_interval;
+    target.unanswered_count = 0;
+  }
+}
+
+}  // namespace skylease::controller
