@@ -59,6 +59,7 @@ void AdmissionService::process_next_user() {
     register_load(unregistered_users_.front());
     return unregistered_users_.pop_front();
   }
+  if (ranks_.has_due_review()) return send_token(ranks_.review_next_user(epoch_));
   if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
     proposals_.prefetch_proposal(*later);
   }
@@ -221,6 +222,7 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     user = planner_.find_user(report.user);
   }
   if (user) {
+    if (user->has_minimum() && version > user->report_version) ranks_.handle_report(report);
     apply_report(report, version, node);
     if (report.needs_token) send_token(user->id);
   }
@@ -232,11 +234,14 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
 }
 
 void AdmissionService::send_token(UserId id) {
-  const LedgerEntry* entry = environment_.ledger.find_entry(id);
-  if (environment_.replica.has_applied_earlier_terms() && entry && entry->is_served() &&
-      !proposals_.contains(id) && !has_expired(id, entry->sequence)) {
-    downlinks_.add_answer(planner_.find_user(id)->uplink_node, make_answer(*entry));
+  const scheduler::UserState* user = planner_.find_user(id);
+  if (!user || user->report_version == 0 || proposals_.contains(id) || ranks_.contains(id) ||
+      !environment_.replica.has_applied_earlier_terms()) {
+    return;
   }
+  const LedgerEntry* entry = environment_.ledger.find_entry(id);
+  if (entry && entry->is_served() && !has_expired(id, entry->sequence))
+    downlinks_.add_answer(user->uplink_node, make_answer(*entry));
 }
 
 void AdmissionService::handle_planner_event(const UserEvent& event) {
@@ -258,6 +263,9 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
+  // The entry is a transfer or a lowered rank. A review that changes nothing sends the token.
+  if (entry.state == LedgerState::admitted && !proposal.uplink_node && entry.terms.min_rate_bps > 0)
+    ranks_.queue_review(proposal.report);
   if (proposal.uplink_node) {
     // The user keeps its reservation without units, until its next request or release commits.
     if (entry.state == LedgerState::admitted && has_expired(entry.user, entry.sequence)) return;

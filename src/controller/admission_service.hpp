@@ -8,6 +8,7 @@
 #include "controller/load_registry.hpp"
 #include "controller/newcomer_queue.hpp"
 #include "controller/proposal_queue.hpp"
+#include "controller/rank_reviewer.hpp"
 #include "scheduler/planner.hpp"
 
 namespace skylease::controller {
@@ -30,7 +31,9 @@ class AdmissionService {
   /// Adds loaded users to the forecast, and then decides the queued newcomers, until `deadline`.
   /// Neither happens in a message handler, where a burst would delay Raft's acknowledgements.
   void process_queues(Time deadline);
-  bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
+  bool has_queued_users() const {
+    return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
+  }
 
   /// Returns false unless the request is obsolete or has an answer that no later entry changes.
   bool try_repeat_answer(const AdmissionRequest& request, const RequestOrigin& origin);
@@ -92,6 +95,7 @@ class AdmissionService {
   ProposalQueue& proposals_;
   DownlinkQueue& downlinks_;
   Random random_;
+  RankReviewer ranks_{environment_, loads_, proposals_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;

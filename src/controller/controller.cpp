@@ -102,6 +102,7 @@ class Controller final : public Node, private raft::Host {
             {"dropped_uplinks_total", counters.dropped_uplinks},
             {"reports_total", counters.reports},
             {"advance_fences_total", counters.advance_fences},
+            {"lowered_ranks_total", counters.lowered_ranks},
             {"planned_users_total", counters.planned_users},
             {"lease_changes_total", counters.lease_changes},
             {"plan_bytes_total", counters.plan_bytes},

@@ -15,6 +15,7 @@ struct Counters {
   std::uint64_t dropped_uplinks = 0;
   std::uint64_t reports = 0;
   std::uint64_t advance_fences = 0;
+  std::uint64_t lowered_ranks = 0;
   std::uint64_t planned_users = 0;
   std::uint64_t lease_changes = 0;
   std::uint64_t plan_bytes = 0;

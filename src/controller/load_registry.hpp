@@ -23,6 +23,9 @@ class LoadRegistry {
   /// Returns false if the user has a load that would now be refused in its tile.
   bool is_admissible(UserId user, Epoch epoch);
 
+  std::optional<TileId> find_tile(UserId user) {
+    return loads_.contains(user) ? std::optional(loads_.get_value(user).tile) : std::nullopt;
+  }
   /// Returns the tile groups that have had a subscriber or a load. The list only grows.
   std::span<const std::uint32_t> get_populated_groups() const { return populated_groups_; }
   CapacityForecast& get_forecast() { return forecast_; }

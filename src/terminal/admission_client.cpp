@@ -21,17 +21,25 @@ constexpr Duration renewal_spread = (token_lifetime - min_renewal_lead) / 2;
 constexpr Duration min_renewal_backoff = 400ms;
 constexpr Duration max_renewal_backoff = 15s;
 
+Time choose_renewal_time(const AdmissionToken& token) {
+  const std::uint64_t hash =
+      mix_bits(std::uint64_t{token.expiry_epoch} << 32 | to_index(token.user));
+  return get_epoch_start(token.expiry_epoch) - min_renewal_lead -
+         Duration(hash % renewal_spread.count());
+}
+
 /// Stores `token` unless the terminal has a newer one. Returns false in that case.
-bool try_store_token(AdmissionState& admission, const AdmissionToken& token) {
+bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& token) {
   const auto get_version = [](const AdmissionToken& value) {
     return std::tuple(value.sequence, value.admission_epoch, value.expiry_epoch);
   };
+  AdmissionState& admission = terminal.admission;
   if (get_version(token) < get_version(admission.token)) return false;
+  // A report starts no transfer while a lowered rank is being committed, so it is repeated.
+  if (admission.get_token() && token.admission_epoch > admission.token.admission_epoch)
+    terminal.mark_changed(Priority::routine);
   admission.token = token;
-  const std::uint64_t hash =
-      mix_bits(std::uint64_t{token.expiry_epoch} << 32 | to_index(token.user));
-  admission.token_renewal_time = get_epoch_start(token.expiry_epoch) - min_renewal_lead -
-                                 Duration(hash % renewal_spread.count());
+  if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
   return true;
 }
 
@@ -87,6 +95,7 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
   terminal.admission.region = region;
+  terminal.admission.handle_move();
   if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
   terminal.mark_changed(Priority::urgent);
 }
@@ -167,7 +176,7 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
   // An answer that a newer one has overtaken can state a rank that the user no longer has.
-  if (is_applicable && answer.token && !try_store_token(admission, *answer.token)) {
+  if (is_applicable && answer.token && !try_store_token(terminal, sender, *answer.token)) {
     answer.token = admission.token;
     answer.reason = admission.reason;
   }

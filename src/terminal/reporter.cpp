@@ -21,6 +21,8 @@ void update_location(Terminal& terminal, const Observation& observation) {
        get_length(observation.position - report.position) >= position_report_distance_km)) {
     terminal.mark_changed(Priority::routine);
   }
+  if (observation.next_tile.value_or(observation.tile) != report.next_tile.value_or(report.tile))
+    terminal.admission.handle_move();
   report.tile = observation.tile;
   report.next_tile = observation.next_tile;
 }

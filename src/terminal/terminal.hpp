@@ -67,6 +67,10 @@ struct AdmissionState {
   bool last_answer_refused = false;
   bool suspended = false;
 
+  /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
+  void handle_move() {
+    if (terms.min_rate_bps > 0) token_renewal_time = initial_time;
+  }
   /// Returns the newest token, which can have expired, or nothing if this admission has none.
   std::optional<AdmissionToken> get_token() const {
     return token.sequence > 0 ? std::optional(token) : std::nullopt;

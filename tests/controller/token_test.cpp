@@ -11,10 +11,10 @@ class TokenTest : public ScriptedClusterTest {
     return request_answer(make_request(3, sequence, min_rate_bps), region).token.value();
   }
 
-  std::vector<Answer> exchange_report(const TerminalReport& report) {
+  std::vector<Answer> exchange_report(const TerminalReport& report, RegionId region = home_region) {
     wire::UplinkBatch batch;
     append_row(*batch.mutable_reports(), report);
-    host->enqueue_batch(home_region, batch);
+    host->enqueue_batch(region, batch);
     run_for(2s);
     return host->take_answers();
   }
@@ -43,6 +43,26 @@ TEST_F(TokenTest, AdmissionEpochSurvivesAFailoverAndATransferButNoRelease) {
 
   EXPECT_FALSE(request_answer(make_release(3, 3), other_region).token);
   EXPECT_GT(request_token(4, other_region).admission_epoch, epoch);
+}
+
+TEST_F(TokenTest, TransferToATileWithoutRoomLowersTheRankOnceAndDurably) {
+  const std::uint32_t first_epoch = request_token(1).admission_epoch;
+  TerminalReport report = make_report(3, other_region);
+  report.moving = true;
+  report.satellite_loss_db = 60;
+  report.tile = TileId{0};
+  while (network.get_tile_region(report.tile) != other_region) report.tile = TileId{to_index(report.tile) + 1};
+  ASSERT_EQ(exchange_report(report).at(0).kind, AnswerKind::redirected);
+
+  report.needs_token = true;
+  const Answer notice = exchange_report(report, other_region).at(0);
+  EXPECT_EQ(notice.sequence, 1);
+  EXPECT_EQ(notice.reason, AdmissionReason::no_capacity);
+  EXPECT_GT(notice.token.value().admission_epoch, first_epoch);
+
+  apply_operation(FaultCommand::Operation::kill, find_leader(other_region));
+  run_for(3s);
+  EXPECT_EQ(exchange_report(report, other_region).at(0).token.value().admission_epoch, notice.token.value().admission_epoch);
 }
 
 TEST_F(TokenTest, OnlyAnAdmittedUserThatAsksGetsANewToken) {

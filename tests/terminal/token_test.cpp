@@ -56,6 +56,20 @@ TEST_F(Tokens, RenewalsAreSpreadAndLeaveMoreThan15Minutes) {
   EXPECT_LT(longest, 15min);
 }
 
+TEST_F(Tokens, MinimumAsksBeforeItEntersAnotherTileAndAfterARedirect) {
+  admit_user({.min_rate_bps = 64'000});
+  EXPECT_EQ(count_token_requests(1s), 0);
+  radio.observation.next_tile = TileId{5};
+  EXPECT_GE(count_token_requests(300ms), 1);
+  send_token(1, token_lifetime);
+  radio.observation.tile = *std::exchange(radio.observation.next_tile, std::nullopt);
+  EXPECT_EQ(count_token_requests(1s), 0);
+
+  send_answer({.user = user, .sequence = 1, .kind = AnswerKind::redirected, .region = RegionId{1}});
+  send_token(1, token_lifetime);  // From the previous region.
+  EXPECT_GE(count_token_requests(300ms), 1);
+}
+
 TEST_F(Tokens, AsksWithBackoffUntilANewTokenArrives) {
   admit_user();
   EXPECT_EQ(count_token_requests(10s), 0);
