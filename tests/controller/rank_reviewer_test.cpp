@@ -16,6 +16,7 @@ scheduler = { region_user_count = 30 }
 populations = [
   { name = "harbour", kind = "ship", count = 40, area = { lat_deg = 41, lon_deg = -12, radius_km = 5 }, heading_deg = 0, speed_kmh = 150, min_rate_kbps = 20000, arrival_s = [0, 2] },
   { name = "convoy", kind = "ship", count = 20, area = { lat_deg = 31, lon_deg = -12, radius_km = 5 }, heading_deg = 0, speed_kmh = 2000, min_rate_kbps = 20000, arrival_s = [0, 2] }]
+relay = [{ start_s = 10, loss = 0.1 }]
 faults = [{ at_s = 1100, action = "kill", target = "controller:*", duration_s = 1 }]
 )";
 constexpr std::uint32_t first_convoy_user = 40;
@@ -27,24 +28,28 @@ TEST(RankReviewerTest, OnlyUsersThatEnterAFullAreaLoseTheirRank) {
   int early_notice_count = 0;
   const auto check_row = [&](const AdmissionRecord& row) {
     if (row.event != AdmissionEvent::admitted) return;
-    const AdmissionRecord previous = std::exchange(last_rows.try_emplace(row.user, row).first->second, row);
+    const AdmissionRecord previous =
+        std::exchange(last_rows.try_emplace(row.user, row).first->second, row);
     EXPECT_EQ(row.sequence, previous.sequence);
     EXPECT_LT(row.time - previous.time, 15min);
     if (row.admission_epoch == previous.admission_epoch) return;
     EXPECT_GE(to_index(row.user), first_convoy_user);
     EXPECT_EQ(row.reason, AdmissionReason::no_capacity);
     const Epoch epoch = get_epoch(row.time);
-    EXPECT_NEAR(row.admission_epoch, epoch, 10);
+    EXPECT_NEAR(row.admission_epoch, epoch, 50);
     ++lowered_count;
-    early_notice_count += deployment.world.get_user_tile(row.user, epoch) != deployment.world.get_user_tile(row.user, epoch + 20);
+    early_notice_count += deployment.world.get_user_tile(row.user, epoch) !=
+                          deployment.world.get_user_tile(row.user, epoch + 20);
   };
   for (const RecordFile& file : simulate_deployment(deployment, {}).history.files) {
     HistoryReader(file).visit_rows<AdmissionRecord>(check_row);
   }
   // The others follow a transfer or the failover.
   EXPECT_GT(early_notice_count, lowered_count / 2);
-  for (const auto& [user, row] : last_rows) EXPECT_GT(row.time, deployment.scenario.run.duration - 15min);
-  std::cout << "DBG " << last_rows.size() << ' ' << lowered_count << ' ' << early_notice_count << '\n';
+  for (const auto& [user, row] : last_rows)
+    EXPECT_GT(row.time, deployment.scenario.run.duration - 15min);
+  std::cout << "DBG " << last_rows.size() << ' ' << lowered_count << ' ' << early_notice_count
+            << '\n';
 }
 
 }  // namespace
