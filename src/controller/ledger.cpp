@@ -52,7 +52,7 @@ struct RowCodec<Version1Entry> {
   static std::optional<Version1Entry> decode_row(const Values& values) {
     auto entry = RowCodec<LedgerEntry>::decode_row(join_values(values, std::array{0U, 0U}));
     if (!entry) return std::nullopt;
-    entry->admission_tile = entry->tile;
+    entry->set_admission(0, entry->tile);
     return Version1Entry{*entry};
   }
 };

@@ -33,7 +33,7 @@ struct LedgerEntry {
   float lon_deg = 0;
   float loss_db = 0;
   bool moving = false;
-  /// When a leader admitted the user, or last lowered its rank. 0 in entries of format version 1.
+  /// When a leader admitted the user, or last lowered its rank. In a history, 0 means unknown.
   std::uint32_t admission_epoch = 0;
   TileId admission_tile{};  ///< The tile that this decision was for.
 

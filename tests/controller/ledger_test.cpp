@@ -29,7 +29,7 @@ TEST(LedgerTest, ReadsABatchOfFormatVersion1) {
   EXPECT_FLOAT_EQ(entry.lon_deg, -8.5);
   EXPECT_FLOAT_EQ(entry.loss_db, 1.5);
   EXPECT_TRUE(entry.moving);
-  EXPECT_EQ(entry.admission_epoch, 0);
+  EXPECT_EQ(entry.admission_epoch, 1);
   EXPECT_EQ(entry.admission_tile, entry.tile);
 }
 

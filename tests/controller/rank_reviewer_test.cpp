@@ -14,8 +14,8 @@ gateways = [{ lat_deg = 38, lon_deg = -10, zone = "a" }, { lat_deg = 38, lon_deg
             { lat_deg = 38, lon_deg = 14, zone = "c" }]
 scheduler = { region_user_count = 30 }
 populations = [
-  { name = "harbour", kind = "ship", count = 40, area = { lat_deg = 41, lon_deg = -12, radius_km = 5 }, heading_deg = 0, speed_kmh = 150, min_rate_kbps = 20000, arrival_s = [0, 2] },
-  { name = "convoy", kind = "ship", count = 20, area = { lat_deg = 31, lon_deg = -12, radius_km = 5 }, heading_deg = 0, speed_kmh = 2000, min_rate_kbps = 20000, arrival_s = [0, 2] }]
+  { name = "harbour", kind = "ship", count = 40, area = { lat_deg = 41, lon_deg = -12, radius_km = 5 }, heading_deg = 0, speed_kmh = 150, min_rate_kbps = 60000, arrival_s = [0, 2] },
+  { name = "convoy", kind = "ship", count = 20, area = { lat_deg = 31, lon_deg = -12, radius_km = 5 }, heading_deg = 0, speed_kmh = 2000, min_rate_kbps = 60000, arrival_s = [0, 2] }]
 relay = [{ start_s = 10, loss = 0.1 }]
 faults = [{ at_s = 1100, action = "kill", target = "controller:*", duration_s = 1 }]
 )";
@@ -48,8 +48,7 @@ TEST(RankReviewerTest, OnlyUsersThatEnterAFullAreaLoseTheirRank) {
   EXPECT_GT(early_notice_count, lowered_count / 2);
   for (const auto& [user, row] : last_rows)
     EXPECT_GT(row.time, deployment.scenario.run.duration - 15min);
-  std::cout << "DBG " << last_rows.size() << ' ' << lowered_count << ' ' << early_notice_count
-            << '\n';
+  << '\n';
 }
 
 }  // namespace
