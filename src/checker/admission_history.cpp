@@ -13,6 +13,7 @@ class AdmissionReplay {
     } else if (row.event == AdmissionEvent::released) {
       if (Exchange* exchange = find_pending_exchange()) exchange->pending.end = row.time;
       end_admission(row.time);
+      unentitled_since_ = std::min(unentitled_since_, row.time);
       lowest_current_sequence_ = std::max(row.sequence, highest_requested_sequence_ + 1);
     } else if (row.event != AdmissionEvent::voided) {
       apply_answer(row);
@@ -21,6 +22,7 @@ class AdmissionReplay {
 
   AdmissionHistory take_history() {
     end_admission(infinite_time);
+    start_entitlement(infinite_time);
     return std::move(history_);
   }
 
@@ -34,9 +36,11 @@ class AdmissionReplay {
   }
 
   void apply_request(const AdmissionRecord& row) {
+    start_entitlement(row.time);
     if (find_pending_exchange() == nullptr) {
       history_.exchanges.push_back({.pending = {row.time, infinite_time},
                                     .sequence = row.sequence,
+                                    .min_rate_bps = row.min_rate_bps,
                                     .repeated = is_admitted()});
     }
     ++history_.exchanges.back().transmission_count;
@@ -46,6 +50,7 @@ class AdmissionReplay {
   void apply_answer(const AdmissionRecord& row) {
     if (row.event == AdmissionEvent::admitted && !history_.acknowledgement) {
       history_.acknowledgement = row;
+      update_rank(row);
     }
     if (row.sequence < lowest_current_sequence_) return;
     if (Exchange* exchange = find_pending_exchange();
@@ -54,17 +59,53 @@ class AdmissionReplay {
       exchange->answered = true;
     }
     if (row.event == AdmissionEvent::admitted) {
-      if (row.min_rate_bps < history_.get_min_rate_bps()) history_.revoking_answers.push_back(row);
+      check_acknowledged_rate(row);
+      update_rank(row);
+      start_entitlement(row.time);
       admitted_since_ = std::min(admitted_since_, row.time);
       lowest_current_sequence_ = row.sequence;
     } else if (row.event == AdmissionEvent::refused) {
       if (is_admitted()) history_.revoking_answers.push_back(row);
+      if (!is_admitted() && find_pending_exchange() == nullptr) {
+        unentitled_since_ = std::min(unentitled_since_, row.time);
+      }
       history_.last_refusal = row;
     } else if (row.event == AdmissionEvent::suspended) {
       suspended_since_ = std::min(suspended_since_, row.time);
     } else {
       end_suspension(row.time);
     }
+  }
+
+  void check_acknowledged_rate(const AdmissionRecord& row) {
+    const std::vector<Exchange>& exchanges = history_.exchanges;
+    if (row.min_rate_bps < history_.get_min_rate_bps()) {
+      history_.revoking_answers.push_back(row);
+    } else if (!is_admitted() && !exchanges.empty() && row.sequence == exchanges.back().sequence &&
+               row.min_rate_bps < exchanges.back().min_rate_bps) {
+      history_.partial_answers.emplace_back(row, exchanges.back().min_rate_bps);
+    }
+  }
+
+  /// A rank applies from the epoch of its row. The first also applies to earlier grants.
+  void update_rank(const AdmissionRecord& row) {
+    std::vector<RankSpan>& ranks = history_.ranks;
+    if (is_admitted() && row.admission_epoch <= ranks.back().rank.admission_epoch) return;
+    const Epoch epoch = get_epoch(row.time);
+    const Rank rank{row.admission_epoch == 0 ? epoch : row.admission_epoch, row.user, row.priority};
+    const Epoch last_epoch = get_epoch(infinite_time);
+    if (ranks.empty()) {
+      ranks.push_back({{-last_epoch, last_epoch}, rank});
+    } else if (ranks.back().rank == rank || epoch <= ranks.back().epochs.start) {
+      ranks.back().rank = rank;
+    } else {
+      ranks.back().epochs.end = epoch;
+      ranks.push_back({{epoch, last_epoch}, rank});
+    }
+  }
+
+  void start_entitlement(Time time) {
+    history_.unentitled_times.add_span({std::exchange(unentitled_since_, infinite_time), time});
   }
 
   void end_suspension(Time time) {
@@ -79,6 +120,7 @@ class AdmissionReplay {
   AdmissionHistory history_;
   Time admitted_since_ = infinite_time;
   Time suspended_since_ = infinite_time;
+  Time unentitled_since_ = infinite_time;
   /// An answer with a lower sequence number is a late duplicate.
   std::uint32_t lowest_current_sequence_ = 0;
   std::uint32_t highest_requested_sequence_ = 0;

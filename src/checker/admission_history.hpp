@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "checker/interval_set.hpp"
+#include "checker/rank.hpp"
 #include "core/records.hpp"
 
 namespace skylease::checker {
@@ -14,6 +15,7 @@ namespace skylease::checker {
 struct Exchange {
   TimeSpan pending;  ///< Until the answer, the user's release, or `infinite_time`.
   std::uint32_t sequence = 0;
+  std::uint32_t min_rate_bps = 0;
   std::uint32_t transmission_count = 0;
   bool answered = false;
   bool repeated = false;  ///< The user was already admitted when it asked.
@@ -23,6 +25,10 @@ struct Exchange {
 struct AdmissionHistory {
   TimeSet admitted_times;  ///< From each acknowledgement to the user's own release.
   TimeSet suspended_times;
+  /// From each release, or refusal of a user who is not admitted, to the next request or admission.
+  TimeSet unentitled_times;
+  /// Empty without an acknowledgement. Otherwise the spans are adjacent and cover all epochs.
+  std::vector<RankSpan> ranks;
   std::vector<Exchange> exchanges;
   /// The first acknowledgement, even if it arrived after a release.
   std::optional<AdmissionRecord> acknowledgement;
@@ -31,6 +37,8 @@ struct AdmissionHistory {
   bool starts_with_release = false;
   /// Answers that refused an acknowledged user or lowered its minimum.
   std::vector<AdmissionRecord> revoking_answers;
+  /// Other acknowledgements of less than the request's minimum, each with that minimum in bit/s.
+  std::vector<std::pair<AdmissionRecord, std::uint32_t>> partial_answers;
   /// `voided` rows that did not lose a race between a `commit_timeout` and a committed answer.
   std::vector<AdmissionRecord> unjustified_voids;
 

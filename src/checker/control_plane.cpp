@@ -23,14 +23,19 @@ struct TermHistory {
 
 using RegionHistory = std::map<Term, TermHistory>;
 
+struct LeaderFailure {
+  TimeSpan times;
+  bool is_kill = false;  ///< The term cannot continue after it.
+};
+
 /// Returns the failures of the leader of `term`, from the start of the term.
-std::vector<TimeSpan> list_leader_failures(const RunContext& context, const Region& region,
-                                           const TermHistory& term) {
-  std::vector<TimeSpan> failures;
+std::vector<LeaderFailure> list_leader_failures(const RunContext& context, const Region& region,
+                                                const TermHistory& term) {
+  std::vector<LeaderFailure> failures;
   if (term.leader) {
     for (const FaultRecord* fault : context.connectivity.get_faults(*term.leader)) {
       if (is_failure(*fault) && fault->start >= term.first_fence)
-        failures.push_back({fault->start, fault->end});
+        failures.push_back({{fault->start, fault->end}, fault->action == "kill"});
     }
   } else if (term.first_plan != infinite_time) {
     // A power loss or an empty disk removed the leader's rows. A replaced machine's kill can be
@@ -40,7 +45,8 @@ std::vector<TimeSpan> list_leader_failures(const RunContext& context, const Regi
       for (const FaultRecord* fault : context.connectivity.get_faults(to_address(replica))) {
         if (fault->action == "kill" && fault->start <= term.last_plan + max_planning_lead &&
             fault->end > term.last_plan) {
-          failures.push_back({std::max(fault->start, term.last_plan - epoch_duration), fault->end});
+          failures.push_back(
+              {{std::max(fault->start, term.last_plan - epoch_duration), fault->end}, true});
         }
       }
     }
@@ -48,7 +54,18 @@ std::vector<TimeSpan> list_leader_failures(const RunContext& context, const Regi
   return failures;
 }
 
-/// Returns the time from the failure of the leader of `term` to a successor's first accepted plan.
+/// Whether `failure` ended the plans of `term`, and the region then had a quorum for 2 s.
+bool is_failover_overdue(const RunContext& context, std::size_t region_index,
+                         const TermHistory& term, const LeaderFailure& failure) {
+  const Time start = failure.times.start;
+  const Time end = failure.is_kill ? infinite_time : failure.times.end;
+  const TimeSet quorum_times = to_times(context.epochs) - context.no_quorum_times[region_index];
+  return TimeSpan{start - restore_timeout, start + restore_timeout}.contains(term.last_plan) &&
+         (quorum_times & TimeSpan{start, end}).find_run(term.last_plan, restore_timeout);
+}
+
+/// Returns the time from the failure of the leader of `term` to a successor's first accepted plan,
+/// or `infinite_time` if that is overdue at the end of the run.
 std::optional<Duration> find_failover_time(const RunContext& context, std::size_t region_index,
                                            RegionHistory::const_iterator term,
                                            RegionHistory::const_iterator end) {
@@ -56,12 +73,15 @@ std::optional<Duration> find_failover_time(const RunContext& context, std::size_
   for (auto later = std::next(term); later != end; ++later) {
     successor_plan = std::min(successor_plan, later->second.first_plan);
   }
-  if (successor_plan == infinite_time) return std::nullopt;
-  for (const TimeSpan failure :
-       list_leader_failures(context, context.network.regions[region_index], term->second)) {
-    const TimeSpan failover = {failure.start, successor_plan};
-    if (!failover.is_empty() && failure.end >= successor_plan - restore_timeout &&
-        !context.no_quorum_times[region_index].overlaps_span(failover)) {
+  const TermHistory& failed = term->second;
+  for (const LeaderFailure& failure :
+       list_leader_failures(context, context.network.regions[region_index], failed)) {
+    const TimeSpan failover = {failure.times.start, successor_plan};
+    if (successor_plan == infinite_time) {
+      if (is_failover_overdue(context, region_index, failed, failure)) return infinite_time;
+    } else if (!failover.is_empty() &&
+               (failure.is_kill || failure.times.end >= successor_plan - restore_timeout) &&
+               !context.no_quorum_times[region_index].overlaps_span(failover)) {
       return failover.get_length();
     }
   }
@@ -136,7 +156,7 @@ class ControlPlaneScan {
         return 0;
       }
     }
-    const Epoch skipped_count = pass.epoch - previous_epoch - 1;
+    const Epoch skipped_count = pass.epoch - previous_epoch - 1 - pass.settling_epochs;
     return std::max<Epoch>(skipped_count, pass.missed);
   }
 
@@ -151,6 +171,9 @@ class ControlPlaneScan {
     longest = std::max(longest, Duration(pass.compute_us));
     if (!context_.measured_epochs.contains(pass.epoch)) return;
     measures.missed_epochs += count_missed_epochs(leader, pass, previous_epoch);
+    measures.deferred_user_epochs += pass.deferred_count;
+    measures.settling_epochs +=
+        std::min<Epoch>(pass.settling_epochs, pass.epoch - context_.measured_epochs.start);
     measures.compute_times.add_sample(Duration(pass.compute_us));
   }
 

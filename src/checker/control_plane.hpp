@@ -29,9 +29,11 @@ class AcceptedTerms {
 struct ControlPlaneMeasures {
   std::uint64_t stale_plans_rejected = 0;
   std::uint64_t missed_epochs = 0;
+  std::uint64_t deferred_user_epochs = 0;
+  std::uint64_t settling_epochs = 0;
   DurationHistogram compute_times;
   EpochVector<Duration> max_compute_time_by_epoch;
-  DurationHistogram failover_times;
+  DurationHistogram failover_times;  ///< `infinite_time` for one that never completed.
 };
 
 struct ControlPlane {

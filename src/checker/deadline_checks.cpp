@@ -2,22 +2,36 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "history/enum_names.hpp"
 
 namespace skylease::checker {
 namespace {
 
-/// Calls `visit` for each span of `times` that is longer than the answer timeout.
+/// Calls `visit` for each span of `times` in which the 5 s clock runs out. Counts an exemption
+/// where it would run out but for that.
 template <typename Visitor>
-void visit_overdue_spans(const RunContext& context, const TimeSet& times, Visitor&& visit) {
-  for (const TimeSpan span : times) {
-    if (span.get_length() > context.scale_deadline(answer_timeout)) visit(span);
+void visit_overdue_spans(const UserTimeline& user, const TimeSet& times, ViolationLog& log,
+                         Visitor&& visit) {
+  const Duration timeout = user.context.scale_deadline(answer_timeout);
+  if (!times.find_run(Time::min(), timeout)) return;
+  for (const TimeSpan usable : to_times(user.usable) & times) {
+    if (usable.get_length() <= timeout) continue;
+    bool is_exempt = true;
+    for (const TimeSpan enforced : to_times(user.enforced) & usable) {
+      if (enforced.get_length() <= timeout) continue;
+      is_exempt = false;
+      visit(enforced);
+    }
+    if (is_exempt)
+      log.add_exemption(user.exemptions.find_reason(*get_overlapped_epochs(usable).begin()));
   }
 }
 
-void check_answers(const UserTimeline& user, const TimeSet& enforced_times, ViolationLog& log) {
+void check_answers(const UserTimeline& user, ViolationLog& log) {
   for (const Exchange& exchange : user.admission.exchanges) {
-    visit_overdue_spans(user.context, enforced_times & exchange.pending, [&](TimeSpan pending) {
+    visit_overdue_spans(user, exchange.pending, log, [&](TimeSpan pending) {
       log.add_violation(
           ViolationKind::unanswered_request,
           {pending.start, user.id, std::nullopt,
@@ -29,8 +43,7 @@ void check_answers(const UserTimeline& user, const TimeSet& enforced_times, Viol
   }
 }
 
-void check_admission_kept(const UserTimeline& user, const TimeSet& enforced_times,
-                          ViolationLog& log) {
+void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
   const AdmissionHistory& admission = user.admission;
   for (const AdmissionRecord& answer : admission.revoking_answers) {
     const std::string outcome =
@@ -45,6 +58,12 @@ void check_admission_kept(const UserTimeline& user, const TimeSet& enforced_time
              admission.acknowledgement->sequence, to_seconds(admission.acknowledgement->time),
              user.min_rate_bps, answer.sequence, outcome)});
   }
+  for (const auto& [answer, requested_bps] : admission.partial_answers) {
+    log.add_violation(ViolationKind::lost_admission,
+                      {answer.time, user.id, std::nullopt,
+                       fmt::format("request {} for {} bit/s was acknowledged with {} bit/s",
+                                   answer.sequence, requested_bps, answer.min_rate_bps)});
+  }
   for (const AdmissionRecord& answer : admission.unjustified_voids) {
     log.add_violation(
         ViolationKind::lost_admission,
@@ -53,11 +72,11 @@ void check_admission_kept(const UserTimeline& user, const TimeSet& enforced_time
                      answer.sequence)});
   }
 
-  TimeSet forgotten = (admission.admitted_times & enforced_times) - admission.suspended_times;
+  TimeSet forgotten = admission.admitted_times - admission.suspended_times;
   for (const LinkRecord& link : user.records.links) {
     forgotten = forgotten - TimeSpan{link.start, link.end};
   }
-  visit_overdue_spans(user.context, forgotten, [&](TimeSpan span) {
+  visit_overdue_spans(user, forgotten, log, [&](TimeSpan span) {
     log.add_violation(ViolationKind::lost_admission,
                       {span.start, user.id, std::nullopt,
                        fmt::format("forgotten: admitted, but without any link or notice for {:.3f} "
@@ -105,53 +124,88 @@ bool is_removed_before_detection(const UserTimeline& user, const LinkDrop& drop)
   });
 }
 
-/// Whether the terminal can get units throughout `clock` by a restore, which needs no leader.
-bool has_restorable_link(const UserTimeline& user, EpochSpan clock, AccessNodeId dropped_node) {
-  return std::ranges::any_of(user.records.links, [&](const LinkRecord& link) {
-    return link.access_node != dropped_node && link.start <= get_epoch_start(clock.start) &&
-           link.end >= get_epoch_start(clock.end) &&
-           user.channel.get_usable_epochs(link.access_node).contains_span(clock);
-  });
+/// Returns the epochs in which a grant is owed, if the clock starts at `start`.
+EpochSpan get_restore_clock(const RunContext& context, Time start) {
+  return {round_up_to_epoch(start), get_epoch(start + context.scale_deadline(restore_timeout)) + 1};
+}
+
+/// Whether the user has no working grant from `drop` to the end of `clock`, although another access
+/// node is usable throughout `clock`.
+bool is_restore_overdue(const UserTimeline& user, const LinkDrop& drop, EpochSpan clock,
+                        bool applies_exemptions) {
+  const auto get_excluded_epochs = [&](AccessNodeId node) {
+    if (node == drop.access_node) return EpochSet(clock);
+    return applies_exemptions ? user.exemptions.get_exempt_epochs(user.channel, node) : EpochSet();
+  };
+  return !user.working.overlaps_span({get_epoch(drop.time), clock.end}) &&
+         user.admitted.contains_span(clock) &&
+         user.channel.find_unusable_epochs(clock, get_excluded_epochs).is_empty();
+}
+
+/// The restore after `drop` is overdue at the end of `clock`, which started with the drop.
+std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const LinkDrop& drop,
+                                                EpochSpan clock) {
+  const std::optional<Time> start = user.exemptions.quorum_times.find_run(
+      drop.time, user.context.scale_deadline(restore_timeout));
+  if (!start) return Exemption::no_quorum;
+  if (!is_restore_overdue(user, drop, get_restore_clock(user.context, *start),
+                          /*applies_exemptions=*/true)) {
+    return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
+  }
+  // Without demand, only a detected drop can prompt a grant.
+  if (user.active.overlaps_span(clock)) return std::nullopt;
+  if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
+  if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
+  return std::nullopt;
+}
+
+/// Lists the other access nodes that are usable in the last epoch of `clock`.
+std::string describe_alternatives(const UserTimeline& user, const LinkDrop& drop, EpochSpan clock) {
+  const Time time = get_epoch_start(clock.end - 1);
+  std::vector<std::string> parts;
+  for (const AccessNodeId node : user.channel.find_candidates()) {
+    if (node == drop.access_node || !user.channel.get_usable_epochs(node).contains(clock.end - 1))
+      continue;
+    const bool is_linked = std::ranges::any_of(user.records.links, [&](const LinkRecord& link) {
+      return link.access_node == node && TimeSpan{link.start, link.end}.contains(time);
+    });
+    parts.push_back(
+        fmt::format("{} (beam {}{})", to_index(node),
+                    std::countr_zero(user.channel.get_covering_beams(node, clock.end - 1)),
+                    is_linked ? ", linked" : ""));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
 }
 
 void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog& log) {
-  const Duration timeout = user.context.scale_deadline(restore_timeout);
-  const std::optional<Time> clock_start = user.quorum_times.find_run(drop.time, timeout);
-  if (!clock_start) return;
-  const Epoch end_epoch = get_epoch(*clock_start + timeout) + 1;
-  const EpochSpan window = {get_epoch(drop.time), end_epoch};
-  const EpochSpan clock = {round_up_to_epoch(*clock_start), end_epoch};
-  if (user.working.overlaps_span(window) || !user.admitted.contains_span(clock) ||
-      (!user.channel.find_unplannable_epochs(clock, drop.access_node).is_empty() &&
-       !has_restorable_link(user, clock, drop.access_node))) {
-    return;
-  }
-  // Without demand, only a detected drop can prompt a grant.
-  if (!user.active.contains_span(clock) &&
-      (is_undetectable(user, drop) || is_removed_before_detection(user, drop))) {
-    return;
-  }
-  const std::optional<EpochSpan> next = user.working.find_next_span(end_epoch);
+  const EpochSpan clock = get_restore_clock(user.context, drop.time);
+  if (!is_restore_overdue(user, drop, clock, /*applies_exemptions=*/false)) return;
+  if (const auto exemption = find_restore_exemption(user, drop, clock))
+    return log.add_exemption(*exemption);
+  const std::optional<EpochSpan> next = user.working.find_next_span(clock.end);
   log.add_violation(
       ViolationKind::slow_restore,
       {drop.time, user.id, drop.access_node,
-       fmt::format("{} drop of a {} of {} user; {}", drop.planned ? "planned" : "unplanned",
+       fmt::format("{} drop of a {} of {} user; no working grant in epochs [{}, {}), with demand "
+                   "or a minimum in {} of them; {}. Usable access nodes: {}",
+                   drop.planned ? "planned" : "unplanned",
                    drop.carried_units ? "link with units" : "standby link",
-                   user.has_minimum()                  ? "a minimum-rate"
-                   : user.active.overlaps_span(window) ? "a best-effort"
-                                                       : "an idle",
+                   user.has_minimum()                 ? "a minimum-rate"
+                   : user.active.overlaps_span(clock) ? "a best-effort"
+                                                      : "an idle",
+                   clock.start, clock.end, (user.active & clock).get_length(),
                    next ? fmt::format("the next working grant came {:.3f} s later",
                                       to_seconds(get_epoch_start(next->start) - drop.time))
-                        : "no working grant followed")});
+                        : "no working grant followed",
+                   describe_alternatives(user, drop, clock))});
 }
 
 }  // namespace
 
 void check_deadlines(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                      ViolationLog& log) {
-  const TimeSet enforced_times = to_times(user.enforced);
-  check_answers(user, enforced_times, log);
-  check_admission_kept(user, enforced_times, log);
+  check_answers(user, log);
+  check_admission_kept(user, log);
   for (const LinkDrop& drop : drops) check_restore(user, drop, log);
 }
 

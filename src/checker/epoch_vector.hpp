@@ -18,6 +18,12 @@ class EpochVector {
   Value& operator[](Epoch epoch) { return values_[epoch - start_epoch_]; }
   const Value& operator[](Epoch epoch) const { return values_[epoch - start_epoch_]; }
 
+  /// Adds `value` to those of `epochs` that have an element.
+  void add_value(EpochSpan epochs, Value value) {
+    const auto [start, end] = epochs.clip_to(get_epochs());
+    for (Epoch epoch = start; epoch < end; ++epoch) (*this)[epoch] += value;
+  }
+
   auto begin() { return values_.begin(); }
   auto end() { return values_.end(); }
   auto begin() const { return values_.begin(); }

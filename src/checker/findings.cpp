@@ -5,8 +5,10 @@
 #include <set>
 
 #include "checker/deadline_checks.hpp"
+#include "checker/displacement_checks.hpp"
 #include "checker/double_grants.hpp"
 #include "checker/grant_checks.hpp"
+#include "checker/lease_checks.hpp"
 #include "checker/minimum_checks.hpp"
 #include "checker/parallel.hpp"
 
@@ -50,8 +52,10 @@ class RunAnalysis {
   Findings take_findings() {
     analyze_hosts();
     compare_holdings();
-    findings_.service.unserved_users_at_end += check_spare_capacity(
-        context_, needed_units_, std::move(evidence_), threading_, findings_.violations);
+    findings_.service.unserved_users_at_end += check_shortfalls(
+        context_, needed_units_, std::move(shortfalls_), threading_, findings_.violations);
+    check_displacements(context_, needed_units_, held_units_, std::move(displacements_), threading_,
+                        findings_.violations);
     findings_.unrecorded_access_nodes = find_unrecorded_access_nodes();
     findings_.control_plane = std::move(control_plane_.measures);
     return std::move(findings_);
@@ -88,24 +92,32 @@ class RunAnalysis {
     Visibility visibility(context_, list_fixed_tiles(context_.world, sorted_users));
     UnitHoldings::Writer holdings(holdings_);
     NeededUnitStore::Writer needed_units(needed_units_);
+    HeldUnitStore::Writer held_units(held_units_);
     ServiceMeasures service(context_);
     ViolationLog violations;
-    MinimumEvidence evidence;
+    std::vector<Shortfall> shortfalls;
+    std::vector<Displacement> displacements;
     for (const auto& [tile, id] : sorted_users) {
       const UserTimeline user(context_, visibility, id, cursor.read_user_records(id));
       const std::vector<LinkDrop> drops = find_link_drops(user);
       check_grants(user, control_plane_.terms, violations);
       check_deadlines(user, drops, violations);
-      check_minimum(user, needed_units, evidence, violations);
+      check_leases(user, violations);
+      collect_shortfall(user, drops, shortfalls);
+      collect_displacements(user, displacements, violations);
+      add_needed_units(user, needed_units);
+      add_held_units(user, drops, held_units);
       add_holdings(user.records.grants, holdings);
       service.add_user(user, drops);
     }
     holdings.flush_rows();
     needed_units.flush_rows();
+    held_units.flush_rows();
     const std::scoped_lock lock(mutex_);
     findings_.violations.merge_log(violations);
     findings_.service.merge_measures(service);
-    merge_evidence(evidence, evidence_);
+    std::ranges::move(shortfalls, std::back_inserter(shortfalls_));
+    std::ranges::move(displacements, std::back_inserter(displacements_));
   }
 
   void compare_holdings() {
@@ -135,8 +147,10 @@ class RunAnalysis {
   Threading threading_;
   UnitHoldings holdings_;
   NeededUnitStore needed_units_;
-  std::mutex mutex_;  ///< Guards `evidence_` and `findings_`.
-  MinimumEvidence evidence_;
+  HeldUnitStore held_units_;
+  std::mutex mutex_;  ///< Guards `shortfalls_`, `displacements_` and `findings_`.
+  std::vector<Shortfall> shortfalls_;
+  std::vector<Displacement> displacements_;
   Findings findings_;
   ControlPlane control_plane_;
 };

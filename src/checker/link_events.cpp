@@ -21,9 +21,15 @@ bool was_held_at(const LinkRecord& link, Time time) {
   return link.start < time && (time < link.end || ended_by_signal_loss);
 }
 
-bool carries_units(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
+/// A protection copy counts only if it carries the traffic.
+bool carries_units(const UserTimeline& user, AccessNodeId node, Time time) {
+  // A grant does not work in the epoch of its node's failure.
+  const auto last_service = find_overlapping(user.service, {get_epoch(time) - 1, get_epoch(time)});
+  const bool is_serving_copy = !last_service.empty() && last_service.front().serving_copy == node;
+  const Epoch epoch = round_up_to_epoch(time) - 1;
   return std::ranges::any_of(user.records.grants, [&](const GrantRecord& grant) {
     return grant.access_node == node && grant.adopted && grant.units.unit_count > 0 &&
+           (is_serving_copy || !is_copy(grant)) &&
            EpochSpan{grant.start_epoch, grant.end_epoch}.contains(epoch);
   });
 }
@@ -55,11 +61,10 @@ std::vector<LinkDrop> find_link_drops(const UserTimeline& user) {
                                  user.context.operating_times[to_index(node)];
     for (const TimeSpan usable : usable_times) {
       if (usable.end >= run_end || !was_held_at(link, usable.end)) continue;
-      drops.push_back(
-          {.time = usable.end,
-           .access_node = node,
-           .planned = is_setting(user, node, get_epoch(usable.end)),
-           .carried_units = carries_units(user, node, round_up_to_epoch(usable.end) - 1)});
+      drops.push_back({.time = usable.end,
+                       .access_node = node,
+                       .planned = is_setting(user, node, get_epoch(usable.end)),
+                       .carried_units = carries_units(user, node, usable.end)});
     }
   }
   return drops;
@@ -69,7 +74,7 @@ std::vector<Epoch> find_handovers(const UserTimeline& user, const std::vector<Li
   boost::container::flat_map<BeamId, EpochSet> serving_epochs;
   for (const ServiceSpan& span : user.service) {
     for (const GrantRecord* grant : span.grants) {
-      if (grant->origin == GrantOrigin::protection) continue;
+      if (is_copy(*grant)) continue;
       serving_epochs[get_beam(*grant)].add_span(span.epochs);
     }
   }

@@ -5,281 +5,303 @@
 #include <array>
 #include <map>
 #include <mutex>
-#include <numeric>
 
-#include "checker/outages.hpp"
 #include "checker/parallel.hpp"
+#include "checker/spare_capacity.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::checker {
 namespace {
 
-/// Withdrawn units can be granted again within this many epochs: the longest renewal, and one.
-constexpr Epoch reuse_epochs = 6;
+/// A user may be unserved for at most `restore_timeout` of this many steady epochs.
+constexpr Epoch sliding_window_epochs = 5s / epoch_duration;
+/// Each task loads the usage of all beams that its users see.
+constexpr std::size_t shortfalls_per_task = 1024;
 
-/// Returns the length of the shortest shortfall that misses the deadline.
-Epoch get_overdue_epochs(const RunContext& context) {
-  return context.scale_deadline(restore_timeout) / epoch_duration + 1;
+/// Returns the periods in which `unserved` lasts for over 2 s in a row, or for over 2 s of 5 s that
+/// are all in `steady`.
+EpochSet find_overdue_periods(const RunContext& context, const EpochSet& unserved,
+                              const EpochSet& steady) {
+  const Epoch max_count = context.scale_deadline(restore_timeout) / epoch_duration;
+  EpochSet periods;
+  if (unserved.get_length() <= max_count) return periods;
+  for (const EpochSpan span : unserved) {
+    if (span.get_length() > max_count) periods.add_span(span);
+  }
+  for (const EpochSpan steady_span : steady) {
+    if (steady_span.get_length() < sliding_window_epochs) continue;
+    std::vector<Epoch> epochs;
+    for (const EpochSpan span : EpochSet(steady_span) & unserved) {
+      for (Epoch epoch = span.start; epoch < span.end; ++epoch) epochs.push_back(epoch);
+    }
+    for (Epoch index = max_count; index < std::ssize(epochs); ++index) {
+      const EpochSpan period = {epochs[index - max_count], epochs[index] + 1};
+      if (period.get_length() <= sliding_window_epochs) periods.add_span(period);
+    }
+  }
+  return periods;
 }
 
-std::vector<NeededUnits> find_needed_units(const UserTimeline& user) {
-  std::vector<NeededUnits> needed;
-  const EpochSpan until_release = {0, std::prev(user.admitted.end())->end};
-  for (const ServiceSpan& span : user.service) {
-    const EpochSpan epochs = span.epochs.clip_to(until_release);
-    std::int64_t remaining_bps = epochs.is_empty() ? 0 : user.min_rate_bps;
-    // A protection copy is needed only for what the other grants do not carry.
-    for (const bool is_copy : {false, true}) {
-      for (const GrantRecord* grant : span.grants) {
-        if (remaining_bps == 0 || (grant->origin == GrantOrigin::protection) != is_copy) continue;
-        const std::int64_t rate_bps = std::min<std::int64_t>(remaining_bps, grant->rate_bps);
-        const int unit_count = (rate_bps * grant->units.unit_count - 1) / grant->rate_bps + 1;
-        needed.push_back({epochs, user.admission.acknowledgement->time, user.id, get_beam(*grant),
-                          unit_count, &span == &user.service.front()});
-        remaining_bps -= rate_bps;
-      }
-    }
+EpochSet find_steady_epochs(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
+  EpochSet events;
+  for (const LinkDrop& drop : drops) {
+    events.add_span({get_epoch(drop.time), get_epoch(drop.time) + 1});
   }
-  return needed;
+  const std::vector<PathSegment>& segments = user.channel.get_path().segments;
+  for (Fade previous = segments.front().fade; const auto& [epochs, tile, fade] : segments) {
+    if (fade.rain_loss_db > previous.rain_loss_db || (fade.blocked && !previous.blocked)) {
+      events.add_span({epochs.start, epochs.start + 1});
+    }
+    previous = fade;
+  }
+  return EpochSet(user.context.epochs) - events;
 }
 
-void collect_withdrawn_units(const UserTimeline& user, const Outage& outage,
-                             const std::vector<NeededUnits>& needed, MinimumEvidence& evidence) {
-  const bool withdrawn =
-      outage.cause == OutageCause::grant_withdrawn || outage.cause == OutageCause::grant_reduced;
-  // In rain, the units can have been withdrawn because they no longer sufficed.
-  if (!withdrawn || user.channel.get_path().get_segment(outage.epochs.start).fade != Fade{}) return;
-  const auto units = std::ranges::find_if(needed, [&](const NeededUnits& candidate) {
-    return candidate.epochs.end == outage.epochs.start &&
-           candidate.beam == get_beam(*outage.lost_grant);
-  });
-  if (units != needed.end()) evidence.withdrawn_units.push_back(*units);
-}
-
-void store_needed_units(const NeededUnits& units, NeededUnitStore::Writer& writer,
-                        MinimumEvidence& evidence) {
-  for (Epoch epoch = units.epochs.start; epoch < units.epochs.end; epoch = get_window(epoch).end) {
-    writer.add_row(get_window_key(units.beam.node, epoch), units);
-  }
-  if (units.is_first_grant &&
-      get_epoch_start(units.epochs.start) <= units.admission_time + restore_timeout) {
-    evidence.admitted_units.push_back(units);
-  }
-}
-
-/// Sums the needed units of a window on first use. Not thread-safe.
-class SpareCapacity {
- public:
-  explicit SpareCapacity(const NeededUnitStore& store) : store_(store) {}
-
-  /// Returns the number of units that no minimum needs, other than one with `own_units`.
-  int get_spare_units(BeamId beam, Epoch epoch, std::span<const NeededUnits> own_units = {}) {
-    const NeededByBeam& beams = load_window(beam.node, epoch);
-    const auto needed = beams.find(beam.index);
-    if (needed == beams.end()) return units_per_beam;
-    int spare_units = units_per_beam - needed->second[epoch];
-    for (const NeededUnits& units : own_units) {
-      if (units.beam == beam && units.epochs.contains(epoch)) spare_units += units.unit_count;
-    }
-    return spare_units;
-  }
-
-  /// Returns the number of units that minimums admitted after `admission_time` need.
-  int count_later_units(BeamId beam, Epoch epoch, Time admission_time) const {
-    int unit_count = 0;
-    for (const NeededUnits& units : store_.read_rows(get_window_key(beam.node, epoch))) {
-      if (units.beam == beam && units.epochs.contains(epoch) &&
-          units.admission_time > admission_time) {
-        unit_count += units.unit_count;
-      }
-    }
-    return unit_count;
-  }
-
- private:
-  using NeededByBeam = std::map<BeamIndex, EpochVector<int>>;
-  /// More than the access nodes that a user of the largest constellation sees in one window.
-  static constexpr std::size_t max_window_count = 512;
-
-  const NeededByBeam& load_window(AccessNodeId node, Epoch epoch) {
-    const PartitionKey key = get_window_key(node, epoch);
-    if (const auto found = windows_.find(key); found != windows_.end()) return found->second;
-    if (windows_.size() == max_window_count) windows_.clear();
-    const EpochSpan window = get_window(epoch);
-    NeededByBeam& beams = windows_[key];
-    for (const NeededUnits& units : store_.read_rows(key)) {
-      EpochVector<int>& changes =
-          beams.try_emplace(units.beam.index, EpochSpan{window.start, window.end + 1})
-              .first->second;
-      const EpochSpan epochs = units.epochs.clip_to(window);
-      changes[epochs.start] += units.unit_count;
-      changes[epochs.end] -= units.unit_count;
-    }
-    for (auto& [beam, counts] : beams) {
-      std::partial_sum(counts.begin(), counts.end(), counts.begin());
-    }
-    return beams;
-  }
-
-  const NeededUnitStore& store_;
-  std::map<PartitionKey, NeededByBeam> windows_;
-};
-
-/// What the best beam of one access node could carry for a user.
+/// What the spare units of one beam could carry for a user in one epoch.
 struct Offer {
   std::int64_t rate_bps = 0;
   BeamId beam;
+  Cqi cqi = 0;
+  int unit_count = 0;
+  /// Those of `unit_count` that users of a lower rank acquired during the wait.
+  int lower_rank_count = 0;
 };
 
-/// Returns, for each epoch of `shortfall`, the offers of the best access nodes in descending order.
-std::vector<std::array<Offer, max_links_per_user>> find_best_offers(const RunContext& context,
-                                                                    SpareCapacity& spare,
-                                                                    const UserChannel& channel,
-                                                                    const Shortfall& shortfall) {
-  std::vector<std::array<Offer, max_links_per_user>> best_offers(shortfall.epochs.get_length());
-  for (const AccessNodeId node : channel.find_candidates()) {
-    std::vector<Offer> offers(best_offers.size());
-    const auto add_offers = [&](BeamIndex index, EpochSpan epochs, Cqi cqi) {
-      const BeamId beam{node, index};
-      for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
-        const std::int64_t rate_bps = std::int64_t{get_unit_rate_bps(cqi)} *
-                                      spare.get_spare_units(beam, epoch, shortfall.own_units);
-        Offer& offer = offers[epoch - shortfall.epochs.start];
-        if (rate_bps > offer.rate_bps) offer = {rate_bps, beam};
-      }
-    };
-    const EpochSet plannable =
-        context.operating_epochs[to_index(node)] - channel.get_isolated_epochs(node);
-    for (const EpochSpan epochs : plannable& shortfall.epochs) {
-      channel.visit_coverage(node, epochs, max_cqi, add_offers);
-    }
-    for (std::size_t index = 0; index < offers.size(); ++index) {
-      for (Offer& best : best_offers[index]) {
-        if (offers[index].rate_bps > best.rate_bps) std::swap(offers[index], best);
-      }
-    }
+/// The best offers of distinct access nodes, in descending order.
+using BestOffers = std::array<Offer, max_links_per_user>;
+
+void insert_offer(Offer offer, BestOffers& offers) {
+  for (Offer& best : offers) {
+    if (offer.rate_bps > best.rate_bps) std::swap(offer, best);
   }
-  return best_offers;
 }
 
-struct ShortfallVerdict {
-  std::optional<Violation> violation;
-  bool unserved_at_end = false;
-};
+class ShortfallCheck {
+ public:
+  ShortfallCheck(const RunContext& context, SpareCapacity& spare, Visibility& visibility,
+                 const Shortfall& shortfall)
+      : context_(context),
+        spare_(spare),
+        shortfall_(shortfall),
+        profile_(context.world.get_user(shortfall.user)),
+        channel_(context, visibility, shortfall.user, profile_),
+        candidates_(channel_.find_candidates()) {}
 
-ShortfallVerdict evaluate_shortfall(const RunContext& context, SpareCapacity& spare,
-                                    Visibility& visibility, const Shortfall& shortfall) {
-  const UserProfile profile = context.world.get_user(shortfall.user);
-  const UserChannel channel(context, visibility, shortfall.user, profile);
-  const auto best_offers = find_best_offers(context, spare, channel, shortfall);
-  EpochSet servable;
-  for (Epoch epoch = shortfall.epochs.start; const auto& offers : best_offers) {
+  /// Returns whether the user was suspended beside enough spare capacity in the last second.
+  bool check_waits(ViolationLog& log) {
+    EpochSet waiting;
+    for (const Wait& wait : shortfall_.waits) waiting.add_span(wait.epochs);
+    const EpochSet unserved =
+        find_unserved_epochs(waiting, /*applies_exemptions=*/true) & shortfall_.enforced;
+    const EpochSet periods = find_overdue_periods(context_, unserved, shortfall_.steady);
+    for (const EpochSpan period : periods) {
+      log.add_violation(ViolationKind::unserved_minimum, describe_period(unserved & period));
+    }
+    if (context_.has_isolations() || !(waiting - shortfall_.enforced).is_empty()) {
+      const EpochSet all_unserved = find_unserved_epochs(waiting, /*applies_exemptions=*/false);
+      for (const EpochSpan period :
+           find_overdue_periods(context_, all_unserved, shortfall_.steady)) {
+        if (!periods.overlaps_span(period))
+          log.add_exemption(shortfall_.exemptions.find_reason(period));
+      }
+    }
+    return unserved.contains_span(context_.final_epochs) &&
+           shortfall_.suspended.overlaps_span(context_.final_epochs);
+  }
+
+ private:
+  /// Returns those of `waiting` without a notice or with enough spare capacity.
+  EpochSet find_unserved_epochs(const EpochSet& waiting, bool applies_exemptions) {
+    EpochSet unserved;
+    for (const Wait& wait : shortfall_.waits) {
+      for (const EpochSpan suspended : EpochSet(wait.epochs) & shortfall_.suspended) {
+        for (Epoch epoch = suspended.start; epoch < suspended.end;) {
+          const EpochSpan epochs = suspended.clip_to(get_window(epoch));
+          for (const BestOffers& offers : find_best_offers(wait, epochs, applies_exemptions)) {
+            if (carries_minimum(offers)) unserved.add_span({epoch, epoch + 1});
+            ++epoch;
+          }
+        }
+      }
+    }
+    return unserved |= waiting - shortfall_.suspended;
+  }
+
+  bool carries_minimum(const BestOffers& offers) const {
     std::int64_t rate_bps = 0;
-    for (const Offer& offer : std::span(offers).first(profile.terms.max_links)) {
+    for (const Offer& offer : std::span(offers).first(profile_.terms.max_links)) {
       rate_bps += offer.rate_bps;
     }
-    if (rate_bps >= shortfall.min_rate_bps) servable.add_span({epoch, epoch + 1});
-    ++epoch;
+    return rate_bps >= shortfall_.min_rate_bps;
   }
-  ShortfallVerdict verdict{.unserved_at_end = servable.contains_span(context.final_epochs)};
-  if (const auto start = servable.find_run(shortfall.epochs.start, get_overdue_epochs(context))) {
-    const Offer& offer = best_offers[*start - shortfall.epochs.start].front();
-    verdict.violation = {
-        get_epoch_start(*start), shortfall.user, offer.beam.node,
-        fmt::format("under its minimum of {} bit/s, with a notice, beside enough spare capacity "
-                    "until {:.1f} s; beam {} of this node alone had {} bit/s spare",
-                    shortfall.min_rate_bps,
-                    to_seconds(get_epoch_start(servable.find_next_span(*start)->end)),
-                    offer.beam.index, offer.rate_bps)};
-  }
-  return verdict;
-}
 
-void check_displacements(const MinimumEvidence& evidence, SpareCapacity spare, ViolationLog& log) {
-  std::map<std::tuple<BeamId, Epoch, UserId>, const NeededUnits*> new_admissions;
-  for (const NeededUnits& units : evidence.admitted_units) {
-    new_admissions[{units.beam, units.epochs.start, units.user}] = &units;
+  /// `epochs` are a part of `wait`, within one window.
+  EpochVector<BestOffers> find_best_offers(const Wait& wait, EpochSpan epochs,
+                                           bool applies_exemptions) {
+    EpochVector<BestOffers> best_offers(epochs);
+    for (const AccessNodeId node : candidates_) {
+      EpochSet operating = EpochSet(epochs) & context_.operating_epochs[to_index(node)];
+      if (applies_exemptions) {
+        operating = operating - shortfall_.exemptions.get_exempt_epochs(channel_, node);
+      }
+      std::map<BeamIndex, EpochVector<Cqi>> cqis_by_beam;
+      for (const EpochSpan span : operating) {
+        channel_.visit_coverage(
+            node, span, max_cqi, [&](BeamIndex index, EpochSpan covered, Cqi cqi) {
+              if (cqi > 0)
+                cqis_by_beam.try_emplace(index, epochs).first->second.add_value(covered, cqi);
+            });
+      }
+      if (cqis_by_beam.empty()) continue;
+      EpochVector<Offer> offers(epochs);
+      for (const auto& [index, cqis] : cqis_by_beam)
+        improve_offers(wait, {node, index}, cqis, offers);
+      for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
+        insert_offer(offers[epoch], best_offers[epoch]);
+      }
+    }
+    return best_offers;
   }
-  for (const NeededUnits& withdrawn : evidence.withdrawn_units) {
-    const Epoch epoch = withdrawn.epochs.end;
-    const auto first = new_admissions.lower_bound({withdrawn.beam, epoch, UserId{}});
-    const auto last = new_admissions.lower_bound({withdrawn.beam, epoch + reuse_epochs, UserId{}});
-    const auto successor = std::find_if(first, last, [&](const auto& entry) {
-      const NeededUnits& units = *entry.second;
-      const int missing_count =
-          withdrawn.unit_count - spare.get_spare_units(units.beam, units.epochs.start);
-      return units.admission_time > withdrawn.admission_time && missing_count > 0 &&
-             missing_count <=
-                 spare.count_later_units(units.beam, units.epochs.start, withdrawn.admission_time);
+
+  /// Replaces those of `offers` that `beam` exceeds.
+  void improve_offers(const Wait& wait, BeamId beam, const EpochVector<Cqi>& cqis,
+                      EpochVector<Offer>& offers) {
+    const EpochSpan epochs = offers.get_epochs();
+    EpochVector<int> lower_rank_counts(epochs);
+    visit_lower_ranks(wait, beam, epochs, [&](const NeededUnits& row, EpochSpan overlap) {
+      lower_rank_counts.add_value(overlap, row.unit_count);
     });
-    if (successor == last) continue;
-    log.add_violation(
-        ViolationKind::overcommit,
-        {get_epoch_start(epoch), withdrawn.user, withdrawn.beam.node,
-         fmt::format("fell under its minimum when full beam {} was given to user {}, admitted at "
-                     "{:.3f} s",
-                     withdrawn.beam.index, to_index(successor->second->user),
-                     to_seconds(successor->second->admission_time))});
+    const EpochVector<int> spare_counts =
+        spare_.load_usage(beam, epochs.start).count_spare_units(epochs, shortfall_.user);
+    for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
+      const int unit_count = spare_counts[epoch] + lower_rank_counts[epoch];
+      const std::int64_t rate_bps = std::int64_t{get_unit_rate_bps(cqis[epoch])} * unit_count;
+      if (rate_bps > offers[epoch].rate_bps) {
+        offers[epoch] = {rate_bps, beam, cqis[epoch], unit_count, lower_rank_counts[epoch]};
+      }
+    }
   }
-}
+
+  /// Calls `visit(row, overlap)` for the units in `epochs` that users of a lower rank acquired
+  /// after the start of `wait`, while `beam` had a signal for the waiting user.
+  template <typename Visitor>
+  void visit_lower_ranks(const Wait& wait, BeamId beam, EpochSpan epochs, const Visitor& visit) {
+    const EpochSpan range = wait.epochs.clip_to({wait.epochs.start + 1, epochs.end + reuse_epochs});
+    const auto acquisitions = spare_.load_usage(beam, epochs.start).get_acquisitions(range);
+    if (acquisitions.empty()) return;
+    const EpochSet signal = channel_.get_supported_epochs(beam, 1, range);
+    for (const RankSpan& own : find_overlapping(shortfall_.ranks, epochs)) {
+      for (const NeededUnits* row : acquisitions) {
+        const EpochSpan overlap = row->epochs.clip_to(epochs).clip_to(own.epochs);
+        if (own.rank.is_higher_than(row->rank) && !overlap.is_empty() &&
+            signal.contains(row->acquisition_epoch.value())) {
+          visit(*row, overlap);
+        }
+      }
+    }
+  }
+
+  std::string describe_offer(const Wait& wait, Epoch epoch, const Offer& offer) {
+    std::string text = fmt::format("{}, beam {}: {} units at CQI {}, {} bit/s",
+                                   context_.describe_access_node(offer.beam.node), offer.beam.index,
+                                   offer.unit_count, offer.cqi, offer.rate_bps);
+    std::optional<NeededUnits> last;
+    visit_lower_ranks(wait, offer.beam, {epoch, epoch + 1},
+                      [&](const NeededUnits& row, EpochSpan) { last = row; });
+    if (!last) return text;
+    return text +
+           fmt::format(", of which lower ranks acquired {} units, last user {} ({}) in epoch {}",
+                       offer.lower_rank_count, to_index(last->rank.user), describe_rank(last->rank),
+                       last->acquisition_epoch.value());
+  }
+
+  const Wait& get_wait(Epoch epoch) const {
+    return find_overlapping(shortfall_.waits, {epoch, epoch + 1}).front();
+  }
+
+  Violation describe_period(const EpochSet& unserved) {
+    const EpochSpan period = {unserved.begin()->start, std::prev(unserved.end())->end};
+    const EpochSet with_notice = unserved & shortfall_.suspended;
+    const Wait& first_wait = get_wait(period.start);
+    Violation violation{
+        get_epoch_start(period.start), shortfall_.user, std::nullopt,
+        fmt::format(
+            "under its minimum of {} bit/s ({}) in {} of epochs [{}, {}): {} without a notice, "
+            "{} suspended beside enough spare capacity. Waiting since epoch {} ({})",
+            shortfall_.min_rate_bps,
+            describe_rank(find_overlapping(shortfall_.ranks, period).front().rank),
+            unserved.get_length(), period.start, period.end,
+            unserved.get_length() - with_notice.get_length(), with_notice.get_length(),
+            first_wait.epochs.start,
+            describe_cause(context_, first_wait.cause, first_wait.last_beam))};
+    if (with_notice.is_empty()) return violation;
+    // The spare capacity at the deadline says more than that of the first, transient epochs.
+    const Epoch deadline =
+        std::min(period.start + restore_timeout_epochs, std::prev(with_notice.end())->end - 1);
+    const Epoch epoch = with_notice.find_run(deadline, 1).value();
+    const Wait& wait = get_wait(epoch);
+    const BestOffers offers =
+        find_best_offers(wait, {epoch, epoch + 1}, /*applies_exemptions=*/true)[epoch];
+    std::vector<std::string> parts;
+    for (std::int64_t rate_bps = 0; const Offer& offer : offers) {
+      if (rate_bps < shortfall_.min_rate_bps) parts.push_back(describe_offer(wait, epoch, offer));
+      rate_bps += offer.rate_bps;
+    }
+    violation.access_node = offers.front().beam.node;
+    violation.explanation += fmt::format(". Spare in epoch {}: {}", epoch, fmt::join(parts, "; "));
+    return violation;
+  }
+
+  const RunContext& context_;
+  SpareCapacity& spare_;
+  const Shortfall& shortfall_;
+  UserProfile profile_;
+  UserChannel channel_;
+  std::vector<AccessNodeId> candidates_;
+};
 
 }  // namespace
 
-void check_minimum(const UserTimeline& user, NeededUnitStore::Writer& needed_units,
-                   MinimumEvidence& evidence, ViolationLog& log) {
-  if (!user.has_minimum() || user.admitted.is_empty()) return;
-  const std::vector<NeededUnits> needed = find_needed_units(user);
-  for (const NeededUnits& units : needed) store_needed_units(units, needed_units, evidence);
-  for (const EpochSpan lost : get_lost_epochs(user) & user.enforced) {
-    if (lost.get_length() < reuse_epochs) continue;
-    const Outage outage = find_outage_at(user, lost.start);
-    if (outage.epochs.start == lost.start) collect_withdrawn_units(user, outage, needed, evidence);
-    const EpochSet without_notice = EpochSet(lost) - user.suspended;
-    if (const auto start = without_notice.find_run(lost.start, get_overdue_epochs(user.context))) {
-      const Epoch length = without_notice.find_next_span(*start)->get_length();
-      log.add_violation(
-          ViolationKind::unserved_minimum,
-          {get_epoch_start(*start), user.id, std::nullopt,
-           fmt::format("under its minimum of {} bit/s for {:.1f} s without a notice ({})",
-                       user.min_rate_bps, to_seconds(length * epoch_duration),
-                       describe_outage(user, outage))});
-    } else if (user.suspended.overlaps_span(lost)) {
-      Shortfall& shortfall =
-          evidence.shortfalls.emplace_back(Shortfall{user.id, user.min_rate_bps, lost});
-      std::ranges::copy_if(
-          needed, std::back_inserter(shortfall.own_units),
-          [&](const NeededUnits& units) { return !units.epochs.clip_to(lost).is_empty(); });
+void collect_shortfall(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                       std::vector<Shortfall>& shortfalls) {
+  if (!user.has_minimum()) return;
+  const EpochSet lost = get_lost_epochs(user);
+  if (lost.is_empty()) return;
+  const EpochSet steady = find_steady_epochs(user, drops);
+  const EpochSet periods = find_overdue_periods(user.context, lost, steady);
+  std::vector<Wait> waits;
+  for (const EpochSpan epochs : lost) {
+    if (!periods.overlaps_span(epochs) &&
+        !EpochSet(epochs).contains_span(user.context.final_epochs)) {
+      continue;
     }
+    const Outage outage = attribute_outage(user, epochs);
+    waits.push_back({epochs, outage.cause, outage.get_lost_beam()});
   }
+  if (waits.empty()) return;
+  shortfalls.push_back({user.id, user.min_rate_bps, std::move(waits), user.admission.ranks, steady,
+                        user.suspended, user.enforced, user.exemptions});
 }
 
-void merge_evidence(const MinimumEvidence& part, MinimumEvidence& total) {
-  std::ranges::copy(part.admitted_units, std::back_inserter(total.admitted_units));
-  std::ranges::copy(part.shortfalls, std::back_inserter(total.shortfalls));
-  std::ranges::copy(part.withdrawn_units, std::back_inserter(total.withdrawn_units));
-}
-
-std::uint64_t check_spare_capacity(const RunContext& context, const NeededUnitStore& needed_units,
-                                   MinimumEvidence evidence, Threading threading,
-                                   ViolationLog& log) {
-  check_displacements(evidence, SpareCapacity(needed_units), log);
-
-  std::ranges::sort(evidence.shortfalls, {}, &Shortfall::user);
+std::uint64_t check_shortfalls(const RunContext& context, const NeededUnitStore& needed_units,
+                               std::vector<Shortfall> shortfalls, Threading threading,
+                               ViolationLog& log) {
+  std::ranges::sort(shortfalls, {}, &Shortfall::user);
   std::uint64_t unserved_count = 0;
   std::mutex mutex;
-  run_batches(evidence.shortfalls.size(), users_per_task, threading,
+  run_batches(shortfalls.size(), shortfalls_per_task, threading,
               [&](std::size_t start, std::size_t end) {
                 Visibility visibility(context);
                 SpareCapacity spare(needed_units);
-                for (std::size_t index = start; index < end; ++index) {
-                  const ShortfallVerdict verdict =
-                      evaluate_shortfall(context, spare, visibility, evidence.shortfalls[index]);
-                  const std::scoped_lock lock(mutex);
-                  unserved_count += verdict.unserved_at_end;
-                  if (verdict.violation) {
-                    log.add_violation(ViolationKind::unserved_minimum, *verdict.violation);
-                  }
+                ViolationLog task_log;
+                std::uint64_t task_unserved_count = 0;
+                for (const Shortfall& shortfall : std::span(shortfalls).first(end).subspan(start)) {
+                  task_unserved_count +=
+                      ShortfallCheck(context, spare, visibility, shortfall).check_waits(task_log);
                 }
+                const std::scoped_lock lock(mutex);
+                unserved_count += task_unserved_count;
+                log.merge_log(task_log);
               });
   return unserved_count;
 }

@@ -1,57 +1,44 @@
-// Checks of minimums. Some depend on other users' minimums, so they take two passes: the first
-// collects evidence user by user, and the second evaluates it against the spare capacity.
+// The `unserved_minimum` check. It depends on other users' minimums, so it takes two passes: the
+// first collects shortfalls user by user, and the second compares them with the spare capacity.
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
 #include "checker/checker.hpp"
-#include "checker/node_windows.hpp"
-#include "checker/user_timeline.hpp"
+#include "checker/link_events.hpp"
+#include "checker/needed_units.hpp"
+#include "checker/outages.hpp"
 #include "checker/violations.hpp"
 
 namespace skylease::checker {
 
-/// Units of a working grant that its user needs for its minimum.
-struct NeededUnits {
+/// Consecutive epochs in which a user with a usable access node was under its minimum.
+struct Wait {
   EpochSpan epochs;
-  Time admission_time{};
-  UserId user{};
-  BeamId beam;
-  int unit_count = 0;
-  bool is_first_grant = false;  ///< The user had no working grant before `epochs`.
+  OutageCause cause{};
+  std::optional<BeamId> last_beam;
 };
 
-/// Consecutive epochs in which a user was under its minimum and had a notice in time.
+/// The waits of one user that are long or frequent enough to miss a deadline.
 struct Shortfall {
   UserId user{};
   std::uint32_t min_rate_bps = 0;
-  EpochSpan epochs;
-  std::vector<NeededUnits> own_units;
+  std::vector<Wait> waits;
+  std::vector<RankSpan> ranks;
+  EpochSet steady;  ///< The epochs without a new link drop or a deeper fade.
+  // As in `UserTimeline`.
+  EpochSet suspended;
+  EpochSet enforced;
+  Exemptions exemptions;
 };
 
-/// By access node and window. Units that span several windows are in each of them.
-using NeededUnitStore = SpilledRows<NeededUnits>;
+void collect_shortfall(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                       std::vector<Shortfall>& shortfalls);
 
-struct MinimumEvidence {
-  /// The first grants that followed an admission within the restore timeout.
-  std::vector<NeededUnits> admitted_units;
-  std::vector<Shortfall> shortfalls;
-  /// Needed units that the network took away at `epochs.end`, leaving their user under its minimum.
-  std::vector<NeededUnits> withdrawn_units;
-};
-
-/// The first pass. Counts the outages without a notice.
-void check_minimum(const UserTimeline& user, NeededUnitStore::Writer& needed_units,
-                   MinimumEvidence& evidence, ViolationLog& log);
-
-void merge_evidence(const MinimumEvidence& part, MinimumEvidence& total);
-
-/// The second pass. Counts the shortfalls beside enough spare capacity and the minimums that a new
-/// admission displaced. Returns how many such shortfalls lasted through the run's last second.
-std::uint64_t check_spare_capacity(const RunContext& context, const NeededUnitStore& needed_units,
-                                   MinimumEvidence evidence, Threading threading,
-                                   ViolationLog& log);
+/// Returns the number of suspended users that had enough spare capacity throughout the last second.
+std::uint64_t check_shortfalls(const RunContext& context, const NeededUnitStore& needed_units,
+                               std::vector<Shortfall> shortfalls, Threading threading,
+                               ViolationLog& log);
 
 }  // namespace skylease::checker

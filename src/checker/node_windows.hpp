@@ -8,6 +8,8 @@
 namespace skylease::checker {
 
 inline constexpr int window_epoch_bits = 10;
+/// More than the access nodes that a user of the largest constellation sees in one window.
+inline constexpr std::size_t max_cached_window_count = 512;
 
 /// Returns the window that contains `epoch`.
 constexpr EpochSpan get_window(Epoch epoch) {
@@ -18,6 +20,13 @@ constexpr EpochSpan get_window(Epoch epoch) {
 /// Keys ascend by node, then by window. `epoch` fits 32 bits and can be negative.
 constexpr PartitionKey get_window_key(AccessNodeId node, Epoch epoch) {
   return (PartitionKey{to_index(node)} << 32) + (1U << 31) + (epoch >> window_epoch_bits);
+}
+
+/// Adds `row` to each window of `node` that `epochs` overlap.
+void add_to_windows(auto& writer, AccessNodeId node, EpochSpan epochs, const auto& row) {
+  for (Epoch epoch = epochs.start; epoch < epochs.end; epoch = get_window(epoch).end) {
+    writer.add_row(get_window_key(node, epoch), row);
+  }
 }
 
 /// Returns the keys of `node` that have rows in `store`, ascending.

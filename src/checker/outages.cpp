@@ -5,7 +5,40 @@
 namespace skylease::checker {
 namespace {
 
-/// Returns what, apart from the modulation, keeps `beam` from serving the user in `epoch`.
+/// Returns a row of the newest version that the link of `grant` had adopted by `epoch`.
+const GrantRecord& find_current_grant(const UserTimeline& user, const GrantRecord& grant,
+                                      Epoch epoch) {
+  const GrantRecord* current = &grant;
+  for (const GrantRecord& other : user.records.grants) {
+    if (other.adopted && other.access_node == grant.access_node && other.start_epoch <= epoch &&
+        other.received <= get_epoch_start(epoch) && other.version > current->version) {
+      current = &other;
+    }
+  }
+  return *current;
+}
+
+/// Returns why `grant`, whose beam works, has ended by `epoch` without a newer version.
+OutageCause find_expiry_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
+  for (const LinkRecord& link : user.records.links) {
+    if (link.access_node != grant.access_node || link.end < grant.received ||
+        link.end > get_epoch_start(epoch))
+      continue;
+    if (link.end_reason == LinkEndReason::removed || link.end_reason == LinkEndReason::link_limit) {
+      return OutageCause::grant_withdrawn;
+    }
+    if (link.end_reason == LinkEndReason::no_gateway) {
+      const EpochSpan recent = user.context.epochs.clip_to({epoch - epochs_per_second, epoch});
+      return user.context.operating_epochs[to_index(grant.access_node)].contains_span(recent)
+                 ? OutageCause::false_gateway_loss
+                 : OutageCause::gateway_loss;
+    }
+  }
+  return OutageCause::missed_grant_map;
+}
+
+}  // namespace
+
 std::optional<OutageCause> find_physical_cause(const UserTimeline& user, BeamId beam, Epoch epoch) {
   const RunContext& context = user.context;
   if (!context.operating_epochs[to_index(beam.node)].contains(epoch)) {
@@ -27,26 +60,22 @@ std::optional<OutageCause> find_physical_cause(const UserTimeline& user, BeamId 
   return beams == 0 ? OutageCause::setting : OutageCause::beam_change;
 }
 
-/// Returns a row of the newest version that the link of `grant` had adopted by `epoch`.
-const GrantRecord& find_current_grant(const UserTimeline& user, const GrantRecord& grant,
-                                      Epoch epoch) {
-  const GrantRecord* current = &grant;
-  for (const GrantRecord& other : user.records.grants) {
-    if (other.adopted && other.access_node == grant.access_node && other.start_epoch <= epoch &&
-        other.received <= get_epoch_start(epoch) && other.version > current->version) {
-      current = &other;
-    }
+OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
+  if (const auto cause = find_physical_cause(user, get_beam(grant), epoch)) return *cause;
+  const GrantRecord& current = find_current_grant(user, grant, epoch);
+  if (current.units.unit_count == 0) return OutageCause::grant_withdrawn;
+  if (current.end_epoch <= epoch) return find_expiry_cause(user, current, epoch);
+  if (const auto cause = find_physical_cause(user, get_beam(current), epoch)) return *cause;
+  if (std::ranges::count(user.get_working_grants(epoch), &current) > 0) {
+    return OutageCause::grant_reduced;
   }
-  return *current;
+  return user.channel.get_path().get_segment(epoch).fade.rain_loss_db > 0
+             ? OutageCause::fade
+             : OutageCause::modulation_too_high;
 }
 
-bool was_link_removed(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
-  return std::ranges::any_of(user.records.links, [&](const LinkRecord& link) {
-    return link.access_node == grant.access_node &&
-           (link.end_reason == LinkEndReason::removed ||
-            link.end_reason == LinkEndReason::link_limit) &&
-           grant.received <= link.end && link.end <= get_epoch_start(epoch);
-  });
+EpochSet get_lost_epochs(const UserTimeline& user) {
+  return (user.active & user.usable) - user.served;
 }
 
 Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {
@@ -66,33 +95,6 @@ Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {
   return outage;
 }
 
-}  // namespace
-
-OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
-  if (const auto cause = find_physical_cause(user, get_beam(grant), epoch)) return *cause;
-  const GrantRecord& current = find_current_grant(user, grant, epoch);
-  if (current.units.unit_count == 0) return OutageCause::grant_withdrawn;
-  if (current.end_epoch <= epoch) {
-    return was_link_removed(user, current, epoch) ? OutageCause::grant_withdrawn
-                                                  : OutageCause::missed_grant_map;
-  }
-  if (const auto cause = find_physical_cause(user, get_beam(current), epoch)) return *cause;
-  if (std::ranges::count(user.get_working_grants(epoch), &current) > 0) {
-    return OutageCause::grant_reduced;
-  }
-  return user.channel.get_path().get_segment(epoch).fade.rain_loss_db > 0
-             ? OutageCause::fade
-             : OutageCause::modulation_too_high;
-}
-
-EpochSet get_lost_epochs(const UserTimeline& user) {
-  return (user.active & user.usable) - user.served;
-}
-
-Outage find_outage_at(const UserTimeline& user, Epoch epoch) {
-  return attribute_outage(user, get_lost_epochs(user).find_next_span(epoch).value());
-}
-
 std::vector<Outage> find_outages(const UserTimeline& user) {
   std::vector<Outage> outages;
   const auto add_outages = [&](const EpochSet& epochs, OutageCause cause, const Outage& whole) {
@@ -102,19 +104,26 @@ std::vector<Outage> find_outages(const UserTimeline& user) {
     const Outage whole = attribute_outage(user, lost);
     const EpochSet without_notice = EpochSet(lost) - user.suspended;
     add_outages(user.suspended & lost, OutageCause::suspended, whole);
-    add_outages(without_notice - user.enforced, OutageCause::no_quorum, whole);
-    add_outages(without_notice & user.enforced, whole.cause, whole);
+    const EpochSet with_quorum =
+        without_notice & get_contained_epochs(user.exemptions.quorum_times);
+    add_outages(without_notice - with_quorum, OutageCause::no_quorum, whole);
+    add_outages(with_quorum - user.connected, OutageCause::no_controller_path, whole);
+    add_outages(with_quorum & user.connected, whole.cause, whole);
   }
   std::ranges::sort(outages, {}, [](const Outage& outage) { return outage.epochs.start; });
   return outages;
 }
 
 std::string describe_outage(const UserTimeline& user, const Outage& outage) {
-  const auto [name, description] = outage_cause_texts[to_index(outage.cause)];
-  if (outage.lost_grant == nullptr) return fmt::format("{}: {}", name, description);
+  return describe_cause(user.context, outage.cause, outage.get_lost_beam());
+}
+
+std::string describe_cause(const RunContext& context, OutageCause cause,
+                           std::optional<BeamId> lost_beam) {
+  const auto [name, description] = outage_cause_texts[to_index(cause)];
+  if (!lost_beam) return fmt::format("{}: {}", name, description);
   return fmt::format("{}: {}; last served by {}, beam {}", name, description,
-                     user.context.describe_access_node(outage.lost_grant->access_node),
-                     outage.lost_grant->beam);
+                     context.describe_access_node(lost_beam->node), lost_beam->index);
 }
 
 }  // namespace skylease::checker

@@ -20,6 +20,7 @@ enum class OutageCause : std::uint8_t {
   beam_change,
   fade,
   modulation_too_high,
+  false_gateway_loss,
   missed_grant_map,
   grant_withdrawn,
   grant_reduced,
@@ -28,6 +29,7 @@ enum class OutageCause : std::uint8_t {
   coverage_return,
   suspended,
   no_quorum,
+  no_controller_path,
   no_usable_access_node,
 };
 
@@ -37,7 +39,7 @@ struct OutageCauseText {
 };
 
 /// Indexed by `OutageCause`.
-inline constexpr std::array<OutageCauseText, 18> outage_cause_texts = {{
+inline constexpr std::array<OutageCauseText, 20> outage_cause_texts = {{
     {"access_node_failure", "the access node was killed or paused"},
     {"gateway_loss", "the access node reached no gateway"},
     {"blockage", "all links were blocked"},
@@ -47,6 +49,7 @@ inline constexpr std::array<OutageCauseText, 18> outage_cause_texts = {{
     {"beam_change", "the granted beam did not cover the user's tile"},
     {"fade", "rain took the channel below the granted modulation"},
     {"modulation_too_high", "the clear-sky channel did not support the granted modulation"},
+    {"false_gateway_loss", "the access node announced no gateway, although it had a path to one"},
     {"missed_grant_map", "the grant expired without a renewal"},
     {"grant_withdrawn", "the grant was revoked or its link was removed"},
     {"grant_reduced", "a new version of the grant carried less than the minimum"},
@@ -55,6 +58,7 @@ inline constexpr std::array<OutageCauseText, 18> outage_cause_texts = {{
     {"coverage_return", "no grant had arrived since an access node became usable"},
     {"suspended", "the minimum was suspended with a notice"},
     {"no_quorum", "several failures left the region without a quorum"},
+    {"no_controller_path", "no usable access node had a path to the quorum"},
     {"no_usable_access_node", "no access node was usable"},
 }};
 
@@ -63,7 +67,14 @@ struct Outage {
   OutageCause cause = OutageCause::first_grant;
   /// The grant whose loss started the outage, if there is one.
   const GrantRecord* lost_grant = nullptr;
+
+  std::optional<BeamId> get_lost_beam() const {
+    return lost_grant == nullptr ? std::nullopt : std::optional(get_beam(*lost_grant));
+  }
 };
+
+/// Returns what, apart from the modulation, keeps `beam` from serving the user in `epoch`.
+std::optional<OutageCause> find_physical_cause(const UserTimeline& user, BeamId beam, Epoch epoch);
 
 /// Returns why `grant`, which worked in the epoch before `epoch`, does not work in `epoch`.
 OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch);
@@ -71,13 +82,15 @@ OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& g
 /// Returns the active epochs in which the user had a usable access node and was not served.
 EpochSet get_lost_epochs(const UserTimeline& user);
 
-/// Returns the outage that contains the lost `epoch`, named after the event that started it.
-Outage find_outage_at(const UserTimeline& user, Epoch epoch);
+/// Returns the outage of one span of lost `epochs`, named after the event that started it.
+Outage attribute_outage(const UserTimeline& user, EpochSpan epochs);
 
 /// Partitions the lost epochs by cause, in ascending order.
 std::vector<Outage> find_outages(const UserTimeline& user);
 
 /// Returns the cause's description and the lost grant's access node and beam.
 std::string describe_outage(const UserTimeline& user, const Outage& outage);
+std::string describe_cause(const RunContext& context, OutageCause cause,
+                           std::optional<BeamId> lost_beam);
 
 }  // namespace skylease::checker

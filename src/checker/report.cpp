@@ -11,6 +11,8 @@ namespace skylease::checker {
 namespace {
 
 constexpr double bps_per_gbps = 1e9;
+/// The availability of a tile with fewer user-epochs is too coarse to compare.
+constexpr std::uint64_t min_tile_epochs = 10'000;
 
 double to_milliseconds(Duration duration) { return static_cast<double>(duration.count()) / 1000; }
 
@@ -120,6 +122,9 @@ void add_violations(const RunContext& context, const ViolationLog& log, Report& 
     }
   }
   report["violation_examples"] = std::move(examples);
+  for (std::size_t index = 0; index < exemption_names.size(); ++index) {
+    report["excused"][exemption_names[index]] = log.get_count(to_id<Exemption>(index));
+  }
 }
 
 template <typename Enumeration>
@@ -151,11 +156,32 @@ void add_admissions(const RunContext& context, const ServiceMeasures& service, R
   for (std::size_t index = 0; index < service.populations.size(); ++index) {
     Report population = make_admission_counts(service.populations[index]);
     population["min_rate_availability"] = service.populations[index].get_availability();
+    population["service_availability"] = service.populations[index].get_service_availability();
     report["populations"][context.world.get_populations()[index].spec.name] = std::move(population);
   }
 }
 
-void add_availability(const ServiceMeasures& service, Report& report) {
+void add_worst_tile(const ServiceMeasures& service, Report& report) {
+  report["worst_tile_availability"] = service.sum_populations().get_availability();
+  report["worst_tile"] = nullptr;
+  std::optional<double> lowest_availability;
+  for (const auto& [tile, measures] : service.tiles) {
+    if (measures.min_rate_epochs < min_tile_epochs ||
+        (lowest_availability && measures.get_availability() >= *lowest_availability))
+      continue;
+    lowest_availability = measures.get_availability();
+    const LatLon centre = to_lat_lon(get_tile_centre(tile));
+    report["worst_tile_availability"] = *lowest_availability;
+    report["worst_tile"] = {{"tile", tile},
+                            {"lat_deg", centre.lat_deg},
+                            {"lon_deg", centre.lon_deg},
+                            {"min_rate_user_epochs", measures.min_rate_epochs},
+                            {"admitted_share", divide_or_zero(measures.admitted_minimums,
+                                                              measures.requested_minimums)}};
+  }
+}
+
+void add_availability(const RunContext& context, const ServiceMeasures& service, Report& report) {
   const PopulationMeasures total = service.sum_populations();
   std::vector<std::pair<std::uint64_t, OutageCause>> losses;
   losses.reserve(service.lost_epochs_by_cause.size());
@@ -165,13 +191,20 @@ void add_availability(const ServiceMeasures& service, Report& report) {
   for (const auto& [count, cause] : losses)
     by_cause[outage_cause_texts[to_index(cause)].name] = count;
   report["min_rate_availability"] = total.get_availability();
+  add_worst_tile(service, report);
+  report["service_availability"] = total.get_service_availability();
+  report["uncovered_share"] = divide_or_zero(service.uncovered_epochs, service.terminal_epochs);
   report["min_rate_user_epochs"] = {{"total", total.min_rate_epochs},
                                     {"lost", total.lost_min_rate_epochs},
+                                    {"uncovered", total.uncovered_min_rate_epochs},
                                     {"lost_by_cause", std::move(by_cause)}};
-  for (const RegionMeasures& region : service.regions) {
+  std::vector<AreaMeasures> regions(context.network.regions.size());
+  for (const auto& [tile, measures] : service.tiles) {
+    regions[to_index(context.network.get_tile_region(tile))].merge_measures(measures);
+  }
+  for (const AreaMeasures& region : regions) {
     report["regions"].push_back(
-        {{"min_rate_availability",
-          1 - divide_or_zero(region.lost_min_rate_epochs, region.min_rate_epochs)},
+        {{"min_rate_availability", region.get_availability()},
          {"min_rate_user_epochs",
           {{"total", region.min_rate_epochs}, {"lost", region.lost_min_rate_epochs}}}});
   }
@@ -237,9 +270,11 @@ void add_storms(const RunContext& context, const ServiceMeasures& service, Repor
 
 void add_control_plane(const RunContext& context, const ControlPlaneMeasures& measures,
                        Report& report) {
-  report["failover_ms"] = make_distribution(measures.failover_times);
+  report["failover_ms"] = make_recovery_distribution(measures.failover_times);
   report["epoch_compute_ms"] = make_distribution(measures.compute_times);
   report["missed_epochs"] = measures.missed_epochs;
+  report["deferred_user_epochs"] = measures.deferred_user_epochs;
+  report["settling_epochs"] = measures.settling_epochs;
   report["stale_plans_rejected"] = measures.stale_plans_rejected;
   Report no_quorum = Report::array();
   for (std::size_t region = 0; region < context.no_quorum_times.size(); ++region) {
@@ -257,6 +292,9 @@ void add_traffic(const RunContext& context, const ServiceMeasures& service, Repo
   report["leased_blocks_per_epoch"] = service.leased_units.get_mean(measured) / slots_per_epoch;
   report["traffic"] = {{"offered_gbps", service.offered_bps.get_mean(measured) / bps_per_gbps},
                        {"delivered_gbps", service.delivered_bps.get_mean(measured) / bps_per_gbps}};
+  report["traffic"]["planned_unit_share"] =
+      1 -
+      divide_or_zero(service.traffic_units - service.planned_traffic_units, service.traffic_units);
   report["link_changes_per_user_minute"] =
       divide_or_zero(service.added_links * 60 * epochs_per_second, service.admitted_epochs);
   report["links_ended_by_reason"] = make_counts(service.ended_links);
@@ -294,7 +332,7 @@ Report make_report(const RunContext& context, const Findings& findings) {
   add_run(context, findings, report);
   add_violations(context, findings.violations, report);
   add_admissions(context, findings.service, report);
-  add_availability(findings.service, report);
+  add_availability(context, findings.service, report);
   add_restores(findings.service, report);
   add_storms(context, findings.service, report);
   add_control_plane(context, findings.control_plane, report);

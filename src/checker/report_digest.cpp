@@ -30,6 +30,31 @@ std::string format_counts(const Report& counts) {
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string format_exemptions(const Report& counts) {
+  Report used_counts = Report::object();
+  for (const auto& [name, count] : counts.items()) {
+    if (get_count(count) > 0) used_counts[name] = count;
+  }
+  return used_counts.empty() ? "none" : format_counts(used_counts);
+}
+
+/// Returns an empty string unless lack of coverage costs at least 1%, and more than all outages.
+std::string format_dominant_coverage_gap(const Report& report) {
+  const double share = get_number(report["uncovered_share"]);
+  const double outage_share = (1 - share) * (1 - get_number(report["min_rate_availability"]));
+  if (share < std::max(0.01, outage_share)) return "";
+  return fmt::format("users had no usable access node for {:.1f}% of the time", 100 * share);
+}
+
+std::string format_worst_tile(const Report& report) {
+  const Report& tile = report["worst_tile"];
+  if (tile.is_null()) return "no tile has enough user-epochs";
+  return fmt::format("{:.5f}% (at {:.2f}, {:.2f}; {:.1f}% of its minimums admitted)",
+                     100 * get_number(report["worst_tile_availability"]),
+                     get_number(tile["lat_deg"]), get_number(tile["lon_deg"]),
+                     100 * get_number(tile["admitted_share"]));
+}
+
 PromiseVerdict evaluate_promise(const Report& report, std::string title,
                                 std::initializer_list<ViolationKind> kinds) {
   PromiseVerdict promise{.title = std::move(title)};
@@ -78,10 +103,15 @@ Figures list_service_figures(const Report& report) {
   const Report& admissions = report["admissions"];
   const Report& handovers = report["min_rate_handovers"];
   return {
+      {"Lack of coverage", format_dominant_coverage_gap(report)},
       {"Minimum-rate availability", fmt::format("{:.5f}% ({} minimums, mean {:.0f} kbit/s)",
                                                 100 * get_number(report["min_rate_availability"]),
                                                 get_count(admissions["admitted_minimums"]),
                                                 get_number(admissions["mean_min_rate_kbps"]))},
+      {"Worst-tile availability", format_worst_tile(report)},
+      {"Service availability", fmt::format("{:.5f}% (time without coverage counts as lost)",
+                                           100 * get_number(report["service_availability"]))},
+      {"Exemptions used", format_exemptions(report["excused"])},
       {"Lost user-epochs", format_counts(report["min_rate_user_epochs"]["lost_by_cause"])},
       {"Users",
        fmt::format("{} requested, {} admitted, {} refused", get_count(admissions["requested"]),
@@ -127,6 +157,9 @@ Figures list_storm_figures(const Report& report) {
        failure.contains("recovery_ms") ? format_distribution(failure["recovery_ms"]) : ""},
       {"Users of that failure", format_late_users(failure, "served again within 2 epochs")},
       {"Users of that setting", format_late_users(setting, "moved before it")},
+      {"Late users of all storms", fmt::format("{} after failures, {} at settings",
+                                               get_count(report["late_storm_users"]["failure"]),
+                                               get_count(report["late_storm_users"]["setting"]))},
   };
 }
 
@@ -138,6 +171,8 @@ Figures list_traffic_figures(const Report& report) {
                               get_number(report["traffic"]["offered_gbps"]),
                               get_number(report["leased_blocks_per_epoch"]))},
       {"Traffic bound", format_traffic_bound(report["traffic"])},
+      {"Units with traffic from plans",
+       fmt::format("{:.3f}%", 100 * get_number(report["traffic"]["planned_unit_share"]))},
       {"Rate of active users", fmt::format("geometric mean {:.1f}, 5th percentile {:.1f} kbit/s",
                                            get_number(report["user_rate_kbps"]["geometric_mean"]),
                                            get_number(report["user_rate_kbps"]["p5"]))},
@@ -168,8 +203,10 @@ std::string format_resources(const Report& report) {
 Figures list_control_figures(const Report& report) {
   return {
       {"Plans",
-       fmt::format("{} missed epochs, {} stale plans rejected", get_count(report["missed_epochs"]),
-                   get_count(report["stale_plans_rejected"]))},
+       fmt::format(
+           "{} missed epochs, {} settling epochs, {} deferred user-epochs, {} stale plans rejected",
+           get_count(report["missed_epochs"]), get_count(report["settling_epochs"]),
+           get_count(report["deferred_user_epochs"]), get_count(report["stale_plans_rejected"]))},
       {"Failover", format_distribution(report["failover_ms"])},
       {"No quorum", format_no_quorum(report["no_quorum"])},
   };
@@ -187,12 +224,14 @@ Figures list_cost_figures(const Report& report) {
 
 std::vector<PromiseVerdict> evaluate_promises(const Report& report) {
   using enum ViolationKind;
-  return {evaluate_promise(report, "No unit is granted twice", {double_grant, stale_term}),
-          evaluate_promise(report, "Admitted minimums survive", {lost_admission, unserved_minimum}),
-          evaluate_promise(report, "Grant versions only move forward", {version_regression}),
-          evaluate_promise(report, "A working grant 2 s after a drop", {slow_restore}),
-          evaluate_promise(report, "Explicit refusals, no overcommit",
-                           {unanswered_request, overcommit, link_limit})};
+  return {
+      evaluate_promise(report, "No unit is granted twice", {double_grant, stale_term}),
+      evaluate_promise(report, "Admitted minimums survive",
+                       {lost_admission, unserved_minimum, displaced_minimum}),
+      evaluate_promise(report, "Grant versions only move forward", {version_regression}),
+      evaluate_promise(report, "A working grant 2 s after a drop", {slow_restore, unadopted_claim}),
+      evaluate_promise(report, "Explicit refusals, no overcommit",
+                       {unanswered_request, overcommit, link_limit, leaked_lease})};
 }
 
 }  // namespace
@@ -227,6 +266,9 @@ ReportDigest make_digest(const Report& report) {
     digest.conclusion = "INVALID: no promise was broken, but the run did not follow its scenario";
   } else {
     digest.conclusion = "PASSED: all 5 promises kept";
+  }
+  if (const std::string gap = format_dominant_coverage_gap(report); !gap.empty()) {
+    digest.conclusion += "; " + gap;
   }
   return digest;
 }

@@ -30,18 +30,12 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     operating_times.push_back(connectivity.get_gateway_reach_times({Role::access_node, index}));
     operating_epochs.push_back(get_contained_epochs(operating_times.back()));
   }
-  const bool has_partial_cut = std::ranges::any_of(
-      history.summary.faults, [](const FaultRecord& fault) { return !fault.peers.empty(); });
   for (const Region& region : network.regions) {
     const QuorumHistory quorum = replay_quorum(network, history.summary, connectivity, region);
     no_quorum_times.push_back(quorum.excused_times -
                               find_slow_quorum_times(network, history, region));
-    std::vector<EpochSet>& isolated = isolated_epochs.emplace_back();
-    for (std::uint32_t index = 0; has_partial_cut && index < operating_times.size(); ++index) {
-      const TimeSet times =
-          find_isolated_times(connectivity, region, quorum, {Role::access_node, index});
-      isolated.push_back(EpochSet(epochs) - get_contained_epochs(to_times(epochs) - times));
-    }
+    controller_paths.push_back(find_controller_paths(
+        network, history, connectivity, to_id<RegionId>(controller_paths.size()), quorum));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "checker/connectivity.hpp"
+#include "checker/controller_paths.hpp"
 #include "checker/ephemeris.hpp"
 #include "checker/interval_set.hpp"
 #include "history/run_history.hpp"
@@ -26,6 +27,9 @@ struct RunContext {
   /// Returns `deadline_percent` of the deadline `promised`.
   Duration scale_deadline(Duration promised) const { return promised * deadline_percent / 100; }
 
+  /// Whether a partial cut can leave an access node without a path to a quorum.
+  bool has_isolations() const { return !controller_paths.front().isolations.empty(); }
+
   /// Returns a name such as "satellite:main.3.7 (access node 97)".
   std::string describe_access_node(AccessNodeId node) const;
 
@@ -43,10 +47,8 @@ struct RunContext {
   EpochVector<std::vector<ActiveFade>> active_fades;
   std::vector<TimeSet> operating_times;  ///< By access node: when it runs and reaches a gateway.
   std::vector<EpochSet> operating_epochs;
-  std::vector<TimeSet> no_quorum_times;  ///< By region: when the deadlines do not run.
-  /// By region and access node: when a partial cut leaves no possible leader a path to the node.
-  /// A region's list is empty in a run without such a cut.
-  std::vector<std::vector<EpochSet>> isolated_epochs;
+  std::vector<TimeSet> no_quorum_times;           ///< By region: when the deadlines do not run.
+  std::vector<ControllerPaths> controller_paths;  ///< By region.
 };
 
 }  // namespace skylease::checker

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <numeric>
+#include <set>
 #include <utility>
 
 namespace skylease::checker {
@@ -21,6 +22,11 @@ void merge_counts(const std::map<Key, std::uint64_t>& part, std::map<Key, std::u
 template <typename Sample>
 void merge_samples(const std::vector<Sample>& part, std::vector<Sample>& total) {
   total.insert(total.end(), part.begin(), part.end());
+}
+
+double compute_availability(std::uint64_t lost_count, std::uint64_t total_count) {
+  if (total_count == 0) return 1;
+  return 1 - static_cast<double>(lost_count) / static_cast<double>(total_count);
 }
 
 bool is_measured(const UserTimeline& user, Time time) {
@@ -51,29 +57,47 @@ void measure_admission(const UserTimeline& user, ServiceMeasures& measures) {
   }
 }
 
+/// A terminal without coverage records no request, so this does not depend on the user's rows.
+void measure_coverage(const UserTimeline& user, ServiceMeasures& measures) {
+  if (!user.context.world.has_terminal(user.id)) return;
+  const EpochSet measured = user.context.measured_epochs;
+  measures.terminal_epochs += measured.get_length();
+  measures.uncovered_epochs += (measured - user.usable).get_length();
+}
+
+void count_tile_admissions(const UserTimeline& user, ServiceMeasures& measures) {
+  const std::vector<Exchange>& exchanges = user.admission.exchanges;
+  if (!user.has_minimum() && (exchanges.empty() || exchanges.front().min_rate_bps == 0)) return;
+  std::set<TileId> tiles;
+  for (const TileSpan& span : user.channel.get_path().tile_spans) {
+    if (!tiles.insert(span.tile).second) continue;
+    ++measures.tiles[span.tile].requested_minimums;
+    measures.tiles[span.tile].admitted_minimums += user.has_minimum();
+  }
+}
+
 void measure_availability(const UserTimeline& user, ServiceMeasures& measures) {
   const EpochSpan measured = user.context.measured_epochs;
   PopulationMeasures& population = measures.populations[user.profile.population_index];
   const EpochSet counted = user.admitted & user.usable;
   population.min_rate_epochs += (counted & measured).get_length();
-  const auto add_to_regions = [&](EpochSpan epochs, std::uint64_t RegionMeasures::*counter) {
-    for (const PathSegment& segment : user.channel.get_path().segments) {
-      const EpochSpan overlap = epochs.clip_to(segment.epochs);
-      if (overlap.is_empty()) continue;
-      const RegionId region = user.context.network.get_tile_region(segment.tile);
-      measures.regions[to_index(region)].*counter += overlap.get_length();
+  population.uncovered_min_rate_epochs += ((user.admitted - user.usable) & measured).get_length();
+  const auto add_to_tiles = [&](EpochSpan epochs, std::uint64_t AreaMeasures::*counter) {
+    if (epochs.is_empty()) return;
+    for (const TileSpan& span : find_overlapping(user.channel.get_path().tile_spans, epochs)) {
+      measures.tiles[span.tile].*counter += epochs.clip_to(span.epochs).get_length();
     }
   };
   for (const EpochSpan epochs : counted) {
     measures.min_rate_users.add_value(epochs, 1);
-    add_to_regions(epochs.clip_to(measured), &RegionMeasures::min_rate_epochs);
+    add_to_tiles(epochs.clip_to(measured), &AreaMeasures::min_rate_epochs);
   }
   for (const Outage& outage : find_outages(user)) {
     measures.lost_min_rate_users.add_value(outage.epochs, 1);
     const EpochSpan lost = outage.epochs.clip_to(measured);
     if (lost.is_empty()) continue;
     population.lost_min_rate_epochs += lost.get_length();
-    add_to_regions(lost, &RegionMeasures::lost_min_rate_epochs);
+    add_to_tiles(lost, &AreaMeasures::lost_min_rate_epochs);
     measures.lost_epochs_by_cause[outage.cause] += lost.get_length();
   }
 }
@@ -89,7 +113,7 @@ std::optional<Duration> find_time_to_service(const UserTimeline& user, Time star
 }
 
 bool coincides_with_controller_fault(const UserTimeline& user, Time time) {
-  if (!user.quorum_times.contains(time)) return true;
+  if (!user.exemptions.quorum_times.contains(time)) return true;
   const Network& network = user.context.network;
   const TileId tile = user.channel.get_path().get_segment(get_epoch(time)).tile;
   for (const ControllerId replica : network.get_region(network.get_tile_region(tile)).replicas) {
@@ -219,6 +243,16 @@ void measure_storms(const UserTimeline& user, const std::vector<LinkDrop>& drops
   }
 }
 
+void count_traffic_units(const ServiceSpan& service, EpochSpan epochs, ServiceMeasures& measures) {
+  if (epochs.is_empty()) return;
+  for (const GrantRecord* grant : service.grants) {
+    if (!service.carries_traffic(*grant)) continue;
+    const std::uint64_t unit_count = grant->units.unit_count * epochs.get_length();
+    measures.traffic_units += unit_count;
+    if (grant->origin == GrantOrigin::plan) measures.planned_traffic_units += unit_count;
+  }
+}
+
 void measure_traffic(const UserTimeline& user, ServiceMeasures& measures) {
   for (const DemandSpan& demand : user.demand) {
     measures.offered_bps.add_value(demand.epochs, demand.rate_bps);
@@ -232,11 +266,9 @@ void measure_traffic(const UserTimeline& user, ServiceMeasures& measures) {
   auto demand = user.demand.begin();
   auto service = user.service.begin();
   while (demand != user.demand.end() && service != user.service.end()) {
-    // A protection copy repeats the bits of the other grants.
-    const std::int64_t capacity_bps =
-        std::max(service->rate_bps - service->protection_rate_bps, service->protection_rate_bps);
     const EpochSpan epochs = service->epochs.clip_to(demand->epochs);
-    const std::int64_t rate_bps = std::min(capacity_bps, demand->rate_bps);
+    const std::int64_t rate_bps = std::min(service->rate_bps, demand->rate_bps);
+    count_traffic_units(*service, epochs.clip_to(user.context.measured_epochs), measures);
     measures.delivered_bps.add_value(epochs, rate_bps);
     rate_sum_bps += rate_bps * (EpochSet(epochs) & rated).get_length();
     if (demand->epochs.end < service->epochs.end) {
@@ -301,16 +333,31 @@ void PopulationMeasures::merge_measures(const PopulationMeasures& other) {
   admitted_min_rate_bps += other.admitted_min_rate_bps;
   min_rate_epochs += other.min_rate_epochs;
   lost_min_rate_epochs += other.lost_min_rate_epochs;
+  uncovered_min_rate_epochs += other.uncovered_min_rate_epochs;
 }
 
 double PopulationMeasures::get_availability() const {
-  if (min_rate_epochs == 0) return 1;
-  return 1 - static_cast<double>(lost_min_rate_epochs) / static_cast<double>(min_rate_epochs);
+  return compute_availability(lost_min_rate_epochs, min_rate_epochs);
+}
+
+double PopulationMeasures::get_service_availability() const {
+  return compute_availability(lost_min_rate_epochs + uncovered_min_rate_epochs,
+                              min_rate_epochs + uncovered_min_rate_epochs);
+}
+
+void AreaMeasures::merge_measures(const AreaMeasures& other) {
+  min_rate_epochs += other.min_rate_epochs;
+  lost_min_rate_epochs += other.lost_min_rate_epochs;
+  requested_minimums += other.requested_minimums;
+  admitted_minimums += other.admitted_minimums;
+}
+
+double AreaMeasures::get_availability() const {
+  return compute_availability(lost_min_rate_epochs, min_rate_epochs);
 }
 
 ServiceMeasures::ServiceMeasures(const RunContext& context)
     : populations(context.world.get_populations().size()),
-      regions(context.network.regions.size()),
       min_rate_users(context.epochs),
       lost_min_rate_users(context.epochs),
       offered_bps(context.epochs),
@@ -329,6 +376,8 @@ ServiceMeasures::ServiceMeasures(const RunContext& context)
 
 void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
   measure_admission(user, *this);
+  measure_coverage(user, *this);
+  count_tile_admissions(user, *this);
   if (user.has_minimum()) {
     measure_availability(user, *this);
   } else {
@@ -345,10 +394,11 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   for (std::size_t index = 0; index < populations.size(); ++index) {
     populations[index].merge_measures(other.populations[index]);
   }
-  for (std::size_t index = 0; index < regions.size(); ++index) {
-    regions[index].min_rate_epochs += other.regions[index].min_rate_epochs;
-    regions[index].lost_min_rate_epochs += other.regions[index].lost_min_rate_epochs;
-  }
+  for (const auto& [tile, part] : other.tiles) tiles[tile].merge_measures(part);
+  terminal_epochs += other.terminal_epochs;
+  uncovered_epochs += other.uncovered_epochs;
+  traffic_units += other.traffic_units;
+  planned_traffic_units += other.planned_traffic_units;
   for (std::size_t index = 0; index < demand_samples.size(); ++index) {
     merge_samples(other.demand_samples[index].rates_bps, demand_samples[index].rates_bps);
   }

@@ -39,9 +39,12 @@ struct PopulationMeasures {
   std::uint64_t admitted_min_rate_bps = 0;
   std::uint64_t min_rate_epochs = 0;  ///< Admitted, with a usable access node.
   std::uint64_t lost_min_rate_epochs = 0;
+  std::uint64_t uncovered_min_rate_epochs = 0;  ///< Admitted, without a usable access node.
 
   void merge_measures(const PopulationMeasures& other);
   double get_availability() const;
+  /// Counts uncovered epochs as lost.
+  double get_service_availability() const;
 };
 
 enum class TrafficClass : std::uint8_t { min_rate, best_effort };
@@ -65,9 +68,16 @@ struct StormMeasures {
   DurationHistogram recovery_times;
 };
 
-struct RegionMeasures {
+/// The minimums of a tile or a region.
+struct AreaMeasures {
   std::uint64_t min_rate_epochs = 0;
   std::uint64_t lost_min_rate_epochs = 0;
+  /// Users who asked for a minimum and were ever in the tile, and those of them who were admitted.
+  std::uint64_t requested_minimums = 0;
+  std::uint64_t admitted_minimums = 0;
+
+  void merge_measures(const AreaMeasures& other);
+  double get_availability() const;
 };
 
 /// The positive demand of all users, admitted or not, at the start of one epoch.
@@ -84,7 +94,10 @@ struct ServiceMeasures {
   PopulationMeasures sum_populations() const;
 
   std::vector<PopulationMeasures> populations;
-  std::vector<RegionMeasures> regions;
+  std::map<TileId, AreaMeasures> tiles;
+  /// Of all users, admitted or not; those without a usable access node.
+  std::uint64_t terminal_epochs = 0;
+  std::uint64_t uncovered_epochs = 0;
   DurationHistogram answer_times;
   DurationHistogram repeat_answer_times;
   std::uint32_t max_requests_per_answer = 0;
@@ -98,12 +111,16 @@ struct ServiceMeasures {
   std::uint64_t drops_without_alternative = 0;
   DurationHistogram best_effort_waits;
   std::map<Storm, StormMeasures> storms;
-  /// Excludes suspended minimums, which `check_spare_capacity` evaluates.
+  /// Excludes suspended minimums, which `check_shortfalls` evaluates.
   std::uint64_t unserved_users_at_end = 0;
 
   std::uint64_t admitted_epochs = 0;
   std::uint64_t added_links = 0;
   std::map<LinkEndReason, std::uint64_t> ended_links;
+
+  /// Unit-epochs of working grants that carry demand; those with the origin `plan`.
+  std::uint64_t traffic_units = 0;
+  std::uint64_t planned_traffic_units = 0;
 
   EpochSeries min_rate_users;  ///< Admitted, with a usable access node.
   EpochSeries lost_min_rate_users;

@@ -104,7 +104,7 @@ void format_row(const PlanRecord& row, CsvBuffer& csv) {
 
 void format_row(const EpochRecord& row, CsvBuffer& csv) {
   csv.add_row(row.region, row.epoch, row.term, row.user_count, row.changed_count, row.compute_us,
-              row.missed, row.deferred, row.settling);
+              row.missed, row.deferred_count, row.settling_epochs);
 }
 
 template <typename Record>
@@ -242,7 +242,8 @@ constexpr Table tables[] = {
      "rate_bps,origin,sent_ms,received_ms,adopted",
      export_records<GrantRecord>},
     {"plans", "time_ms,access_node,region,term,sequence,result", export_records<PlanRecord>},
-    {"epochs", "region,epoch,term,user_count,changed_count,compute_us,missed,deferred,settling",
+    {"epochs",
+     "region,epoch,term,user_count,changed_count,compute_us,missed,deferred_count,settling_epochs",
      export_records<EpochRecord>},
     {"faults", "start_ms,end_ms,action,node,region", export_faults},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps", export_coverage},

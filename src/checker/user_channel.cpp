@@ -58,37 +58,19 @@ EpochSet UserChannel::get_usable_epochs(AccessNodeId node) const {
   return get_signal_epochs(node) & context_.operating_epochs[to_index(node)];
 }
 
-EpochSet UserChannel::find_unusable_epochs(EpochSet epochs,
-                                           std::optional<AccessNodeId> excluded_node) const {
-  if (epochs.is_empty()) return epochs;
-  for (const AccessNodeId node : find_candidates()) {
-    if (node != excluded_node) epochs = epochs - get_usable_epochs(node);
-    if (epochs.is_empty()) break;
-  }
-  return epochs;
-}
-
-EpochSet UserChannel::get_isolated_epochs(AccessNodeId node) const {
-  EpochSet isolated;
-  for (const PathSegment& segment : path_.segments) {
-    const std::vector<EpochSet>& by_node =
-        context_.isolated_epochs[to_index(context_.network.get_tile_region(segment.tile))];
-    if (by_node.empty()) continue;
+Isolation UserChannel::get_isolation(AccessNodeId node) const {
+  Isolation total;
+  if (!context_.has_isolations()) return total;
+  for (const auto& [epochs, tile] : path_.tile_spans) {
+    const RegionId region = context_.network.get_tile_region(tile);
+    const Isolation& isolation =
+        context_.controller_paths[to_index(region)].isolations[to_index(node)];
     // The region that a vehicle has left serves it until it has committed the transfer.
-    const Epoch end_epoch = segment.epochs.end + answer_timeout / epoch_duration;
-    isolated |= by_node[to_index(node)] & EpochSpan{segment.epochs.start, end_epoch};
+    const EpochSpan responsible = {epochs.start, epochs.end + answer_timeout / epoch_duration};
+    total.epochs |= isolation.epochs & responsible;
+    total.epochs_without_term |= isolation.epochs_without_term & responsible;
   }
-  return isolated;
-}
-
-EpochSet UserChannel::find_unplannable_epochs(EpochSet epochs,
-                                              std::optional<AccessNodeId> excluded_node) const {
-  for (const AccessNodeId node : find_candidates()) {
-    if (node == excluded_node) continue;
-    epochs = epochs - (get_usable_epochs(node) - get_isolated_epochs(node));
-    if (epochs.is_empty()) break;
-  }
-  return epochs;
+  return total;
 }
 
 }  // namespace skylease::checker

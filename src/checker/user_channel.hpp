@@ -63,14 +63,19 @@ class UserChannel {
   EpochSet get_signal_epochs(AccessNodeId node) const;
   /// Returns the signal epochs throughout which `node` runs and reaches a gateway.
   EpochSet get_usable_epochs(AccessNodeId node) const;
-  /// Returns those of `epochs` in which no access node other than `excluded_node` is usable.
-  EpochSet find_unusable_epochs(EpochSet epochs,
-                                std::optional<AccessNodeId> excluded_node = {}) const;
-  /// Returns the epochs in which no possible leader of the user's region has a path to `node`.
-  EpochSet get_isolated_epochs(AccessNodeId node) const;
-  /// Like `find_unusable_epochs`, but an isolated access node does not count as usable.
-  EpochSet find_unplannable_epochs(EpochSet epochs,
-                                   std::optional<AccessNodeId> excluded_node = {}) const;
+  /// Returns those of `epochs` in which no access node is usable. A node does not count in the
+  /// result of `get_excluded_epochs(node)`.
+  template <typename Exclusion>
+  EpochSet find_unusable_epochs(EpochSet epochs, const Exclusion& get_excluded_epochs) const {
+    if (epochs.is_empty()) return epochs;
+    for (const AccessNodeId node : find_candidates()) {
+      epochs = epochs - (get_usable_epochs(node) - get_excluded_epochs(node));
+      if (epochs.is_empty()) break;
+    }
+    return epochs;
+  }
+  /// Returns the isolation of `node` from the regions that are responsible for the user.
+  Isolation get_isolation(AccessNodeId node) const;
 
  private:
   /// Returns the exact SNR in clear sky of `beam`, which covers `tile` in `epoch`.

@@ -52,12 +52,7 @@ std::vector<GrantSpan> find_held_grants(std::span<const GrantRecord> grants) {
 std::vector<GrantSpan> find_working_grants(const UserTimeline& user) {
   std::vector<GrantSpan> working;
   for (const auto& [grant, held_epochs] : find_held_grants(user.records.grants)) {
-    const std::optional<Cqi> cqi = find_modulation(*grant);
-    if (!cqi) continue;
-    const EpochSet supported =
-        user.channel.get_supported_epochs(get_beam(*grant), *cqi, held_epochs);
-    for (const EpochSpan epochs :
-         supported& user.context.operating_epochs[to_index(grant->access_node)]) {
+    for (const EpochSpan epochs : user.get_supported_epochs(*grant, held_epochs)) {
       working.push_back({grant, epochs});
     }
   }
@@ -79,8 +74,6 @@ std::vector<ServiceSpan> split_into_service_spans(const std::vector<GrantSpan>& 
       ServiceSpan& span = service[index];
       span.epochs = {boundaries[index], boundaries[index + 1]};
       span.grants.push_back(grant);
-      span.rate_bps += grant->rate_bps;
-      if (grant->origin == GrantOrigin::protection) span.protection_rate_bps += grant->rate_bps;
     }
   }
   std::erase_if(service, [](const ServiceSpan& span) { return span.grants.empty(); });
@@ -107,25 +100,37 @@ EpochSet find_usable_epochs(const UserTimeline& user) {
     if (remaining.is_empty()) break;
     remaining = remaining - user.channel.get_usable_epochs(link.access_node);
   }
-  return EpochSet(user.context.epochs) - user.channel.find_unusable_epochs(remaining);
+  return EpochSet(user.context.epochs) -
+         user.channel.find_unusable_epochs(remaining, [](AccessNodeId) { return EpochSet(); });
 }
 
-/// A region that a vehicle has left still counts: it serves the user until it commits a transfer.
-TimeSet find_quorum_times(const RunContext& context, const VehiclePath& path) {
-  TimeSet times = to_times(context.epochs);
-  for (const PathSegment& segment : path.segments) {
-    const RegionId region = context.network.get_tile_region(segment.tile);
-    const TimeSpan responsible = {get_epoch_start(segment.epochs.start),
-                                  get_epoch_start(segment.epochs.end) + answer_timeout};
-    for (const TimeSpan no_quorum : context.no_quorum_times[to_index(region)]) {
-      if (no_quorum.clip_to(responsible).is_empty()) continue;
-      times = times - TimeSpan{std::max(no_quorum.start, responsible.start), no_quorum.end};
-    }
-  }
-  return times;
+/// Returns those of `usable` in which some usable node is not in `get_isolated_epochs(node)`.
+EpochSet remove_isolated_epochs(const UserTimeline& user, const EpochSet& usable,
+                                const auto& get_isolated_epochs) {
+  if (!user.context.has_isolations()) return usable;
+  return usable - user.channel.find_unusable_epochs(usable, get_isolated_epochs);
 }
 
 }  // namespace
+
+void ServiceSpan::compute_rate(std::uint32_t min_rate_bps) {
+  const auto sum_rates = [&](std::optional<AccessNodeId> copy_node) {
+    std::int64_t sum_bps = 0;
+    for (const GrantRecord* grant : grants) {
+      if (is_copy(*grant) ? copy_node == grant->access_node : !copy_node)
+        sum_bps += grant->rate_bps;
+    }
+    return sum_bps;
+  };
+  rate_bps = sum_rates(std::nullopt);
+  const bool needs_copy = rate_bps < std::max(min_rate_bps, 1U);
+  for (const GrantRecord* grant : grants) {
+    const std::int64_t copy_rate_bps = is_copy(*grant) ? sum_rates(grant->access_node) : 0;
+    if (copy_rate_bps <= rate_bps) continue;
+    rate_bps = copy_rate_bps;
+    if (needs_copy) serving_copy = grant->access_node;
+  }
+}
 
 UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, UserId id,
                            UserRecords records)
@@ -138,22 +143,33 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
       min_rate_bps(admission.get_min_rate_bps()),
       demand(sample_demand(records.demand, context.epochs)),
       admitted(get_contained_epochs(admission.admitted_times) & context.epochs),
-      suspended(get_contained_epochs(admission.suspended_times) & admitted),
-      quorum_times(find_quorum_times(context, channel.get_path())) {
+      suspended(get_started_epochs(admission.suspended_times) & admitted) {
   EpochSet demanded;
   for (const DemandSpan& span : demand) demanded.add_span(span.epochs);
   active = has_minimum() ? admitted : admitted & demanded;
 
   service = split_into_service_spans(find_working_grants(*this));
-  for (const ServiceSpan& span : service) {
+  for (ServiceSpan& span : service) {
+    span.compute_rate(min_rate_bps);
     working.add_span(span.epochs);
     if (span.rate_bps >= min_rate_bps) served.add_span(span.epochs);
   }
   usable = find_usable_epochs(*this);
-  enforced = usable & get_contained_epochs(quorum_times);
-  if (!context.isolated_epochs.front().empty()) {
-    enforced = enforced - channel.find_unplannable_epochs(enforced);
-  }
+  connected = remove_isolated_epochs(
+      *this, usable, [&](AccessNodeId node) { return channel.get_isolation(node).epochs; });
+  exemptions = find_exemptions(context, channel.get_path(), admitted, connected);
+  enforced = remove_isolated_epochs(*this, usable - connected, [&](AccessNodeId node) {
+    return exemptions.get_exempt_epochs(channel, node);
+  });
+  enforced |= connected;
+  enforced = enforced & get_contained_epochs(exemptions.quorum_times);
+}
+
+EpochSet UserTimeline::get_supported_epochs(const GrantRecord& grant, EpochSpan range) const {
+  const std::optional<Cqi> cqi = find_modulation(grant);
+  if (!cqi) return {};
+  return channel.get_supported_epochs(get_beam(grant), *cqi, range) &
+         context.operating_epochs[to_index(grant.access_node)];
 }
 
 std::span<const GrantRecord* const> UserTimeline::get_working_grants(Epoch epoch) const {

@@ -1,5 +1,7 @@
 #include "checker/violations.hpp"
 
+#include <algorithm>
+#include <functional>
 #include <numeric>
 
 namespace skylease::checker {
@@ -18,6 +20,8 @@ void ViolationLog::add_violation(ViolationKind kind, Violation violation) {
 }
 
 void ViolationLog::merge_log(const ViolationLog& other) {
+  std::ranges::transform(exemption_counts_, other.exemption_counts_, exemption_counts_.begin(),
+                         std::plus());
   for (std::size_t kind = 0; kind < counts_.size(); ++kind) {
     counts_[kind] += other.counts_[kind];
     for (const Violation& example : other.examples_[kind]) add_example(example, examples_[kind]);

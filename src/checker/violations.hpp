@@ -22,13 +22,35 @@ enum class ViolationKind : std::uint8_t {
   unanswered_request,
   overcommit,
   link_limit,
+  displaced_minimum,
+  leaked_lease,
+  unadopted_claim,
 };
 
 /// Indexed by `ViolationKind`.
-inline constexpr std::array<std::string_view, 9> violation_names = {
-    "double_grant",       "stale_term",       "version_regression",
-    "lost_admission",     "unserved_minimum", "slow_restore",
-    "unanswered_request", "overcommit",       "link_limit"};
+inline constexpr std::array<std::string_view, 12> violation_names = {
+    "double_grant",     "stale_term",        "version_regression", "lost_admission",
+    "unserved_minimum", "slow_restore",      "unanswered_request", "overcommit",
+    "link_limit",       "displaced_minimum", "leaked_lease",       "unadopted_claim"};
+
+/// Why an event that would be a violation is not counted as one. docs/report.md defines these.
+enum class Exemption : std::uint8_t {
+  no_quorum,
+  no_term,
+  no_valid_token,
+  idle_short_interruption,
+  idle_link_removed,
+  delayed_map,
+  failed_replacement,
+  preemption,
+  cpu_late_map,
+};
+
+/// Indexed by `Exemption`.
+inline constexpr std::array<std::string_view, 9> exemption_names = {
+    "no_quorum",         "no_term",     "no_valid_token",     "idle_short_interruption",
+    "idle_link_removed", "delayed_map", "failed_replacement", "preemption",
+    "cpu_late_map"};
 
 struct Violation {
   Time time{};
@@ -45,9 +67,13 @@ class ViolationLog {
   static constexpr std::size_t max_example_count = 5;
 
   void add_violation(ViolationKind kind, Violation violation);
+  void add_exemption(Exemption exemption) { ++exemption_counts_[to_index(exemption)]; }
   void merge_log(const ViolationLog& other);
 
   std::uint64_t get_count(ViolationKind kind) const { return counts_[to_index(kind)]; }
+  std::uint64_t get_count(Exemption exemption) const {
+    return exemption_counts_[to_index(exemption)];
+  }
   std::uint64_t get_total_count() const;
   const std::set<Violation>& get_examples(ViolationKind kind) const {
     return examples_[to_index(kind)];
@@ -55,6 +81,7 @@ class ViolationLog {
 
  private:
   std::array<std::uint64_t, violation_names.size()> counts_{};
+  std::array<std::uint64_t, exemption_names.size()> exemption_counts_{};
   std::array<std::set<Violation>, violation_names.size()> examples_;
 };
 

@@ -227,8 +227,12 @@ void Leadership::record_epoch(Time started) {
   record_.user_count = planner_.get_user_count();
   record_.missed =
       record_.missed || clock_.get_time() > get_epoch_start(epoch_) + latest_send_offset;
+  record_.deferred_count = planner_.get_queued_user_count();
   const EpochRecord record = std::exchange(record_, {});
-  if (sessions_.is_settling()) return;
+  if (sessions_.is_settling()) {
+    record_.settling_epochs = record.settling_epochs + 1;
+    return;
+  }
   environment_.context.get_history().add_record(record);
   if (!record.missed) return;
   spdlog::info("missed epoch {}: the pass started {} ms late and took {} ms; input delay {} ms",

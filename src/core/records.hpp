@@ -106,9 +106,10 @@ struct EpochRecord {
   std::uint32_t changed_count = 0;
   std::uint32_t compute_us = 0;
   RegionId region{};
-  bool missed = false;    ///< A plan left too late to be announced for `epoch`.
-  bool deferred = false;  ///< The periodic pass reached its deadline with changed users unplanned.
-  bool settling = false;  ///< A new leader was still reading leases, and planned only lost links.
+  bool missed = false;               ///< A plan left too late to be announced for `epoch`.
+  std::uint32_t deferred_count = 0;  ///< Users that were still queued after the periodic pass.
+  /// The epochs just before `epoch` that have no row, because the leader awaited read-backs.
+  std::uint32_t settling_epochs = 0;
 };
 
 /// How late a terminal host ran one step of the load generator.

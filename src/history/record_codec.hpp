@@ -66,7 +66,7 @@ struct Schema<EpochRecord> {
   static constexpr BlockType block_type = BlockType::epochs;
   static auto tie_columns(auto& row) {
     return std::tie(row.epoch, row.term, row.user_count, row.changed_count, row.compute_us,
-                    row.region, row.missed, row.deferred, row.settling);
+                    row.region, row.missed, row.deferred_count, row.settling_epochs);
   }
 };
 

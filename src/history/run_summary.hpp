@@ -58,6 +58,8 @@ struct RunSummary {
   /// Consecutive segments of one session continue each other's record files.
   std::uint64_t session = 0;
   std::uint64_t history_bytes = 0;
+
+  bool models_cpu_time = false;  ///< A simulation in which nodes can be late for lack of CPU.
 };
 
 std::string serialize_run_summary(const RunSummary& summary);

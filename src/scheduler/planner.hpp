@@ -91,6 +91,11 @@ class Planner {
   /// True if a queued user has lost a link or its minimum.
   bool has_urgent_users() const { return get_urgent_user_count() > 0; }
   std::size_t get_urgent_user_count() const;
+  std::size_t get_queued_user_count() const {
+    std::size_t count = 0;
+    for (const UserQueue& queue : queues_) count += queue.size();
+    return count;
+  }
   std::size_t get_queued_review_count() const { return queues_[to_index(Priority::review)].size(); }
 
  private:

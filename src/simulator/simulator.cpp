@@ -80,7 +80,8 @@ SimulationResult simulate_deployment(const Deployment& deployment,
                   .policy = options.policy,
                   .invalid_reasons = schedule.list_missed_faults(),
                   .process_count = static_cast<std::uint32_t>(deployment.nodes.size()),
-                  .faults = schedule.get_records()},
+                  .faults = schedule.get_records(),
+                  .models_cpu_time = options.get_processing_time || options.get_run_time},
       .files = cluster.stop_nodes()};
   std::vector<std::string> node_failures;
   for (const auto& process : cluster.get_processes()) {

@@ -54,7 +54,8 @@ TEST_F(DeadlineTest, ShortCutOfAStandbyNeedsNoGrantOnlyForAnIdleUser) {
   EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
   cut.end = 10'300ms;
   EXPECT_EQ(count_violations(), Counts{});
-  demand = {{9s, UserId{0}, 1000}};
+  EXPECT_EQ(count_exemptions(), (Counts{{"idle_short_interruption", 1}}));
+  demand = {{11s, UserId{0}, 1000}};
   EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
 }
 
@@ -86,6 +87,7 @@ TEST_F(DeadlineTest, StandbyRemovedBeforeItsCutIsDetectableNeedsNoGrant) {
   links.front().end = 10'299ms;
   links.front().end_reason = LinkEndReason::removed;
   EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"idle_link_removed", 1}}));
   links.front().end = 10'300ms;
   EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
 }
@@ -214,6 +216,7 @@ TEST_F(DeadlineTest, ClocksStartWhenTheQuorumReturns) {
   add_fault("cut", Role::controller, 1, 11s);
   EXPECT_EQ(count_violations(), Counts{});
   EXPECT_EQ(count_lost_epochs(), (Counts{{"access_node_failure", 30}, {"no_quorum", 40}}));
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_quorum", 2}}));
   EXPECT_EQ(get_report()["no_quorum"],
             R"([{"region": 0, "start_ms": 11000, "end_ms": 15000}])"_json);
   delay_last_grant();
@@ -260,17 +263,33 @@ TEST_F(DeadlineTest, AnswerClockRunsWhileTheQuorumNeedsASlowDisk) {
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }
 
-TEST_F(DeadlineTest, RestoreIsOwedOnAHeldLinkThatNoReplicaReaches) {
-  plant_cell_kill(0, end_epoch);
-  for (const int cell : {cell_b, cell_c}) {
-    add_fault("cut", Role::access_node, cell, 9s).peers = {
-        {Role::controller, 0}, {Role::controller, 1}, {Role::controller, 2}};
-  }
-  add_link(0, cell_c, 1s, 13s, LinkEndReason::removed);
-  scenario.tunables.restore_leases = false;
-  EXPECT_FALSE(count_violations().contains("slow_restore"));
-  scenario.tunables.restore_leases = true;
-  EXPECT_EQ(count_violations()["slow_restore"], 1);
+TEST_F(DeadlineTest, IsolatedNodeOwesServiceOnlyWithATermOfItsIncarnation) {
+  scenario.ground_cells.resize(2);
+  admit_user(0, min_rate_bps, 1s, cell_b);
+  add_grant(0, cell_b, {10, 103});
+  add_fault("kill", Role::access_node, cell_b, 10s);
+  isolate_node(cell_a, 5s);
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_term", 2}}));
+  EXPECT_EQ(count_lost_epochs(), (Counts{{"no_controller_path", 200}}));
+  add_plan(2s, 1);
+  EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}, {"unserved_minimum", 1}}));
+  EXPECT_EQ(count_exemptions(), Counts{});
+  add_fault("kill", Role::access_node, cell_a, 6s, 7s);
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_term", 2}}));
+}
+
+TEST_F(DeadlineTest, TokenIsValidForFifteenMinutesAfterTheLastPathToTheQuorum) {
+  summary.end = scenario.run.duration = 920s;
+  scenario.ground_cells.resize(1);
+  admit_user(0, min_rate_bps);
+  add_plan(500ms, 1);
+  isolate_node(cell_a, 5s);
+  GrantRecord& grant = add_grant(0, cell_a, {10, 9050});
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_valid_token", 2}}));
+  grant.end_epoch -= 21;
+  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(DeadlineTest, ComparisonOfAllLogsNeedsEveryPairOfReplicasConnected) {
@@ -282,13 +301,12 @@ TEST_F(DeadlineTest, ComparisonOfAllLogsNeedsEveryPairOfReplicasConnected) {
 
 TEST_F(DeadlineTest, AnswerIsOwedWhileAnyAccessNodeReachesAnyReplicaWithAQuorum) {
   add_event(0, 1s, request);
-  const std::vector<NodeAddress> replicas = {
-      {Role::controller, 0}, {Role::controller, 1}, {Role::controller, 2}};
-  add_fault("cut", Role::access_node, cell_a, 0s).peers = replicas;
-  add_fault("cut", Role::access_node, cell_b, 0s).peers = replicas;
-  FaultRecord& last_cut = add_fault("cut", Role::access_node, cell_c, 0s);
-  last_cut.peers = replicas;
+  add_plan(-1s, 1);
+  isolate_node(cell_a, 0s);
+  isolate_node(cell_b, 0s);
+  FaultRecord& last_cut = isolate_node(cell_c, 0s);
   EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_valid_token", 1}}));
   last_cut.peers.pop_back();
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }

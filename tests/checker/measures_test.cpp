@@ -17,6 +17,64 @@ TEST_F(MeasuresTest, AvailabilityStartsAfterWarmupAndLeavesOutBlockedEpochs) {
   EXPECT_EQ(get_report()["drops_without_alternative"], 1);
 }
 
+TEST_F(MeasuresTest, VerdictLeadsWithLackOfCoverageOnlyWhereItDominates) {
+  admit_user(0, min_rate_bps);
+  GrantRecord& grant = add_grant(0, cell_a, {10, 250});
+  add_fade(25s, 30s, {.blocked = true});
+  EXPECT_EQ(get_report()["min_rate_availability"], 1);
+  EXPECT_DOUBLE_EQ(get_report()["service_availability"], 240.0 / 290);
+  EXPECT_THAT(check_run().text,
+              testing::ContainsRegex("\n\n  Lack of coverage .* 16.7% of the time"));
+  grant.end_epoch = 190;
+  EXPECT_THAT(check_run().text, testing::Not(testing::HasSubstr("Lack of coverage")));
+}
+
+TEST_F(MeasuresTest, WorstTileNeedsTenThousandUserEpochs) {
+  summary.end = scenario.run.duration = 1001s;
+  scenario.ground_cells.back().position = to_position({45, 7});
+  scenario.populations.front().count = 2;
+  PopulationSpec& village = scenario.populations.emplace_back(scenario.populations.front());
+  village.name = "village";
+  village.area = Area{{45, 7}, 0.01};
+  admit_user(0, min_rate_bps, 500ms);
+  add_grant(0, cell_a, {5, 10'010});
+  admit_user(2, min_rate_bps, 1s, cell_c);
+  add_grant(2, cell_c, {20, 10'010});
+  add_event(3, 1s, request);
+  add_event(3, 2s, refused);
+  const nlohmann::json report = get_report();
+  EXPECT_DOUBLE_EQ(report["worst_tile_availability"], 0.999);
+  EXPECT_EQ(report["worst_tile"]["admitted_share"], 0.5);
+  summary.end -= epoch_duration;
+  EXPECT_EQ(get_report()["worst_tile_availability"], 1);
+}
+
+TEST_F(MeasuresTest, PartialCopyAddsNothingToAPartialGrant) {
+  admit_user(0, min_rate_bps);
+  add_grant(0, cell_a, {10, end_epoch}, 0, 50);
+  GrantRecord& second = add_grant(0, cell_b, {10, end_epoch}, 0, 99);
+  EXPECT_EQ(check_run().min_rate_availability, 1);
+  second.origin = GrantOrigin::protection;
+  EXPECT_EQ(check_run().min_rate_availability, 0);
+}
+
+TEST_F(MeasuresTest, LostCopyGivesARestoreSampleOnlyIfItCarriedTheTraffic) {
+  plant_cell_kill(min_rate_bps, 10);
+  grants.front().origin = GrantOrigin::protection;
+  EXPECT_EQ(get_report()["restore_ms"]["min_rate"]["unplanned"]["count"], 0);
+  grants.back().start_epoch = 103;
+  EXPECT_EQ(get_report()["restore_ms"]["min_rate"]["unplanned"]["max"], 250);
+}
+
+TEST_F(MeasuresTest, PlannedShareCountsOnlyUnitsThatCarryDemand) {
+  admit_user(0, 0);
+  demand = {{10s, UserId{0}, 1000}, {20s, UserId{0}, 0}};
+  add_grant(0, cell_a, {95, 110}).origin = GrantOrigin::restore;
+  add_grant(0, cell_a, {110, 250});
+  add_grant(0, cell_b, {100, 200}).origin = GrantOrigin::protection;
+  EXPECT_DOUBLE_EQ(get_report()["traffic"]["planned_unit_share"], 0.9);
+}
+
 TEST_F(MeasuresTest, OutagesAreAttributedToWhatHappenedToTheGrant) {
   admit_user(0, min_rate_bps);
   add_grant(0, cell_a, {10, 50}).received = 1050ms;
@@ -143,6 +201,28 @@ TEST_F(MeasuresTest, FailoverRunsFromTheLeadersFailureToTheFirstPlanOfANewTerm) 
   EXPECT_EQ(report["failover_ms"]["max"], 800);
   EXPECT_EQ(report["epoch_compute_ms"]["max"], 1.5);
   EXPECT_EQ(report["missed_epochs"], 1);
+}
+
+TEST_F(MeasuresTest, FailoverThatNeverCompletesIsCountedIfTheQuorumSurvived) {
+  planning_passes = {{.epoch = 50, .term = 1}};
+  add_plan(9900ms, 1);
+  add_fault("kill", Role::controller, 0, 10s);
+  EXPECT_EQ(get_report()["failover_ms"]["never"], 1);
+  summary.end = 11'900ms;
+  EXPECT_EQ(get_report()["failover_ms"]["never"], 0);
+  summary.end = 30s;
+  add_fault("kill", Role::controller, 1, 11s);
+  EXPECT_EQ(get_report()["failover_ms"]["never"], 0);
+}
+
+TEST_F(MeasuresTest, SettlingEpochsAndDeferredUsersAreCountedAfterTheWarmup) {
+  scenario.run.warmup = 5s;
+  planning_passes = {{.epoch = 49, .term = 1, .deferred_count = 9, .settling_epochs = 9},
+                     {.epoch = 60, .term = 2, .deferred_count = 7, .settling_epochs = 3},
+                     {.epoch = 61, .term = 2, .deferred_count = 4}};
+  const nlohmann::json report = get_report();
+  EXPECT_EQ(report["settling_epochs"], 3);
+  EXPECT_EQ(report["deferred_user_epochs"], 11);
 }
 
 TEST_F(MeasuresTest, FailoverIsTimedAfterAPowerLossRemovedTheLeadersRows) {

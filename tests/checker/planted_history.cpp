@@ -95,6 +95,12 @@ FaultRecord& PlantedHistoryTest::add_fault(std::string action, Role role, std::u
       FaultRecord{start, end, std::move(action), "target", NodeAddress{role, index}});
 }
 
+FaultRecord& PlantedHistoryTest::isolate_node(int node, Time start, Time end) {
+  FaultRecord& cut = add_fault("cut", Role::access_node, node, start, end);
+  cut.peers = {{Role::controller, 0}, {Role::controller, 1}, {Role::controller, 2}};
+  return cut;
+}
+
 void PlantedHistoryTest::add_fade(Time start, Time end, Fade effect) {
   scenario.fades.push_back({start, end, {{45, 5}, 10}, effect.rain_loss_db, effect.blocked});
 }
@@ -136,8 +142,8 @@ Verdict PlantedHistoryTest::check_run(Threading threading) const {
                        deadline_percent);
 }
 
-Counts PlantedHistoryTest::count_violations() const {
-  Counts counts = get_report()["violations"];
+Counts PlantedHistoryTest::get_nonzero_counts(const std::string& key) const {
+  Counts counts = get_report()[key];
   std::erase_if(counts, [](const auto& entry) { return entry.second == 0; });
   return counts;
 }

@@ -14,7 +14,7 @@
 
 namespace skylease::checker {
 
-/// The violation counters that are not 0.
+/// The counters that are not 0.
 using Counts = std::map<std::string, int>;
 
 /// Builds a history row by row. The run lasts 30 s. Four users on two terminal hosts, with at most
@@ -45,6 +45,8 @@ class PlantedHistoryTest : public testing::Test {
                 std::uint32_t incarnation = 0);
   FaultRecord& add_fault(std::string action, Role role, std::uint32_t index, Time start,
                          Time end = infinite_time);
+  /// Cuts `node` from every controller, but from no gateway.
+  FaultRecord& isolate_node(int node, Time start, Time end = infinite_time);
   void add_fade(Time start, Time end, Fade effect);
   /// Admits user 0, serves it on cell A until that is killed at 10.05 s, and serves it on cell B
   /// from `restore_epoch`.
@@ -53,13 +55,15 @@ class PlantedHistoryTest : public testing::Test {
   RecordedRun record_run() const;
   Verdict check_run(Threading threading = Threading::single_thread) const;
   nlohmann::json get_report() const { return nlohmann::json::parse(check_run().report_json); }
-  Counts count_violations() const;
+  Counts get_nonzero_counts(const std::string& key) const;
+  Counts count_violations() const { return get_nonzero_counts("violations"); }
+  Counts count_exemptions() const { return get_nonzero_counts("excused"); }
   Counts count_lost_epochs() const { return get_report()["min_rate_user_epochs"]["lost_by_cause"]; }
 
   Scenario scenario;
   BoundsMode bounds_mode = BoundsMode::omitted;
   int deadline_percent = 100;
-  RunSummary summary{.end = 30s};
+  RunSummary summary{.end = 30s, .simulated = true};
   std::deque<AdmissionRecord> admissions;
   std::deque<DemandRecord> demand;
   std::deque<LinkRecord> links;

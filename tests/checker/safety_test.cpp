@@ -156,6 +156,11 @@ TEST_F(SafetyTest, LateDuplicateAndRefusalAfterAReleaseAreNoLostAdmission) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(SafetyTest, AcknowledgementOfLessThanTheRequestIsALostAdmission) {
+  admissions.front().min_rate_bps += 1;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+}
+
 TEST_F(SafetyTest, UserWithoutLinksForOverFiveSecondsIsForgotten) {
   links.back().end = 10s;
   LinkRecord& next = add_link(2, cell_b, 15s);
@@ -187,9 +192,9 @@ TEST_F(SafetyTest, NewAdmissionThatDisplacesAMinimumIsAnOvercommit) {
   add_grant(0, cell_b, {110, end_epoch});
   admit_user(1, min_rate_bps, 10'300ms);
   const GrantRecord& whole_beam = add_grant(1, cell_a, {103, end_epoch}, 0, units_per_beam);
-  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}}));
   admissions.back().min_rate_bps = whole_beam.rate_bps;
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}, {"overcommit", 1}}));
 }
 
 TEST_F(SafetyTest, DisplacementCountsOnlyIfLaterAdmissionsHoldTheMissingUnits) {
@@ -202,9 +207,9 @@ TEST_F(SafetyTest, DisplacementCountsOnlyIfLaterAdmissionsHoldTheMissingUnits) {
   add_grant(3, cell_b, {10, 103}, 0, units_per_beam);
   add_grant(3, cell_a, {103, end_epoch}, 1, units_per_beam - 1);
   admit_user(3, (units_per_beam - min_rate_units) * unit_rate_bps);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}, {"overcommit", 1}}));
   admissions.back().min_rate_bps += unit_rate_bps;
-  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}}));
 }
 
 TEST_F(SafetyTest, LinkLimitAllowsAReplacementAtTheSameInstant) {

@@ -1,0 +1,272 @@
+// Plants displaced, starved and intermittently served minimums, and the cases that excuse them.
+#include "checker/planted_history.hpp"
+
+namespace skylease::checker {
+namespace {
+
+using enum AdmissionEvent;
+using testing::HasSubstr;
+
+/// User 0 loses its units on cell A in epoch 100, and is served on cell B from epoch 102.
+class DisplacementTest : public PlantedHistoryTest {
+ protected:
+  DisplacementTest() {
+    admit_user(0, min_rate_bps, 2s);
+    add_link(0, cell_b, 10'165ms);
+    add_grant(0, cell_a, {20, 100});
+    add_grant(0, cell_b, {102, end_epoch});
+  }
+
+  void revoke_grant() { add_grant(0, cell_a, {100, 100}, 0, 0); }
+
+  /// Admits user 1 with a minimum of `unit_count` units, and moves it to cell A in epoch 103.
+  AdmissionRecord& add_successor(int unit_count, Time admission_time) {
+    admit_user(1, unit_count * get_unit_rate_bps(granted_cqi), admission_time);
+    add_grant(1, cell_c, {get_epoch(admission_time), 103}, 0, unit_count);
+    add_grant(1, cell_a, {103, end_epoch}, 0, unit_count);
+    return admissions.back();
+  }
+
+  /// Like `add_successor` with a whole beam, but user 1 is suspended until epoch 103.
+  AdmissionRecord& add_waiting_successor(Time admission_time) {
+    AdmissionRecord& admission = add_successor(units_per_beam, admission_time);
+    grants.erase(grants.end() - 2);
+    add_event(1, admission_time, suspended);
+    return admission;
+  }
+
+  const Counts one_displacement = {{"displaced_minimum", 1}};
+};
+
+TEST_F(DisplacementTest, HandoverMustHaveNoGap) {
+  revoke_grant();
+  EXPECT_EQ(count_violations(), one_displacement);
+  EXPECT_THAT(check_run().text,
+              HasSubstr("user 0, access node 1 (a): fell under its minimum of 814300 bit/s "
+                        "(priority 0, admission epoch 20) for epochs [100, 102) without a notice"));
+  add_grant(0, cell_b, {100, 102});
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), Counts{});
+}
+
+TEST_F(DisplacementTest, GrantThatWouldHaveFailedIsNotDisplaced) {
+  revoke_grant();
+  FaultRecord& kill = add_fault("kill", Role::access_node, cell_a, 10'099ms);
+  EXPECT_EQ(count_violations(), Counts{});
+  kill.start += 1ms;
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
+TEST_F(DisplacementTest, RadioLossExcusesAMissedMapButNoRevocation) {
+  scenario.relay = {{.loss = 0.1}, {.end = 9s, .radio_loss = 0.1}};
+  EXPECT_EQ(count_violations(), one_displacement);
+  scenario.relay.back().end = 10s;
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"delayed_map", 1}}));
+  revoke_grant();
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
+TEST_F(DisplacementTest, OnlyAFaultOfTheServingNodeExcusesAMissedMap) {
+  add_fault("kill", Role::gateway, 0, 9800ms);
+  add_fault("pause", Role::access_node, cell_c, 9700ms, 9800ms);
+  EXPECT_EQ(count_violations(), one_displacement);
+  add_fault("pause", Role::access_node, cell_a, 9700ms, 9800ms);
+  EXPECT_EQ(count_exemptions(), (Counts{{"delayed_map", 1}}));
+}
+
+TEST_F(DisplacementTest, LateMapIsReportedApartOnlyWhereComputingTakesTime) {
+  summary.models_cpu_time = true;
+  EXPECT_EQ(count_exemptions(), (Counts{{"cpu_late_map", 1}}));
+  summary.models_cpu_time = false;
+  EXPECT_EQ(count_violations(), one_displacement);
+  summary.simulated = false;
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_THAT(check_run().text, testing::ContainsRegex("Exemptions used +cpu_late_map 1\n"));
+}
+
+TEST_F(DisplacementTest, FalseAnnouncementOfNoGatewayIsNoExcuse) {
+  scenario.relay = {{.radio_loss = 0.1}};
+  links.front().end = 10s;
+  links.front().end_reason = LinkEndReason::no_gateway;
+  EXPECT_EQ(count_violations(), one_displacement);
+  EXPECT_EQ(count_lost_epochs(), (Counts{{"false_gateway_loss", 2}}));
+}
+
+TEST_F(DisplacementTest, RecentFailureOfTheReplacementIsExcused) {
+  revoke_grant();
+  GrantRecord& replacement = add_grant(0, cell_c, {80, 101});
+  FaultRecord& kill = add_fault("kill", Role::access_node, cell_c, 9850ms);
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"failed_replacement", 1}}));
+  kill.start = 8850ms;
+  replacement.end_epoch = 91;
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
+TEST_F(DisplacementTest, PreemptionByAHigherRankNeedsANoticeInTheFirstLostEpoch) {
+  revoke_grant();
+  add_successor(units_per_beam - min_rate_units + 1, 1s);
+  add_event(0, 10'100ms, suspended);
+  EXPECT_EQ(count_violations(), one_displacement);
+  admissions.back().time -= 1ms;
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
+}
+
+TEST_F(DisplacementTest, RankIsPriorityThenLatestAdmissionEpoch) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  AdmissionRecord& successor = add_successor(units_per_beam, 3s);
+  EXPECT_EQ(count_violations(), one_displacement);
+  successor.priority = 1;
+  EXPECT_EQ(count_violations(), Counts{});
+  successor.priority = 0;
+  add_event(0, 5s, admitted);
+  EXPECT_EQ(count_violations(), one_displacement);
+  admissions.back().admission_epoch = 50;
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(DisplacementTest, OnlyTheUnitOfAUserThatLostALinkFillsTheBeam) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_successor(units_per_beam - min_rate_units, 1s);
+  admit_user(2, 0);
+  add_grant(2, cell_a, {103, 105}, units_per_beam - 1, 1);
+  EXPECT_EQ(count_violations(), one_displacement);
+  add_link(2, cell_c, 1s, 9900ms, LinkEndReason::map_timeout);
+  EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
+}
+
+TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHasPriority) {
+  revoke_grant();
+  AdmissionRecord& successor = add_waiting_successor(3s);
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+  EXPECT_THAT(check_run().text,
+              HasSubstr("User 1 (priority 0, admission epoch 30) got 10000 units"));
+  successor.priority = 1;
+  EXPECT_EQ(count_violations()["overcommit"], 0);
+}
+
+TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
+  revoke_grant();
+  add_waiting_successor(3s);
+  add_fade(0s, 30s, {.rain_loss_db = 1});
+  grants[1].start_epoch = 120;
+  EXPECT_EQ(count_violations()["overcommit"], 0);
+  ++grants[1].start_epoch;
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+}
+
+/// Only cell A exists. User 3 needs all of it but one minimum's units, for which users 0 to 2
+/// compete. User 0 is admitted at 9 s and suspended from then on.
+class StarvationTest : public PlantedHistoryTest {
+ protected:
+  StarvationTest() {
+    scenario.ground_cells.resize(1);
+    constexpr int unit_count = units_per_beam - min_rate_units;
+    admit_user(3, unit_count * get_unit_rate_bps(max_cqi));
+    add_grant(3, cell_a, {10, end_epoch}, min_rate_units, unit_count, max_cqi);
+    admit_waiter(0, 9s);
+  }
+
+  void admit_waiter(int user, Time time, std::uint8_t priority = 0) {
+    const std::uint32_t sequence = get_epoch(time);
+    add_event(user, time, admitted, sequence, min_rate_units * get_unit_rate_bps(max_cqi));
+    admissions.back().priority = priority;
+    add_event(user, time, suspended, sequence);
+  }
+
+  void serve_user(int user, EpochSpan epochs) {
+    add_grant(user, cell_a, epochs, 0, min_rate_units, max_cqi);
+  }
+
+  /// Users 1 and 2, of a higher priority, hold the units in turn for 2 epochs, `gap` epochs apart.
+  /// Each is admitted `lead` epochs before its grant, and released `lag` epochs after it.
+  void plant_turnover(Epoch gap, Epoch lead, Epoch lag) {
+    int user = 1;
+    for (Epoch epoch = 80; epoch < end_epoch; epoch += gap + 2, user = 3 - user) {
+      admit_waiter(user, get_epoch_start(epoch - lead), 1);
+      serve_user(user, {epoch, epoch + 2});
+      add_event(user, get_epoch_start(epoch + 2 + lag), released, epoch);
+    }
+  }
+
+  const Counts one_unserved = {{"unserved_minimum", 1}};
+};
+
+TEST_F(StarvationTest, FreedUnitsMustGoToTheHighestRankedWaiter) {
+  admit_waiter(1, 1s);
+  serve_user(1, {10, 150});
+  add_event(1, 15s, released, 11);
+  admit_waiter(2, 10s);
+  serve_user(2, {153, end_epoch});
+  EXPECT_EQ(count_violations(), one_unserved);
+  EXPECT_THAT(check_run().text, HasSubstr("lower ranks acquired 100 units, last user 2"));
+  admissions.end()[-2].priority = 1;
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(StarvationTest, LowerRankKeepsUnitsThatItHeldBeforeTheWait) {
+  admissions.end()[-2].priority = 1;
+  admit_waiter(1, 1s);
+  serve_user(1, {10, end_epoch});
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(StarvationTest, ReleasedUnitsAreNotSpareIfAWaiterGetsThemWithinFiveEpochs) {
+  plant_turnover(5, 5, 0);
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(StarvationTest, UnitsThatAreIdleForSixEpochsAreSpare) {
+  plant_turnover(6, 6, 0);
+  EXPECT_EQ(count_violations(), one_unserved);
+}
+
+TEST_F(StarvationTest, UnitsThatAreFreedBeforeTheirNextUserWaitsAreSpare) {
+  plant_turnover(5, 4, 0);
+  EXPECT_EQ(count_violations(), one_unserved);
+}
+
+TEST_F(StarvationTest, WithdrawnUnitsAreSpare) {
+  plant_turnover(5, 5, 1);
+  EXPECT_GT(count_violations()["unserved_minimum"], 0);
+}
+
+/// User 0 is unserved in epochs [100, 115) and for a further `second_gap`.
+class IntermittentServiceTest : public PlantedHistoryTest {
+ protected:
+  IntermittentServiceTest() { admit_user(0, min_rate_bps); }
+
+  int count_unserved_periods(EpochSpan second_gap) {
+    grants.clear();
+    add_grant(0, cell_a, {10, 100});
+    add_grant(0, cell_a, {115, second_gap.start});
+    add_grant(0, cell_a, {second_gap.end, end_epoch});
+    return count_violations()["unserved_minimum"];
+  }
+};
+
+TEST_F(IntermittentServiceTest, GapsMayAddUpToTwoSecondsOfAnyFive) {
+  EXPECT_EQ(count_unserved_periods({145, 150}), 0);
+  EXPECT_EQ(count_unserved_periods({145, 151}), 0);
+  EXPECT_EQ(count_unserved_periods({144, 150}), 1);
+}
+
+TEST_F(IntermittentServiceTest, NewDropSeparatesGaps) {
+  add_link(0, cell_b, 1s);
+  add_fault("kill", Role::access_node, cell_b, 13s);
+  EXPECT_EQ(count_unserved_periods({135, 150}), 0);
+}
+
+TEST_F(IntermittentServiceTest, OnlyTheStartOfAFadeSeparatesGaps) {
+  add_fade(5s, 13s, {.rain_loss_db = 1});
+  EXPECT_EQ(count_unserved_periods({135, 150}), 1);
+  scenario.fades.back().start = 12s;
+  EXPECT_EQ(count_unserved_periods({135, 150}), 0);
+}
+
+}  // namespace
+}  // namespace skylease::checker
