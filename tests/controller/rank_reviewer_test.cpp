@@ -48,7 +48,6 @@ TEST(RankReviewerTest, OnlyUsersThatEnterAFullAreaLoseTheirRank) {
   EXPECT_GT(early_notice_count, lowered_count / 2);
   for (const auto& [user, row] : last_rows)
     EXPECT_GT(row.time, deployment.scenario.run.duration - 15min);
-  << '\n';
 }
 
 }  // namespace
