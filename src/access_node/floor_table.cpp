@@ -8,6 +8,9 @@
 namespace skylease::access_node {
 namespace {
 
+/// The list of a beam with one-unit floors then still fits a datagram.
+constexpr std::size_t exact_rank_count = 56;
+
 int get_entry_units(const FloorTable::Entry& entry, BeamIndex beam) {
   return std::max(entry.held.get_units_on_beam(beam), entry.requested.get_units_on_beam(beam));
 }
@@ -195,7 +198,7 @@ std::vector<RankedUnits> FloorTable::list_lowest_ranks(BeamIndex beam) const {
     unit_sum += unit_count;
     if (++floor_count < std::min(next_listed_count, beams_[beam].units_by_rank.size())) continue;
     rows.push_back({rank, unit_sum});
-    next_listed_count += 1 + floor_count / 4;
+    next_listed_count += floor_count < exact_rank_count ? 1 : floor_count / 2;
   }
   return rows;
 }

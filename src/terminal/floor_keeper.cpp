@@ -208,6 +208,7 @@ void FloorKeeper::continue_search(Terminal& terminal, const FloorNeed& need, Sea
     const bool precedes_maps = now - get_epoch_start(clock_.get_current_epoch()) < map_window_start;
     const auto options = list_options(terminal, floors, precedes_maps ? 1 : 2);
     parts = find_free_floors(need, options);
+    if (parts.empty() && !floors.is_secured(true)) parts = find_preempting_floors(need, options);
     if (parts.empty()) {
       set_suspended(terminal, true);
       parts = find_partial_floors(need, options);
