@@ -341,7 +341,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (region_index >= self_.network.regions.size() || payload.size() > max_payload_bytes) {
       return false;
     }
-    get_session(region_index).forward_uplink(std::move(payload), message.uplink().urgent());
+    get_session(region_index).forward_uplink(std::move(payload), message.uplink());
     return true;
   }
 

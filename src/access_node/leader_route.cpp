@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/timing.hpp"
 #include "protocol/mirroring.hpp"
 #include "topology/relay_paths.hpp"
 
@@ -9,8 +10,6 @@ namespace skylease::access_node {
 namespace {
 
 constexpr Duration leader_timeout = 450ms;
-/// A receipt takes one round trip, which is at most 170 ms.
-constexpr Duration receipt_timeout = 250ms;
 constexpr Duration hello_interval = 200ms;
 /// Applies while a terminal without service waits for the leader.
 constexpr Duration urgent_hello_interval = 100ms;
@@ -96,7 +95,7 @@ bool LeaderRoute::is_path_in_doubt() const {
   if (has_input_backlog()) return false;
   return reply_overdue_ || hello_count_ > 0 ||
          (awaiting_receipt_since_ &&
-          self_.context.get_time() - *awaiting_receipt_since_ >= receipt_timeout);
+          self_.context.get_time() - *awaiting_receipt_since_ >= timing::downlink_timeout);
 }
 
 GatewayId LeaderRoute::select_gateway() const {
@@ -147,6 +146,15 @@ bool LeaderRoute::forward_uplink(std::string payload, bool is_urgent) {
   return true;
 }
 
+void LeaderRoute::copy_overdue_uplink(const std::string& payload) {
+  if (leader_ && !is_path_in_doubt()) return;
+  const GatewayId gateway = paths_.get_gateway_for_attempt(overdue_copy_count_++);
+  for (const ControllerId replica : self_.network.get_region(region_).replicas) {
+    if (to_address(replica) == leader_) continue;
+    self_.context.send_message({to_address(self_.id), to_address(replica), gateway}, payload);
+  }
+}
+
 void LeaderRoute::expire_uplinks() {
   const Time now = self_.context.get_time();
   std::erase_if(queued_uplinks_, [&](const QueuedUplink& uplink) { return uplink.expiry <= now; });
@@ -162,7 +170,8 @@ Time LeaderRoute::get_hello_time(bool has_leases) const {
   if ((!has_leases && !unanswered_since_) || !paths_.is_connected()) return infinite_time;
   if (reply_overdue_) return std::max(last_heard_time_, next_hello_time_);
   const Time receipt_deadline =
-      unanswered_since_ ? *unanswered_since_ + (leader_ ? receipt_timeout : 0us) : infinite_time;
+      unanswered_since_ ? *unanswered_since_ + (leader_ ? timing::downlink_timeout : 0us)
+                        : infinite_time;
   const Time plan_deadline = has_leases ? last_heard_time_ + leader_timeout : infinite_time;
   return std::max(std::min(receipt_deadline, plan_deadline), next_hello_time_);
 }

@@ -35,6 +35,8 @@ class LeaderRoute {
   void send_message(const std::string& payload, bool is_urgent = false);
   /// Returns false if the uplink expired unread, or no leader is known and the queue is full.
   bool forward_uplink(std::string payload, bool is_urgent);
+  /// Unless a leader answers, sends an uplink with overdue requests to the other replicas too.
+  void copy_overdue_uplink(const std::string& payload);
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }
 
@@ -70,6 +72,7 @@ class LeaderRoute {
   Time mirror_expiry_ = Time::min();
 
   std::size_t copy_count_ = 0;
+  std::size_t overdue_copy_count_ = 0;
   Time next_copy_time_ = Time::min();
 
   /// The uplinks for the sender of the next fence.

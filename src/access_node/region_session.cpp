@@ -175,6 +175,7 @@ PlanResult RegionSession::apply_plan(const std::string& payload, std::uint64_t s
 }
 
 bool RegionSession::accept_downlink(const Envelope& envelope, const wire::Downlink& downlink) {
+  if (downlink.term() == 0) return true;  // It says nothing about the leader.
   if (downlink.term() < term_) {
     send_rejection(envelope, downlink.term(), 0, PlanResult::stale_term);
     return false;
@@ -185,8 +186,10 @@ bool RegionSession::accept_downlink(const Envelope& envelope, const wire::Downli
   return true;
 }
 
-void RegionSession::forward_uplink(std::string payload, bool is_urgent) {
-  if (!route_.forward_uplink(std::move(payload), is_urgent)) ++shared_.counters.dropped_uplinks;
+void RegionSession::forward_uplink(std::string payload, const wire::Uplink& uplink) {
+  if (!uplink.overdue_requests().empty()) route_.copy_overdue_uplink(payload);
+  if (!route_.forward_uplink(std::move(payload), uplink.urgent()))
+    ++shared_.counters.dropped_uplinks;
 }
 
 void RegionSession::send_heartbeat() {

@@ -52,7 +52,7 @@ class RegionSession {
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
   void note_mirror_path(const Envelope& envelope) { route_.note_mirror_path(envelope); }
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
-  void forward_uplink(std::string payload, bool is_urgent);
+  void forward_uplink(std::string payload, const wire::Uplink& uplink);
   void send_heartbeat();
 
   /// Removes the region's leases and closes the session if no plan has renewed them in time.

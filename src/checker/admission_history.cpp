@@ -84,16 +84,15 @@ class AdmissionReplay {
   std::uint32_t highest_requested_sequence_ = 0;
 };
 
-/// Whether the request of `voided` has an earlier answer, and exactly one is a `commit_timeout`.
+/// Whether `voided` is a `commit_timeout` whose request has an earlier, committed answer.
 bool is_void_justified(const AdmissionRecord& voided,
                        std::span<const AdmissionRecord> earlier_rows) {
-  const auto first_answer = std::ranges::find_if(earlier_rows, [&](const AdmissionRecord& row) {
-    return row.sequence == voided.sequence &&
+  const auto is_committed_answer = [&](const AdmissionRecord& row) {
+    return row.sequence == voided.sequence && row.reason != AdmissionReason::commit_timeout &&
            (row.event == AdmissionEvent::admitted || row.event == AdmissionEvent::refused);
-  });
-  return first_answer != earlier_rows.end() &&
-         (first_answer->reason == AdmissionReason::commit_timeout) !=
-             (voided.reason == AdmissionReason::commit_timeout);
+  };
+  return voided.reason == AdmissionReason::commit_timeout &&
+         std::ranges::any_of(earlier_rows, is_committed_answer);
 }
 
 }  // namespace

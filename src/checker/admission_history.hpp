@@ -31,7 +31,7 @@ struct AdmissionHistory {
   bool starts_with_release = false;
   /// Answers that refused an acknowledged user or lowered its minimum.
   std::vector<AdmissionRecord> revoking_answers;
-  /// `voided` rows that did not lose a race between a `commit_timeout` and a committed answer.
+  /// `voided` rows other than a `commit_timeout` that a committed answer has overtaken.
   std::vector<AdmissionRecord> unjustified_voids;
 
   std::uint32_t get_min_rate_bps() const {

@@ -49,7 +49,7 @@ void check_admission_kept(const UserTimeline& user, const TimeSet& enforced_time
     log.add_violation(
         ViolationKind::lost_admission,
         {answer.time, user.id, std::nullopt,
-         fmt::format("an answer to request {} was voided without a race with a commit_timeout",
+         fmt::format("an answer to request {} was voided but is no overtaken commit_timeout",
                      answer.sequence)});
   }
 

@@ -123,11 +123,16 @@ void check_versions(const UserTimeline& user, const AcceptedTerms& terms, Violat
                [&](GrantRows link) { check_link_versions(link, terms, log); });
 }
 
-/// A grant can overtake an acknowledgement, and the recording can end between the two.
+/// A grant can overtake an acknowledgement, and the recording can end between the two. A
+/// `commit_timeout` leaves its request undecided.
 bool may_be_admitted(const AdmissionHistory& admission, Time time) {
+  const std::optional<AdmissionRecord>& refusal = admission.last_refusal;
+  const bool ends_with_timeout = refusal && refusal->reason == AdmissionReason::commit_timeout;
   return admission.acknowledgement || admission.starts_with_release ||
          std::ranges::any_of(admission.exchanges, [&](const Exchange& exchange) {
-           return !exchange.answered && exchange.pending.start <= time;
+           return exchange.pending.start <= time &&
+                  (!exchange.answered ||
+                   (ends_with_timeout && exchange.sequence == refusal->sequence));
          });
 }
 

@@ -1,5 +1,7 @@
 #include "controller/admission_service.hpp"
 
+#include "controller/answers.hpp"
+
 namespace skylease::controller {
 namespace {
 
@@ -8,17 +10,11 @@ using scheduler::UserPhase;
 
 /// A minimum is acknowledged this long after its commit, when its first grant has arrived.
 constexpr Epoch min_rate_answer_delay_epochs = 4;
-/// The answer to an older request is not delayed, because it is owed within 5 s.
-constexpr Epoch overdue_request_epochs = 25;
 /// A transferred user keeps its leases this long, so that the new region's begin before they end.
 constexpr Epoch departure_epochs = 30;
 constexpr std::size_t prefetch_distance = 3;
 /// In a shortage, other minimums wait for those units. This covers a redirect, a report and a plan.
 constexpr Epoch shortage_departure_epochs = 5;
-constexpr double min_retry_after_ms = 5'000;
-constexpr double max_retry_after_ms = 20'000;
-/// A stall usually ends sooner than a lack of capacity.
-constexpr double timeout_retry_factor = 0.1;
 
 }  // namespace
 
@@ -33,9 +29,6 @@ AdmissionService::AdmissionService(Environment& environment, scheduler::Planner&
       random_(environment.context.draw_random()) {}
 
 void AdmissionService::load_entry(const LedgerEntry& entry) {
-  if (const auto found = timeout_refusals_.find(entry.user); found != timeout_refusals_.end()) {
-    found->second.is_contested = found->second.sequence <= entry.sequence;
-  }
   // The redirect can have been lost with the previous leader, so the departure starts again.
   const bool departs = entry.state == LedgerState::transferred;
   const bool needs_service = entry.is_served() || departs;
@@ -81,29 +74,13 @@ bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
   if (committed && request.sequence < committed->sequence) return true;
-  if (has_expired(user, request.sequence)) {
-    send_timeout_refusal(user, request.sequence, origin.node);
-    return true;
-  }
-  // Only a committed admission gets a lease, and no admission precedes that of a first request.
-  if (!committed && request.sequence == 1 && planner_.has_unknown_lease(user)) {
-    const LedgerEntry* entry = find_unapplied_entry(user);
-    if (entry && entry->sequence == 1 && entry->is_served()) committed = entry;
-  }
   // A redirect is not final, because the user can return.
   if (!committed || request.sequence > committed->sequence ||
       committed->state == LedgerState::transferred) {
     return false;
   }
-  const scheduler::UserState* state = planner_.find_user(user);
-  const auto has_units = [](const scheduler::PlannedLink& link) {
-    return link.lease.cap_units > 0 && !link.lease.tentative;
-  };
-  const bool may_be_refused = origin.predates_term || timeout_refusals_.contains(user);
-  if (state && (!may_be_refused || std::ranges::any_of(state->links, has_units))) {
-    apply_report(request.report, origin.version, origin.node);
-  }
-  downlinks_.add_answer(origin.node, make_answer(*committed));
+  if (planner_.find_user(user)) apply_report(request.report, origin.version, origin.node);
+  if (!delayed_users_.contains(user)) downlinks_.add_answer(origin.node, make_answer(*committed));
   return true;
 }
 
@@ -115,27 +92,32 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   if (committed && committed->state == LedgerState::transferred) {
     return downlinks_.add_answer(origin.node, make_answer(*committed));
   }
+  // No decision is possible before the ledger is complete. The terminal repeats the request.
+  const bool is_ledger_complete = environment_.replica.has_applied_earlier_terms();
+  if (request.release && (!is_ledger_complete || proposals_.contains(user))) {
+    anticipate_release(user, request.sequence);
+  }
+  if (!is_ledger_complete) return;
   if (proposals_.contains(user)) {
     Proposal& pending = proposals_.get_proposal(user);
     if (pending.uplink_node) pending.uplink_node = origin.node;
-    pending.predates_term &= origin.predates_term || request.sequence != pending.entry.sequence;
     return;
   }
 
   Proposal proposal{committed ? *committed : LedgerEntry{user}, origin.node, request.report,
                     origin.version};
   proposal.entry.sequence = request.sequence;
-  proposal.request_epoch = epoch_;
-  proposal.predates_term = origin.predates_term;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
   } else if (request.release) {
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
-    planner_.anticipate_release(user);
   } else if (committed && committed->is_served()) {
     proposals_.submit_proposal(proposal);
+  } else if (proposals_.is_full()) {
+    ++environment_.counters.timeout_refusals;
+    downlinks_.add_answer(origin.node, make_timeout_refusal(user, request.sequence, random_));
   } else {
     proposal.entry.terms = request.terms;
     proposal.entry.set_report(request.report);
@@ -144,28 +126,19 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   }
 }
 
-void AdmissionService::handle_overdue_request(const OverdueRequest& request, AccessNodeId node) {
-  const LedgerEntry* committed = environment_.ledger.find_entry(request.user);
-  const bool is_decided = committed && (committed->sequence >= request.sequence ||
-                                        committed->state == LedgerState::transferred);
-  if (is_decided || !proposals_.has_recent_stall()) return;
-  TimeoutRefusal& refusal = timeout_refusals_[request.user];
-  refusal = {std::max(refusal.sequence, request.sequence)};
-  send_timeout_refusal(request.user, request.sequence, node);
-}
-
-bool AdmissionService::has_expired(UserId user, std::uint32_t sequence) const {
-  const auto found = timeout_refusals_.find(user);
-  return found != timeout_refusals_.end() && !found->second.is_contested &&
-         sequence <= found->second.sequence;
-}
-
-void AdmissionService::send_timeout_refusal(UserId user, std::uint32_t sequence,
-                                            AccessNodeId node) {
-  downlinks_.add_answer(node, make_answer({.user = user,
-                                           .sequence = sequence,
-                                           .state = LedgerState::refused,
-                                           .reason = AdmissionReason::commit_timeout}));
+void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
+  const auto is_ended = [&](const LedgerEntry& entry) {
+    return entry.state == LedgerState::admitted && entry.sequence < sequence;
+  };
+  if (proposals_.contains(user)) {
+    Proposal& pending = proposals_.get_proposal(user);
+    if (!pending.uplink_node || pending.entry.sequence > sequence) return;
+    pending.is_released |= is_ended(pending.entry);
+  }
+  const LedgerEntry* entry =
+      environment_.replica.has_applied_earlier_terms() ? nullptr : find_unapplied_entry(user);
+  if (!entry) entry = environment_.ledger.find_entry(user);
+  if (entry && is_ended(*entry)) planner_.remove_user(user);
 }
 
 bool AdmissionService::try_decide_admission(Proposal& proposal) {
@@ -205,10 +178,6 @@ void AdmissionService::serve_unapplied_admission(UserId user) {
 void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t version,
                                     AccessNodeId node) {
   const scheduler::UserState& user = *planner_.find_user(report.user);
-  if (user.phase == UserPhase::reserved && version > user.report_version &&
-      !proposals_.contains(user.id)) {
-    planner_.admit_user(user.id);
-  }
   const std::pair previous(user.tile, user.satellite_loss_db);
   planner_.apply_report(report, version, node);
   if (std::pair(user.tile, user.satellite_loss_db) != previous) {
@@ -259,23 +228,14 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
-  if (proposal.uplink_node) {
-    // The user keeps its reservation without units, until its next request or release commits.
-    if (entry.state == LedgerState::admitted && has_expired(entry.user, entry.sequence)) return;
-    if (!has_expired(entry.user, entry.sequence)) timeout_refusals_.erase(entry.user);
-  }
-  if (entry.state == LedgerState::admitted && proposal.predates_term) {
-    // Like an inherited user, it gets no units before its next report or request.
-    if (!planner_.find_user(entry.user))
-      start_serving({entry, proposal.uplink_node, entry.make_report()});
+  if (proposal.is_released) {
+    planner_.remove_user(entry.user);
     return downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
   }
   const scheduler::UserState* user = planner_.find_user(entry.user);
   if (entry.state == LedgerState::admitted && user && user->phase == UserPhase::reserved) {
     planner_.admit_user(entry.user);
-    if (epoch_ > proposal.request_epoch + overdue_request_epochs) {
-      return downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
-    }
+    delayed_users_.insert(entry.user);
     delayed_answers_.push_back(
         {epoch_ + min_rate_answer_delay_epochs, *proposal.uplink_node, make_answer(entry)});
     return;
@@ -306,6 +266,7 @@ void AdmissionService::begin_epoch(Epoch epoch) {
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
     downlinks_.add_answer(delayed_answers_.front().node, delayed_answers_.front().answer);
+    delayed_users_.erase(delayed_answers_.front().answer.user);
   }
   std::erase_if(departures_,
                 [&](const Departure& departure) { return try_end_departure(departure); });
@@ -337,21 +298,7 @@ void AdmissionService::stop_serving(UserId user) {
 }
 
 Answer AdmissionService::make_answer(const LedgerEntry& entry) {
-  Answer answer{entry.user, entry.sequence, AnswerKind::admitted, entry.reason,
-                entry.terms.min_rate_bps};
-  if (entry.state == LedgerState::refused) {
-    answer.kind = AnswerKind::refused;
-    const double factor =
-        entry.reason == AdmissionReason::commit_timeout ? timeout_retry_factor : 1;
-    answer.retry_after_ms = static_cast<std::uint32_t>(
-        factor * random_.draw_uniform(min_retry_after_ms, max_retry_after_ms));
-  } else if (entry.state == LedgerState::released) {
-    answer.kind = AnswerKind::released;
-  } else if (entry.state == LedgerState::transferred) {
-    answer.kind = AnswerKind::redirected;
-    answer.region = entry.destination;
-  }
-  return answer;
+  return make_ledger_answer(entry, random_);
 }
 
 void AdmissionService::send_notice(const scheduler::UserState& user) {

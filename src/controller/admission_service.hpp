@@ -2,6 +2,8 @@
 // See docs/admission.md.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "controller/downlink_queue.hpp"
 #include "controller/load_registry.hpp"
 #include "controller/newcomer_queue.hpp"
@@ -13,8 +15,6 @@ namespace skylease::controller {
 struct RequestOrigin {
   std::uint64_t version = 0;  ///< Of the request's report.
   AccessNodeId node{};
-  /// The host did not know this term yet, so an earlier leader can have refused the request since.
-  bool predates_term = false;
 };
 
 class AdmissionService {
@@ -30,12 +30,7 @@ class AdmissionService {
   void process_queues(Time deadline);
   bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
 
-  /// Returns false unless the request is obsolete or has an answer that no later entry changes.
-  bool try_repeat_answer(const AdmissionRequest& request, const RequestOrigin& origin);
   void handle_request(const AdmissionRequest& request, const RequestOrigin& origin);
-  /// Refuses the request if commits have stalled. The ledger does not change, because only the
-  /// terminal knows whether another leader's acknowledgement reached it first.
-  void handle_overdue_request(const OverdueRequest& request, AccessNodeId node);
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   void handle_planner_event(const scheduler::UserEvent& event);
   /// `entry` is one that this leader proposed.
@@ -49,28 +44,22 @@ class AdmissionService {
     Answer answer;
   };
 
-  /// The last `commit_timeout` that this leader has sent to a user.
-  struct TimeoutRefusal {
-    std::uint32_t sequence = 0;
-    /// An earlier leader's entry for the request has committed, so the terminal can have either
-    /// answer.
-    bool is_contested = false;
-  };
-
   struct Departure {
     Epoch start_epoch = 0;
     UserId user{};
     std::uint32_t transfer_count = 0;
   };
 
-  bool has_expired(UserId user, std::uint32_t sequence) const;
-  void send_timeout_refusal(UserId user, std::uint32_t sequence, AccessNodeId node);
+  /// Returns false unless the request is obsolete or has an answer that no later entry changes.
+  bool try_repeat_answer(const AdmissionRequest& request, const RequestOrigin& origin);
+  /// Ends the leases of `user` while its release waits for a commit, which can take any time.
+  void anticipate_release(UserId user, std::uint32_t sequence);
   /// Returns the user's last entry of those that await the term's first commit, or null.
   const LedgerEntry* find_unapplied_entry(UserId user);
   /// Serves a user that has reported, if its admission awaits the term's first commit. Only an
   /// acknowledged terminal reports, so an earlier leader has committed that entry.
   void serve_unapplied_admission(UserId user);
-  /// Requires that the terminal has not taken a refusal, so a committed user can be served.
+  /// Requires that the planner has the user.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   void process_next_user();
   void register_load(UserId id);
@@ -92,12 +81,12 @@ class AdmissionService {
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;
-  std::map<UserId, TimeoutRefusal> timeout_refusals_;
   /// The entries of earlier terms that await the first commit, once a report has needed them.
   std::optional<Ledger> unapplied_entries_;
   /// The sequence numbers of the users that are served from those entries.
   std::map<UserId, std::uint32_t> early_sequences_;
   std::deque<DelayedAnswer> delayed_answers_;
+  boost::unordered_flat_set<UserId> delayed_users_;  ///< Of `delayed_answers_`.
   std::deque<Departure> departures_;
 };
 

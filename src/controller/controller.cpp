@@ -4,6 +4,7 @@
 
 #include "controller/gateway_monitor.hpp"
 #include "controller/leadership.hpp"
+#include "controller/overdue_responder.hpp"
 #include "controller/peer_router.hpp"
 #include "controller/succession.hpp"
 
@@ -33,6 +34,7 @@ class Controller final : public Node, private raft::Host {
         peers_(environment_, find_member_index(options_.address).value(), members_.size()),
         gateways_(environment_),
         succession_(environment_, peers_, gateways_),
+        overdue_responder_(environment_),
         next_clock_sample_time_(context.get_time()),
         next_status_log_time_(context.get_time() + status_log_interval) {}
 
@@ -100,6 +102,7 @@ class Controller final : public Node, private raft::Host {
             {"served_users", leadership_ ? leadership_->get_user_count() : 0},
             {"malformed_messages_total", counters.malformed_messages},
             {"dropped_uplinks_total", counters.dropped_uplinks},
+            {"timeout_refusals_total", counters.timeout_refusals},
             {"reports_total", counters.reports},
             {"planned_users_total", counters.planned_users},
             {"lease_changes_total", counters.lease_changes},
@@ -157,6 +160,10 @@ class Controller final : public Node, private raft::Host {
     if (message.has_hello() && message.hello().term() == 0) {
       environment_.incarnations.add_incarnation(node, message.hello().incarnation(),
                                                 replica_.get_term());
+    }
+    if (message.has_uplink() &&
+        !overdue_responder_.handle_uplink(node, *envelope.gateway, message.uplink())) {
+      return false;
     }
     if (leadership_) return leadership_->handle_node_message(node, *envelope.gateway, message);
     if (message.has_hello()) succession_.handle_hello(node, *envelope.gateway, message.hello());
@@ -283,6 +290,7 @@ class Controller final : public Node, private raft::Host {
   PeerRouter peers_;
   GatewayMonitor gateways_;
   Succession succession_;
+  OverdueResponder overdue_responder_;
   ForeignTileLoads foreign_loads_;
   std::unique_ptr<Leadership> leadership_;
   Term last_leader_term_ = 0;

@@ -13,6 +13,7 @@ namespace skylease::controller {
 struct Counters {
   std::uint64_t malformed_messages = 0;
   std::uint64_t dropped_uplinks = 0;
+  std::uint64_t timeout_refusals = 0;
   std::uint64_t reports = 0;
   std::uint64_t planned_users = 0;
   std::uint64_t lease_changes = 0;
@@ -37,6 +38,10 @@ struct Environment {
   Time get_time() const { return context.get_time(); }
   /// Timeouts use this time, up to which all datagrams that arrived have been handled.
   Time get_input_time() const { return get_time() - context.get_input_delay(); }
+
+  bool is_user_of_host(UserId user, TerminalHostId host) const {
+    return to_index(user) < network.user_count && network.get_terminal_host(user) == host;
+  }
 
   void send_to_node(AccessNodeId node, GatewayId gateway, const wire::Message& message) const {
     context.send_message({options.address, to_address(node), gateway}, message.SerializeAsString());

@@ -2,7 +2,6 @@
 // so each decision starts from the user's committed entry.
 #pragma once
 
-#include "controller/commit_monitor.hpp"
 #include "controller/environment.hpp"
 #include "controller/user_table.hpp"
 
@@ -14,8 +13,7 @@ struct Proposal {
   std::optional<AccessNodeId> uplink_node;
   TerminalReport report;
   std::uint64_t report_version = 0;
-  Epoch request_epoch = 0;
-  bool predates_term = false;  ///< True of every copy of the request; see `RequestOrigin`.
+  bool is_released = false;  ///< The terminal has sent a release since this request.
 };
 
 class ProposalQueue {
@@ -26,13 +24,8 @@ class ProposalQueue {
   bool contains(UserId user) const { return proposals_.contains(user); }
   void prefetch_index(UserId user) const { proposals_.prefetch_index(user); }
   void prefetch_proposal(UserId user) const { proposals_.prefetch_value(user); }
-  /// False while Raft takes no entries, or too many wait for it. Entries can wait for the first
-  /// commit of a term, if that will not change the ledger.
-  bool has_room() const {
-    const raft::Replica& replica = environment_.replica;
-    return (replica.is_ready() ? replica.can_propose() : replica.has_applied_earlier_terms()) &&
-           proposals_.size() < max_proposal_count;
-  }
+  /// True if no further new user may wait for a decision.
+  bool is_full() const { return proposals_.size() >= max_proposal_count; }
 
   /// Blocks other decisions on the user until `release_proposal`.
   void hold_proposal(const Proposal& proposal) {
@@ -48,11 +41,9 @@ class ProposalQueue {
   /// Passes the released entries to Raft.
   void flush_proposals() {
     const Time now = environment_.get_time();
-    commits_.update_state(proposed_count_ > 0 || !environment_.replica.is_ready(), now);
     if (unproposed_.empty() || now < next_flush_time_ || !environment_.replica.can_propose()) {
       return;
     }
-    proposed_count_ += unproposed_.size();
     next_flush_time_ = now + min_flush_interval;
     for (std::string& batch : encode_ledger_batches(unproposed_)) {
       environment_.replica.propose_entry(std::move(batch), now);
@@ -61,14 +52,7 @@ class ProposalQueue {
   }
 
   /// Removes and returns the proposal whose entry has been committed.
-  Proposal take_proposal(UserId user) {
-    --proposed_count_;
-    commits_.handle_commit();
-    return proposals_.take_value(user);
-  }
-  bool has_recent_stall() const {
-    return environment_.replica.is_leader() && commits_.has_recent_stall(environment_.get_time());
-  }
+  Proposal take_proposal(UserId user) { return proposals_.take_value(user); }
 
  private:
   static constexpr std::size_t max_proposal_count = 250'000;
@@ -79,8 +63,6 @@ class ProposalQueue {
   UserTable<Proposal> proposals_;
   std::vector<LedgerEntry> unproposed_;
   Time next_flush_time_ = Time::min();
-  std::size_t proposed_count_ = 0;
-  CommitMonitor commits_;
 };
 
 }  // namespace skylease::controller

@@ -17,7 +17,7 @@ enum class AdmissionEvent : std::uint8_t {
   suspended,
   resumed,
   released,
-  voided  ///< A `commit_timeout` and another answer crossed, and this one arrived second.
+  voided  ///< A `commit_timeout` that arrived after the committed answer.
 };
 
 /// `request` is recorded for every transmission, `released` when the user first sends its release,

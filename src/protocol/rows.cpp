@@ -135,12 +135,12 @@ std::optional<AdmissionRequest> RowCodec<AdmissionRequest>::decode_row(const Val
 }
 
 auto RowCodec<OverdueRequest>::encode_row(const OverdueRequest& row) -> Values {
-  return {to_index(row.user), row.sequence};
+  return {to_index(row.user), row.sequence, row.is_admitted};
 }
 
 std::optional<OverdueRequest> RowCodec<OverdueRequest>::decode_row(const Values& values) {
-  if (values[1] == 0) return std::nullopt;
-  return OverdueRequest{to_id<UserId>(values[0]), values[1]};
+  if (values[1] == 0 || values[2] > 1) return std::nullopt;
+  return OverdueRequest{to_id<UserId>(values[0]), values[1], values[2] == 1};
 }
 
 auto RowCodec<Answer>::encode_row(const Answer& row) -> Values {

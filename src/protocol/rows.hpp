@@ -20,6 +20,7 @@ struct AdmissionRequest {
 struct OverdueRequest {
   UserId user{};
   std::uint32_t sequence = 0;
+  bool is_admitted = false;  ///< The terminal has an acknowledgement, so it must not be refused.
 };
 
 enum class AnswerKind : std::uint8_t {
@@ -59,7 +60,7 @@ struct UnusedLink {
 
 SKYLEASE_DECLARE_ROW_CODEC(TerminalReport, 12);
 SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 18);
-SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 2);
+SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 3);
 SKYLEASE_DECLARE_ROW_CODEC(Answer, 7);
 SKYLEASE_DECLARE_ROW_CODEC(Restore, 5);
 SKYLEASE_DECLARE_ROW_CODEC(UnusedLink, 3);

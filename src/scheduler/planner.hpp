@@ -57,9 +57,6 @@ class Planner {
   /// Turns the tentative leases of a reserved user into real ones.
   void admit_user(UserId id);
   void remove_user(UserId id);
-  /// The user's release is not committed yet, but its terminal has dropped its links. It is removed
-  /// as soon as any minimum waits for a floor.
-  void anticipate_release(UserId id);
   /// Has no effect if the user is absent or a report with a higher version has been applied.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId uplink_node);
   /// Starts loading the users of up to a datagram's `reports`, so that their cache misses overlap.
@@ -73,7 +70,6 @@ class Planner {
   /// While `expects_more_users`, `connect_node` keeps the leases of unknown users. Call this before
   /// each pass: it gives kept leases to users that were added since, and finally removes the rest.
   void resolve_unknown_leases(bool expects_more_users);
-  bool has_unknown_lease(UserId id) const;
   /// Forgets every lease on the access node.
   void disconnect_node(AccessNodeId id);
   /// The access node has acknowledged the plans of `pass`.
@@ -132,7 +128,6 @@ class Planner {
   void declare_own_shortage(AccessNodeId id);
   void queue_users_of_changed_nodes();
   void queue_unplaced_users();
-  void remove_releasing_users();
   void assign_lease(AccessNodeId id, const UserLease& row);
 
   /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
@@ -181,7 +176,6 @@ class Planner {
   TokenBucket prompt_reservation_tokens_{200, 25ms};
   /// The admitted users whose last plan found no room for their minimum.
   boost::unordered_flat_set<UserId> unplaced_users_;
-  boost::unordered_flat_set<UserId> releasing_users_;
   /// One of those may fit now, so the end of the next pass queues them.
   bool may_have_new_room_ = false;
   ReviewSchedule reviews_;

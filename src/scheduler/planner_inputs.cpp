@@ -105,22 +105,11 @@ void Planner::remove_user(UserId id) {
   leave_tile(user);
   user = {};
   unplaced_users_.erase(id);
-  releasing_users_.erase(id);
   reviews_.cancel_review(*found);
   hedging_.remove_user(id);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
   if (std::exchange(may_have_new_room_, false)) queue_unplaced_users();
-}
-
-void Planner::anticipate_release(UserId id) {
-  if (find_user(id)) releasing_users_.insert(id);
-  remove_releasing_users();
-}
-
-void Planner::remove_releasing_users() {
-  if (unplaced_users_.empty() && queues_[to_index(Priority::lost_minimum)].empty()) return;
-  for (const UserId id : std::exchange(releasing_users_, {})) remove_user(id);
 }
 
 void Planner::apply_report(const TerminalReport& report, std::uint64_t version,
@@ -236,11 +225,6 @@ void Planner::assign_lease(AccessNodeId id, const UserLease& row) {
 void Planner::resolve_unknown_leases(bool expects_more_users) {
   keeps_unknown_leases_ = expects_more_users;
   for (const auto& [node, row] : std::exchange(unknown_leases_, {})) assign_lease(node, row);
-}
-
-bool Planner::has_unknown_lease(UserId id) const {
-  return std::ranges::any_of(unknown_leases_,
-                             [&](const auto& entry) { return entry.second.user == id; });
 }
 
 void Planner::disconnect_node(AccessNodeId id) {

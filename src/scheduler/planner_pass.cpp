@@ -94,7 +94,6 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
                              Priority lowest_priority, std::size_t max_review_count) {
   result_ = {.pass = result_.pass + 1};
   queue_users_of_changed_nodes();
-  remove_releasing_users();
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
       prefetch_queue(queue);

@@ -3,33 +3,36 @@
 #include <algorithm>
 #include <limits>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 namespace {
-
-/// Without receipts, transmissions are at 0, 0.45, 1.35, 2.25, 3.15 and 4.05 s.
-constexpr Duration first_retransmission_timeout = 450ms;
-constexpr Duration retransmission_timeout = 900ms;
-constexpr Duration answer_timeout = 1200ms;
-/// Leaves time for further failures within the 5 s in which an answer is owed.
-constexpr Duration overdue_request_age = 2300ms;
 
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
   admission.phase = phase;
   admission.awaits_answer = false;
+  admission.has_timed_out = false;
   admission.last_answer_refused = phase == Phase::refused;
   admission.next_transmission = next_transmission;
 }
 
-/// No quorum stands behind a `commit_timeout`, so another leader can answer the same request. The
-/// answer that arrives first decides it. Returns false for one of the other kind, which is void.
+/// Returns false for a `commit_timeout` that a committed answer to the same request has overtaken.
 bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
   const std::uint32_t age = admission.sequence - answer.sequence;
-  if (age >= std::numeric_limits<decltype(admission.timeout_mask)>::digits) return true;
-  const bool is_timeout = answer.reason == AdmissionReason::commit_timeout;
+  if (age >= std::numeric_limits<decltype(admission.committed_mask)>::digits) return true;
   const unsigned bit = 1U << age;
-  if (((is_timeout ? admission.committed_mask : admission.timeout_mask) & bit) != 0) return false;
-  (is_timeout ? admission.timeout_mask : admission.committed_mask) |= bit;
+  if (answer.reason == AdmissionReason::commit_timeout)
+    return (admission.committed_mask & bit) == 0;
+  admission.committed_mask |= bit;
   return true;
+}
+
+/// The request can still commit, so it keeps its sequence number and region.
+void postpone_request(AdmissionState& admission, Time retry_time) {
+  if (admission.phase != Phase::requesting || !admission.awaits_answer) return;
+  finish_request(admission, Phase::requesting, retry_time);
+  admission.has_timed_out = true;
+  admission.last_answer_refused = true;
 }
 
 }  // namespace
@@ -48,8 +51,7 @@ void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) 
 void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   AdmissionState& admission = terminal.admission;
   ++admission.sequence;
-  admission.has_had_units = false;
-  admission.timeout_mask <<= 1;
+  admission.has_timed_out = false;
   admission.committed_mask <<= 1;
   admission.phase = phase;
   admission.awaits_answer = false;
@@ -78,15 +80,14 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
   if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
-  const bool is_new_request = admission.phase == Phase::requesting && !admission.awaits_answer;
+  const bool is_new_request =
+      admission.phase == Phase::requesting && !admission.awaits_answer && !admission.has_timed_out;
   if (is_new_request || admission.last_transmission == initial_time) {
     admission.region = network_.get_tile_region(report.tile);
   }
-  if (is_new_request) admission.first_transmission = clock_.get_time();
+  if (!admission.awaits_answer) admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
-  admission.next_transmission =
-      clock_.get_time() +
-      (admission.awaits_answer ? retransmission_timeout : first_retransmission_timeout);
+  admission.next_transmission = clock_.get_time() + timing::request_repeat_interval;
   admission.awaits_answer = true;
   reviews_.schedule_review(terminal.user, admission.next_transmission);
 
@@ -96,22 +97,8 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
 }
 
 bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
-  return terminal.admission.phase == Phase::requesting && !terminal.admission.has_had_units &&
-         clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
-}
-
-void AdmissionClient::handle_request_receipt(Terminal& terminal, Time sent) {
-  AdmissionState& admission = terminal.admission;
-  if (admission.awaits_answer && admission.last_transmission == sent) {
-    admission.next_transmission = sent + answer_timeout + get_leader_backlog(admission.region);
-  }
-}
-
-void AdmissionClient::handle_leader_change(Terminal& terminal) {
-  AdmissionState& admission = terminal.admission;
-  if (!admission.awaits_answer) return;
-  admission.next_transmission = std::min(
-      admission.next_transmission, admission.last_transmission + first_retransmission_timeout);
+  return terminal.is_active() &&
+         clock_.get_time() >= terminal.admission.first_transmission + timing::overdue_request_age;
 }
 
 void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const Answer& answer) {
@@ -135,7 +122,9 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const A
       break;
     case AnswerKind::refused:
       record_answer(answer, AdmissionEvent::refused);
-      if (is_applicable) {
+      if (is_applicable && answer.reason == AdmissionReason::commit_timeout) {
+        postpone_request(admission, clock_.get_time() + answer.retry_after_ms * 1ms);
+      } else if (is_applicable) {
         finish_request(admission, Phase::refused, clock_.get_time() + answer.retry_after_ms * 1ms);
       }
       break;
@@ -167,7 +156,7 @@ void AdmissionClient::record_admission_state(const Terminal& terminal) {
                 .min_rate_bps = admission.terms.min_rate_bps};
   if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
   if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);
-  if (admission.phase == Phase::refused) record_answer(answer, AdmissionEvent::refused);
+  if (terminal.is_refused()) record_answer(answer, AdmissionEvent::refused);
   answer.reason = AdmissionReason::no_capacity;
   if (admission.suspended) record_answer(answer, AdmissionEvent::suspended);
   if (admission.awaits_answer) record_event(terminal, AdmissionEvent::request);

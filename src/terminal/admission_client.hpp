@@ -8,11 +8,11 @@
 
 namespace skylease::terminal {
 
-/// A request whose answer was lost is still repeated in time for another within 5 s.
+/// A terminal without a link still reports that in time for a plan within 5 s.
 inline constexpr Duration max_leader_backlog = 2s;
 
 /// Runs each terminal's requests and releases, applies the answers, and writes the `admissions`
-/// history. Sequence numbers only rise, and the first answer to a number decides it.
+/// history. Sequence numbers only rise, and a request is repeated until it has a committed answer.
 class AdmissionClient {
  public:
   AdmissionClient(const Network& network, NodeContext& context, const HostClock& clock,
@@ -29,17 +29,13 @@ class AdmissionClient {
   void start_release(Terminal& terminal);
   /// Returns the request that is due, records its transmission and schedules the retransmission.
   AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
-  /// Extends the timeout of the request transmitted at `sent`, which the leader has received.
-  void handle_request_receipt(Terminal& terminal, Time sent);
-  /// Shortens the timeout of an unanswered request, which the previous leader may have lost.
-  void handle_leader_change(Terminal& terminal);
   void handle_answer(Terminal& terminal, RegionId sender, const Answer& answer);
   /// Records the rows from which a reader derives the current state without the earlier rows.
   void record_admission_state(const Terminal& terminal);
-  /// True if the leader should refuse the transmitted request unless it can commit an answer soon.
+  /// True if a replica must answer the transmitted request without waiting for a commit.
   bool is_request_overdue(const Terminal& terminal) const;
 
-  /// Returns how much longer than usual the leader of `region` takes for answers and first links.
+  /// Returns how much longer than usual the leader of `region` takes for first links.
   Duration get_leader_backlog(RegionId region) const { return leader_backlogs_[to_index(region)]; }
   void set_leader_backlog(RegionId region, Duration backlog) {
     leader_backlogs_[to_index(region)] = std::min(backlog, max_leader_backlog);

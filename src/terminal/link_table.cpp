@@ -141,7 +141,6 @@ void LinkTable::discard_grant(const MapHeader& map, Grant grant, Term term) {
 
 void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
   Terminal& terminal = terminals_.get_terminal(grant.user);
-  terminal.admission.has_had_units |= !grant.ranges.empty();
   Link& link = find_or_add_link(terminal, map.node);
   if (map.epoch <= link.version) return discard_grant(map, std::move(grant), term);
   reviews_.request_review(terminal.user, Priority::routine);

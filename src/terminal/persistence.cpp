@@ -58,7 +58,6 @@ AdmissionState decode_admission(const StoredAdmission& row, bool is_final, Time 
           .last_transmission = row.was_transmitted != 0 ? now : initial_time,
           .terms = {row.min_rate_bps, row.max_links, row.protection, row.require_protection != 0},
           .sequence = row.sequence,
-          .timeout_mask = is_answered && is_timeout,
           .committed_mask = is_answered && !is_timeout,
           .region = to_id<RegionId>(row.region.value()),
           .phase = row.phase,

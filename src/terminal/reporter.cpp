@@ -153,7 +153,8 @@ void Reporter::update_underserved(Terminal& terminal, const Assessment& assessme
   const bool expects_no_plan =
       !terminal.minimum_served && !report.underserved &&
       (report.term_changed || terminal.admission.suspended ||
-       (!assessment.has_link && terminal.admission.transmission_count > 1));
+       (!assessment.has_link &&
+        terminal.admission.last_transmission > terminal.admission.first_transmission));
   if (clock_.get_time() >= report.underserved_time || expects_no_plan) {
     report.underserved = true;
     terminal.reports_recovery = terminal.recovery_epoch.has_value();

@@ -51,20 +51,18 @@ inline constexpr Epoch grant_confirmation_epochs = 4;
 /// Written by `AdmissionClient`.
 struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
-  Time first_transmission = initial_time;
+  Time first_transmission = initial_time;  ///< Since the last answer.
   Time last_transmission = initial_time;
   ServiceTerms terms;
   std::uint32_t sequence = 0;
-  /// Bit `i`: the first answer to `sequence - i` was a `commit_timeout`, or a committed one.
-  std::uint16_t timeout_mask = 0;
+  /// Bit `i`: a committed answer to `sequence - i` has arrived.
   std::uint16_t committed_mask = 0;
   RegionId region{};
   Phase phase = Phase::inactive;
   AdmissionReason reason = AdmissionReason::none;  ///< Of the last acknowledgement or refusal.
   bool awaits_answer = false;                      ///< The current request has been transmitted.
-  std::uint8_t transmission_count = 0;             ///< Of the current request. It saturates.
-  bool repeats_early = false;  ///< A receipt does not postpone `next_transmission`.
-  bool has_had_units = false;  ///< Since the current request began, so it has been committed.
+  /// The current request has had a `commit_timeout`, and no committed answer yet.
+  bool has_timed_out = false;
   bool last_answer_refused = false;
   bool suspended = false;
 };
@@ -120,6 +118,11 @@ struct Terminal {
   boost::container::static_vector<LostNode, max_links_per_user> lost_nodes;
 
   bool is_admitted() const { return admission.phase == Phase::admitted; }
+  /// True from a refusal until the next transmission.
+  bool is_refused() const {
+    return admission.phase == Phase::refused ||
+           (admission.has_timed_out && !admission.awaits_answer);
+  }
   bool is_active() const {
     return admission.phase != Phase::inactive && admission.phase != Phase::released;
   }

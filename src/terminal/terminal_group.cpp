@@ -189,18 +189,13 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
   Term& highest_term = terms_[to_index(region)];
   if (term <= highest_term) return;
   const bool is_first_term = std::exchange(highest_term, term) == 0;
-  uplink_.begin_term(region, term);
+  uplink_.begin_term(region);
+  if (is_first_term) return;
   for (Terminal& terminal : terminals_.get_terminals()) {
     if (terminal.admission.phase == Phase::inactive || terminal.admission.region != region)
       continue;
-    admissions_.handle_leader_change(terminal);
-    // Before the first term there were no receipts, so only requests need to be repeated.
-    if (is_first_term) {
-      reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
-      continue;
-    }
     terminal.report.term_changed = true;
-    if (terminal.get_required_rate_bps() > 0 || terminal.admission.awaits_answer) {
+    if (terminal.get_required_rate_bps() > 0) {
       reviews_.request_review(terminal.user, Priority::urgent);
     } else {
       reviews_.schedule_review(
@@ -220,8 +215,6 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     const Observation observation = radio_.get_observation(terminal.user);
     assessment = assessor_.assess_links(terminal);
     reporter_.update_report(terminal, observation, assessment);
-    if (assessment.has_suspected_link || terminal.recovery_epoch)
-      uplink_.expedite_request(terminal);
     // The signal is discontinuous at a tile's edge, so no prediction across it is a bound.
     const Epoch next_epoch = clock_.get_current_epoch() + 1;
     const Epoch expiry_epoch =

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 namespace {
 
@@ -11,7 +13,6 @@ constexpr Duration recovery_flush_delay = 10ms;
 constexpr Duration slice_interval = 1ms;
 constexpr int rows_per_slice = 560;
 constexpr std::size_t rows_per_prefetch = 16;
-constexpr Duration min_receipt_timeout = 300ms;
 constexpr Duration max_receipt_timeout = 1500ms;
 constexpr Duration max_timeout_per_row = 4ms;
 constexpr int delay_smoothing_divisor = 8;
@@ -25,14 +26,11 @@ constexpr std::size_t max_early_repeat_rows = 1024;
 /// A longer recovery with receipts waits for capacity, not for a path.
 constexpr Epoch early_repeat_epochs = 20;
 constexpr Duration repeat_backoff = 500ms;
-/// This transmission of a request is over 2 s after the first, unless the leader has changed.
-constexpr int overdue_transmission_count = 4;
-constexpr Duration overdue_repeat_interval = 320ms;
 
 }  // namespace
 
 UplinkSender::RowClass UplinkSender::classify_row(const Terminal& terminal, bool is_request) {
-  if (is_request) return admission_request;
+  if (is_request) return terminal.is_admitted() ? admitted_request : admission_request;
   // A served minimum does not need to bypass the window of a region that stays silent.
   const bool can_wait = terminal.minimum_served && terminal.report.pending != Priority::urgent &&
                         terminal.report.timeout_count > max_unwindowed_repeat_count;
@@ -54,7 +52,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   }
   const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   if (is_request) {
-    priority = terminal.is_admitted() ? Priority::urgent : Priority::routine;
+    priority = std::max(priority, Priority::routine);
   } else {
     reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   }
@@ -78,42 +76,33 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   report.queued = std::max(report.queued, priority);
 }
 
-void UplinkSender::expedite_request(Terminal& terminal) {
-  AdmissionState& admission = terminal.admission;
-  const Time time =
-      std::max(clock_.get_time(), admission.last_transmission + early_repeat_interval);
-  if (admission.phase == Phase::requesting && time < admission.next_transmission &&
-      expedited_requests_.take_tokens(clock_.get_time(), 1)) {
-    admission.next_transmission = time;
-  }
-}
-
 Time UplinkSender::get_next_timer() const {
   return may_have_due_rows_ ? std::max(next_slice_, clock_.get_time()) : infinite_time;
 }
 
 void UplinkSender::handle_timer() {
   expire_batches();
-  if (clock_.get_time() >= next_request_flush_ && flush_queues(admission_request)) {
+  if (clock_.get_time() >= next_request_flush_ &&
+      flush_queues({admitted_request, admission_request})) {
     // A single request leaves at once, and a stream of them with the reports.
     next_request_flush_ = get_next_uplink_instant(clock_.get_time());
   }
   if (clock_.get_time() >= next_flush_) {
     next_flush_ = get_next_uplink_instant(clock_.get_time());
-    for (const RowClass row_class : {minimum_report, active_report, idle_report}) {
-      flush_queues(row_class);
-    }
+    flush_queues({minimum_report, active_report, idle_report});
   }
   if (clock_.get_time() >= get_next_timer()) send_slice();
 }
 
-/// Makes all rows of `row_class` due. Returns false if there is none.
-bool UplinkSender::flush_queues(RowClass row_class) {
+/// Makes all rows of `row_classes` due. Returns false if there is none.
+bool UplinkSender::flush_queues(std::initializer_list<RowClass> row_classes) {
   bool has_rows = false;
   for (auto& [id, region] : regions_) {
-    RowQueue& queue = region.queues[row_class];
-    queue.due_count = queue.users.size();
-    has_rows |= queue.due_count > 0;
+    for (const RowClass row_class : row_classes) {
+      RowQueue& queue = region.queues[row_class];
+      queue.due_count = queue.users.size();
+      has_rows |= queue.due_count > 0;
+    }
   }
   may_have_due_rows_ |= has_rows;
   return has_rows;
@@ -124,7 +113,8 @@ void UplinkSender::send_slice() {
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
   int row_count = 0;
   bool is_slice_full = false;
-  for (const RowClass row_class : {minimum_report, admission_request, active_report, idle_report}) {
+  for (const RowClass row_class :
+       {minimum_report, admitted_request, admission_request, active_report, idle_report}) {
     for (auto& [id, region] : regions_) {
       while (!is_slice_full && region.can_send(row_class)) {
         row_count += append_row_group(region, row_class);
@@ -163,7 +153,7 @@ int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
 
 void UplinkSender::append_terminal(Terminal& terminal) {
   const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
-  // A receipt can have postponed the request while it waited in the queue.
+  // An answer can have postponed the request while it waited in the queue.
   if (!is_request) reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
   std::optional<AccessNodeId> node = router_.select_node(terminal);
@@ -173,42 +163,28 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   if (terminal.report.repeats_on_other_node) node = router_.select_other_node(terminal, *node);
 
   const TerminalReport report = reporter_.transmit_report(terminal);
-  if (!terminal.admission.awaits_answer) terminal.admission.transmission_count = 0;
   std::optional<AdmissionRequest> request;
   if (is_request) request = admissions_.transmit_request(terminal, report);
   ++(is_request ? request_count_ : report_count_);
 
   const Destination destination{*node, terminal.admission.region};
   Batch& batch = open_batches_[destination];
-  const bool repeats_early =
-      is_request ? schedule_overdue_repeat(terminal) : schedule_early_repeat(terminal);
-  batch.is_urgent |= repeats_early;
-  batch.repeated_rows +=
-      repeats_early && !is_request && sent_batches_.contains(terminal.report.batch_id);
+  if (!is_request && schedule_early_repeat(terminal)) {
+    batch.is_urgent = true;
+    batch.repeated_rows += sent_batches_.contains(terminal.report.batch_id);
+  }
   batch.users.push_back(terminal.user);
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
   if (request && admissions_.is_request_overdue(terminal)) {
-    batch.byte_count += append_row(*batch.rows.mutable_overdue_requests(),
-                                   OverdueRequest{terminal.user, request->sequence});
+    batch.byte_count +=
+        append_row(batch.overdue_rows,
+                   OverdueRequest{terminal.user, request->sequence, terminal.is_admitted()});
+    batch.is_urgent = true;
   }
   if (batch.byte_count < row_budget_bytes) return;
   send_batch(destination, batch);
   open_batches_.erase(destination);
-}
-
-// Near the 5 s limit, one lost datagram or failover must not cost a whole retransmission timeout.
-bool UplinkSender::schedule_overdue_repeat(Terminal& terminal) {
-  AdmissionState& admission = terminal.admission;
-  admission.transmission_count += admission.transmission_count < overdue_transmission_count;
-  admission.repeats_early =
-      admission.transmission_count == overdue_transmission_count &&
-      admissions_.get_leader_backlog(admission.region) < overdue_repeat_interval &&
-      overdue_repeats_.take_tokens(clock_.get_time(), 1);
-  if (!admission.repeats_early) return false;
-  admission.next_transmission = clock_.get_time() + overdue_repeat_interval;
-  reviews_.schedule_review(terminal.user, admission.next_transmission);
-  return true;
 }
 
 // A user without service must not wait out a timeout for each dead node or leader. Every second
@@ -237,12 +213,12 @@ bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
 void UplinkSender::send_batch(Destination destination, Batch& batch) {
   const auto [node, region] = destination;
   batch.rows.set_batch_id(++last_batch_id_);
-  batch.rows.set_known_term(regions_[region].term);
   wire::Message message;
   wire::Uplink& uplink = *message.mutable_uplink();
   uplink.set_region(to_index(region));
   uplink.set_terminal_host(sender_.get_host_index());
   uplink.set_urgent(batch.is_urgent && !congestion_.is_congested());
+  *uplink.mutable_overdue_requests() = std::move(batch.overdue_rows);
   uplink.set_batch(batch.rows.SerializeAsString());
   sender_.send_message(node, message);
   ++batch_count_;
@@ -274,9 +250,6 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
     Terminal& terminal = terminals_.get_terminal(user);
     if (radio_.has_signal(user, node, clock_.get_current_epoch())) {
       reporter_.handle_report_receipt(terminal);
-      if (!terminal.admission.repeats_early) {
-        admissions_.handle_request_receipt(terminal, entry.mapped().sent);
-      }
     } else if (terminal.report.batch_id == batch_id && !is_late) {
       repeat_report(terminal);
     }
@@ -287,7 +260,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
 Duration UplinkSender::get_receipt_timeout(RegionId region) {
   const auto row_count = static_cast<std::int64_t>(regions_[region].get_distinct_rows());
   return std::clamp(std::min(mean_receipt_delay_ * 3 / 2, row_count * max_timeout_per_row),
-                    min_receipt_timeout, max_receipt_timeout);
+                    timing::min_receipt_timeout, max_receipt_timeout);
 }
 
 void UplinkSender::expire_batches() {

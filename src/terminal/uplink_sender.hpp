@@ -12,8 +12,8 @@
 
 namespace skylease::terminal {
 
-/// Batches and paces requests and reports, and repeats those that get no receipt. A row is encoded
-/// when it is sent, so a terminal is queued once however often its state changes.
+/// Batches and paces requests and reports, and repeats reports that get no receipt. A row is
+/// encoded when it is sent, so a terminal is queued once however often its state changes.
 ///
 /// Best-effort reports to a region share a congestion window of rows without a receipt. It halves
 /// on a timeout, and grows by the rows of each receipt. The timeout follows the measured delay.
@@ -34,13 +34,9 @@ class UplinkSender {
 
   /// Queues the terminal if a request or report is due, or schedules a review for when one is.
   void schedule_transmission(Terminal& terminal);
-  /// Makes the unanswered request of a terminal with a failing link due. The link shows that the
-  /// admission was committed, so the answer can have been lost in the same failure.
-  void expedite_request(Terminal& terminal);
   void handle_receipt(AccessNodeId node, std::uint64_t batch_id);
   /// A new leader has no backlog, and needs the reports at once.
-  void begin_term(RegionId region, Term term) {
-    regions_[region].term = term;
+  void begin_term(RegionId region) {
     regions_[region].window_rows = max_window_rows;
     next_flush_ = clock_.get_time();
     mean_receipt_delay_ = {};
@@ -57,6 +53,7 @@ class UplinkSender {
   /// In order of transmission.
   enum RowClass : std::uint8_t {
     minimum_report,
+    admitted_request,
     admission_request,
     active_report,
     idle_report,
@@ -80,7 +77,6 @@ class UplinkSender {
     }
 
     std::array<RowQueue, class_count> queues;
-    Term term = 1;
     std::size_t sent_rows = 0;
     std::size_t window_rows = max_window_rows;
     Time last_decrease = initial_time;
@@ -90,6 +86,7 @@ class UplinkSender {
 
   struct Batch {
     wire::UplinkBatch rows;
+    google::protobuf::RepeatedField<std::uint32_t> overdue_rows;
     std::size_t byte_count = 0;
     bool is_urgent = false;
     std::size_t repeated_rows = 0;
@@ -105,12 +102,11 @@ class UplinkSender {
   };
 
   static RowClass classify_row(const Terminal& terminal, bool is_request);
-  bool flush_queues(RowClass row_class);
+  bool flush_queues(std::initializer_list<RowClass> row_classes);
   void send_slice();
   int append_row_group(RegionQueues& region, RowClass row_class);
   void append_terminal(Terminal& terminal);
-  /// These two return true if they have scheduled a repeat.
-  bool schedule_overdue_repeat(Terminal& terminal);
+  /// Returns true if it has scheduled a repeat.
   bool schedule_early_repeat(Terminal& terminal);
   void send_batch(Destination destination, Batch& batch);
   Duration get_receipt_timeout(RegionId region);
@@ -128,8 +124,6 @@ class UplinkSender {
   UplinkRouter router_;
   /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
   TokenBucket partial_batches_{96, 40ms};
-  TokenBucket overdue_repeats_{1000, 2ms};
-  TokenBucket expedited_requests_{128, 20ms};
   std::map<RegionId, RegionQueues> regions_;
   bool may_have_due_rows_ = false;
   Time next_request_flush_ = initial_time;

@@ -134,13 +134,12 @@ TEST_F(SafetyTest, OnlyATimeoutOfTheAcknowledgedRequestCanBeVoided) {
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
 }
 
-TEST_F(SafetyTest, AcknowledgementCanBeVoidedOnlyAfterATimeout) {
+TEST_F(SafetyTest, TimeoutJustifiesNoVoidedAnswer) {
   add_event(3, 5s, request);
   add_event(3, 6s, refused);
+  admissions.back().reason = AdmissionReason::commit_timeout;
   add_event(3, 7s, voided);
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
-  admissions.end()[-2].reason = AdmissionReason::commit_timeout;
-  EXPECT_EQ(count_violations(), Counts{});
   admissions.back().reason = AdmissionReason::commit_timeout;
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
 }
@@ -176,6 +175,9 @@ TEST_F(SafetyTest, GrantWithoutAnAdmissionIsAnOvercommitUnlessTheAnswerIsPending
   add_grant(3, cell_b, {298, end_epoch});
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
   add_event(3, 29s, request);
+  EXPECT_EQ(count_violations(), Counts{});
+  add_event(3, 29'100ms, refused);
+  admissions.back().reason = AdmissionReason::commit_timeout;
   EXPECT_EQ(count_violations(), Counts{});
   add_event(3, 29'200ms, refused);
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));

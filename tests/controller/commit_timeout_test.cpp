@@ -1,5 +1,3 @@
-#include <set>
-
 #include "controller/scripted_cluster.hpp"
 
 namespace skylease::controller {
@@ -17,20 +15,31 @@ class CommitTimeoutTest : public ScriptedClusterTest {
     }
   }
 
-  void send_overdue_request(const AdmissionRequest& request) {
+  /// Returns the answers that arrive within one repeat interval.
+  std::vector<Answer> send_overdue_request(const AdmissionRequest& request,
+                                           bool is_admitted = false) {
     wire::UplinkBatch batch;
     append_row(*batch.mutable_requests(), request);
-    append_row(*batch.mutable_overdue_requests(),
-               OverdueRequest{request.report.user, request.sequence});
-    host->enqueue_batch(home_region, batch);
+    host->enqueue_batch(home_region, batch, 0,
+                        OverdueRequest{request.report.user, request.sequence, is_admitted});
     run_for(300ms);
+    return host->take_answers();
   }
 
   void expect_timeout_refusal(const AdmissionRequest& overdue_request) {
-    send_overdue_request(overdue_request);
-    const Answer answer = host->take_answers().at(0);
+    const Answer answer = send_overdue_request(overdue_request).at(0);
     EXPECT_EQ(answer.kind, AnswerKind::refused);
     EXPECT_EQ(answer.reason, AdmissionReason::commit_timeout);
+    EXPECT_GE(answer.retry_after_ms, 500);
+  }
+
+  /// Kills the leader while no vote can be synced, and lets the access node notice its silence.
+  void stall_election() {
+    run_for(500ms);
+    set_sync_duration(60s);
+    apply_operation(FaultCommand::Operation::kill, find_leader());
+    host->enqueue_batch(home_region, {});
+    run_for(300ms);
   }
 
   /// Leaves the admission of `request` uncommitted in every log, and the request refused.
@@ -74,53 +83,57 @@ class CommitTimeoutTest : public ScriptedClusterTest {
   const AdmissionRequest request = make_request(0, 1, min_rate_bps);
 };
 
-TEST_F(CommitTimeoutTest, RefusedUserGetsNoUnitsUntilItsNextRequest) {
+TEST_F(CommitTimeoutTest, AdmissionThatCommitsAfterTheRefusalIsAcknowledged) {
   stall_and_refuse_request();
   run_for(10s);
-  EXPECT_TRUE(host->take_answers().empty());
-  EXPECT_EQ(request_answer(request).reason, AdmissionReason::commit_timeout);
-  EXPECT_EQ(count_occupied_units(), 0);
-  EXPECT_EQ(request_answer(make_request(0, 2, min_rate_bps)).kind, AnswerKind::admitted);
+  EXPECT_EQ(host->take_answers().at(0).kind, AnswerKind::admitted);
   EXPECT_GT(count_occupied_units(), 0);
 }
 
-TEST_F(CommitTimeoutTest, ReleaseFreesTheReservationOfARefusedUser) {
-  stall_and_refuse_request();
-  EXPECT_EQ(request_answer(make_release(0, 2)).kind, AnswerKind::released);
-  EXPECT_EQ(get_metric(find_leader(), "served_users"), 0);
-}
-
-TEST_F(CommitTimeoutTest, SuccessorGivesARefusedUserNoUnitsUntilItsNextRequest) {
+TEST_F(CommitTimeoutTest, SuccessorAcknowledgesTheAdmissionOfARefusedUser) {
   stall_and_refuse_request();
   run_for(1s);
   apply_operation(FaultCommand::Operation::kill, find_leader());
+  run_for(10s);
+  EXPECT_EQ(request_answer(request).kind, AnswerKind::admitted);
+  EXPECT_GT(count_occupied_units(), 0);
+}
+
+TEST_F(CommitTimeoutTest, UserThatReleasesBeforeItsAdmissionCommitsGetsNoUnits) {
+  stall_and_refuse_request();
+  send_requests({make_release(0, 2)});
   run_for(10s);
   ASSERT_EQ(get_metric(find_leader(), "ledger_entries"), 1);
-  EXPECT_EQ(count_occupied_units(), 0);
-  EXPECT_EQ(request_answer(make_request(0, 2, min_rate_bps)).kind, AnswerKind::admitted);
-  EXPECT_GT(count_occupied_units(), 0);
+  EXPECT_EQ(get_metric(find_leader(), "served_users"), 0);
+  EXPECT_EQ(get_metric(to_address(network.get_cell_id(0)), "leases"), 0);
+  EXPECT_EQ(request_answer(make_release(0, 2)).kind, AnswerKind::released);
 }
 
-TEST_F(CommitTimeoutTest, RequestThatPredatesTheTermGetsNoUnitsUntilTheTerminalAsksAgain) {
-  stall_and_refuse_request();
+TEST_F(CommitTimeoutTest, RepeatedReleaseEndsTheLeasesBeforeItCommits) {
+  ASSERT_EQ(request_answer(request).kind, AnswerKind::admitted);
+  set_sync_duration(6s);
+  send_requests({make_release(0, 2)});
+  run_for(250ms);
+  send_requests({make_release(0, 2)});
   run_for(1s);
-  apply_operation(FaultCommand::Operation::kill, find_leader());
-  run_for(10s);
-  const AdmissionRequest unlogged_request = make_request(1, 1, min_rate_bps);
-  wire::UplinkBatch batch;
-  batch.set_known_term(1);
-  for (const AdmissionRequest& row : {request, unlogged_request})
-    append_row(*batch.mutable_requests(), row);
-  host->enqueue_batch(home_region, batch);
-  run_for(3s);
-  std::set<UserId> admitted_users;
-  for (const Answer& answer : host->take_answers()) {
-    if (answer.kind == AnswerKind::admitted) admitted_users.insert(answer.user);
-  }
-  EXPECT_EQ(admitted_users.size(), 2);
   EXPECT_EQ(count_occupied_units(), 0);
-  EXPECT_EQ(request_answer(unlogged_request).kind, AnswerKind::admitted);
-  EXPECT_GT(count_occupied_units(), 0);
+  EXPECT_TRUE(host->take_answers().empty());
+}
+
+TEST_F(CommitTimeoutTest, ReplicasRefuseANewUserDuringAnElection) {
+  stall_election();
+  expect_timeout_refusal(request);
+}
+
+TEST_F(CommitTimeoutTest, ReplicasAcknowledgeAnAdmittedUserDuringAnElection) {
+  ASSERT_EQ(request_answer(request).kind, AnswerKind::admitted);
+  stall_election();
+  EXPECT_EQ(send_overdue_request(request, true).at(0).kind, AnswerKind::admitted);
+}
+
+TEST_F(CommitTimeoutTest, ReplicasNeverRefuseAnAdmittedUserThatTheyDoNotKnow) {
+  stall_election();
+  EXPECT_TRUE(send_overdue_request(request, true).empty());
 }
 
 // Such an entry could commit after another leader has acknowledged the admission.
@@ -138,8 +151,6 @@ TEST_F(CommitTimeoutTest, LeaderRefusesBeforeItsFirstCommit) {
   expect_timeout_refusal(request);
   set_sync_duration(0s);
   run_for(10s);
-  EXPECT_EQ(count_occupied_units(), 0);
-  // The predecessor can have acknowledged its last entry, so the refusal must not outlast that.
   EXPECT_EQ(request_answer(pending).kind, AnswerKind::admitted);
 }
 
@@ -164,19 +175,12 @@ TEST_F(CommitTimeoutTest, LeaderServesAnAcknowledgedUserBeforeItsFirstCommit) {
   EXPECT_GT(count_occupied_units(), 0);
 }
 
-TEST_F(CommitTimeoutTest, OverdueRequestIsAdmittedWhileCommitsAreTimely) {
-  send_overdue_request(request);
-  run_for(1s);
-  EXPECT_EQ(host->take_answers().at(0).kind, AnswerKind::admitted);
-}
-
 TEST_F(CommitTimeoutTest, DelayedOverdueRequestDoesNotWithdrawAnAcknowledgedAdmission) {
   ASSERT_EQ(request_answer(request).kind, AnswerKind::admitted);
   set_sync_duration(6s);
   send_requests({make_request(1, 1)});
   run_for(2s);
-  send_overdue_request(request);
-  EXPECT_EQ(host->take_answers().at(0).kind, AnswerKind::admitted);
+  EXPECT_EQ(send_overdue_request(request).at(0).kind, AnswerKind::admitted);
   set_sync_duration(0s);
   run_for(10s);
   EXPECT_EQ(get_metric(find_leader(), "served_users"), 2);

@@ -28,12 +28,16 @@ Network make_network(std::uint32_t users_per_host) {
 }  // namespace
 
 void ScriptedHost::enqueue_batch(RegionId region, wire::UplinkBatch batch,
-                                 std::uint32_t claimed_host) {
+                                 std::uint32_t claimed_host,
+                                 std::optional<OverdueRequest> overdue_request) {
   batch.set_batch_id(++last_batch_id_);
   wire::Message message;
   message.mutable_uplink()->set_region(to_index(region));
   message.mutable_uplink()->set_terminal_host(claimed_host);
   message.mutable_uplink()->set_batch(batch.SerializeAsString());
+  if (overdue_request) {
+    append_row(*message.mutable_uplink()->mutable_overdue_requests(), *overdue_request);
+  }
   payloads_.push_back(message.SerializeAsString());
 }
 

@@ -17,7 +17,8 @@ class ScriptedHost final : public Node {
  public:
   ScriptedHost(NodeContext& context, Envelope envelope) : context_(context), envelope_(envelope) {}
 
-  void enqueue_batch(RegionId region, wire::UplinkBatch batch, std::uint32_t claimed_host = 0);
+  void enqueue_batch(RegionId region, wire::UplinkBatch batch, std::uint32_t claimed_host = 0,
+                     std::optional<OverdueRequest> overdue_request = {});
   std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
   void handle_message(const Envelope& envelope, std::string_view payload) override;

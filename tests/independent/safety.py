@@ -135,27 +135,31 @@ def find_lost_admissions(history):
 
 
 def find_unjustified_voids(history):
-    """Finds voided answers, except second ones where exactly one of the two is a timeout."""
+    """Finds voided answers, except timeouts that follow a committed answer to their request."""
     request = ["user", "sequence"]
-    first_answers = select_events(history, "admitted", "refused").drop_duplicates(request)
+    answers = select_events(history, "admitted", "refused")
+    committed = answers[~answers.reason.isin(["commit_timeout"])].drop_duplicates(request)
     voids = select_events(history, "voided").merge(
-        first_answers[request + ["time_ms", "reason"]], "left", request, suffixes=("", "_first")
+        committed[request + ["time_ms"]], "left", request, suffixes=("", "_committed")
     )
-    is_timeout = voids[["reason", "reason_first"]].isin(["commit_timeout"])
-    return voids[~(voids.time_ms >= voids.time_ms_first) | (is_timeout.sum(axis=1) != 1)]
+    is_timeout = voids.reason.isin(["commit_timeout"])
+    return voids[~(voids.time_ms >= voids.time_ms_committed) | ~is_timeout]
 
 
 def find_invalid_answers(history):
-    """Finds two answers to one sequence number, and answers that do not match their request."""
+    """Finds answers that differ from an earlier committed one, or do not match their request."""
     request = ["user", "sequence"]
     requests = select_events(history, "request").drop_duplicates(request)
     answers = (
         select_events(history, "admitted", "refused")
-        .drop_duplicates(request + ["event", "min_rate_bps", "reason"])
         .merge(requests[request + ["min_rate_bps"]], "left", request, suffixes=("", "_requested"))
     )
+    is_timeout = answers.reason.isin(["commit_timeout"])
+    is_decision = ~is_timeout & ~answers.duplicated(request + ["event", "min_rate_bps", "reason"])
+    decision_count = is_decision.groupby([answers.user, answers.sequence]).cumsum()
     invalid_answers = answers[
-        answers.duplicated(request)
+        (is_decision & (decision_count > 1))
+        | (is_timeout & (decision_count > 0))
         | answers.min_rate_bps_requested.isna()
         | ((answers.event == "refused") & answers.reason.isna())
         | ((answers.event == "admitted") & (answers.min_rate_bps != answers.min_rate_bps_requested))
@@ -166,7 +170,7 @@ def find_invalid_answers(history):
 def find_overcommits(history):
     """Finds grants of units that do not exist, and grants to users who were never admitted.
 
-    A grant can overtake the acknowledgement, so a user whose last request is unanswered is exempt.
+    A grant can overtake the acknowledgement, so a user whose last request is undecided is exempt.
     """
     grants, nodes = history.grants, history.access_nodes
     is_cell = grants.access_node.isin(nodes.access_node[nodes.kind == "cell"])
@@ -176,7 +180,9 @@ def find_overcommits(history):
         & grants.first_unit.between(0, UNITS_PER_BEAM - grants.unit_count)
     )
     last_request = select_events(history, "request").groupby("user").sequence.max()
-    last_refusal = select_events(history, "refused").groupby("user").sequence.max()
+    refusals = select_events(history, "refused")
+    decided = refusals[~refusals.reason.isin(["commit_timeout"])]
+    last_refusal = decided.groupby("user").sequence.max()
     pending_users = last_request.index[last_request.sub(last_refusal, fill_value=0) > 0]
     entitled_users = pending_users.union(select_events(history, "admitted").user.unique())
     return grants[(grants.unit_count > 0) & ~(exists & grants.user.isin(entitled_users))]

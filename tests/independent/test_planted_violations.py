@@ -185,11 +185,12 @@ def test_forgotten_user(run, excess):
     "answers",
     [
         [dict(event="refused", reason="no_capacity"), dict(event="admitted")],
+        [dict(event="refused", reason=reason) for reason in ("no_capacity", "commit_timeout")],
         [dict(event="refused")],
         [dict(event="admitted", min_rate_bps=1)],
         [dict(event="admitted", sequence=2)],
     ],
-    ids=["two_answers", "no_reason", "other_rate", "no_request"],
+    ids=["two_answers", "late_timeout", "no_reason", "other_rate", "no_request"],
 )
 def test_invalid_answer(run, answers):
     run.add_event(NEW_USER, 19_000, "request")
@@ -202,7 +203,7 @@ def test_invalid_answer(run, answers):
     "first_answer, voided_answer, is_broken",
     [
         (dict(event="admitted"), dict(reason="commit_timeout"), False),
-        (dict(event="refused", reason="commit_timeout"), dict(), False),
+        (dict(event="refused", reason="commit_timeout"), dict(), True),
         (dict(event="admitted"), dict(reason="no_capacity"), True),
         (dict(event="admitted"), dict(reason="commit_timeout", sequence=2), True),
         (dict(event="refused", reason="commit_timeout"), dict(reason="commit_timeout"), True),

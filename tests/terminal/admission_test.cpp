@@ -41,25 +41,13 @@ TEST_F(Admission, FindsTheOnlyNodeWithASignalAmongManyCandidates) {
   EXPECT_EQ(requests.back().node, usable_node);
 }
 
-TEST_F(Admission, RepeatsAReceivedRequestSlowlyAndToTheSameRegion) {
+TEST_F(Admission, RepeatsARequestAtAFixedIntervalAndToTheSameRegion) {
   radio.observation.tile = second_region_tile;
-  run_until(3s);
-  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2400ms));
+  leader_backlog = 2s;
+  run_until(1100ms);
+  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 250ms, 500ms, 750ms, 1000ms));
   EXPECT_EQ(requests.back().row.sequence, 1);
   EXPECT_EQ(requests.back().region, RegionId{0});
-}
-
-TEST_F(Admission, WaitsForTheLeadersBacklogUpToALimit) {
-  leader_backlog = 500ms;
-  run_until(2s);
-  leader_backlog = 60s;
-  run_until(7s);
-  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2900ms, 6100ms));
-}
-
-TEST_F(Admission, RepeatsFasterNearTheAnswerLimit) {
-  run_until(4300ms);
-  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 1200ms, 2400ms, 3600ms, 3920ms, 4240ms));
 }
 
 TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
@@ -69,16 +57,24 @@ TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
-TEST_F(Admission, IgnoresTheAcknowledgementAndGrantThatFollowATimeoutRefusal) {
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
-  send_answer({.user = user, .sequence = 1});
-  send_map(0, 1, {{make_grant()}});
+TEST_F(Admission, RetriesATimeoutRefusalWithTheSameSequenceAndRegion) {
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 700});
+  EXPECT_TRUE(group.get_terminal(user).is_refused());
+  radio.observation.tile = second_region_tile;
+  run_until(800ms);
+  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 700ms));
+  EXPECT_EQ(requests.back().row.sequence, 1);
+  EXPECT_EQ(requests.back().region, RegionId{0});
+}
+
+TEST_F(Admission, AcceptsTheAcknowledgementThatFollowsATimeoutRefusal) {
+  const Answer timeout{user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500};
+  send_answer(timeout);
   EXPECT_EQ(group.get_metrics().at("refused_users"), 1);
-  EXPECT_THAT(group.get_links(user), IsEmpty());
-  run_until(600ms);
   send_answer({.user = user, .sequence = 1});
-  send_answer({.user = user, .sequence = 2});
-  EXPECT_THAT(get_events(), ElementsAre(request, refused, voided, request, voided, admitted));
+  send_answer(timeout);
+  run_until(1s);
+  EXPECT_THAT(get_events(), ElementsAre(request, refused, admitted, voided));
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
@@ -103,16 +99,10 @@ TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
   run_until(10ms);
   group.repeat_request(user);
   run_until(10ms);
-  run_until(3s);
-  EXPECT_THAT(get_request_times(), ElementsAre(10ms, 460ms, 1360ms, 2260ms, 2580ms, 2900ms));
-  EXPECT_NE(requests[0].node, requests[1].node);
-  EXPECT_EQ(requests.back().row.sequence, 1);
-}
-
-TEST_F(Admission, RepeatsAnUnansweredRequestToANewLeader) {
-  send_map(0, 7, {.term = 2});
   run_until(800ms);
-  EXPECT_EQ(requests.size(), 2);
+  EXPECT_THAT(get_request_times(), ElementsAre(40ms, 290ms, 540ms, 790ms));
+  EXPECT_NE(requests[0].node, requests[2].node);
+  EXPECT_EQ(requests.back().row.sequence, 1);
 }
 
 TEST_F(Admission, RetriesARefusalWithTheNextSequenceAndIgnoresItsDuplicate) {
@@ -134,7 +124,7 @@ TEST_F(Admission, ReleaseDuringAnUnansweredRequestEndsReleased) {
   group.release_admission(user);
   send_answer({.user = user, .sequence = 1});
   send_map(0, 1, {{make_grant()}});
-  run_until(2s);
+  run_until(400ms);
   send_answer({.user = user, .sequence = 2, .kind = AnswerKind::released});
   run_until(10s);
   ASSERT_EQ(requests.size(), 3);
@@ -186,20 +176,17 @@ class Flood : public GroupFixture {
   Flood() : GroupFixture({}, user_count) {}
 };
 
-TEST_F(Flood, IsPacedAndNeedsThreeTransmissionsIfTheLeaderIsDownForOneSecond) {
+TEST_F(Flood, IsPacedAndSendsNoReportsBesideTheRepeatedRequests) {
   for (std::uint32_t id = 0; id < user_count; ++id) group.request_admission(UserId{id}, {});
   run_until(0s);
   for (std::uint32_t id = 0; id < user_count; ++id) send_answer({UserId{id}, 1});
   requests.clear();
   returns_receipts = false;
   for (std::uint32_t id = 0; id < user_count; ++id) group.repeat_request(UserId{id});
-  run_until(1s);
-  returns_receipts = true;
-  run_until(2s);
+  run_until(700ms);
 
   EXPECT_EQ(requests.size(), 3 * user_count);
-  EXPECT_THAT(reports,
-              testing::Each(testing::Field(&Transmission<TerminalReport>::time, testing::Gt(1s))));
+  EXPECT_THAT(reports, IsEmpty());
   std::map<Time, int> row_counts;
   for (const auto& transmission : requests) ++row_counts[transmission.time];
   EXPECT_THAT(row_counts, testing::Each(testing::Pair(testing::_, testing::Le(560))));

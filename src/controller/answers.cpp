@@ -1,0 +1,40 @@
+#include "controller/answers.hpp"
+
+namespace skylease::controller {
+namespace {
+
+constexpr double min_retry_after_ms = 5'000;
+constexpr double max_retry_after_ms = 20'000;
+/// A stall or a backlog usually ends sooner than a lack of capacity.
+constexpr std::uint32_t timeout_retry_divisor = 10;
+
+std::uint32_t draw_retry_after_ms(Random& random) {
+  return static_cast<std::uint32_t>(random.draw_uniform(min_retry_after_ms, max_retry_after_ms));
+}
+
+}  // namespace
+
+Answer make_ledger_answer(const LedgerEntry& entry, Random& random) {
+  Answer answer{entry.user, entry.sequence, AnswerKind::admitted, entry.reason,
+                entry.terms.min_rate_bps};
+  if (entry.state == LedgerState::refused) {
+    answer.kind = AnswerKind::refused;
+    answer.retry_after_ms = draw_retry_after_ms(random);
+  } else if (entry.state == LedgerState::released) {
+    answer.kind = AnswerKind::released;
+  } else if (entry.state == LedgerState::transferred) {
+    answer.kind = AnswerKind::redirected;
+    answer.region = entry.destination;
+  }
+  return answer;
+}
+
+Answer make_timeout_refusal(UserId user, std::uint32_t sequence, Random& random) {
+  return {.user = user,
+          .sequence = sequence,
+          .kind = AnswerKind::refused,
+          .reason = AdmissionReason::commit_timeout,
+          .retry_after_ms = draw_retry_after_ms(random) / timeout_retry_divisor};
+}
+
+}  // namespace skylease::controller

@@ -1,0 +1,14 @@
+// The answers to requests and releases. `random` draws the retry delay of a refusal.
+#pragma once
+
+#include "controller/ledger.hpp"
+#include "core/random.hpp"
+
+namespace skylease::controller {
+
+/// Returns the answer that the committed `entry` stands for.
+Answer make_ledger_answer(const LedgerEntry& entry, Random& random);
+/// Returns a `commit_timeout`. It decides nothing: the terminal sends `sequence` again.
+Answer make_timeout_refusal(UserId user, std::uint32_t sequence, Random& random);
+
+}  // namespace skylease::controller

@@ -1,0 +1,40 @@
+#include "controller/overdue_responder.hpp"
+
+#include "controller/answers.hpp"
+
+namespace skylease::controller {
+
+bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
+                                     const wire::Uplink& uplink) {
+  if (uplink.overdue_requests().empty()) return true;
+  const auto requests = decode_rows<OverdueRequest>(uplink.overdue_requests());
+  const auto host = to_id<TerminalHostId>(uplink.terminal_host());
+  if (uplink.region() != to_index(environment_.region) || !requests) return false;
+  std::vector<Answer> answers;
+  for (const OverdueRequest& request : *requests) {
+    if (!environment_.is_user_of_host(request.user, host)) return false;
+    if (const std::optional<Answer> answer = find_answer(request)) answers.push_back(*answer);
+  }
+  wire::Message message;
+  wire::Downlink& downlink = *message.mutable_downlink();
+  downlink.set_region(uplink.region());
+  downlink.set_terminal_host(uplink.terminal_host());
+  split_rows(answers, *downlink.mutable_answers(),
+             [&] { environment_.send_to_node(node, gateway, message); });
+  return true;
+}
+
+std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& request) {
+  const LedgerEntry* entry = environment_.ledger.find_entry(request.user);
+  // A first acknowledgement promises units, which only a leader can plan. A redirect from a
+  // follower could be outdated, because the user can return under the same sequence number.
+  if (entry && entry->sequence == request.sequence &&
+      ((request.is_admitted && entry->is_served()) || environment_.replica.is_leader())) {
+    return make_ledger_answer(*entry, random_);
+  }
+  if (request.is_admitted) return std::nullopt;
+  ++environment_.counters.timeout_refusals;
+  return make_timeout_refusal(request.user, request.sequence, random_);
+}
+
+}  // namespace skylease::controller
