@@ -48,7 +48,7 @@ class RegionSession {
   /// Returns false, and answers the sender, if the term of `downlink` is stale.
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
-  void forward_uplink(std::string payload, bool is_urgent);
+  void forward_uplink(std::string payload, const wire::Uplink& uplink);
   /// A terminal of the region looks for units, which this node can grant only with a term.
   void require_term();
   void send_heartbeat();

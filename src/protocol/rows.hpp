@@ -22,6 +22,7 @@ struct AdmissionRequest {
 struct OverdueRequest {
   UserId user{};
   std::uint32_t sequence = 0;
+  bool is_admitted = false;  ///< The terminal has an acknowledgement, so it must not be refused.
 };
 
 enum class AnswerKind : std::uint8_t { admitted, refused, released, redirected };
@@ -39,7 +40,7 @@ struct Answer {
 
 SKYLEASE_DECLARE_ROW_CODEC(TerminalReport, 12);
 SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 18);
-SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 2);
+SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 3);
 SKYLEASE_DECLARE_ROW_CODEC(Answer, 7);
 SKYLEASE_DECLARE_ROW_CODEC(UserId, 1);
 SKYLEASE_DECLARE_ROW_CODEC(UserLease, 8);
