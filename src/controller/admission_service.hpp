@@ -9,6 +9,7 @@
 #include "controller/load_registry.hpp"
 #include "controller/newcomer_queue.hpp"
 #include "controller/proposal_queue.hpp"
+#include "controller/rank_reviewer.hpp"
 #include "scheduler/planner.hpp"
 
 namespace skylease::controller {
@@ -29,7 +30,9 @@ class AdmissionService {
   /// Adds loaded users to the forecast, and then decides the queued newcomers, until `deadline`.
   /// Neither happens in a message handler, where a burst would delay Raft's acknowledgements.
   void process_queues(Time deadline);
-  bool has_queued_users() const { return !unregistered_users_.empty() || !newcomers_.is_empty(); }
+  bool has_queued_users() const {
+    return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
+  }
 
   void handle_request(const AdmissionRequest& request, const RequestOrigin& origin);
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
@@ -80,6 +83,7 @@ class AdmissionService {
   ProposalQueue& proposals_;
   DownlinkQueue& downlinks_;
   Random random_;
+  RankReviewer ranks_{environment_, loads_, proposals_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;
