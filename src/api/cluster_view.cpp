@@ -85,7 +85,12 @@ wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   wire::NodeQuery node_query;
   *node_query.mutable_host() = query;
   const TerminalHostId host = get_network().get_terminal_host(to_id<UserId>(query.user()));
-  return query_node(to_address(host), node_query, host_query_interval).host();
+  wire::HostAnswer answer = query_node(to_address(host), node_query, host_query_interval).host();
+  if (!answer.storage_error().empty()) {
+    throw runtime::UnavailableError(get_node_name(get_network(), to_address(host)) + " " +
+                                    answer.storage_error());
+  }
+  return answer;
 }
 
 wire::NodeAnswer ClusterView::query_beam(AccessNodeId node, BeamIndex beam) {

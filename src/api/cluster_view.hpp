@@ -41,7 +41,7 @@ class ClusterView {
   std::shared_ptr<const std::vector<NodeSample>> get_loads() { return loads_.get_value(); }
   std::shared_ptr<const ServiceTimeline> get_timeline() { return timeline_.get_value(); }
 
-  // These throw runtime::UnavailableError if the node does not answer.
+  // These throw runtime::UnavailableError if the node does not answer, or cannot save its state.
   wire::HostAnswer query_host(const wire::HostQuery& query);
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 

@@ -90,7 +90,9 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
   if (committed && committed->state == LedgerState::transferred) {
-    return downlinks_.add_answer(origin.node, make_answer(*committed));
+    Answer redirect = make_answer(*committed);
+    redirect.sequence = request.sequence;
+    return downlinks_.add_answer(origin.node, redirect);
   }
   // No decision is possible before the ledger is complete. The terminal repeats the request.
   const bool is_ledger_complete = environment_.replica.has_applied_earlier_terms();
@@ -107,9 +109,16 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   Proposal proposal{committed ? *committed : LedgerEntry{user}, origin.node, request.report,
                     origin.version};
   proposal.entry.sequence = request.sequence;
+  const bool changes_terms =
+      committed && committed->is_served() && committed->terms != request.terms;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
-  } else if (request.release) {
+  } else if (request.release || changes_terms) {
+    if (!request.release) {
+      // Other terms imply a release before the request, whose next transmission is then decided.
+      --proposal.entry.sequence;
+      proposal.uplink_node.reset();
+    }
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);

@@ -79,6 +79,8 @@ class Controller final : public Node, private raft::Host {
 
   void set_draining(bool is_draining) override { succession_.set_draining(is_draining); }
 
+  const Ledger& get_ledger() const { return ledger_; }
+
   std::string describe_status() const { return replica_.describe_status(); }
 
   void force_recovery(Term min_term, bool is_voting) {
@@ -305,6 +307,10 @@ class Controller final : public Node, private raft::Host {
 
 std::string describe_replica_status(const Node& node) {
   return dynamic_cast<const controller::Controller&>(node).describe_status();
+}
+
+const controller::Ledger& get_replica_ledger(const Node& node) {
+  return dynamic_cast<const controller::Controller&>(node).get_ledger();
 }
 
 void force_replica_recovery(Node& node, Term min_term, bool is_voting) {

@@ -6,6 +6,9 @@
 #include "topology/network.hpp"
 
 namespace skylease {
+namespace controller {
+class Ledger;
+}
 
 /// Starts one replica of a region's controller. `network` and `context` must outlive it.
 std::unique_ptr<Node> make_controller(const Network& network, NodeOptions options,
@@ -14,5 +17,7 @@ std::unique_ptr<Node> make_controller(const Network& network, NodeOptions option
 // `node` is a result of `make_controller`. See `raft::Replica` for both functions.
 std::string describe_replica_status(const Node& node);
 void force_replica_recovery(Node& node, Term min_term, bool is_voting);
+/// Returns the entries that the replica `node` has applied.
+const controller::Ledger& get_replica_ledger(const Node& node);
 
 }  // namespace skylease

@@ -1,2 +1,1 @@
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
-skylease_add_library(raft skylease_core PkgConfig::xxhash)
+skylease_add_library(raft skylease_core skylease_storage)

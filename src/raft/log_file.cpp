@@ -1,73 +1,16 @@
 #include "raft/log_file.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
-
-#include <boost/endian/arithmetic.hpp>
-#include <cstring>
-#include <limits>
-#include <optional>
 
 #include "core/errors.hpp"
 #include "raft/message.hpp"
+#include "storage/checksummed_records.hpp"
 
 namespace skylease::raft {
 namespace {
 
-struct RecordHeader {
-  boost::endian::little_uint32_t length;
-  /// Tells a corrupt length from a record that extends past the end of a torn file.
-  boost::endian::little_uint32_t length_checksum;
-  boost::endian::little_uint64_t payload_checksum;
-
-  std::uint32_t compute_length_checksum() const {
-    return static_cast<std::uint32_t>(XXH3_64bits(length.data(), sizeof(length)));
-  }
-};
-static_assert(sizeof(RecordHeader) == 16);
-
-class RecordReader {
- public:
-  explicit RecordReader(std::string_view file) : remainder_(file) {}
-
-  bool is_at_end() const { return remainder_.empty(); }
-
-  /// After a failed read, tells whether the invalid record was the last. A file system can extend
-  /// a file with zeros before it stores the data.
-  bool is_remainder_zero() const {
-    return remainder_.find_first_not_of('\0') == std::string_view::npos;
-  }
-
-  std::optional<std::string_view> read_record() {
-    RecordHeader header{};
-    const std::string_view header_bytes = read_bytes(sizeof(header));
-    if (header_bytes.size() < sizeof(header)) return std::nullopt;
-    std::memcpy(&header, header_bytes.data(), sizeof(header));
-    if (header.length_checksum != header.compute_length_checksum()) return std::nullopt;
-    const std::string_view payload = read_bytes(header.length);
-    if (header.payload_checksum != XXH3_64bits(payload.data(), payload.size())) return std::nullopt;
-    return payload;
-  }
-
-  template <typename Schema>
-  std::optional<Schema> parse_record() {
-    const auto payload = read_record();
-    Schema record;
-    if (!payload || !record.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) {
-      return std::nullopt;
-    }
-    return record;
-  }
-
- private:
-  std::string_view read_bytes(std::size_t max_count) {
-    const std::string_view bytes = remainder_.substr(0, max_count);
-    remainder_.remove_prefix(bytes.size());
-    return bytes;
-  }
-
-  std::string_view remainder_;
-};
+using storage::append_record;
+using storage::RecordReader;
 
 /// Returns false, and changes nothing, if `update` cannot follow `state`.
 bool apply_update(PersistentState& state, const wire::LogUpdate& update) {
@@ -101,16 +44,6 @@ FileCondition read_updates(RecordReader& reader, PersistentState& state) {
 
 }  // namespace
 
-void append_record(std::string& file, std::string_view payload) {
-  SKYLEASE_ASSERT(payload.size() <= std::numeric_limits<std::int32_t>::max());
-  RecordHeader header{};
-  header.length = static_cast<std::uint32_t>(payload.size());
-  header.length_checksum = header.compute_length_checksum();
-  header.payload_checksum = XXH3_64bits(payload.data(), payload.size());
-  file.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  file.append(payload);
-}
-
 std::string encode_file(const PersistentState& state) {
   const Snapshot& snapshot = *state.snapshot;
   wire::FileHeader header;
@@ -121,7 +54,7 @@ std::string encode_file(const PersistentState& state) {
 
   std::string file;
   append_record(file, header.SerializeAsString());
-  file.reserve(file.size() + sizeof(RecordHeader) + snapshot.data.size() + update.size());
+  file.reserve(file.size() + storage::record_header_bytes + snapshot.data.size() + update.size());
   append_record(file, snapshot.data);
   file.append(update);
   return file;

@@ -23,8 +23,6 @@ struct DecodedFile {
   FileCondition condition = FileCondition::corrupt;
 };
 
-/// Frames `payload` with its length and checksums, and appends it to `file`.
-void append_record(std::string& file, std::string_view payload);
 std::string encode_file(const PersistentState& state);
 /// Returns the record that updates a file whose entries before `first_index` are current.
 std::string encode_update(const PersistentState& state, Index first_index);

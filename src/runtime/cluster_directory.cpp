@@ -108,6 +108,10 @@ void ClusterDirectory::create_temporary_directories() const {
   fs::permissions(get_keys_path(), fs::perms::owner_all);
 }
 
+fs::path ClusterDirectory::get_backup_path(NodeAddress node) const {
+  return get_cluster_path() / get_file_stem(node);
+}
+
 fs::path ClusterDirectory::get_capture_path(NodeAddress node) const {
   return get_cluster_path() / faults_name / fmt::format("{}.capture", get_file_stem(node));
 }

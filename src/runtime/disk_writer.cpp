@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "runtime/data_directory.hpp"
+#include "storage/backup_files.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -29,8 +30,9 @@ std::vector<DiskWrite> take_group(std::vector<DiskWrite>& writes) {
 
 }  // namespace
 
-DiskWriter::DiskWriter(fs::path directory)
+DiskWriter::DiskWriter(fs::path directory, fs::path backup_directory)
     : directory_(std::move(directory)),
+      backup_directory_(std::move(backup_directory)),
       result_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
 
@@ -65,6 +67,11 @@ void DiskWriter::set_faults(DiskFaults faults) {
   faults_ = faults;
 }
 
+fs::path DiskWriter::get_path(const DiskWrite& write) const {
+  return (storage::is_backup_file(write.file_name) ? backup_directory_ : directory_) /
+         write.file_name;
+}
+
 void DiskWriter::run_thread(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !writes_.empty(); })) {
@@ -84,10 +91,11 @@ void DiskWriter::run_thread(const std::stop_token& stop) {
 
 bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) const {
   const DiskWrite& first = group.front();
+  const fs::path path = get_path(first);
   try {
     if (first.operation == Operation::remove) {
-      fs::remove(directory_ / first.file_name);
-      sync_path(directory_);
+      fs::remove(path);
+      sync_path(path.parent_path());
     } else if (is_full) {
       return false;
     } else if (first.operation == Operation::replace) {
@@ -97,27 +105,28 @@ bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) co
     }
     return true;
   } catch (const std::system_error& error) {
-    spdlog::error("cannot write {}: {}", (directory_ / first.file_name).string(), error.what());
+    spdlog::error("cannot write {}: {}", path.string(), error.what());
     return false;
   }
 }
 
 void DiskWriter::append_to_file(std::span<const DiskWrite> group) const {
-  const fs::path path = directory_ / group.front().file_name;
+  const fs::path path = get_path(group.front());
   const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND | O_CREAT);
   // The directory entry is synced before the first byte, so any non-empty file has a durable name.
-  if (::lseek(file.get(), 0, SEEK_END) == 0) sync_path(directory_);
+  if (::lseek(file.get(), 0, SEEK_END) == 0) sync_path(path.parent_path());
   for (const DiskWrite& write : group) write_all(file, write.data);
   check_system_call(::fdatasync(file.get()), "fdatasync");
 }
 
 void DiskWriter::replace_file(const DiskWrite& write) const {
-  const fs::path temporary_path = directory_ / temporary_file_name;
+  const fs::path path = get_path(write);
+  const fs::path temporary_path = path.parent_path() / temporary_file_name;
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
   write_all(file, write.data);
   check_system_call(::fdatasync(file.get()), "fdatasync");
-  fs::rename(temporary_path, directory_ / write.file_name);
-  sync_path(directory_);
+  fs::rename(temporary_path, path);
+  sync_path(path.parent_path());
 }
 
 }  // namespace skylease::runtime

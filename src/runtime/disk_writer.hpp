@@ -24,11 +24,13 @@ struct DiskFaults {
   bool is_full = false;
 };
 
-/// Performs durable writes to one directory on its own thread, in order of submission. Consecutive
+/// Performs durable writes on its own thread, in order of submission. Consecutive
 /// appends to one file share a sync. Destruction discards the writes that have not started.
 class DiskWriter {
  public:
-  explicit DiskWriter(std::filesystem::path directory);
+  /// `backup_directory` takes the files for which `storage::is_backup_file` holds.
+  DiskWriter(std::filesystem::path directory, std::filesystem::path backup_directory);
+  explicit DiskWriter(const std::filesystem::path& directory) : DiskWriter(directory, directory) {}
 
   /// The descriptor is readable while `take_results` has results.
   int get_descriptor() const { return result_event_.get(); }
@@ -41,12 +43,14 @@ class DiskWriter {
   void set_faults(DiskFaults faults);
 
  private:
+  std::filesystem::path get_path(const DiskWrite& write) const;
   void run_thread(const std::stop_token& stop);
   bool commit_group(std::span<const DiskWrite> group, bool is_full) const;
   void append_to_file(std::span<const DiskWrite> group) const;
   void replace_file(const DiskWrite& write) const;
 
   std::filesystem::path directory_;
+  std::filesystem::path backup_directory_;
   FileDescriptor result_event_;
   std::size_t pending_count_ = 0;  ///< The writer's thread does not use it.
   std::mutex mutex_;

@@ -72,7 +72,7 @@ void NodeLoop::submit_write(DiskWrite write) {
   resources_.disk->submit_write(std::move(write));
 }
 
-void NodeLoop::run_node(Node& node, TerminalStore* store) {
+void NodeLoop::run_node(Node& node) {
   Transport& transport = resources_.transport;
   TimerGate timer_gate(get_record_time(), resources_.role == Role::terminal_host
                                               ? host_timer_deferral
@@ -103,10 +103,10 @@ void NodeLoop::run_node(Node& node, TerminalStore* store) {
       node.handle_timer();
       if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
     }
-    if (store) store->save_if_due(now);
   }
-  if (store) store->save_final_state();
   stop_node(node);
+  // A host submits its unsaved state in `handle_stop`.
+  if (resources_.role == Role::terminal_host) resources_.disk->wait_until_idle();
 }
 
 NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
@@ -210,9 +210,7 @@ void NodeLoop::handle_commands(Node& node) {
       const wire::ForcedRecovery& recovery = command.force_recovery();
       force_replica_recovery(node, recovery.min_term(), recovery.is_voting());
     } else {
-      wire::NodeEvent event;
-      *event.mutable_answer() = answer_query(node, command.query());
-      launcher.send_message(event);
+      handle_query(node, command.query(), command.query_id());
     }
   }
   if (launcher.is_closed()) is_stopping_ = true;
@@ -250,12 +248,22 @@ void NodeLoop::set_conditions(const wire::NodeConditions& conditions) {
   }
 }
 
+void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id) {
+  wire::NodeEvent event;
+  event.set_query_id(query_id);
+  if (!query.has_host()) {
+    *event.mutable_answer() = answer_query(node, query);
+    return resources_.launcher->send_message(event);
+  }
+  auto send_answer = [this, event](wire::HostAnswer answer) mutable {
+    *event.mutable_answer()->mutable_host() = std::move(answer);
+    resources_.launcher->send_message(event);
+  };
+  dynamic_cast<TerminalHost&>(node).handle_query(query.host(), std::move(send_answer));
+}
+
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
-  if (query.has_host()) {
-    *answer.mutable_host() = dynamic_cast<TerminalHost&>(node).answer_query(query.host());
-    return answer;
-  }
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));

@@ -10,7 +10,6 @@
 #include "runtime/history_recorder.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/run_clock.hpp"
-#include "runtime/terminal_store.hpp"
 #include "runtime/transport.hpp"
 
 namespace skylease::runtime {
@@ -24,7 +23,7 @@ class NodeLoop final : public NodeContext {
     Transport& transport;
     HistoryRecorder& history;
     int signal_descriptor;     ///< A signalfd for SIGINT, SIGTERM and SIGCONT.
-    DiskWriter* disk;          ///< Null except for a controller.
+    DiskWriter* disk;          ///< Null except for a controller or terminal host.
     ControlChannel* launcher;  ///< Null for a node that runs alone.
     std::function<void()> reload_network;
   };
@@ -32,8 +31,7 @@ class NodeLoop final : public NodeContext {
   NodeLoop(const Resources& resources, const wire::NodeConditions& conditions);
 
   /// Runs `node` until SIGINT or SIGTERM, then stops it and reports its final metrics.
-  /// `store` is null except for the terminal hosts of a state directory.
-  void run_node(Node& node, TerminalStore* store);
+  void run_node(Node& node);
 
   Time get_time() override { return get_record_time() + clock_offset_; }
   Time get_record_time() override { return resources_.clock.get_time(); }
@@ -61,6 +59,7 @@ class NodeLoop final : public NodeContext {
   void apply_control(Node& node, const wire::NodeControl& control);
   void rotate_history(Node& node, const std::filesystem::path& path);
   void set_conditions(const wire::NodeConditions& conditions);
+  void handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id);
   wire::NodeAnswer answer_query(Node& node, const wire::NodeQuery& query) const;
   void stop_node(Node& node);
 

@@ -11,14 +11,12 @@
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
-#include "history/segments.hpp"
 #include "runtime/background_logging.hpp"
 #include "runtime/cluster_directory.hpp"
 #include "runtime/data_directory.hpp"
 #include "runtime/heap_reserve.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/node_loop.hpp"
-#include "terminal_host/terminal_host.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -52,6 +50,21 @@ FileDescriptor open_node_socket(const NodeProcessOptions& options,
 std::unique_ptr<World> load_world(const ClusterDirectory& directory, Role role) {
   if (role != Role::terminal_host) return nullptr;
   return std::make_unique<World>(directory.read_world());
+}
+
+/// Reads the node's files into `options.disk`. Returns null for a role that stores nothing.
+std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOptions& options) {
+  const Role role = options.address.role;
+  const std::filesystem::path data_path = directory.get_data_path(options.address);
+  const std::filesystem::path backup_path = directory.get_backup_path(options.address);
+  std::filesystem::create_directory(data_path);
+  if (role != Role::controller && role != Role::terminal_host) return nullptr;
+  options.disk = read_data_directory(data_path);
+  if (role == Role::terminal_host) {
+    std::filesystem::create_directory(backup_path);
+    options.disk.merge(read_data_directory(backup_path));
+  }
+  return std::make_unique<DiskWriter>(data_path, backup_path);
 }
 
 wire::NodeStart wait_for_start(ControlChannel& launcher) {
@@ -118,12 +131,7 @@ void run_node_process(const NodeProcessOptions& options) {
   const std::unique_ptr<World> world = load_world(directory, address.role);
 
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
-  std::filesystem::create_directory(directory.get_data_path(address));
-  std::unique_ptr<DiskWriter> disk;
-  if (address.role == Role::controller) {
-    node_options.disk = read_data_directory(directory.get_data_path(address));
-    disk = std::make_unique<DiskWriter>(directory.get_data_path(address));
-  }
+  const std::unique_ptr<DiskWriter> disk = open_disk(directory, node_options);
   HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
 
   std::unique_ptr<ControlChannel> launcher;
@@ -157,12 +165,7 @@ void run_node_process(const NodeProcessOptions& options) {
   const std::jthread heap_reserver = reserve_heap(reserve_bytes);
   spdlog::info("{} started at {:.3f} s, first_start={}", get_node_name(network, address),
                to_seconds(clock.get_time()), options.first_start);
-  std::unique_ptr<TerminalStore> store;
-  if (address.role == Role::terminal_host && history::is_state_directory(directory.get_root())) {
-    store = std::make_unique<TerminalStore>(dynamic_cast<TerminalHost&>(*node),
-                                            directory.get_data_path(address), options.first_start);
-  }
-  loop.run_node(*node, store.get());
+  loop.run_node(*node);
 }
 
 }  // namespace skylease::runtime

@@ -15,18 +15,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t state_version = 1;
+/// In version 1, terminal hosts had other files, which they convert when they start.
+constexpr std::uint32_t state_version = 2;
 constexpr const char* state_name = "state.bin";
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
 
 wire::ServiceState read_state(const fs::path& path) {
   wire::ServiceState state;
-  if (!state.ParseFromString(history::read_file(path)) || state.version() != state_version ||
-      !state.has_start_time_us()) {
+  if (!state.ParseFromString(history::read_file(path)) || state.version() < 1 ||
+      state.version() > state_version || !state.has_start_time_us()) {
     throw InputError(
-        fmt::format("{}: not a state file of version {}", path.string(), state_version));
+        fmt::format("{}: not a state file of version 1 to {}", path.string(), state_version));
   }
+  state.set_version(state_version);
   return state;
 }
 

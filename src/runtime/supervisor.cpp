@@ -5,7 +5,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
-#include <deque>
+#include <map>
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
@@ -30,7 +30,8 @@ struct Supervisor::Process {
   pid_t pid;
   ControlChannel channel;
   DescriptorWatcher watcher;
-  std::deque<AnswerHandler> answer_handlers;
+  std::map<std::uint64_t, AnswerHandler> answer_handlers;  ///< By `query_id`.
+  std::uint64_t last_query_id = 0;
   bool is_loaded = false;
   bool is_started = false;
   bool is_paused = false;
@@ -134,8 +135,9 @@ void Supervisor::query_node(NodeAddress node, const wire::NodeQuery& query, Answ
   Process* const process = find_process(node);
   // Another host can ask at any time, but a node takes its first command for `start`.
   if (!process || !process->is_started || process->is_paused) return handler({});
-  process->answer_handlers.push_back(std::move(handler));
   wire::LauncherCommand command;
+  command.set_query_id(++process->last_query_id);
+  process->answer_handlers[command.query_id()] = std::move(handler);
   *command.mutable_query() = query;
   send_command(node, command);
 }
@@ -219,8 +221,8 @@ void Supervisor::read_events(Process& process) {
       process.is_loaded = true;
       --loading_count_;
     } else if (event.has_answer()) {
-      process.answer_handlers.front()(std::move(*event.mutable_answer()));
-      process.answer_handlers.pop_front();
+      process.answer_handlers.at(event.query_id())(std::move(*event.mutable_answer()));
+      process.answer_handlers.erase(event.query_id());
     } else if (event.has_held_datagram()) {
       held_datagram_handler_(event.held_datagram());
     } else {
@@ -241,7 +243,7 @@ bool Supervisor::reap_child(pid_t pid, int wait_options) {
   const NodeAddress node = entry.mapped();
   const std::unique_ptr<Process> process = std::move(processes_.extract(node).mapped());
   read_events(*process);
-  for (const AnswerHandler& handler : process->answer_handlers) handler({});
+  for (const auto& [query_id, handler] : process->answer_handlers) handler({});
   if (!process->is_loaded) --loading_count_;
   exited_cpu_times_[to_index(node.role)] +=
       to_duration(usage.ru_utime) + to_duration(usage.ru_stime);

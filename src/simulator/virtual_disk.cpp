@@ -1,6 +1,14 @@
 #include "simulator/virtual_disk.hpp"
 
+#include "storage/backup_files.hpp"
+
 namespace skylease::simulator {
+
+void VirtualDisk::set_image(DiskImage image) {
+  std::erase_if(image, [](const auto& file) { return storage::is_backup_file(file.first); });
+  std::erase_if(image_, [](const auto& file) { return !storage::is_backup_file(file.first); });
+  image_.merge(image);
+}
 
 void VirtualDisk::submit_write(DiskWrite write, Time now, Duration sync_duration) {
   Time sync_start = now;

@@ -22,7 +22,8 @@ class VirtualDisk {
 
   /// Returns the synced contents.
   const DiskImage& get_image() const { return image_; }
-  void set_image(DiskImage image) { image_ = std::move(image); }
+  /// Replaces the data directory. Backup files are outside it, so they do not change.
+  void set_image(DiskImage image);
 
   void submit_write(DiskWrite write, Time now, Duration sync_duration);
   /// Returns when the oldest pending write completes, or `infinite_time`.

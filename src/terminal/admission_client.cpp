@@ -8,6 +8,10 @@
 namespace skylease::terminal {
 namespace {
 
+/// A terminal uses at most one sequence number per epoch on average. The epoch plus this gap
+/// therefore exceeds all numbers that it used before a restart, whether they were saved or not.
+constexpr std::uint32_t sequence_gap = 1024;
+
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
   admission.phase = phase;
   admission.awaits_answer = false;
@@ -57,15 +61,28 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   admission.awaits_answer = false;
   admission.suspended = false;
   probations_.restart_probation(terminal);
+  changes_.mark_request_changed(terminal.user);
+}
+
+void AdmissionClient::finish_release(Terminal& terminal) {
+  finish_request(terminal.admission, Phase::released, infinite_time);
+  terminal.admission.is_bound = false;
+  changes_.mark_changed(terminal.user);
+  if (std::exchange(terminal.admission.has_queued_request, false)) start_request(terminal);
 }
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
   terminal.admission.region = region;
+  changes_.mark_changed(terminal.user);
   if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
   terminal.mark_changed(Priority::urgent);
 }
 
 void AdmissionClient::start_request(Terminal& terminal) {
+  if (terminal.admission.phase == Phase::released && terminal.admission.is_bound) {
+    terminal.admission.has_queued_request = true;
+    return changes_.mark_changed(terminal.user);
+  }
   if (!terminal.is_active()) start_sequence(terminal, Phase::requesting);
   terminal.admission.next_transmission = clock_.get_time();
 }
@@ -74,17 +91,41 @@ void AdmissionClient::start_release(Terminal& terminal) {
   start_sequence(terminal, Phase::released);
   terminal.admission.next_transmission = clock_.get_time();
   record_event(terminal, AdmissionEvent::released);
+  if (!terminal.admission.is_bound) finish_release(terminal);
+}
+
+void AdmissionClient::resume_terminal(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  // A write-ahead user asks again, in case its state is a copy from before a release.
+  if (terminal.is_admitted() && !changes_.has_write_ahead(terminal.user)) {
+    admission.committed_mask = 1;
+  } else {
+    const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
+    admission.sequence = std::max(admission.sequence + 1, epoch + sequence_gap);
+    admission.last_answer_refused = admission.phase == Phase::refused;
+    if (admission.phase == Phase::inactive) return;
+    if (terminal.is_active() || admission.is_bound) admission.next_transmission = clock_.get_time();
+  }
+  changes_.mark_request_changed(terminal.user);
+  terminal.mark_changed(Priority::routine);
+  reviews_.request_review(terminal.user, Priority::routine);
+}
+
+bool AdmissionClient::prepare_request(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
+  if (!std::exchange(admission.is_bound, true)) {
+    admission.region = network_.get_tile_region(radio_.get_observation(terminal.user).tile);
+    changes_.mark_request_changed(terminal.user);
+  }
+  if (!changes_.is_request_blocked(terminal.user)) return true;
+  reviews_.request_review(terminal.user, Priority::routine);
+  return false;
 }
 
 AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
-  if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
-  const bool is_new_request =
-      admission.phase == Phase::requesting && !admission.awaits_answer && !admission.has_timed_out;
-  if (is_new_request || admission.last_transmission == initial_time) {
-    admission.region = network_.get_tile_region(report.tile);
-  }
   if (!admission.awaits_answer) admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
   admission.next_transmission = clock_.get_time() + timing::request_repeat_interval;
@@ -111,7 +152,14 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const A
   const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
-  if (is_applicable && is_decision) admission.reason = answer.reason;
+  if (is_applicable && is_decision) {
+    if (!terminal.is_admitted() || admission.reason != answer.reason)
+      changes_.mark_changed(terminal.user);
+    admission.reason = answer.reason;
+    // The admission can still commit after a `commit_timeout`.
+    admission.is_bound =
+        answer.kind == AnswerKind::admitted || answer.reason == AdmissionReason::commit_timeout;
+  }
   // A notice can overtake the acknowledgement. The leader repeats it once the terminal reports.
   const bool is_notice = answer.kind == AnswerKind::suspended || answer.kind == AnswerKind::resumed;
   if (is_notice && terminal.is_active() && !terminal.is_admitted()) return;
@@ -129,9 +177,7 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const A
       }
       break;
     case AnswerKind::released:
-      if (is_current && admission.phase == Phase::released) {
-        finish_request(admission, Phase::released, infinite_time);
-      }
+      if (is_current && admission.phase == Phase::released) finish_release(terminal);
       break;
     case AnswerKind::suspended:
       record_answer(answer, AdmissionEvent::suspended);
@@ -142,7 +188,7 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, const A
       if (is_applicable) admission.suspended = false;
       break;
     case AnswerKind::redirected:
-      if (sender == admission.region) follow_redirect(terminal, answer.region);
+      if (is_current && sender == admission.region) follow_redirect(terminal, answer.region);
       break;
   }
   reviews_.request_review(terminal.user, Priority::routine);

@@ -2,7 +2,9 @@
 
 #include <vector>
 
+#include "terminal/change_tracker.hpp"
 #include "terminal/probation.hpp"
+#include "terminal/radio.hpp"
 #include "terminal/terminal.hpp"
 #include "topology/network.hpp"
 
@@ -15,18 +17,27 @@ inline constexpr Duration max_leader_backlog = 2s;
 /// history. Sequence numbers only rise, and a request is repeated until it has a committed answer.
 class AdmissionClient {
  public:
-  AdmissionClient(const Network& network, NodeContext& context, const HostClock& clock,
-                  ReviewQueue& reviews, ProbationMonitor& probations)
+  AdmissionClient(const Network& network, Radio& radio, NodeContext& context,
+                  const HostClock& clock, ReviewQueue& reviews, ProbationMonitor& probations,
+                  ChangeTracker& changes)
       : network_(network),
+        radio_(radio),
         context_(context),
         clock_(clock),
         reviews_(reviews),
         probations_(probations),
+        changes_(changes),
         leader_backlogs_(network.regions.size()) {}
 
   /// Makes a request due now: the same one again, or a new one if the last was refused or released.
+  /// After a release, that waits until no region holds the user.
   void start_request(Terminal& terminal);
   void start_release(Terminal& terminal);
+  /// Makes a terminal whose state was restored send what can have been lost with its host.
+  void resume_terminal(Terminal& terminal);
+  /// Gives the due request its sequence number and region. Returns false if those must be saved
+  /// before `transmit_request`.
+  bool prepare_request(Terminal& terminal);
   /// Returns the request that is due, records its transmission and schedules the retransmission.
   AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
   void handle_answer(Terminal& terminal, RegionId sender, const Answer& answer);
@@ -45,13 +56,16 @@ class AdmissionClient {
   void record_event(const Terminal& terminal, AdmissionEvent event);
   void record_answer(const Answer& answer, AdmissionEvent event);
   void start_sequence(Terminal& terminal, Phase phase);
+  void finish_release(Terminal& terminal);
   void follow_redirect(Terminal& terminal, RegionId region);
 
   const Network& network_;
+  Radio& radio_;
   NodeContext& context_;
   const HostClock& clock_;
   ReviewQueue& reviews_;
   ProbationMonitor& probations_;
+  ChangeTracker& changes_;
   std::vector<Duration> leader_backlogs_;
 };
 

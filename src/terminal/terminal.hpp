@@ -65,6 +65,10 @@ struct AdmissionState {
   bool has_timed_out = false;
   bool last_answer_refused = false;
   bool suspended = false;
+  /// `region`, or one that it redirects to, can hold the user, so all rows go there. This ends with
+  /// a committed refusal or release.
+  bool is_bound = false;
+  bool has_queued_request = false;  ///< A request starts once the release is committed.
 };
 
 struct LostNode {

@@ -65,7 +65,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_, restore_leases_),
       links_(clock_, radio, terminals_, nodes_, reviews_, congestion_, assessor_, recorder_,
              recoveries_, feedback_),
-      admissions_(network, context, clock_, reviews_, probations_),
+      admissions_(network, radio, context, clock_, reviews_, probations_, changes_),
       reporter_(clock_, radio, nodes_, reviews_, congestion_, admissions_, recoveries_, feedback_,
                 probations_),
       maps_(network, clock_, terminals_, nodes_, reviews_, congestion_, links_, recorder_,
@@ -112,6 +112,7 @@ void TerminalGroup::repeat_request(UserId user) {
 
 void TerminalGroup::release_admission(UserId user) {
   Terminal& terminal = begin_update(user);
+  if (std::exchange(terminal.admission.has_queued_request, false)) changes_.mark_changed(user);
   if (terminal.is_active()) admissions_.start_release(terminal);
 }
 
@@ -278,14 +279,23 @@ void TerminalGroup::handle_stop() {
   record_closing_rows();
 }
 
-std::string TerminalGroup::encode_admissions(bool is_final) const {
-  return terminal::encode_admissions(terminals_, is_final);
+void TerminalGroup::restore_admission(const wire::StoredAdmission& row) {
+  const AdmissionState admission = decode_admission(row, network_, terminals_.get_users());
+  terminals_.get_terminal(to_id<UserId>(row.user())).admission = admission;
 }
 
-void TerminalGroup::restore_admissions(std::string_view bytes) {
+void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileId tile) {
+  AdmissionState& admission = terminals_.get_terminal(user).admission;
+  if (admission.phase == Phase::inactive) request_admission(user, terms);
+  if (admission.phase == Phase::requesting && !admission.is_bound)
+    admission.region = network_.get_tile_region(tile);
+  admission.is_bound |= admission.phase != Phase::released;
+}
+
+void TerminalGroup::complete_restart() {
   read_clock();
   maps_.note_restart();
-  terminal::restore_admissions(terminals_, reviews_, network_, clock_.get_time(), bytes);
+  for (Terminal& terminal : terminals_.get_terminals()) admissions_.resume_terminal(terminal);
   record_opening_rows();
 }
 

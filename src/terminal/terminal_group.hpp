@@ -7,6 +7,7 @@
 #include "core/node.hpp"
 #include "terminal/beacon_monitor.hpp"
 #include "terminal/map_receiver.hpp"
+#include "terminal/persistence.pb.h"
 #include "terminal/radio.hpp"
 #include "terminal/restore_sender.hpp"
 #include "terminal/uplink_sender.hpp"
@@ -45,9 +46,14 @@ class TerminalGroup : public Node {
   const Terminal& get_terminal(UserId user) const { return terminals_.get_terminal(user); }
   const ServiceMeter& get_service_meter() const { return service_meter_; }
 
-  /// See terminal/persistence.hpp.
-  std::string encode_admissions(bool is_final) const;
-  void restore_admissions(std::string_view bytes);
+  ChangeTracker& get_change_tracker() { return changes_; }
+  // A restart calls these three in this order, before the first message or timer.
+  /// Throws InputError if `row`, a result of `encode_admission`, is invalid.
+  void restore_admission(const wire::StoredAdmission& row);
+  /// States that `user`, which has no write-ahead, made its first request at `tile`.
+  void assume_request(UserId user, const ServiceTerms& terms, TileId tile);
+  void complete_restart();
+
   /// Records the held links and grants as if the recording ended here, and changes no state.
   void record_closing_rows();
   /// Records each user's admission state and demand, for a recording that starts here.
@@ -80,6 +86,7 @@ class TerminalGroup : public Node {
   CongestionMonitor congestion_;
   ReviewQueue reviews_;
   TerminalTable terminals_;
+  ChangeTracker changes_{terminals_.get_users()};
   NodeTable nodes_;
   LinkAssessor assessor_;
   LinkRecorder recorder_;

@@ -159,6 +159,7 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   std::optional<AccessNodeId> node = router_.select_node(terminal);
   if (!node)
     return reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
+  if (is_request && !admissions_.prepare_request(terminal)) return;
 
   if (terminal.report.repeats_on_other_node) node = router_.select_other_node(terminal, *node);
 

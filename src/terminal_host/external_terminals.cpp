@@ -7,8 +7,6 @@
 namespace skylease::terminal_host {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
-
 LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
 }
@@ -40,6 +38,7 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
   wire::ExternalTerminal& terminal = settings_[user];
   terminal.set_user(to_index(user));
   *terminal.mutable_position() = creation.position();
+  terminals_.get_change_tracker().enable_write_ahead(user);
   record_terminal(terminal);
   return user;
 }
@@ -71,30 +70,21 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
     terminals_.release_admission(user);
   }
   apply_demand(terminal);
+  terminals_.get_change_tracker().mark_changed(user);
   return std::nullopt;
 }
 
-std::string ExternalTerminals::encode_terminals() const {
-  wire::ExternalTerminalFile file;
-  file.set_format_version(format_version);
-  for (const auto& [user, terminal] : settings_) *file.add_terminals() = terminal;
-  return file.SerializeAsString();
-}
-
-void ExternalTerminals::restore_terminals(const std::string& bytes) {
-  if (bytes.empty()) return;
-  wire::ExternalTerminalFile file;
-  const auto is_on_host = [this](const wire::ExternalTerminal& terminal) {
-    return terminal.user() - users_.first_user < users_.user_count;
-  };
-  if (!file.ParseFromString(bytes) || file.format_version() != format_version ||
-      !std::ranges::all_of(file.terminals(), is_on_host)) {
-    throw InputError(
-        fmt::format("the saved external terminals are damaged or do not have format_version {}",
-                    format_version));
+void ExternalTerminals::restore_terminals(
+    const google::protobuf::RepeatedPtrField<wire::ExternalTerminal>& rows) {
+  for (const wire::ExternalTerminal& row : rows) {
+    if (row.user() - users_.first_user >= users_.user_count) {
+      throw InputError(
+          fmt::format("the stored terminal of user {} is of another host", row.user()));
+    }
+    settings_[to_id<UserId>(row.user())] = row;
   }
-  for (const wire::ExternalTerminal& terminal : file.terminals()) {
-    settings_[to_id<UserId>(terminal.user())] = terminal;
+  for (const auto& [user, terminal] : settings_) {
+    terminals_.get_change_tracker().enable_write_ahead(user);
     record_terminal(terminal);
     apply_demand(terminal);
   }
@@ -129,7 +119,9 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
 void ExternalTerminals::apply_demand(const wire::ExternalTerminal& terminal) {
   const auto user = to_id<UserId>(terminal.user());
   const std::uint32_t demand_bps = std::max(terminal.demand_bps(), terminal.terms().min_rate_bps());
-  terminals_.set_demand(user, terminals_.get_terminal(user).is_active() ? demand_bps : 0);
+  const terminal::Terminal& state = terminals_.get_terminal(user);
+  terminals_.set_demand(user,
+                        state.is_active() || state.admission.has_queued_request ? demand_bps : 0);
 }
 
 }  // namespace skylease::terminal_host

@@ -24,9 +24,14 @@ class ExternalTerminals {
   /// Applies a change of position, demand or admission. Returns why it is rejected, if it is.
   std::optional<std::string> apply_command(const wire::HostQuery& command);
 
-  std::string encode_terminals() const;
-  /// Call after the admissions were restored. Throws InputError if `bytes` is damaged.
-  void restore_terminals(const std::string& bytes);
+  /// Returns null unless a terminal was created for `user`.
+  const wire::ExternalTerminal* find_settings(UserId user) const {
+    const auto found = settings_.find(user);
+    return found == settings_.end() ? nullptr : &found->second;
+  }
+  /// Call after the admissions were restored. A user's last row holds. Throws InputError for a user
+  /// of another host.
+  void restore_terminals(const google::protobuf::RepeatedPtrField<wire::ExternalTerminal>& rows);
   /// Repeats the current positions and terms at the start of a new history file.
   void record_opening_rows();
 

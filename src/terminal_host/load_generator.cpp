@@ -28,6 +28,16 @@ LoadGenerator::LoadGenerator(const World& world, terminal::UserRange users,
   }
 }
 
+void LoadGenerator::assume_earlier_requests() {
+  for (std::uint32_t index = 0; index < users_.user_count; ++index) {
+    const UserId user = users_.get_user(index);
+    const UserProfile profile = world_.get_user(user);
+    if (profile.arrival >= next_step_) continue;
+    terminals_.assume_request(user, profile.terms,
+                              world_.get_user_tile(user, get_epoch(profile.arrival)));
+  }
+}
+
 void LoadGenerator::advance_user(std::uint32_t index, Time now) {
   UserLoad& load = loads_[index];
   const UserId user = users_.get_user(index);

@@ -15,6 +15,9 @@ class LoadGenerator {
   LoadGenerator(const World& world, terminal::UserRange users, terminal::TerminalGroup& terminals,
                 NodeContext& context);
 
+  /// Call on a restart. Generated users send before they save, so each user that has arrived can
+  /// have a request that the log lacks.
+  void assume_earlier_requests();
   void handle_timer();
   Time get_next_timer() const { return std::max(next_step_, next_slice_); }
 

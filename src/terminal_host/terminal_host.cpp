@@ -6,16 +6,12 @@
 #include "terminal_host/external_terminals.hpp"
 #include "terminal_host/load_generator.hpp"
 #include "terminal_host/service_history.hpp"
+#include "terminal_host/terminal_log.hpp"
+#include "terminal_host/terminal_store.hpp"
 #include "terminal_host/user_watcher.hpp"
 #include "terminal_host/world_radio.hpp"
 
 namespace skylease {
-namespace {
-
-constexpr const char* admissions_file_name = "admissions.bin";
-constexpr const char* external_file_name = "external.bin";
-
-}  // namespace
 
 struct TerminalHost::Components {
   Components(const Network& network, World initial_world, const NodeOptions& options,
@@ -28,6 +24,7 @@ struct TerminalHost::Components {
         terminals(network, radio, options, context),
         generator(world, users, terminals, context),
         external_terminals(world, radio, users, terminals, context),
+        store(users, terminals, external_terminals, options.disk, context),
         watcher(world, terminals),
         service_history(context.get_time()) {}
 
@@ -46,13 +43,16 @@ struct TerminalHost::Components {
   terminal::TerminalGroup terminals;
   terminal_host::LoadGenerator generator;
   terminal_host::ExternalTerminals external_terminals;
+  terminal_host::TerminalStore store;
   terminal_host::UserWatcher watcher;
   terminal_host::ServiceHistory service_history;
 };
 
 TerminalHost::TerminalHost(const Network& network, const World& world, const NodeOptions& options,
                            NodeContext& context)
-    : components_(std::make_unique<Components>(network, world, options, context)) {}
+    : components_(std::make_unique<Components>(network, world, options, context)) {
+  if (!options.first_start) restore_state(options.disk);
+}
 
 TerminalHost::~TerminalHost() = default;
 
@@ -63,6 +63,7 @@ void TerminalHost::handle_message(const Envelope& envelope, std::string_view pay
 void TerminalHost::handle_timer() {
   components_->generator.handle_timer();
   components_->terminals.handle_timer();
+  components_->store.save_if_due();
   const Time now = components_->context.get_time();
   components_->watcher.sample_users(now);
   components_->service_history.sample_meter(components_->terminals.get_service_meter(), now);
@@ -72,18 +73,25 @@ Time TerminalHost::get_next_timer() const {
   return std::min(components_->generator.get_next_timer(), components_->terminals.get_next_timer());
 }
 
-void TerminalHost::handle_stop() { components_->terminals.handle_stop(); }
+void TerminalHost::handle_write_result(std::uint64_t write_id, bool succeeded) {
+  components_->store.handle_write_result(write_id, succeeded);
+}
+
+void TerminalHost::handle_stop() {
+  components_->terminals.handle_stop();
+  components_->store.save_final_state();
+}
 
 Metrics TerminalHost::get_metrics() const { return components_->terminals.get_metrics(); }
 
-DiskImage TerminalHost::encode_state(bool is_final) const {
-  return {{admissions_file_name, components_->terminals.encode_admissions(is_final)},
-          {external_file_name, components_->external_terminals.encode_terminals()}};
-}
-
-void TerminalHost::restore_state(DiskImage files) {
-  components_->terminals.restore_admissions(files[admissions_file_name]);
-  components_->external_terminals.restore_terminals(files[external_file_name]);
+void TerminalHost::restore_state(const DiskImage& disk) {
+  Components& host = *components_;
+  const wire::TerminalLogRecord log = terminal_host::read_terminal_log(disk, host.users);
+  host.store.set_revision(log.revision());
+  for (const wire::StoredAdmission& row : log.admissions()) host.terminals.restore_admission(row);
+  host.external_terminals.restore_terminals(log.external_terminals());
+  host.generator.assume_earlier_requests();
+  host.terminals.complete_restart();
 }
 
 void TerminalHost::record_closing_rows() { components_->terminals.record_closing_rows(); }
@@ -112,6 +120,11 @@ std::vector<std::uint32_t> TerminalHost::count_min_rate_users(std::size_t popula
     }
   });
   return user_counts;
+}
+
+void TerminalHost::handle_query(const wire::HostQuery& query,
+                                terminal_host::AnswerHandler handler) {
+  components_->store.send_answer(answer_query(query), std::move(handler));
 }
 
 wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {

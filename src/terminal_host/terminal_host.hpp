@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -17,7 +18,8 @@ namespace skylease {
 /// `index` is `options.address.index`, and drives them with the load and channel of `world`.
 class TerminalHost : public Node {
  public:
-  /// `network` and `context` must outlive the host.
+  /// `network` and `context` must outlive the host. Unless `options.first_start`, it continues from
+  /// `options.disk`, and throws InputError if that is damaged.
   TerminalHost(const Network& network, const World& world, const NodeOptions& options,
                NodeContext& context);
   ~TerminalHost() override;
@@ -25,13 +27,11 @@ class TerminalHost : public Node {
   void handle_message(const Envelope& envelope, std::string_view payload) override;
   void handle_timer() override;
   Time get_next_timer() const override;
+  void handle_write_result(std::uint64_t write_id, bool succeeded) override;
   void handle_stop() override;
   /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`.
   Metrics get_metrics() const override;
 
-  /// Returns the files from which a later incarnation continues. See terminal/persistence.hpp.
-  DiskImage encode_state(bool is_final) const;
-  void restore_state(DiskImage files);
   /// These surround a rotation of the history. See `TerminalGroup`.
   void record_closing_rows();
   void record_opening_rows();
@@ -41,10 +41,15 @@ class TerminalHost : public Node {
   /// Returns, by access node, how many minimum-rate users of the population have units there that
   /// are no protection copy. For a population without minimums, counts users with a link instead.
   std::vector<std::uint32_t> count_min_rate_users(std::size_t population_index) const;
-  /// Reads a user or the service history, or changes an external terminal.
-  wire::HostAnswer answer_query(const wire::HostQuery& query);
+  /// Reads a user or the service history, or changes an external terminal. Queries take effect in
+  /// order. `handler` is called once the state in the answer is durable: from this call, or from a
+  /// later `handle_write_result`.
+  void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler);
 
  private:
+  void restore_state(const DiskImage& disk);
+  wire::HostAnswer answer_query(const wire::HostQuery& query);
+
   struct Components;
   std::unique_ptr<Components> components_;
 };

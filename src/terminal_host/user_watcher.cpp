@@ -16,6 +16,7 @@ constexpr const char* phase_names[] = {"inactive", "requesting", "refused", "adm
 const char* get_state_name(const terminal::Terminal& terminal) {
   const terminal::AdmissionState& admission = terminal.admission;
   if (terminal.is_admitted() && admission.suspended) return "suspended";
+  if (admission.has_queued_request) return "requesting";
   if (terminal.is_refused()) return "refused";
   return phase_names[to_index(admission.phase)];
 }

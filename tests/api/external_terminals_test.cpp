@@ -46,19 +46,27 @@ Verdict simulate_and_check(const Deployment& deployment, Driver drive_host) {
                        Threading::single_thread);
 }
 
+/// Expects that the answer shows `query.user()`, without a conflict.
+void send_change(TerminalHost& host, const wire::HostQuery& query) {
+  host.handle_query(query, [user = query.user()](const wire::HostAnswer& answer) {
+    EXPECT_EQ(answer.conflict(), "");
+    EXPECT_EQ(answer.snapshots(0).user(), user);
+  });
+}
+
 void admit_terminals(TerminalHost& host) {
   for (std::uint32_t index = 0; index < terminal_count; ++index) {
     wire::HostQuery query;
     query.mutable_create_terminal()->set_population_index(1);
     query.mutable_create_terminal()->mutable_position()->set_lat_deg(41);
     query.mutable_create_terminal()->mutable_position()->set_lon_deg(-8);
-    query.set_user(host.answer_query(query).snapshots(0).user());
-    EXPECT_EQ(query.user(), first_external_user + index);
+    query.set_user(first_external_user + index);
+    send_change(host, query);
     query.set_set_demand_bps(index % 4 < 2 ? 0 : 2'000'000);
-    EXPECT_EQ(host.answer_query(query).conflict(), "");
+    send_change(host, query);
     query.mutable_request_admission()->set_min_rate_bps(index % 2 * 500'000);
     query.mutable_request_admission()->set_max_links(1 + index % 3);
-    EXPECT_EQ(host.answer_query(query).conflict(), "");
+    send_change(host, query);
   }
 }
 
@@ -78,7 +86,7 @@ TEST_P(PositionJumpTest, KeepsAllPromises) {
       query.set_user(first_external_user + index);
       query.mutable_set_position()->set_lat_deg(41 + GetParam() * random.draw_uniform(-0.4, 0.4));
       query.mutable_set_position()->set_lon_deg(-8 + GetParam() * random.draw_uniform(-1, 1));
-      EXPECT_EQ(host.answer_query(query).conflict(), "");
+      send_change(host, query);
     }
   });
   EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
@@ -95,7 +103,7 @@ std::pair<Verdict, wire::ServiceSample> measure_service(const Deployment& deploy
   Verdict verdict = simulate_and_check(deployment, [&](TerminalHost& host, int /*second*/) {
     wire::HostQuery query;
     query.set_get_service_samples(1);
-    totals = host.answer_query(query).samples(0);
+    host.handle_query(query, [&](const wire::HostAnswer& answer) { totals = answer.samples(0); });
   });
   return {std::move(verdict), std::move(totals)};
 }

@@ -105,12 +105,15 @@ def test_admissions_survive_crashes_of_nodes_and_launcher(cluster, run_skylease)
 
     os.kill(cluster.get_status()["launcher_pid"], signal.SIGKILL)
     wait_until(lambda: not find_node_processes(cluster.directory))
-    (cluster.directory / "data/terminal-host-1/admissions.bin").unlink()
+    for name in ("data", "cluster"):
+        shutil.rmtree(cluster.directory / name / "terminal-host-1")
     cluster.start_cluster()
     cluster.wait_until_healthy()
     cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
     new_sequences = get_sequences(run_skylease, cluster)
-    assert all(new_sequences[user] > sequence for user, sequence in old_sequences.items())
+    # Only the users of the host that lost its state ask again.
+    assert ({int(user) for user in old_sequences if new_sequences[user] > old_sequences[user]}
+            == set(range(USER_COUNT // 2, USER_COUNT)))
     assert cluster.check_safety()[-1]["admissions"]["admitted"] == USER_COUNT
 
 

@@ -7,6 +7,7 @@
 #include "scenario/element_file.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/site_file.hpp"
+#include "storage/checksummed_records.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace skylease::fuzz {
@@ -154,14 +155,14 @@ std::string make_raft_file_seed() {
 void fuzz_raft_records(std::string_view input) {
   std::string file;
   for (ByteReader reader(input); !reader.is_empty();) {
-    raft::append_record(file, reader.read_bytes(reader.read_byte()));
+    storage::append_record(file, reader.read_bytes(reader.read_byte()));
   }
   fuzz_raft_file(file);
 }
 
 std::string make_raft_records_seed() {
   std::string empty_record;
-  raft::append_record(empty_record, "");
+  storage::append_record(empty_record, "");
   const std::string file = make_raft_file_seed();
   std::string records;
   for (ByteReader reader(file); !reader.is_empty();) {

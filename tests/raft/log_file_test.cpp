@@ -4,6 +4,7 @@
 
 #include "core/errors.hpp"
 #include "raft/raft.pb.h"
+#include "storage/checksummed_records.hpp"
 
 namespace skylease::raft {
 namespace {
@@ -79,7 +80,7 @@ TEST_F(LogFileTest, UpdateThatOverwritesCommittedEntryOrLeavesGapIsCorrupt) {
     update.set_first_index(first_index);
     update.add_entries()->set_term(4);
     std::string extended = file;
-    append_record(extended, update.SerializeAsString());
+    storage::append_record(extended, update.SerializeAsString());
     EXPECT_EQ(decode_file(extended).condition, FileCondition::corrupt) << first_index;
   }
 }
@@ -88,7 +89,7 @@ TEST(LogFileVersionTest, UnsupportedVersionIsInputError) {
   wire::FileHeader header;
   header.set_version(log_file_version + 1);
   std::string file;
-  append_record(file, header.SerializeAsString());
+  storage::append_record(file, header.SerializeAsString());
   EXPECT_THROW(decode_file(file), InputError);
 }
 

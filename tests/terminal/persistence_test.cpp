@@ -1,3 +1,5 @@
+#include "terminal/persistence.hpp"
+
 #include "core/errors.hpp"
 #include "terminal/group_fixture.hpp"
 
@@ -9,21 +11,31 @@ using testing::IsEmpty;
 /// `user` is admitted with sequence 1 and served by region 1, while its tile is in region 0.
 class EarlierIncarnation : public GroupFixture {
  public:
-  std::string encode_admissions(bool is_final) {
+  wire::StoredAdmission make_row() {
     admit_user({.min_rate_bps = 64'000});
     send_answer(
         {.user = user, .sequence = 1, .kind = AnswerKind::redirected, .region = RegionId{1}});
-    return group.encode_admissions(is_final);
+    wire::StoredAdmission row;
+    encode_admission(group.get_terminal(user), row);
+    return row;
   }
 
  private:
   void TestBody() override {}
 };
 
-class Restart : public GroupFixture {};
+class Restart : public GroupFixture {
+ protected:
+  void restore_group() {
+    group.restore_admission(row);
+    group.complete_restart();
+  }
 
-TEST_F(Restart, AfterAStopReportsToTheServingRegionWithoutARequest) {
-  group.restore_admissions(EarlierIncarnation().encode_admissions(/*is_final=*/true));
+  wire::StoredAdmission row = EarlierIncarnation().make_row();
+};
+
+TEST_F(Restart, ReportsToTheServingRegionWithoutARequest) {
+  restore_group();
   run_until(100ms);
   EXPECT_THAT(requests, IsEmpty());
   EXPECT_EQ(reports.at(0).region, RegionId{1});
@@ -32,33 +44,49 @@ TEST_F(Restart, AfterAStopReportsToTheServingRegionWithoutARequest) {
 }
 
 TEST_F(Restart, TimeoutRefusalOfAnAcknowledgedRequestIsStillVoid) {
-  group.restore_admissions(EarlierIncarnation().encode_admissions(/*is_final=*/true));
+  restore_group();
   send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
   EXPECT_EQ(context.admissions.back().event, AdmissionEvent::voided);
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
-TEST_F(Restart, AfterACrashRequestsAboveEveryUnsavedSequence) {
-  group.restore_admissions(EarlierIncarnation().encode_admissions(/*is_final=*/false));
-  run_until(100ms);
+TEST_F(Restart, WriteAheadUserSavesAHigherSequenceAndThenRequests) {
+  ChangeTracker& changes = group.get_change_tracker();
+  changes.enable_write_ahead(user);
+  restore_group();
+  changes.close_batch();
+  run_until(1s);
+  EXPECT_THAT(requests, IsEmpty());
+  changes.confirm_closed_batches();
+  run_until(1200ms);
   EXPECT_EQ(requests.at(0).region, RegionId{1});
   EXPECT_EQ(requests.at(0).row.terms.min_rate_bps, 64'000);
   EXPECT_GT(requests.at(0).row.sequence, 1000);
 }
 
+TEST_F(Restart, ReleasesAnUnsavedRequestInTheRegionOfTheArrival) {
+  group.assume_request(user, {}, second_region_tile);
+  group.complete_restart();
+  group.release_admission(user);
+  run_until(100ms);
+  EXPECT_EQ(requests.at(0).region, RegionId{1});
+  EXPECT_TRUE(requests.at(0).row.release);
+}
+
 TEST_F(Restart, JoinsNoSessionThatBeganBeforeIt) {
   run_until(get_map_time(5));
   sessions[0].make_map(5, {});
-  group.restore_admissions(EarlierIncarnation().encode_admissions(/*is_final=*/true));
+  restore_group();
   send_map(0, 6);
   EXPECT_TRUE(decode_message(context.messages.at(0)).message.map_segment().restart_session());
 }
 
-TEST_F(Restart, RejectsADamagedFile) {
-  std::string bytes = EarlierIncarnation().encode_admissions(/*is_final=*/true);
-  EXPECT_THROW(group.restore_admissions(bytes.substr(0, bytes.size() - 1)), InputError);
-  bytes.replace(bytes.size() - 8, 8, 8, '\xff');
-  EXPECT_THROW(group.restore_admissions(bytes), InputError);
+TEST_F(Restart, RejectsAnInvalidRow) {
+  row.set_region(2);
+  EXPECT_THROW(restore_group(), InputError);
+  row.set_region(1);
+  row.set_user(2);
+  EXPECT_THROW(restore_group(), InputError);
 }
 
 }  // namespace

@@ -100,7 +100,8 @@ class HostTest : public testing::Test {
   const World world = make_test_world();
   const Network network = make_test_network({.users_per_town = user_count});
   FakeContext context;
-  TerminalHost host{network, world, {to_address(TerminalHostId{0})}, context};
+  TerminalHost host{
+      network, world, {.address = to_address(TerminalHostId{0}), .first_start = true}, context};
   std::vector<TerminalReport> reports{user_count};  ///< The latest of each user.
 };
 
@@ -251,7 +252,8 @@ TEST_F(HostTest, RecordsTheLagOfEveryStepThatAStallDelayed) {
     void add_record(const GeneratorLagRecord& record) override { lags.push_back(record.lag); }
     std::vector<Duration> lags;
   } lag_context;
-  TerminalHost stalled_host(network, world, {to_address(TerminalHostId{0})}, lag_context);
+  TerminalHost stalled_host(
+      network, world, {.address = to_address(TerminalHostId{0}), .first_start = true}, lag_context);
   run_node_until(stalled_host, lag_context, 10ms);
   lag_context.now = 45ms;
   stalled_host.handle_timer();

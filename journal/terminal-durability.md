@@ -1,0 +1,26 @@
+# Durable terminals and releases
+
+## Problem
+
+A host saved its whole state every 2 s, outside the node interface, and answered at once. Three tests of
+`tests/end_to_end/test_durability.py` fail on `a14b530`: after a kill, an admitted terminal was `inactive`; a created one
+answered 409; and after release, move and request, the ledgers did not reach the expected counts in 120 s. The
+last had no fault: the request overwrote the release before it was sent.
+
+## Decisions
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| What is written | A log of changed users through `NodeContext::submit_write`, with group commit | The whole table per commit: 800 kB per API call at 50,000 users |
+| Who waits | Answers, per user; requests of external terminals | Generated users' requests too. A full disk would stop the load, and their requests follow from the scenario |
+| Identifiers after a rollback | A second copy of the log outside the data directory | A high-water mark there costs the same sync, but lost terminals then need a release in every region. A ledger entry per creation makes it need radio coverage and a quorum |
+| Lost release | The terminal stays bound to one region until a refusal or release commits | Releases in parallel with the next request. A duplicate of that request can then be admitted in two regions while the earlier admission is still in transfer |
+
+The binding also closes two leaks of the same kind: a retry in another region after `commit_timeout`, and a late redirect
+of an earlier admission. Its cost is that a request waits for the old region's quorum.
+
+Because sequence numbers are saved first, a crash needs no other recovery than a stop, and admitted generated users no longer
+all request again.
+
+Nothing inside a state directory can tell which identifiers were issued after a copy of all of it was made. For that case a
+request with other terms no longer inherits the ledger's admission, which had let 3 Gbit/s past admission control.

@@ -1,0 +1,55 @@
+#include "storage/checksummed_records.hpp"
+
+#include <xxhash.h>
+
+#include <boost/endian/arithmetic.hpp>
+#include <cstring>
+#include <limits>
+
+#include "core/errors.hpp"
+
+namespace skylease::storage {
+namespace {
+
+struct RecordHeader {
+  boost::endian::little_uint32_t length;
+  /// Tells a corrupt length from a record that extends past the end of a torn file.
+  boost::endian::little_uint32_t length_checksum;
+  boost::endian::little_uint64_t payload_checksum;
+
+  std::uint32_t compute_length_checksum() const {
+    return static_cast<std::uint32_t>(XXH3_64bits(length.data(), sizeof(length)));
+  }
+};
+static_assert(sizeof(RecordHeader) == record_header_bytes);
+
+}  // namespace
+
+void append_record(std::string& file, std::string_view payload) {
+  SKYLEASE_ASSERT(payload.size() <= std::numeric_limits<std::int32_t>::max());
+  RecordHeader header{};
+  header.length = static_cast<std::uint32_t>(payload.size());
+  header.length_checksum = header.compute_length_checksum();
+  header.payload_checksum = XXH3_64bits(payload.data(), payload.size());
+  file.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  file.append(payload);
+}
+
+std::optional<std::string_view> RecordReader::read_record() {
+  RecordHeader header{};
+  const std::string_view header_bytes = read_bytes(sizeof(header));
+  if (header_bytes.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, header_bytes.data(), sizeof(header));
+  if (header.length_checksum != header.compute_length_checksum()) return std::nullopt;
+  const std::string_view payload = read_bytes(header.length);
+  if (header.payload_checksum != XXH3_64bits(payload.data(), payload.size())) return std::nullopt;
+  return payload;
+}
+
+std::string_view RecordReader::read_bytes(std::size_t max_count) {
+  const std::string_view bytes = remainder_.substr(0, max_count);
+  remainder_.remove_prefix(bytes.size());
+  return bytes;
+}
+
+}  // namespace skylease::storage

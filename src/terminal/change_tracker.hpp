@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <utility>
+#include <vector>
+
+#include "terminal/terminal.hpp"
+
+namespace skylease::terminal {
+
+using BatchNumber = std::uint64_t;
+
+/// Collects the users whose stored state has changed into numbered batches, for an application that
+/// saves them. One batch is open. See docs/terminal.md.
+class ChangeTracker {
+ public:
+  explicit ChangeTracker(UserRange users) : users_(users), last_batches_(users.user_count) {}
+
+  void mark_changed(UserId user) {
+    if (std::exchange(last_batches_[users_.get_index(user)], open_batch_) != open_batch_) {
+      open_users_.push_back(user);
+    }
+  }
+  /// Makes `user` send a request or release only once its sequence number and region are saved.
+  void enable_write_ahead(UserId user) {
+    required_batches_.try_emplace(user);
+    mark_request_changed(user);
+  }
+  bool has_write_ahead(UserId user) const { return required_batches_.contains(user); }
+  /// As `mark_changed`, for a change that write-ahead covers.
+  void mark_request_changed(UserId user) {
+    mark_changed(user);
+    if (has_write_ahead(user)) required_batches_[user] = last_required_batch_ = open_batch_;
+  }
+  bool is_request_blocked(UserId user) const {
+    return has_write_ahead(user) && !is_saved(required_batches_.at(user));
+  }
+  bool has_blocked_requests() const { return !is_saved(last_required_batch_); }
+
+  /// Returns the users of the open batch, and opens the next.
+  std::vector<UserId> close_batch() {
+    ++open_batch_;
+    return std::exchange(open_users_, {});
+  }
+  /// Call once the users of all closed batches are durable.
+  void confirm_closed_batches() { saved_batch_ = open_batch_ - 1; }
+  /// Returns the users of all batches so far.
+  std::vector<UserId> list_changed_users() const {
+    std::vector<UserId> users;
+    for (std::uint32_t index = 0; index < users_.user_count; ++index) {
+      if (last_batches_[index] > 0) users.push_back(users_.get_user(index));
+    }
+    return users;
+  }
+  BatchNumber get_last_batch(UserId user) const { return last_batches_[users_.get_index(user)]; }
+  bool is_saved(BatchNumber batch) const { return batch <= saved_batch_; }
+  bool has_unsaved_changes() const { return !open_users_.empty() || !is_saved(open_batch_ - 1); }
+
+ private:
+  UserRange users_;
+  std::vector<BatchNumber> last_batches_;  ///< By user; 0 before its first change.
+  std::vector<UserId> open_users_;
+  /// The batch that the next transmission of each write-ahead user waits for.
+  boost::unordered_flat_map<UserId, BatchNumber> required_batches_;
+  BatchNumber last_required_batch_ = 0;
+  BatchNumber saved_batch_ = 0;
+  BatchNumber open_batch_ = 1;
+};
+
+}  // namespace skylease::terminal

@@ -1,0 +1,22 @@
+// Reads the files of a terminal host. terminal_log.proto has their format.
+#pragma once
+
+#include <array>
+
+#include "core/node.hpp"
+#include "terminal/terminal.hpp"
+#include "terminal_host/terminal_log.pb.h"
+
+namespace skylease::terminal_host {
+
+inline constexpr std::uint32_t log_format_version = 2;
+/// Two copies of one log. See storage/backup_files.hpp.
+inline constexpr std::array log_file_names{"terminals.log", "terminals.log.backup"};
+inline constexpr std::array version_1_file_names{"admissions.bin", "external.bin"};
+
+/// Returns the concatenated records of the newer copy of the log. Without either copy, it converts
+/// the files of version 1, if there are any. Throws InputError if the files belong to other users
+/// or another version, or if the newest data is damaged in all copies.
+wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserRange users);
+
+}  // namespace skylease::terminal_host

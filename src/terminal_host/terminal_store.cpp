@@ -1,0 +1,124 @@
+#include "terminal_host/terminal_store.hpp"
+
+#include <fmt/format.h>
+#include <google/protobuf/arena.h>
+
+#include "storage/checksummed_records.hpp"
+#include "terminal/persistence.hpp"
+#include "terminal_host/terminal_log.hpp"
+
+namespace skylease::terminal_host {
+namespace {
+
+using Operation = DiskWrite::Operation;
+
+constexpr Duration save_interval = 1s;
+/// About six rows, so that the arrival of all users causes no snapshot.
+constexpr std::int64_t append_budget_bytes_per_user = 128;
+constexpr std::uint64_t removal_write_id = 0;
+
+wire::HostAnswer make_storage_error() {
+  wire::HostAnswer answer;
+  answer.set_storage_error(fmt::format("cannot write {}", log_file_names.front()));
+  return answer;
+}
+
+}  // namespace
+
+TerminalStore::TerminalStore(terminal::UserRange users, terminal::TerminalGroup& terminals,
+                             const ExternalTerminals& external_terminals, const DiskImage& disk,
+                             NodeContext& context)
+    : users_(users),
+      terminals_(terminals),
+      changes_(terminals.get_change_tracker()),
+      external_terminals_(external_terminals),
+      context_(context) {
+  for (const char* file_name : version_1_file_names) {
+    if (disk.contains(file_name)) obsolete_file_names_.emplace_back(file_name);
+  }
+}
+
+void TerminalStore::send_answer(wire::HostAnswer answer, AnswerHandler handler) {
+  const terminal::BatchNumber batch =
+      answer.snapshots().empty()
+          ? 0
+          : changes_.get_last_batch(to_id<UserId>(answer.snapshots(0).user()));
+  if (changes_.is_saved(batch)) return handler(std::move(answer));
+  waiting_answers_.emplace(batch, WaitingAnswer{std::move(answer), std::move(handler)});
+  save_if_due();
+}
+
+void TerminalStore::save_if_due() {
+  if (pending_write_count_ > 0 || !changes_.has_unsaved_changes()) return;
+  const Time now = context_.get_time();
+  const bool is_awaited = !waiting_answers_.empty() || changes_.has_blocked_requests();
+  if (now < next_periodic_save_ && (!is_awaited || has_failed_write_)) return;
+  // Grant maps arrive in the second half of an epoch, so a save at its start delays none.
+  next_periodic_save_ = get_epoch_start(get_epoch(now + save_interval));
+  if (append_budget_bytes_ <= 0) return write_snapshot();
+  write_record(changes_.close_batch(), Operation::append);
+}
+
+void TerminalStore::save_final_state() {
+  if (changes_.has_unsaved_changes()) write_snapshot();
+}
+
+void TerminalStore::write_snapshot() {
+  changes_.close_batch();
+  write_record(changes_.list_changed_users(), Operation::replace);
+}
+
+void TerminalStore::write_record(const std::vector<UserId>& users, Operation operation) {
+  revision_ = std::max(revision_ + 1, context_.get_time().count());
+  google::protobuf::Arena arena;
+  auto& record = *google::protobuf::Arena::CreateMessage<wire::TerminalLogRecord>(&arena);
+  record.set_format_version(log_format_version);
+  record.set_first_user(users_.first_user);
+  record.set_user_count(users_.user_count);
+  record.set_revision(revision_);
+  for (const UserId user : users) {
+    terminal::encode_admission(terminals_.get_terminal(user), *record.add_admissions());
+    if (const wire::ExternalTerminal* settings = external_terminals_.find_settings(user)) {
+      *record.add_external_terminals() = *settings;
+    }
+  }
+  std::string data;
+  storage::append_record(data, record.SerializeAsString());
+  append_budget_bytes_ = operation == Operation::replace
+                             ? std::ssize(data) + append_budget_bytes_per_user * users_.user_count
+                             : append_budget_bytes_ - std::ssize(data);
+  has_failed_write_ = false;
+  for (const char* file_name : log_file_names) {
+    ++pending_write_count_;
+    context_.submit_write({static_cast<std::uint64_t>(revision_), operation, file_name, data});
+  }
+}
+
+void TerminalStore::handle_write_result(std::uint64_t write_id, bool succeeded) {
+  if (write_id == removal_write_id) return;
+  has_failed_write_ |= !succeeded;
+  if (--pending_write_count_ > 0) return;
+  if (has_failed_write_) return fail_write();
+  complete_write();
+  save_if_due();
+}
+
+void TerminalStore::complete_write() {
+  changes_.confirm_closed_batches();
+  for (const std::string& file_name : std::exchange(obsolete_file_names_, {})) {
+    context_.submit_write({removal_write_id, Operation::remove, file_name});
+  }
+  while (!waiting_answers_.empty() && changes_.is_saved(waiting_answers_.begin()->first)) {
+    const auto entry = waiting_answers_.extract(waiting_answers_.begin());
+    entry.mapped().handler(std::move(entry.mapped().answer));
+  }
+}
+
+void TerminalStore::fail_write() {
+  append_budget_bytes_ = 0;
+  for (const auto& [batch, waiting] : std::exchange(waiting_answers_, {})) {
+    waiting.handler(make_storage_error());
+  }
+}
+
+}  // namespace skylease::terminal_host

@@ -1,0 +1,150 @@
+#include <gmock/gmock.h>
+
+#include "support/test_network.hpp"
+#include "terminal/scripted_messages.hpp"
+#include "terminal_host/terminal_host.hpp"
+#include "terminal_host/terminal_log.hpp"
+
+namespace skylease::terminal_host {
+namespace {
+
+constexpr std::uint32_t user_count = 600;
+constexpr LatLon town{41.15, -8.61};
+
+class TerminalStoreTest : public testing::Test {
+ protected:
+  TerminalStoreTest() { start_host(/*first_start=*/true); }
+
+  void start_host(bool first_start = false) {
+    context.writes.clear();
+    answers.clear();
+    host = std::make_unique<TerminalHost>(
+        network, world,
+        NodeOptions{
+            .address = to_address(TerminalHostId{0}), .first_start = first_start, .disk = disk},
+        context);
+  }
+
+  void send_query(const wire::HostQuery& query) {
+    host->handle_query(query,
+                       [this](wire::HostAnswer answer) { answers.push_back(std::move(answer)); });
+  }
+
+  void send_creation() {
+    wire::HostQuery query;
+    query.mutable_create_terminal()->mutable_position()->set_lat_deg(town.lat_deg);
+    send_query(query);
+  }
+
+  /// Completes the writes that have been submitted so far.
+  void complete_writes(bool succeeded = true) {
+    for (const DiskWrite& write : std::exchange(context.writes, {})) {
+      if (write.operation == DiskWrite::Operation::append) {
+        disk[write.file_name] += write.data.substr(0, write.data.size() - !succeeded);
+      } else if (succeeded) {
+        disk[write.file_name] = write.data;
+      }
+      host->handle_write_result(write.id, succeeded);
+    }
+  }
+
+  std::uint32_t create_terminal() {
+    send_creation();
+    complete_writes();
+    return std::exchange(answers, {}).at(0).snapshots().at(0).user();
+  }
+
+  const World world{
+      {{.name = "external", .count = user_count, .external = true, .area = {town, 60}}}, {}, 1};
+  const Network network = make_test_network({.users_per_town = user_count});
+  FakeContext context;
+  DiskImage disk;
+  std::unique_ptr<TerminalHost> host;
+  std::vector<wire::HostAnswer> answers;
+};
+
+TEST_F(TerminalStoreTest, CommitsTheChangesDuringAWriteTogether) {
+  for (int index = 0; index < 100; ++index) send_creation();
+  EXPECT_EQ(answers.size(), 0);
+  complete_writes();
+  EXPECT_EQ(answers.size(), 1);
+  EXPECT_EQ(context.writes.size(), log_file_names.size());
+  complete_writes();
+  EXPECT_EQ(answers.size(), 100);
+  EXPECT_EQ(context.writes.size(), 0);
+  send_creation();
+  EXPECT_LT(context.writes.at(0).data.size(), 100);
+}
+
+TEST_F(TerminalStoreTest, ReadWaitsOnlyForTheChangesOfItsUser) {
+  create_terminal();
+  send_creation();
+  wire::HostQuery query;
+  query.set_get_user(true);
+  for (const std::uint32_t user : {1, 0}) {
+    query.set_user(user);
+    send_query(query);
+  }
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].snapshots(0).user(), 0);
+}
+
+TEST_F(TerminalStoreTest, ReportsAFailedWriteAndRepairsTheLog) {
+  create_terminal();
+  send_creation();
+  complete_writes(/*succeeded=*/false);
+  EXPECT_EQ(answers.at(0).storage_error(), "cannot write terminals.log");
+  EXPECT_EQ(answers.at(0).snapshots_size(), 0);
+  terminal::run_node_until(*host, context, 1s);
+  complete_writes();
+  start_host();
+  EXPECT_EQ(create_terminal(), 2);
+}
+
+TEST_F(TerminalStoreTest, IgnoresAnIncompleteLastRecord) {
+  create_terminal();
+  send_creation();
+  const DiskImage synced_disk = disk;
+  const std::string record = context.writes.at(0).data;
+  for (std::size_t size = 0; size < record.size(); ++size) {
+    for (const auto& [name, data] : synced_disk) disk[name] = data + record.substr(0, size);
+    start_host();
+    EXPECT_EQ(create_terminal(), 1);
+  }
+}
+
+TEST_F(TerminalStoreTest, EitherCopyCanBeOldMissingOrDamaged) {
+  std::uint32_t last_user = create_terminal();
+  const DiskImage old_disk = disk;
+  for (const char* name : log_file_names) {
+    for (const std::string& contents : {old_disk.at(name), std::string(), std::string("damaged")}) {
+      EXPECT_EQ(create_terminal(), ++last_user);
+      disk[name] = contents;
+      if (contents.empty()) disk.erase(name);
+      start_host();
+    }
+  }
+  EXPECT_EQ(create_terminal(), ++last_user);
+}
+
+TEST_F(TerminalStoreTest, RefusesToStartIfBothCopiesAreDamaged) {
+  for (int index = 0; index < 4; ++index) create_terminal();
+  for (auto& [name, data] : disk) data[data.size() / 2] ^= 1;
+  EXPECT_THROW(start_host(), InputError);
+}
+
+TEST_F(TerminalStoreTest, SnapshotsBoundTheLog) {
+  wire::HostQuery query;
+  query.set_user(create_terminal());
+  for (std::uint32_t demand_bps = 1; demand_bps <= 10'000; ++demand_bps) {
+    query.set_set_demand_bps(demand_bps);
+    send_query(query);
+    complete_writes();
+  }
+  EXPECT_LT(disk.at(log_file_names[0]).size(), 100'000);
+  EXPECT_EQ(read_terminal_log(disk, {0, user_count}).external_terminals().rbegin()->demand_bps(),
+            10'000);
+}
+
+}  // namespace
+}  // namespace skylease::terminal_host
