@@ -39,7 +39,7 @@ struct AdmissionHistory {
   std::vector<AdmissionRecord> revoking_answers;
   /// Other acknowledgements of less than the request's minimum, each with that minimum in bit/s.
   std::vector<std::pair<AdmissionRecord, std::uint32_t>> partial_answers;
-  /// `voided` rows that did not lose a race between a `commit_timeout` and a committed answer.
+  /// `voided` rows other than a `commit_timeout` that a committed answer has overtaken.
   std::vector<AdmissionRecord> unjustified_voids;
 
   std::uint32_t get_min_rate_bps() const {

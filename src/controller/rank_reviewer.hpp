@@ -19,7 +19,7 @@ class RankReviewer {
   void handle_report(const TerminalReport& report);
   void queue_review(const TerminalReport& report);
   bool contains(UserId user) const { return reports_.contains(user); }
-  bool has_due_review() const { return !queue_.empty() && proposals_.has_room(); }
+  bool has_due_review() const { return !queue_.empty() && !proposals_.is_full(); }
   /// Moves the next user's load, and proposes a new admission epoch if the load does not fit.
   /// Returns that user.
   UserId review_next_user(Epoch epoch);

@@ -5,16 +5,14 @@
 #include <tuple>
 
 #include "core/random.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::terminal {
 namespace {
 
-/// Without receipts, transmissions are at 0, 0.45, 1.35, 2.25, 3.15 and 4.05 s.
-constexpr Duration first_retransmission_timeout = 450ms;
-constexpr Duration retransmission_timeout = 900ms;
-constexpr Duration answer_timeout = 1200ms;
-/// Leaves time for further failures within the 5 s in which an answer is owed.
-constexpr Duration overdue_request_age = 2300ms;
+/// A terminal uses at most one sequence number per epoch on average. The epoch plus this gap
+/// therefore exceeds all numbers that it used before a restart, whether they were saved or not.
+constexpr std::uint32_t sequence_gap = 1024;
 /// A renewal starts this long before the token expires, and up to `renewal_spread` earlier.
 constexpr Duration min_renewal_lead = min_token_validity + 1min;
 constexpr Duration renewal_spread = (token_lifetime - min_renewal_lead) / 2;
@@ -46,20 +44,28 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
   admission.phase = phase;
   admission.awaits_answer = false;
+  admission.has_timed_out = false;
   admission.last_answer_refused = phase == Phase::refused;
   admission.next_transmission = next_transmission;
 }
 
-/// No quorum stands behind a `commit_timeout`, so another leader can answer the same request. The
-/// answer that arrives first decides it. Returns false for one of the other kind, which is void.
+/// Returns false for a `commit_timeout` that a committed answer to the same request has overtaken.
 bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
   const std::uint32_t age = admission.sequence - answer.sequence;
-  if (age >= std::numeric_limits<decltype(admission.timeout_mask)>::digits) return true;
-  const bool is_timeout = answer.reason == AdmissionReason::commit_timeout;
+  if (age >= std::numeric_limits<decltype(admission.committed_mask)>::digits) return true;
   const unsigned bit = 1U << age;
-  if (((is_timeout ? admission.committed_mask : admission.timeout_mask) & bit) != 0) return false;
-  (is_timeout ? admission.timeout_mask : admission.committed_mask) |= bit;
+  if (answer.reason == AdmissionReason::commit_timeout)
+    return (admission.committed_mask & bit) == 0;
+  admission.committed_mask |= bit;
   return true;
+}
+
+/// The request can still commit, so it keeps its sequence number and region.
+void postpone_request(AdmissionState& admission, Time retry_time) {
+  if (admission.phase != Phase::requesting || !admission.awaits_answer) return;
+  finish_request(admission, Phase::requesting, retry_time);
+  admission.has_timed_out = true;
+  admission.last_answer_refused = true;
 }
 
 }  // namespace
@@ -85,22 +91,34 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   ++admission.sequence;
   admission.token = {};
   admission.token_renewal_time = initial_time;
-  admission.has_had_units = false;
-  admission.timeout_mask <<= 1;
+  admission.has_timed_out = false;
   admission.committed_mask <<= 1;
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.suspended = false;
+  changes_.mark_request_changed(terminal.user);
+}
+
+void AdmissionClient::finish_release(Terminal& terminal) {
+  finish_request(terminal.admission, Phase::released, infinite_time);
+  terminal.admission.is_bound = false;
+  changes_.mark_changed(terminal.user);
+  if (std::exchange(terminal.admission.has_queued_request, false)) start_request(terminal);
 }
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
   terminal.admission.region = region;
   terminal.admission.handle_move();
+  changes_.mark_changed(terminal.user);
   if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
   terminal.mark_changed(Priority::urgent);
 }
 
 void AdmissionClient::start_request(Terminal& terminal) {
+  if (terminal.admission.phase == Phase::released && terminal.admission.is_bound) {
+    terminal.admission.has_queued_request = true;
+    return changes_.mark_changed(terminal.user);
+  }
   if (!terminal.is_active()) start_sequence(terminal, Phase::requesting);
   terminal.admission.next_transmission = clock_.get_time();
 }
@@ -109,21 +127,44 @@ void AdmissionClient::start_release(Terminal& terminal) {
   start_sequence(terminal, Phase::released);
   terminal.admission.next_transmission = clock_.get_time();
   record_event(terminal, AdmissionEvent::released);
+  if (!terminal.admission.is_bound) finish_release(terminal);
+}
+
+void AdmissionClient::resume_terminal(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  // A write-ahead user asks again, in case its state is a copy from before a release.
+  if (terminal.is_admitted() && !changes_.has_write_ahead(terminal.user)) {
+    admission.committed_mask = 1;
+  } else {
+    const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
+    admission.sequence = std::max(admission.sequence + 1, epoch + sequence_gap);
+    admission.last_answer_refused = admission.phase == Phase::refused;
+    if (admission.phase == Phase::inactive) return;
+    if (terminal.is_active() || admission.is_bound) admission.next_transmission = clock_.get_time();
+  }
+  changes_.mark_request_changed(terminal.user);
+  terminal.mark_changed(Priority::routine);
+  reviews_.request_review(terminal.user, Priority::routine);
+}
+
+bool AdmissionClient::prepare_request(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
+  if (!std::exchange(admission.is_bound, true)) {
+    admission.region = network_.get_tile_region(radio_.get_observation(terminal.user).tile);
+    changes_.mark_request_changed(terminal.user);
+  }
+  if (!changes_.is_request_blocked(terminal.user)) return true;
+  reviews_.request_review(terminal.user, Priority::routine);
+  return false;
 }
 
 AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
-  if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
-  const bool is_new_request = admission.phase == Phase::requesting && !admission.awaits_answer;
-  if (is_new_request || admission.last_transmission == initial_time) {
-    admission.region = network_.get_tile_region(report.tile);
-  }
-  if (is_new_request) admission.first_transmission = clock_.get_time();
+  if (!admission.awaits_answer) admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
-  admission.next_transmission =
-      clock_.get_time() +
-      (admission.awaits_answer ? retransmission_timeout : first_retransmission_timeout);
+  admission.next_transmission = clock_.get_time() + timing::request_repeat_interval;
   admission.awaits_answer = true;
   reviews_.schedule_review(terminal.user, admission.next_transmission);
 
@@ -133,8 +174,8 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
 }
 
 bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
-  return terminal.admission.phase == Phase::requesting && !terminal.admission.has_had_units &&
-         clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
+  return terminal.is_active() &&
+         clock_.get_time() >= terminal.admission.first_transmission + timing::overdue_request_age;
 }
 
 void AdmissionClient::schedule_token_renewal(Terminal& terminal) {
@@ -149,20 +190,6 @@ void AdmissionClient::schedule_token_renewal(Terminal& terminal) {
   if (clock_.get_time() < due_time) return reviews_.schedule_review(terminal.user, due_time);
   terminal.mark_changed(Priority::routine);
   reviews_.schedule_review(terminal.user, get_retry_time(clock_.get_time()));
-}
-
-void AdmissionClient::handle_request_receipt(Terminal& terminal, Time sent) {
-  AdmissionState& admission = terminal.admission;
-  if (admission.awaits_answer && admission.last_transmission == sent) {
-    admission.next_transmission = sent + answer_timeout + get_leader_backlog(admission.region);
-  }
-}
-
-void AdmissionClient::handle_leader_change(Terminal& terminal) {
-  AdmissionState& admission = terminal.admission;
-  if (!admission.awaits_answer) return;
-  admission.next_transmission = std::min(
-      admission.next_transmission, admission.last_transmission + first_retransmission_timeout);
 }
 
 void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer answer) {
@@ -180,7 +207,14 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
     answer.token = admission.token;
     answer.reason = admission.reason;
   }
-  if (is_applicable && is_decision) admission.reason = answer.reason;
+  if (is_applicable && is_decision) {
+    if (!terminal.is_admitted() || admission.reason != answer.reason)
+      changes_.mark_changed(terminal.user);
+    admission.reason = answer.reason;
+    // The admission can still commit after a `commit_timeout`.
+    admission.is_bound =
+        answer.kind == AnswerKind::admitted || answer.reason == AdmissionReason::commit_timeout;
+  }
   switch (answer.kind) {
     case AnswerKind::admitted:
       record_answer(answer, AdmissionEvent::admitted);
@@ -188,17 +222,17 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       break;
     case AnswerKind::refused:
       record_answer(answer, AdmissionEvent::refused);
-      if (is_applicable) {
+      if (is_applicable && answer.reason == AdmissionReason::commit_timeout) {
+        postpone_request(admission, clock_.get_time() + answer.retry_after_ms * 1ms);
+      } else if (is_applicable) {
         finish_request(admission, Phase::refused, clock_.get_time() + answer.retry_after_ms * 1ms);
       }
       break;
     case AnswerKind::released:
-      if (is_current && admission.phase == Phase::released) {
-        finish_request(admission, Phase::released, infinite_time);
-      }
+      if (is_current && admission.phase == Phase::released) finish_release(terminal);
       break;
     case AnswerKind::redirected:
-      if (sender == admission.region) follow_redirect(terminal, answer.region);
+      if (is_current && sender == admission.region) follow_redirect(terminal, answer.region);
       break;
   }
   reviews_.request_review(terminal.user, Priority::routine);
@@ -222,7 +256,7 @@ void AdmissionClient::record_admission_state(const Terminal& terminal) {
                 .token = admission.get_token()};
   if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
   if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);
-  if (admission.phase == Phase::refused) record_answer(answer, AdmissionEvent::refused);
+  if (terminal.is_refused()) record_answer(answer, AdmissionEvent::refused);
   answer.reason = AdmissionReason::no_capacity;
   if (admission.suspended) record_answer(answer, AdmissionEvent::suspended);
   if (admission.awaits_answer) record_event(terminal, AdmissionEvent::request);

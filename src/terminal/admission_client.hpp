@@ -2,42 +2,48 @@
 
 #include <vector>
 
+#include "terminal/change_tracker.hpp"
+#include "terminal/radio.hpp"
 #include "terminal/review_queue.hpp"
 #include "terminal/terminal.hpp"
 #include "topology/network.hpp"
 
 namespace skylease::terminal {
 
-/// A request whose answer was lost is still repeated in time for another within 5 s.
+/// A terminal without a link still reports that in time for a plan within 5 s.
 inline constexpr Duration max_leader_backlog = 2s;
 
 /// Runs each terminal's requests and releases, applies the answers, and writes the `admissions`
-/// history. Sequence numbers only rise, and the first answer to a number decides it.
+/// history. Sequence numbers only rise, and a request is repeated until it has a committed answer.
 class AdmissionClient {
  public:
-  AdmissionClient(const Network& network, NodeContext& context, const HostClock& clock,
-                  ReviewQueue& reviews)
+  AdmissionClient(const Network& network, Radio& radio, NodeContext& context,
+                  const HostClock& clock, ReviewQueue& reviews, ChangeTracker& changes)
       : network_(network),
+        radio_(radio),
         context_(context),
         clock_(clock),
         reviews_(reviews),
+        changes_(changes),
         leader_backlogs_(network.regions.size()) {}
 
   /// Makes a request due now: the same one again, or a new one if the last was refused or released.
+  /// After a release, that waits until no region holds the user.
   void start_request(Terminal& terminal);
   void start_release(Terminal& terminal);
+  /// Makes a terminal whose state was restored send what can have been lost with its host.
+  void resume_terminal(Terminal& terminal);
+  /// Gives the due request its sequence number and region. Returns false if those must be saved
+  /// before `transmit_request`.
+  bool prepare_request(Terminal& terminal);
   /// Returns the request that is due, records its transmission and schedules the retransmission.
   AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
-  /// Extends the timeout of the request transmitted at `sent`, which the leader has received.
-  void handle_request_receipt(Terminal& terminal, Time sent);
-  /// Shortens the timeout of an unanswered request, which the previous leader may have lost.
-  void handle_leader_change(Terminal& terminal);
   void handle_answer(Terminal& terminal, RegionId sender, Answer answer);
   /// Records that access nodes have no room for the minimum, or that it is served again.
   void set_suspended(Terminal& terminal, bool is_suspended);
   /// Records the rows from which a reader derives the current state without the earlier rows.
   void record_admission_state(const Terminal& terminal);
-  /// True if the leader should refuse the transmitted request unless it can commit an answer soon.
+  /// True if a replica must answer the transmitted request without waiting for a commit.
   bool is_request_overdue(const Terminal& terminal) const;
 
   /// True if the terminal's reports ask for a new token.
@@ -47,7 +53,7 @@ class AdmissionClient {
   /// Makes a report due while the terminal needs a token, with exponential backoff.
   void schedule_token_renewal(Terminal& terminal);
 
-  /// Returns how much longer than usual the leader of `region` takes for answers and first links.
+  /// Returns how much longer than usual the leader of `region` takes for first links.
   Duration get_leader_backlog(RegionId region) const { return leader_backlogs_[to_index(region)]; }
   void set_leader_backlog(RegionId region, Duration backlog) {
     leader_backlogs_[to_index(region)] = std::min(backlog, max_leader_backlog);
@@ -57,12 +63,15 @@ class AdmissionClient {
   void record_event(const Terminal& terminal, AdmissionEvent event);
   void record_answer(const Answer& answer, AdmissionEvent event);
   void start_sequence(Terminal& terminal, Phase phase);
+  void finish_release(Terminal& terminal);
   void follow_redirect(Terminal& terminal, RegionId region);
 
   const Network& network_;
+  Radio& radio_;
   NodeContext& context_;
   const HostClock& clock_;
   ReviewQueue& reviews_;
+  ChangeTracker& changes_;
   std::vector<Duration> leader_backlogs_;
 };
 

@@ -63,7 +63,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       recoveries_(clock_, radio, terminals_, nodes_, reviews_, congestion_),
       links_(clock_, radio, terminals_, nodes_, reviews_, congestion_, assessor_, recorder_,
              recoveries_),
-      admissions_(network, context, clock_, reviews_),
+      admissions_(network, radio, context, clock_, reviews_, changes_),
       reporter_(clock_, radio, nodes_, reviews_, admissions_),
       maps_(network, clock_, terminals_, nodes_, reviews_, congestion_, links_, recorder_,
             recoveries_, sender_,
@@ -112,6 +112,7 @@ void TerminalGroup::repeat_request(UserId user) {
 
 void TerminalGroup::release_admission(UserId user) {
   Terminal& terminal = begin_update(user);
+  if (std::exchange(terminal.admission.has_queued_request, false)) changes_.mark_changed(user);
   if (terminal.is_active()) admissions_.start_release(terminal);
 }
 
@@ -190,18 +191,13 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
   Term& highest_term = terms_[to_index(region)];
   if (term <= highest_term) return;
   const bool is_first_term = std::exchange(highest_term, term) == 0;
-  uplink_.begin_term(region, term);
+  uplink_.begin_term(region);
+  if (is_first_term) return;
   for (Terminal& terminal : terminals_.get_terminals()) {
     if (terminal.admission.phase == Phase::inactive || terminal.admission.region != region)
       continue;
-    admissions_.handle_leader_change(terminal);
-    // Before the first term there were no receipts, so only requests need to be repeated.
-    if (is_first_term) {
-      reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
-      continue;
-    }
     terminal.report.term_changed = true;
-    if (terminal.get_required_rate_bps() > 0 || terminal.admission.awaits_answer) {
+    if (terminal.get_required_rate_bps() > 0) {
       reviews_.request_review(terminal.user, Priority::urgent);
     } else {
       reviews_.schedule_review(
@@ -222,8 +218,6 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     assessment = assessor_.assess_links(terminal);
     reporter_.update_report(terminal, observation, assessment);
     admissions_.schedule_token_renewal(terminal);
-    if (assessment.has_suspected_link || terminal.recovery_epoch)
-      uplink_.expedite_request(terminal);
     // The signal is discontinuous at a tile's edge, so no prediction across it is a bound.
     const Epoch next_epoch = clock_.get_current_epoch() + 1;
     const Epoch expiry_epoch =
@@ -289,14 +283,23 @@ void TerminalGroup::handle_stop() {
   record_closing_rows();
 }
 
-std::string TerminalGroup::encode_admissions(bool is_final) const {
-  return terminal::encode_admissions(terminals_, is_final);
+void TerminalGroup::restore_admission(const wire::StoredAdmission& row) {
+  const AdmissionState admission = decode_admission(row, network_, terminals_.get_users());
+  terminals_.get_terminal(to_id<UserId>(row.user())).admission = admission;
 }
 
-void TerminalGroup::restore_admissions(std::string_view bytes) {
+void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileId tile) {
+  AdmissionState& admission = terminals_.get_terminal(user).admission;
+  if (admission.phase == Phase::inactive) request_admission(user, terms);
+  if (admission.phase == Phase::requesting && !admission.is_bound)
+    admission.region = network_.get_tile_region(tile);
+  admission.is_bound |= admission.phase != Phase::released;
+}
+
+void TerminalGroup::complete_restart() {
   read_clock();
   maps_.note_restart();
-  terminal::restore_admissions(terminals_, reviews_, network_, clock_.get_time(), bytes);
+  for (Terminal& terminal : terminals_.get_terminals()) admissions_.resume_terminal(terminal);
   record_opening_rows();
 }
 
