@@ -173,7 +173,7 @@ class AccessNode final : public Node, public BeamInspector {
 
     last_epoch_ = epoch;
     next_epoch_ = epoch + 1;
-    if (shared_.links.get_floors().get_request_count() > 0) claims_.send_notices(get_status());
+    claims_.handle_map(get_status());
     if (has_promised_beacon_ || get_link_count() >= beacon_link_count_) {
       next_beacon_time_ = clock_.to_local_time(
           get_epoch_start(get_epoch(clock_.get_time() + beacon_lead) + 1) - beacon_lead);

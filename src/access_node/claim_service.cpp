@@ -7,6 +7,11 @@
 #include "radio/link_budget.hpp"
 
 namespace skylease::access_node {
+namespace {
+
+constexpr std::size_t max_early_request_count = 4096;
+
+}  // namespace
 
 std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
                                                   std::span<const AdmissionToken> tokens,
@@ -37,14 +42,19 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
   const Time now = get_epoch_start(status.next_map_epoch);
   Time& highest_time = request_times_.try_emplace(host, Time::min()).first->second;
   if (sent < std::max(highest_time, now - max_claim_age) || sent > now + max_claim_age) return true;
-  highest_time = sent;
+  if (get_last_mapped_epoch(sent) >= status.next_map_epoch && !decoded->claims.empty()) {
+    if (early_requests_.size() < max_early_request_count)
+      early_requests_.emplace_back(host, request);
+    return true;
+  }
+  if (!decoded->claims.empty()) highest_time = sent;
 
   std::vector<ClaimResult> results;
   unsigned beam_mask = request.beam_mask();
   for (const Claim& claim : decoded->claims) {
     const std::optional<Rank> rank = authorize_claim(claim, decoded->tokens, status);
     ClaimOutcome outcome = rank ? ClaimOutcome::granted : ClaimOutcome::unauthorized;
-    if (rank && !links_.apply_claim(claim, *rank, get_epoch(sent))) {
+    if (rank && !links_.apply_claim(claim, *rank, get_last_mapped_epoch(sent))) {
       outcome = ClaimOutcome::full;
       beam_mask |= 1U << claim.floor.beam;
     }
@@ -57,6 +67,12 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
   if (!results.empty() || beam_mask != 0) send_reply(host, results, beam_mask, status);
   send_notices(status);
   return true;
+}
+
+void ClaimService::handle_map(const NodeStatus& status) {
+  for (const auto& [host, request] : std::exchange(early_requests_, {}))
+    handle_request(host, request, status);
+  send_notices(status);
 }
 
 void ClaimService::send_notices(const NodeStatus& status) {
@@ -88,6 +104,7 @@ void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> 
     if ((beam_mask >> beam & 1) == 0) continue;
     wire::BeamRoom room;
     room.set_beam(beam);
+    room.set_reassignable(links_.get_placement().is_reassignable(beam));
     room.set_free_units(floors.get_free_units(beam));
     for (const RankedUnits& row : floors.list_lowest_ranks(beam)) {
       append_row(*room.mutable_lowest_ranks(), row);

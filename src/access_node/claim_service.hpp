@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <span>
@@ -28,11 +29,13 @@ class ClaimService {
   /// Returns false, and changes nothing, if `request` is malformed.
   bool handle_request(TerminalHostId host, const wire::ClaimRequest& request,
                       const NodeStatus& status);
-  /// Tells hosts of coming preemptions, and of requests that higher ranks have displaced.
-  void send_notices(const NodeStatus& status);
+  /// Applies the requests that waited for the last map, and repeats the notices.
+  void handle_map(const NodeStatus& status);
   void add_metrics(Metrics& metrics) const;
 
  private:
+  /// Tells hosts of coming preemptions, and of requests that higher ranks have displaced.
+  void send_notices(const NodeStatus& status);
   /// Returns nothing if the claim is not authorized.
   std::optional<Rank> authorize_claim(const Claim& claim, std::span<const AdmissionToken> tokens,
                                       const NodeStatus& status) const;
@@ -43,6 +46,8 @@ class ClaimService {
   TokenKey token_key_;
   LinkTable& links_;
   std::map<TerminalHostId, Time> request_times_;  ///< The highest of each host.
+  /// Requests whose sender assumes a map that this node has not sent yet.
+  std::deque<std::pair<TerminalHostId, wire::ClaimRequest>> early_requests_;
   std::uint64_t granted_count_ = 0;
   std::uint64_t refused_count_ = 0;
 };

@@ -39,7 +39,17 @@ void Placement::set_awaited_units(BeamIndex beam, int unit_count) {
 }
 
 void Placement::note_contention(BeamIndex beam) {
-  beams_[beam]->contention_end = epoch_ + contention_epochs;
+  Beam& state = *beams_[beam];
+  if (epoch_ > std::exchange(state.contention_end, epoch_ + contention_epochs))
+    state.contention_start = epoch_;
+}
+
+bool Placement::is_reassignable(BeamIndex beam) const {
+  const Epoch renewal_epochs =
+      std::max(tunables_.min_rate_grant_epochs, tunables_.best_effort_grant_epochs);
+  // A terminal that waits for the last epoch must learn in time that the contention ends.
+  return beams_[beam] && epoch_ + claim_lead_epochs < beams_[beam]->contention_end &&
+         epoch_ + 2 >= beams_[beam]->contention_start + renewal_epochs;
 }
 
 std::vector<GrantChange> Placement::place_links(const PlanLevelGetter& get_plan_level) {

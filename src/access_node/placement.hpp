@@ -40,6 +40,8 @@ class Placement {
   /// Computes the grants of the next map, and returns their changes in ascending order of users.
   std::vector<GrantChange> place_links(const PlanLevelGetter& get_plan_level);
 
+  /// True if the beam has been contended for so long that no unit needs a quarantine.
+  bool is_reassignable(BeamIndex beam) const;
   FloorRoom compute_floor_room(BeamIndex beam) const;
   /// Returns how many of the available units the link of `user` takes if it gets `floor`.
   int count_added_units(UserId user, Floor floor) const;
@@ -89,6 +91,7 @@ class Placement {
     RegionLoads loads;
     Epoch loads_expiry = 0;
     bool loads_changed = true;
+    Epoch contention_start = 0;
     Epoch contention_end = 0;
     RenewalLimits limits;  ///< What the renewals of the grants were chosen for.
   };

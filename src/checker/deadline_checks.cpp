@@ -153,7 +153,8 @@ std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const 
     return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
-  if (user.active.overlaps_span(clock)) return std::nullopt;
+  // Demand that starts in the last epoch of the clock could not be served in time by any design.
+  if (user.active.contains_span(clock)) return std::nullopt;
   if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
   if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
   return std::nullopt;

@@ -43,6 +43,18 @@ namespace skylease {
 
 // ---- Claims. See docs/floors.md. ----
 
+/// Access nodes send the maps of the next epoch in this part of an epoch, widened by a radio delay.
+inline constexpr Duration first_map_offset = 48ms;
+inline constexpr Duration last_map_offset = 78ms;
+
+/// Returns the last epoch whose maps have arrived at `time`. A claim changes only later ones.
+constexpr Epoch get_last_mapped_epoch(Time time) { return get_epoch(time - last_map_offset) + 1; }
+
+/// True if claims sent at `time` can take effect in different epochs on different access nodes.
+constexpr bool is_between_maps(Time time) {
+  return get_epoch(time - first_map_offset) != get_epoch(time - last_map_offset);
+}
+
 /// A terminal replaces a floor this long before it stops working, which covers any quarantine.
 inline constexpr Epoch claim_lead_epochs = 6;
 /// Claims prefer a beam and modulation that work for this long.

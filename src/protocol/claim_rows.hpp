@@ -23,7 +23,7 @@ struct Claim {
   ClaimKind kind = ClaimKind::release;
   Floor floor;  ///< For a share, only the beam and the modulation.
   std::uint16_t cap_units = 0;
-  /// If set, the floor may preempt lower ranks, this many epochs after that of the request.
+  /// If set, the floor may preempt lower ranks, this many epochs after the last mapped one.
   std::optional<std::uint8_t> preemption_delay_epochs;
 
   bool operator==(const Claim&) const = default;

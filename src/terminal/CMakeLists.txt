@@ -1,1 +1,1 @@
-skylease_add_library(terminal skylease_protocol skylease_topology)
+skylease_add_library(terminal skylease_protocol skylease_topology spdlog::spdlog)

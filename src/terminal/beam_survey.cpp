@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <bit>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 
 void BeamSurvey::add_beams(const Terminal& terminal, AccessNodeId node) {
-  const Epoch epoch = clock_.get_current_epoch();
-  if (radio_.get_cqi(terminal.user, node, all_beams, epoch) == 0) return;
+  if (!radio_.has_signal(terminal.user, node, clock_.get_current_epoch())) return;
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
   for (unsigned mask = radio_.get_beams(terminal.user, node, epoch + 1); mask != 0;
        mask &= mask - 1) {
     const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
@@ -48,15 +50,16 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
       option.free_units = room->free_units;
       option.lowest_ranks = room->lowest_ranks;
       option.is_draining = room->is_draining;
+      option.is_reassignable = room->is_reassignable;
     } else if (!option.has_link || !node.is_healthy()) {
       continue;
     } else if (!is_linked_beam || !link->grant.floor.contended) {
       option.free_units = units_per_beam;
     }
     option.free_units -= rooms_.get_claimed_units(option.node, option.beam);
-    option.cqi =
-        std::min(option.cqi, radio_.get_cqi(terminal.user, option.node, to_beam_mask(option.beam),
-                                            clock_.get_current_epoch() + epoch_count));
+    option.cqi = std::min(option.cqi,
+                          radio_.get_cqi(terminal.user, option.node, to_beam_mask(option.beam),
+                                         get_last_mapped_epoch(clock_.get_time()) + epoch_count));
     if (option.cqi > 0) options_.push_back(option);
   }
   return options_;

@@ -1,5 +1,7 @@
 #include "terminal/claim_sender.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "core/hash_tables.hpp"
@@ -35,6 +37,10 @@ const Claim* ClaimState::find_claim(AccessNodeId node) const {
 void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim claim) {
   claim.user = terminal.user;
   claim.region = terminal.admission.region;
+  spdlog::debug("user {} claims on node {}: kind {}, beam {}, CQI {}, floor {}, cap {}, delay {}",
+                to_index(claim.user), to_index(node), to_index(claim.kind), claim.floor.beam,
+                claim.floor.cqi, claim.floor.unit_count, claim.cap_units,
+                claim.preemption_delay_epochs.value_or(0));
   const Link* link = terminal.find_link(node);
   const bool has_floor = !claim.floor.is_empty();
   const bool is_leased =
@@ -45,6 +51,8 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
 
   const Floor held_floor = link ? link->grant.get_floor() : Floor{};
   if (has_floor || !held_floor.is_empty()) next_flush_ = clock_.get_time();
+  if (link && link->grant.floor.contended) rooms_.request_room(node, held_floor.beam, claim.region);
+  if (claim.preemption_delay_epochs) rooms_.request_room(node, claim.floor.beam, claim.region);
   const int added_units = claim.floor.unit_count - held_floor.get_units_on_beam(claim.floor.beam);
   if (added_units > 0)
     rooms_.add_claim(node, claim.floor.beam, added_units, get_next_request_time());
@@ -66,7 +74,7 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
   });
   erase_rows(state.notices, [&](const PreemptionNotice& notice) {
     const Link* link = terminal.find_link(notice.node);
-    return clock_.get_current_epoch() >= notice.epoch || !link ||
+    return get_last_mapped_epoch(clock_.get_time()) >= notice.epoch || !link ||
            link->grant.floor.unit_count <= notice.kept_units;
   });
   for (const PendingClaim& pending : state.claims) {
@@ -97,6 +105,9 @@ bool ClaimSender::handle_reply(AccessNodeId node, const wire::ClaimReply& reply)
 
 void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
                                const ClaimResult& result) {
+  spdlog::debug("user {} hears from node {}: outcome {}, {} kept units, epoch {}",
+                to_index(result.user), to_index(node), to_index(result.outcome), result.kept_units,
+                reply.epoch() + result.delay_epochs);
   if (result.outcome == ClaimOutcome::preempted) {
     auto& notices = states_[result.user].notices;
     erase_rows(notices, [&](const PreemptionNotice& notice) { return notice.node == node; });

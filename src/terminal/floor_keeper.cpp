@@ -22,7 +22,7 @@ std::size_t hash_search(TileId tile, const FloorNeed& need, std::span<const Beam
 }  // namespace
 
 FloorSet FloorKeeper::read_floors(const Terminal& terminal, const ClaimState& claims) const {
-  return {terminal, claims, nodes_, radio_, clock_.get_current_epoch()};
+  return {terminal, claims, nodes_, radio_, get_last_mapped_epoch(clock_.get_time())};
 }
 
 void FloorKeeper::claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
@@ -44,7 +44,7 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
   return (proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi) ||
           proposal.unit_count == get_required_units(part_bps, proposal.cqi)) &&
          count_working_epochs(radio_, terminal.user, view.node, proposal,
-                              clock_.get_current_epoch()) == claim_lead_epochs;
+                              get_last_mapped_epoch(clock_.get_time())) == claim_lead_epochs;
 }
 
 bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
@@ -83,21 +83,24 @@ void FloorKeeper::release_floor(const Terminal& terminal, const FloorView& view)
 }
 
 void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floors) {
-  std::int64_t missing_bps = terminal.admission.terms.min_rate_bps;
-  const FloorView* last_needed = nullptr;
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  std::int64_t rate_bps = 0;
+  FloorParts parts;
   for (const FloorView& view : floors) {
-    if (missing_bps <= 0 || !view.is_established()) continue;
-    missing_bps -= get_rate_bps(view.floor);
-    last_needed = &view;
+    if (rate_bps >= min_rate_bps || !view.is_established()) continue;
+    rate_bps += get_rate_bps(view.floor);
+    parts.push_back({view.node, view.floor});
   }
-  if (missing_bps > 0 || !last_needed) return;
+  if (rate_bps < min_rate_bps) return;
+  trim_parts(parts, min_rate_bps);
   for (const FloorView& view : floors) {
-    if (view.is_pending || (view.is_established() && &view <= last_needed)) continue;
-    release_floor(terminal, view);
+    const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
+    if (part == parts.end()) {
+      if (!view.is_pending) release_floor(terminal, view);
+    } else if (part->floor != view.floor) {
+      claim_floor(terminal, view.node, part->floor);
+    }
   }
-  Floor trimmed = last_needed->floor;
-  trimmed.unit_count = get_beam_units(get_rate_bps(trimmed) + missing_bps, trimmed.cqi);
-  if (trimmed != last_needed->floor) claim_floor(terminal, last_needed->node, trimmed);
 }
 
 void FloorKeeper::set_suspended(Terminal& terminal, bool is_suspended) {
@@ -167,6 +170,13 @@ FloorParts FloorKeeper::find_durable_floors(const Terminal& terminal, const Floo
 
 void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
                               const FloorParts& parts) {
+  // Where others wait, a terminal must not hold its minimum twice. It then changes all of its
+  // floors for the same epoch, which is the first in which the present ones would not serve it.
+  const bool is_simultaneous = std::ranges::none_of(parts, &FloorPart::needs_lead);
+  if (is_simultaneous &&
+      ((floors.is_served() && !floors.is_secured(true)) || is_between_maps(clock_.get_time())))
+    return;
+
   std::int64_t surplus_bps = floors.get_working_bps() - terminal.admission.terms.min_rate_bps;
   const auto try_give_up = [&](std::int64_t rate_bps) {
     if (rate_bps <= 0 || !floors.is_served()) return true;
@@ -174,7 +184,7 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
     surplus_bps -= rate_bps;
     return true;
   };
-  for (const auto& [node, floor, preempts] : parts) {
+  for (const auto& [node, floor, preempts, needs_lead] : parts) {
     const FloorView* view = floors.find_floor(node);
     if (view && (view->floor == floor || !try_give_up(view->working_bps - get_rate_bps(floor))))
       continue;
@@ -182,7 +192,8 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
                 preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt);
   }
   for (const FloorView& view : floors) {
-    if (view.working_bps == 0 && std::ranges::count(parts, view.node, &FloorPart::node) == 0) {
+    if ((view.working_bps == 0 || !floors.is_served()) &&
+        std::ranges::count(parts, view.node, &FloorPart::node) == 0) {
       release_floor(terminal, view);
     }
   }
@@ -205,8 +216,7 @@ void FloorKeeper::continue_search(Terminal& terminal, const FloorNeed& need, Sea
   }
   if (parts.empty() && !floors.is_served()) {
     // Even units that work for one more epoch must not stay spare beside a waiting minimum.
-    const bool precedes_maps = now - get_epoch_start(clock_.get_current_epoch()) < map_window_start;
-    const auto options = list_options(terminal, floors, precedes_maps ? 1 : 2);
+    const auto options = list_options(terminal, floors, is_between_maps(now) ? 2 : 1);
     parts = find_free_floors(need, options);
     if (parts.empty() && !floors.is_secured(true)) parts = find_preempting_floors(need, options);
     if (parts.empty()) {

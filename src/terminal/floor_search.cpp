@@ -31,7 +31,8 @@ Rank find_preempted_rank(const BeamOption& option, int unit_count) {
 
 class PartBuilder {
  public:
-  explicit PartBuilder(const FloorNeed& need) : missing_bps_(need.rate_bps) {}
+  explicit PartBuilder(const FloorNeed& need)
+      : rate_bps_(need.rate_bps), missing_bps_(need.rate_bps) {}
 
   void add_part(const BeamOption& option, int max_units) {
     if (is_complete() || max_units <= 0) return;
@@ -39,8 +40,10 @@ class PartBuilder {
         {get_required_units(missing_bps_, option.cqi), max_units, units_per_beam}));
     parts_.push_back({option.node,
                       {option.beam, option.cqi, unit_count},
-                      unit_count > get_unpreempted_units(option)});
+                      unit_count > get_unpreempted_units(option),
+                      unit_count > option.own_units && !option.is_reassignable});
     missing_bps_ -= std::int64_t{unit_count} * get_unit_rate_bps(option.cqi);
+    if (is_complete()) trim_parts(parts_, rate_bps_);
   }
 
   /// Adds parts of `get_units(option)`, in descending order of the rate of `get_key_units(option)`.
@@ -64,6 +67,7 @@ class PartBuilder {
   FloorParts get_complete_parts() const { return is_complete() ? parts_ : FloorParts{}; }
 
  private:
+  std::uint32_t rate_bps_;
   std::int64_t missing_bps_;
   FloorParts parts_;
 };
@@ -89,6 +93,23 @@ FloorParts split_over_best_beams(const FloorNeed& need, std::span<const BeamOpti
 }
 
 }  // namespace
+
+void trim_parts(FloorParts& parts, std::uint32_t rate_bps) {
+  std::int64_t excess_bps = -std::int64_t{rate_bps};
+  for (const FloorPart& part : parts) {
+    excess_bps += std::int64_t{part.floor.unit_count} * get_unit_rate_bps(part.floor.cqi);
+  }
+  for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
+    const std::int64_t unit_rate_bps = get_unit_rate_bps(part->floor.cqi);
+    const auto removed_units =
+        std::clamp<std::int64_t>(excess_bps / unit_rate_bps, 0, part->floor.unit_count);
+    part->floor.unit_count -= removed_units;
+    excess_bps -= removed_units * unit_rate_bps;
+  }
+  parts.erase(std::remove_if(parts.begin(), parts.end(),
+                             [](const FloorPart& part) { return part.floor.is_empty(); }),
+              parts.end());
+}
 
 FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> options) {
   FloorParts best_parts;

@@ -20,6 +20,7 @@ struct BeamOption {
   bool has_link = false;
   bool has_units = false;  ///< The link has working units on this beam.
   bool is_draining = false;
+  bool is_reassignable = false;  ///< Any claim is served by the next map.
 };
 
 struct FloorNeed {
@@ -32,12 +33,17 @@ struct FloorPart {
   AccessNodeId node{};
   Floor floor;
   bool preempts = false;
+  /// The part adds units that may need a quarantine, so it must be claimed ahead of time.
+  bool needs_lead = false;
 
   bool operator==(const FloorPart&) const = default;
 };
 
 /// Floors on different access nodes.
 using FloorParts = boost::container::static_vector<FloorPart, max_links_per_user>;
+
+/// Removes every unit that `parts` do not need for `rate_bps`, from the last part on.
+void trim_parts(FloorParts& parts, std::uint32_t rate_bps);
 
 /// Returns floors that carry `need` in own and free units, or none. It prefers a whole floor, and
 /// then the fewest changes.

@@ -32,12 +32,17 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     view.is_durable = view.working_epochs == claim_lead_epochs;
     view.is_suspected = !node.is_healthy();
     view.is_pending = link.start_epoch > epoch + 1;
-    if (link.held && view.working_epochs > 0) view.working_bps = get_rate_bps(view.floor);
+    Floor next_floor = view.floor;
     for (const PreemptionNotice& notice : claims.notices) {
       if (notice.node != link.node) continue;
       view.floor.unit_count = notice.kept_units;
-      view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
+      if (notice.epoch == epoch + 1) {
+        next_floor = view.floor;
+      } else {
+        view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
+      }
     }
+    if (link.held && view.working_epochs > 0) view.working_bps = get_rate_bps(next_floor);
     views_.push_back(view);
   }
   for (const PendingClaim& pending : claims.claims) {

@@ -21,16 +21,20 @@ int RoomCache::get_claimed_units(AccessNodeId node, BeamIndex beam) const {
   return unit_sum;
 }
 
+void RoomCache::request_room(AccessNodeId node, BeamIndex beam, RegionId region) {
+  Entry& entry = entries_[{node, beam}];
+  const Time now = clock_.get_time();
+  if (now >= std::exchange(entry.last_query_time, now) + room_lifetime)
+    entry.first_query_time = now;
+  RoomQuery& query = queries_[node];
+  query.beam_mask |= 1U << beam;
+  query.regions.insert(region);
+}
+
 bool RoomCache::refresh_room(AccessNodeId node, BeamIndex beam, RegionId region) {
   Entry& entry = entries_[{node, beam}];
   const Time now = clock_.get_time();
-  if (now >= entry.last_query_time + room_lifetime) entry.first_query_time = now;
-  if (now >= entry.last_query_time + room_query_interval) {
-    entry.last_query_time = now;
-    RoomQuery& query = queries_[node];
-    query.beam_mask |= 1U << beam;
-    query.regions.insert(region);
-  }
+  if (now >= entry.last_query_time + room_query_interval) request_room(node, beam, region);
   return now >= entry.reply_time + room_lifetime &&
          now < entry.first_query_time + room_query_interval;
 }
@@ -53,7 +57,8 @@ bool RoomCache::apply_reply(AccessNodeId node, const wire::ClaimReply& reply) {
     const BeamRoom* previous = find_room(node, beam);
     revision_ += !previous || previous->free_units != room.free_units();
     Entry& entry = entries_[{node, beam}];
-    entry.room = {room.free_units(), std::move(*lowest_ranks), {}, reply.draining()};
+    entry.room = {
+        room.free_units(), std::move(*lowest_ranks), {}, reply.draining(), room.reassignable()};
     for (const std::uint32_t index : reply.fenced_regions()) {
       entry.room.fenced_regions.push_back(to_id<RegionId>(index));
     }

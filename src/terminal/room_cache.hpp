@@ -18,6 +18,7 @@ struct BeamRoom {
   std::vector<RankedUnits> lowest_ranks;
   std::vector<RegionId> fenced_regions;
   bool is_draining = false;
+  bool is_reassignable = false;
 };
 
 struct RoomQuery {
@@ -37,6 +38,7 @@ class RoomCache {
   int get_claimed_units(AccessNodeId node, BeamIndex beam) const;
   /// Queues a query if one is due. Returns true while the first answer can still be in flight.
   bool refresh_room(AccessNodeId node, BeamIndex beam, RegionId region);
+  void request_room(AccessNodeId node, BeamIndex beam, RegionId region);
   void add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time);
   /// Returns false if `reply` is malformed.
   bool apply_reply(AccessNodeId node, const wire::ClaimReply& reply);

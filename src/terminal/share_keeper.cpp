@@ -97,7 +97,7 @@ void ShareKeeper::claim_first_unit(const Terminal& terminal) {
   if (parts.empty() && now >= terminal.first_unit_wait_start + first_unit_preemption_delay) {
     parts = find_preempting_floors(need, options);
   }
-  for (const auto& [node, floor, preempts] : parts) {
+  for (const auto& [node, floor, preempts, needs_lead] : parts) {
     claims_.send_claim(
         terminal, node,
         {.kind = ClaimKind::first_unit,
