@@ -34,7 +34,7 @@ class Controller final : public Node, private raft::Host {
         peers_(environment_, find_member_index(options_.address).value(), members_.size()),
         gateways_(environment_),
         succession_(environment_, peers_, gateways_),
-        overdue_responder_(environment_),
+        overdue_responder_(environment_, clock_),
         next_clock_sample_time_(context.get_time()),
         next_status_log_time_(context.get_time() + status_log_interval) {}
 

@@ -1,6 +1,7 @@
 #include "controller/overdue_responder.hpp"
 
 #include "controller/answers.hpp"
+#include "protocol/answers.hpp"
 
 namespace skylease::controller {
 
@@ -19,8 +20,14 @@ bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
   wire::Downlink& downlink = *message.mutable_downlink();
   downlink.set_region(uplink.region());
   downlink.set_terminal_host(uplink.terminal_host());
-  split_rows(answers, *downlink.mutable_answers(),
-             [&] { environment_.send_to_node(node, gateway, message); });
+  for (auto next = answers.begin(); next != answers.end();) {
+    for (std::size_t byte_count = 0; next != answers.end() && byte_count < row_budget_bytes;) {
+      byte_count += append_answer(downlink, *next++);
+    }
+    environment_.send_to_node(node, gateway, message);
+    downlink.clear_answers();
+    downlink.clear_tokens();
+  }
   return true;
 }
 
@@ -31,7 +38,7 @@ std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& reques
   if (entry && entry->sequence == request.sequence) {
     if (environment_.replica.is_leader()) {
       return make_leader_answer(*entry, environment_.options.token_key,
-                                get_epoch(environment_.get_time()), random_);
+                                get_epoch(clock_.get_time()), random_);
     }
     if (request.is_admitted && entry->is_served()) return make_ledger_answer(*entry, random_);
   }

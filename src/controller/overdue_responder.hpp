@@ -2,6 +2,7 @@
 
 #include "controller/environment.hpp"
 #include "core/random.hpp"
+#include "protocol/epoch_clock.hpp"
 
 namespace skylease::controller {
 
@@ -9,8 +10,8 @@ namespace skylease::controller {
 /// changes no state. See docs/admission.md.
 class OverdueResponder {
  public:
-  explicit OverdueResponder(Environment& environment)
-      : environment_(environment), random_(environment.context.draw_random()) {}
+  OverdueResponder(Environment& environment, const EpochClock& clock)
+      : environment_(environment), clock_(clock), random_(environment.context.draw_random()) {}
 
   /// Returns false if `uplink` is malformed.
   bool handle_uplink(AccessNodeId node, GatewayId gateway, const wire::Uplink& uplink);
@@ -19,6 +20,7 @@ class OverdueResponder {
   std::optional<Answer> find_answer(const OverdueRequest& request);
 
   Environment& environment_;
+  const EpochClock& clock_;
   Random random_;
 };
 

@@ -16,6 +16,8 @@ constexpr std::uint32_t sequence_gap = 1024;
 /// A renewal starts this long before the token expires, and up to `renewal_spread` earlier.
 constexpr Duration min_renewal_lead = min_token_validity + 1min;
 constexpr Duration renewal_spread = (token_lifetime - min_renewal_lead) / 2;
+/// Restored tokens are renewed within this time, because the token key can have been replaced.
+constexpr Duration restart_renewal_spread = 1min;
 constexpr Duration min_renewal_backoff = 400ms;
 constexpr Duration max_renewal_backoff = 15s;
 
@@ -132,6 +134,11 @@ void AdmissionClient::start_release(Terminal& terminal) {
 
 void AdmissionClient::resume_terminal(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
+  if (admission.get_token() &&
+      get_epoch_start(admission.token.expiry_epoch) > clock_.get_time() + min_renewal_lead) {
+    admission.token_renewal_time =
+        clock_.get_time() + Duration(context_.draw_random() % restart_renewal_spread.count());
+  }
   // A write-ahead user asks again, in case its state is a copy from before a release.
   if (terminal.is_admitted() && !changes_.has_write_ahead(terminal.user)) {
     admission.committed_mask = 1;
@@ -202,10 +209,14 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
-  // An answer that a newer one has overtaken can state a rank that the user no longer has.
-  if (is_applicable && answer.token && !try_store_token(terminal, sender, *answer.token)) {
-    answer.token = admission.token;
-    answer.reason = admission.reason;
+  if (is_applicable && answer.kind == AnswerKind::admitted) {
+    if (answer.token && try_store_token(terminal, sender, *answer.token)) {
+      changes_.mark_changed(terminal.user);
+    } else if (admission.get_token()) {
+      // A follower's answer states no rank, and an overtaken one can state an obsolete rank.
+      answer.token = admission.token;
+      answer.reason = admission.reason;
+    }
   }
   if (is_applicable && is_decision) {
     if (!terminal.is_admitted() || admission.reason != answer.reason)

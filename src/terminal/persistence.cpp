@@ -19,17 +19,20 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   row.set_max_links(admission.terms.max_links);
   row.set_dedicated_protection(admission.terms.protection == Protection::dedicated);
   row.set_require_protection(admission.terms.require_protection);
+  if (const auto token = admission.get_token()) append_row(*row.mutable_token(), *token);
 }
 
 AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
                                 UserRange users) {
-  if (row.user() - users.first_user >= users.user_count || row.region() >= network.regions.size() ||
-      row.phase() > to_index(Phase::released) ||
+  const auto tokens = decode_rows<AdmissionToken>(row.token());
+  if (!tokens || row.user() - users.first_user >= users.user_count ||
+      row.region() >= network.regions.size() || row.phase() > to_index(Phase::released) ||
       row.reason() > to_index(AdmissionReason::commit_timeout) || row.max_links() < 1 ||
       row.max_links() > max_links_per_user) {
     throw InputError(fmt::format("the stored admission of user {} is invalid", row.user()));
   }
-  return {.terms = {row.min_rate_bps(), static_cast<std::uint8_t>(row.max_links()),
+  return {.token = tokens->empty() ? AdmissionToken{} : tokens->front(),
+          .terms = {row.min_rate_bps(), static_cast<std::uint8_t>(row.max_links()),
                     row.dedicated_protection() ? Protection::dedicated : Protection::shared,
                     row.require_protection()},
           .sequence = row.sequence(),

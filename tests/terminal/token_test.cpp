@@ -1,4 +1,5 @@
 #include "terminal/group_fixture.hpp"
+#include "terminal/persistence.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -40,6 +41,29 @@ TEST_F(Tokens, KeepsAndRecordsTheLatestRankUntilTheRelease) {
   group.release_admission(user);
   send_token(50, 30min);
   EXPECT_FALSE(get_token());
+}
+
+TEST_F(Tokens, AnswerWithoutATokenKeepsTheRecordedRank) {
+  admit_user();
+  send_token(50, token_lifetime);
+  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 1}}}));
+  EXPECT_EQ(context.admissions.back().admission_epoch, 50);
+}
+
+TEST_F(Tokens, RenewedTokenIsSavedAndIsRenewedWithinAMinuteOfARestart) {
+  admit_user();
+  group.get_change_tracker().close_batch();
+  send_token(1, token_lifetime + 1s);
+  EXPECT_THAT(group.get_change_tracker().close_batch(), testing::ElementsAre(user));
+  const AdmissionToken token = get_token().value();
+  wire::StoredAdmission row;
+  encode_admission(group.get_terminal(user), row);
+
+  group.release_admission(user);
+  group.restore_admission(row);
+  group.complete_restart();
+  EXPECT_EQ(get_token(), token);
+  EXPECT_GE(count_token_requests(61s), 1);
 }
 
 TEST_F(Tokens, RenewalsAreSpreadAndLeaveMoreThan15Minutes) {
