@@ -131,13 +131,14 @@ Epoch FloorTable::find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const
   return std::clamp(first_epoch.value_or(epoch), epoch, epoch + UINT8_MAX);
 }
 
-std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch) {
+std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& placement) {
   std::vector<ClaimResult> notices;
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
     if (get_free_units(beam) >= 0) continue;
     std::vector<Cut> cuts = list_cuts(beam, true);
     while (drop_cut_requests(beam, cuts, notices)) cuts = list_cuts(beam, true);
-    const Epoch delay_epochs = find_first_preemption_epoch(beam, epoch) - epoch;
+    const Epoch delay_epochs = std::max(find_first_preemption_epoch(beam, epoch) - epoch,
+                                        placement.get_preemption_delay(beam));
     for (const auto& [user, kept_units] : cuts) {
       const ClaimResult notice{user, ClaimOutcome::preempted,
                                static_cast<std::uint16_t>(kept_units),

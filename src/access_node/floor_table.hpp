@@ -39,7 +39,7 @@ class FloorTable {
 
   /// Drops the requests that higher ranks have since taken the room of. Returns those as `full`,
   /// and the coming preemptions that have not been returned in this epoch.
-  std::vector<ClaimResult> take_notices(Epoch epoch);
+  std::vector<ClaimResult> take_notices(Epoch epoch, const Placement& placement);
 
   /// Makes the requests held whose units are available in the map of `epoch`, and returns the users
   /// that this preempts. It follows `take_notices`, and `placement` has all held floors.

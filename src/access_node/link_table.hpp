@@ -33,7 +33,9 @@ class LinkTable {
   /// Makes the floors of the users for which `is_silent` holds yield to all confirmed ones.
   /// `ends_claims` also ends what no lease covers.
   void handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims);
-  std::vector<ClaimResult> take_notices(Epoch epoch) { return floors_.take_notices(epoch); }
+  std::vector<ClaimResult> take_notices(Epoch epoch) {
+    return floors_.take_notices(epoch, placement_);
+  }
 
   /// Computes the grants of the map of `epoch`, and returns their changes.
   std::vector<GrantChange> place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs);

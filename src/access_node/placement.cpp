@@ -44,12 +44,17 @@ void Placement::note_contention(BeamIndex beam) {
     state.contention_start = epoch_;
 }
 
+Epoch Placement::get_preemption_delay(BeamIndex beam) const {
+  const Epoch quarantine_epochs =
+      std::max(tunables_.min_rate_grant_epochs, tunables_.best_effort_grant_epochs) - 1;
+  if (!beams_[beam] || epoch_ >= beams_[beam]->contention_end) return quarantine_epochs;
+  return std::max<Epoch>(beams_[beam]->contention_start + quarantine_epochs - (epoch_ + 1), 0);
+}
+
 bool Placement::is_reassignable(BeamIndex beam) const {
-  const Epoch renewal_epochs =
-      std::max(tunables_.min_rate_grant_epochs, tunables_.best_effort_grant_epochs);
   // A terminal that waits for the last epoch must learn in time that the contention ends.
   return beams_[beam] && epoch_ + claim_lead_epochs < beams_[beam]->contention_end &&
-         epoch_ + 2 >= beams_[beam]->contention_start + renewal_epochs;
+         get_preemption_delay(beam) == 0;
 }
 
 std::vector<GrantChange> Placement::place_links(const PlanLevelGetter& get_plan_level) {

@@ -40,6 +40,8 @@ class Placement {
   /// Computes the grants of the next map, and returns their changes in ascending order of users.
   std::vector<GrantChange> place_links(const PlanLevelGetter& get_plan_level);
 
+  /// Returns the number of maps that precede the first one in which a floor can be preempted.
+  Epoch get_preemption_delay(BeamIndex beam) const;
   /// True if the beam has been contended for so long that no unit needs a quarantine.
   bool is_reassignable(BeamIndex beam) const;
   FloorRoom compute_floor_room(BeamIndex beam) const;

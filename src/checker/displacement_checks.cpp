@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <mutex>
+#include <ranges>
 
 #include "checker/parallel.hpp"
 #include "checker/spare_capacity.hpp"
@@ -13,6 +14,8 @@ namespace {
 
 /// A fault explains a loss of service for this long: renewals and map timeouts are shorter.
 constexpr Epoch fault_effect_epochs = epochs_per_second;
+/// No node or terminal can know of a failure for this long.
+constexpr Epoch undetected_epochs = 3;
 constexpr std::size_t displacements_per_task = 4096;
 
 struct GrantTotals {
@@ -88,7 +91,8 @@ bool has_failed_unplanned(const UserTimeline& user, const GrantRecord& grant, Ep
          path.get_segment(epoch).tile != path.get_segment(epoch - 1).tile;
 }
 
-/// Whether a grant that could replace `lost` failed shortly before `epoch`, while `lost` worked.
+/// Whether a grant that could replace `lost` failed shortly before `epoch`, while `lost` worked or
+/// was about to.
 bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoch epoch) {
   const EpochSpan recent = user.context.epochs.clip_to({epoch - fault_effect_epochs, epoch + 1});
   const auto is_on_lost_beam = [&](const GrantRecord* grant) {
@@ -103,7 +107,12 @@ bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoc
     return std::ranges::any_of(user.get_supported_epochs(grant, recent), [&](EpochSpan supported) {
       return supported.end <= std::min(epoch, grant.end_epoch) &&
              has_failed_unplanned(user, grant, supported.end) &&
-             std::ranges::any_of(user.get_working_grants(supported.end - 1), is_on_lost_beam);
+             std::ranges::any_of(
+                 std::views::iota(supported.end - 1, supported.end + undetected_epochs),
+                 [&](Epoch working_epoch) {
+                   return std::ranges::any_of(user.get_working_grants(working_epoch),
+                                              is_on_lost_beam);
+                 });
     });
   });
 }
@@ -246,8 +255,10 @@ class DisplacementCheck {
         first_grants.push_back(&row);
     }
     for (const NeededUnits* row : first_grants) {
-      const int remaining_count =
-          units_per_beam - earlier_counts[row->epochs.start] - lost.unit_count;
+      // If earlier arrivals alone left no room meanwhile, the later one displaced nobody.
+      const int earlier_count = *std::max_element(
+          earlier_counts.begin(), earlier_counts.begin() + (row->epochs.start - epochs.start) + 1);
+      const int remaining_count = units_per_beam - earlier_count - lost.unit_count;
       if (remaining_count >= 0 && remaining_count < later_counts[row->epochs.start]) return *row;
     }
     return std::nullopt;

@@ -55,7 +55,7 @@ class Allocator {
       if (user_.has_minimum()) {
         result_.minimum_met = place_minimum() || (tentative_ ? place_split() : keep_floors());
       }
-      if (result_.links.empty()) place_best_effort();
+      if (!user_.has_minimum()) place_best_effort();
       result_.robust &= result_.minimum_met && !result_.links.empty();
       // A link that is chosen for its best-effort rate may have no room for the minimum.
       if (user_.has_minimum()) add_required_standbys();

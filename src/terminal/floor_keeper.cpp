@@ -41,7 +41,9 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
   if (proposal.is_empty() || proposal == view.link->grant.get_floor()) return false;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   const auto part_bps = std::min<std::uint32_t>(get_rate_bps(view.floor), min_rate_bps);
-  return (proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi) ||
+  // A whole floor in place of a part leaves the other parts unneeded for an epoch.
+  const bool may_grow = !view.link->grant.floor.contended;
+  return ((may_grow && proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi)) ||
           proposal.unit_count == get_required_units(part_bps, proposal.cqi)) &&
          count_working_epochs(radio_, terminal.user, view.node, proposal,
                               get_last_mapped_epoch(clock_.get_time())) == claim_lead_epochs;
@@ -93,10 +95,21 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   }
   if (rate_bps < min_rate_bps) return;
   trim_parts(parts, min_rate_bps);
+  // A node that has just been suspected may be failing again.
+  Time trust_time = initial_time;
+  for (const FloorPart& part : parts) {
+    trust_time = std::max(trust_time, nodes_.get_node(part.node).alert_time + suspicion_duration);
+  }
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
     if (part == parts.end()) {
-      if (!view.is_pending) release_floor(terminal, view);
+      if (view.is_pending) continue;
+      if (clock_.get_time() < trust_time && view.working_bps > 0 &&
+          !view.link->grant.floor.contended) {
+        reviews_.schedule_review(terminal.user, trust_time);
+      } else {
+        release_floor(terminal, view);
+      }
     } else if (part->floor != view.floor) {
       claim_floor(terminal, view.node, part->floor);
     }
@@ -177,23 +190,26 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
       ((floors.is_served() && !floors.is_secured(true)) || is_between_maps(clock_.get_time())))
     return;
 
-  std::int64_t surplus_bps = floors.get_working_bps() - terminal.admission.terms.min_rate_bps;
+  std::int64_t surplus_bps =
+      floors.sum_rates(&FloorView::unpreempted_bps) - terminal.admission.terms.min_rate_bps;
+  const bool needs_floors = surplus_bps >= 0;
   const auto try_give_up = [&](std::int64_t rate_bps) {
-    if (rate_bps <= 0 || !floors.is_served()) return true;
+    if (rate_bps <= 0 || !needs_floors) return true;
     if (rate_bps > surplus_bps) return false;
     surplus_bps -= rate_bps;
     return true;
   };
   for (const auto& [node, floor, preempts, needs_lead] : parts) {
     const FloorView* view = floors.find_floor(node);
-    if (view && (view->floor == floor || !try_give_up(view->working_bps - get_rate_bps(floor))))
+    if (view && (view->floor == floor || !try_give_up(view->unpreempted_bps - get_rate_bps(floor))))
       continue;
     claim_floor(terminal, node, floor,
                 preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt);
   }
   for (const FloorView& view : floors) {
     if ((view.working_bps == 0 || !floors.is_served()) &&
-        std::ranges::count(parts, view.node, &FloorPart::node) == 0) {
+        std::ranges::count(parts, view.node, &FloorPart::node) == 0 &&
+        try_give_up(view.unpreempted_bps)) {
       release_floor(terminal, view);
     }
   }

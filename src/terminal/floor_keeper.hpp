@@ -16,12 +16,13 @@ namespace skylease::terminal {
 class FloorKeeper {
  public:
   FloorKeeper(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-              const NodeTable& nodes, AdmissionClient& admissions, const RoomCache& rooms,
-              BeamSurvey& survey, ClaimSender& claims)
+              const NodeTable& nodes, ReviewQueue& reviews, AdmissionClient& admissions,
+              const RoomCache& rooms, BeamSurvey& survey, ClaimSender& claims)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         nodes_(nodes),
+        reviews_(reviews),
         admissions_(admissions),
         rooms_(rooms),
         survey_(survey),
@@ -66,6 +67,7 @@ class FloorKeeper {
   Radio& radio_;
   TerminalTable& terminals_;
   const NodeTable& nodes_;
+  ReviewQueue& reviews_;
   AdmissionClient& admissions_;
   const RoomCache& rooms_;
   BeamSurvey& survey_;

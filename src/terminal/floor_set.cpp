@@ -42,7 +42,10 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
         view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
       }
     }
-    if (link.held && view.working_epochs > 0) view.working_bps = get_rate_bps(next_floor);
+    if (link.held && view.working_epochs > 0) {
+      view.working_bps = get_rate_bps(next_floor);
+      view.unpreempted_bps = get_rate_bps(link.grant.get_floor());
+    }
     views_.push_back(view);
   }
   for (const PendingClaim& pending : claims.claims) {
@@ -72,10 +75,10 @@ const FloorView* FloorSet::find_floor(AccessNodeId node) const {
   return view == views_.end() ? nullptr : &*view;
 }
 
-std::int64_t FloorSet::get_working_bps() const {
-  std::int64_t rate_bps = 0;
-  for (const FloorView& view : views_) rate_bps += view.working_bps;
-  return rate_bps;
+std::int64_t FloorSet::sum_rates(std::int64_t FloorView::*rate_bps) const {
+  std::int64_t sum_bps = 0;
+  for (const FloorView& view : views_) sum_bps += view.*rate_bps;
+  return sum_bps;
 }
 
 bool FloorSet::is_secured(bool trusts_suspected_nodes) const {

@@ -19,6 +19,8 @@ struct FloorView {
   /// What the floor of the last map carries in the next epoch, and for how many epochs it does.
   std::int64_t working_bps = 0;
   Epoch working_epochs = 0;
+  /// The same if no preemption happens. A notice can prove void, so it justifies no release.
+  std::int64_t unpreempted_bps = 0;
   bool is_pending = false;
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
@@ -40,8 +42,8 @@ class FloorSet {
   auto end() const { return views_.end(); }
   const FloorView* find_floor(AccessNodeId node) const;
 
-  std::int64_t get_working_bps() const;
-  bool is_served() const { return get_working_bps() >= terms_.min_rate_bps; }
+  std::int64_t sum_rates(std::int64_t FloorView::*rate_bps) const;
+  bool is_served() const { return sum_rates(&FloorView::working_bps) >= terms_.min_rate_bps; }
   /// True if durable floors, pending ones included, carry the minimum within the link limit.
   bool is_secured(bool trusts_suspected_nodes) const;
   /// Returns the number of epochs, from the next one, for which the minimum is still served.
