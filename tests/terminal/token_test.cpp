@@ -95,16 +95,14 @@ TEST_F(Tokens, MinimumAsksBeforeItEntersAnotherTileAndAfterARedirect) {
 }
 
 TEST_F(Tokens, AsksWithBackoffUntilANewTokenArrives) {
-  admit_user();
-  EXPECT_EQ(count_token_requests(10s), 0);
-  group.release_admission(user);
   group.request_admission(user, {});
-  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 3}}}));
+  EXPECT_EQ(count_token_requests(1s), 0);
+  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 1}}}));
   ASSERT_FALSE(get_token());
   EXPECT_EQ(count_token_requests(200ms), 1);
   EXPECT_GE(count_token_requests(3s), 3);
   EXPECT_LT(count_token_requests(30s), 15);
-  send_answer({user, 3});
+  send_answer({user, 1});
   EXPECT_EQ(count_token_requests(20s), 0);
 }
 

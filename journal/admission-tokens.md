@@ -1,0 +1,36 @@
+# Admission tokens, advance fences and ranks after a move
+
+## Problem
+
+An access node must grant a claim without a leader, so it needs a proof of the admission and a term of the region. With every
+controller down for 5 minutes, availability was 11%. A convoy that was admitted far away displaced the users of a full town.
+
+## Tokens
+
+The tag is libsodium's SipHash-2-4 with 64 bits, from the static library that the transport already links. Tokens travel in a
+field of their own, so answer rows did not change.
+
+| Renewal | Result |
+|---|---|
+| Repeat the admitted request | Not built. Without a leader, each terminal would repeat it at the request interval, with a history row each time |
+| A flag in the report | Chosen. Reports have a window, and no deadline. In a 30-minute run of 2,471 minimums, the longest gap between tokens was 840 s |
+
+The same flag makes the notice of a lowered rank reliable: a moving minimum asks until it is answered, also by a new leader, so
+the leader needs no retransmission state. On one machine the run key changes at each `up`, so the state directory stores the
+token key.
+
+## Advance fences
+
+An ordinary fence opens a session, which wakes the satellite and enters the session counts that govern settling and leadership
+transfers. The advance fence is one request and one reply. The target area is each populated tile group plus 250 km.
+
+Simulation of the Zanthe network with 1% of its users, 10 regions and 25 s: about 1,700 pairs of satellite and region got their
+first term this way, by 3 s. `perf` attributed 0.1 s of CPU to the fencers of all 10 leaders together. The relay model can also
+build a satellite mesh for a reply; that cost was not separated from other traffic.
+
+## Ranks after a move
+
+The forecast refuses everyone in an overfull tile, so a test at every tile change would lower the ranks of all ships that drift
+in a full harbour. The ledger therefore stores the tile of the last decision, and that tile and its neighbours are exempt. A
+convoy of 1,200 ships at 2,000 km/h lost its rank 702 to 986 s into its 1,800 s approach; none of the town's 1,271 minimums did.
+A vehicle that crosses a full area is ranked again at about every second tile, at the cost of one commit each time.
