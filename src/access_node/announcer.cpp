@@ -4,6 +4,8 @@
 #include <iterator>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::access_node {
 namespace {
 
@@ -171,13 +173,17 @@ void Announcer::send_segments(TerminalHostId host, HostSession& session,
     wire::MapSegment& body = *message.mutable_map_segment();
     body.set_incarnation(self_.incarnation);
     body.set_session(session.session);
+    // A retransmission can be too late for grants of one epoch.
+    const bool is_doubled = lead && now < session.loss_expiry && placement_.has_contended_beam();
     if (segment->sequence() > session.sent_sequence) {
       session.sent_sequence = segment->sequence();
       if (lead) body.set_lead_ms(static_cast<std::int32_t>(*lead / 1ms));
     }
     *body.mutable_segment() = std::move(*segment);
-    self_.context.send_message({to_address(self_.id), to_address(host)},
-                               message.SerializeAsString());
+    const std::string payload = message.SerializeAsString();
+    for (int count = is_doubled ? 2 : 1; count > 0; --count) {
+      self_.context.send_message({to_address(self_.id), to_address(host)}, payload);
+    }
   }
 }
 
@@ -203,6 +209,7 @@ void Announcer::handle_segment(TerminalHostId host, const wire::MapSegment& segm
   session.epochs_since_reply = 0;
   session.stream.receive_segment(segment.segment());
   if (segment.map_overdue()) {
+    session.loss_expiry = self_.context.get_time() + loss_memory;
     session.stream.expire_segments(self_.context.get_time() - min_repeat_age);
   }
   send_segments(host, session, std::nullopt);

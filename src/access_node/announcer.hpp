@@ -53,6 +53,8 @@ class Announcer {
     Mode mode = Mode::silent;
     int epochs_since_reply = 0;
     int epochs_without_links = 0;
+    /// Until then, the radio counts as lossy because the host has missed a map.
+    Time loss_expiry = Time::min();
     std::uint32_t withheld_map_count = 0;
     std::uint64_t sent_sequence = 0;  ///< The highest that has been transmitted.
     boost::container::flat_map<RegionId, int> link_counts;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/flat_set.hpp>
 
+#include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::access_node {
@@ -126,7 +127,7 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
   mean_round_trip_ = (7 * mean + std::min(round_trip, 2 * mean)) / 8;
   if (has_missed_probe() || total_silence_.get_count() >= failover_epochs ||
       round_trip > 2 * mean + epoch_duration) {
-    loss_expiry_ = self_.context.get_time() + review_interval;
+    loss_expiry_ = self_.context.get_time() + loss_memory;
   }
   total_silence_.reset();
   if (get_rank(gateway) <= get_rank(active_)) {

@@ -51,6 +51,11 @@ Epoch Placement::get_preemption_delay(BeamIndex beam) const {
   return std::max<Epoch>(beams_[beam]->contention_start + quarantine_epochs - (epoch_ + 1), 0);
 }
 
+bool Placement::has_contended_beam() const {
+  return std::ranges::any_of(beams_,
+                             [](const auto& beam) { return beam && beam->limits.is_contended; });
+}
+
 bool Placement::is_reassignable(BeamIndex beam) const {
   // A terminal that waits for the last epoch must learn in time that the contention ends.
   return beams_[beam] && epoch_ + claim_lead_epochs < beams_[beam]->contention_end &&

@@ -44,6 +44,7 @@ class Placement {
   Epoch get_preemption_delay(BeamIndex beam) const;
   /// True if the beam has been contended for so long that no unit needs a quarantine.
   bool is_reassignable(BeamIndex beam) const;
+  bool has_contended_beam() const;
   FloorRoom compute_floor_room(BeamIndex beam) const;
   /// Returns how many of the available units the link of `user` takes if it gets `floor`.
   int count_added_units(UserId user, Floor floor) const;

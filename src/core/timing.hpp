@@ -77,6 +77,8 @@ inline constexpr Duration suspension_timeout = 300ms;
 inline constexpr Duration first_unit_delay = 2 * share_claim_timeout;
 /// ...which may preempt after this long.
 inline constexpr Duration first_unit_preemption_delay = first_unit_delay + 2 * epoch_duration;
+/// A relay or radio path counts as lossy for this long after a loss.
+inline constexpr Duration loss_memory = 10s;
 /// A floor that was claimed on a suspicion is kept for this long.
 inline constexpr Duration suspicion_duration = 1s;
 /// The longest that a terminal takes to detect a killed, paused or cut access node.

@@ -186,9 +186,7 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
   // Where others wait, a terminal must not hold its minimum twice. It then changes all of its
   // floors for the same epoch, which is the first in which the present ones would not serve it.
   const bool is_simultaneous = std::ranges::none_of(parts, &FloorPart::needs_lead);
-  if (is_simultaneous &&
-      ((floors.is_served() && !floors.is_secured(true)) || is_between_maps(clock_.get_time())))
-    return;
+  if (is_simultaneous && (floors.is_served() || is_between_maps(clock_.get_time()))) return;
 
   std::int64_t surplus_bps =
       floors.sum_rates(&FloorView::unpreempted_bps) - terminal.admission.terms.min_rate_bps;
@@ -215,7 +213,7 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
   }
 }
 
-void FloorKeeper::continue_search(Terminal& terminal, const FloorNeed& need, Search& search) {
+void FloorKeeper::continue_search(Terminal& terminal, const Rank& rank, Search& search) {
   const Time now = clock_.get_time();
   const FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
   search.signature.reset();
@@ -223,10 +221,13 @@ void FloorKeeper::continue_search(Terminal& terminal, const FloorNeed& need, Sea
   if (now - suspension_timeout >= search.unserved_since) set_suspended(terminal, true);
   if (floors.is_secured(false) || !terminal.get_token()) return;
 
+  const ServiceTerms& terms = terminal.admission.terms;
+  const FloorNeed need{terms.min_rate_bps, terms.max_links, rank,
+                       /*keeps_floors=*/!floors.is_served() &&
+                           floors.sum_rates(&FloorView::unpreempted_bps) >= terms.min_rate_bps};
   survey_.select_linked_beams(terminal);
-  FloorParts parts =
-      find_free_floors({need.rate_bps}, list_options(terminal, floors, preferred_claim_epochs));
-  if (parts.empty()) {
+  FloorParts parts = find_free_floors(need, list_options(terminal, floors, preferred_claim_epochs));
+  if (parts.size() != 1) {
     if (!survey_.select_visible_beams(terminal)) return;
     parts = find_durable_floors(terminal, need, floors);
   }
@@ -262,9 +263,8 @@ void FloorKeeper::run_searches() {
       continue;
     }
     Terminal& terminal = terminals_.get_terminal(rank.user);
-    const ServiceTerms& terms = terminal.admission.terms;
-    if (!terminal.is_admitted() || terms.min_rate_bps == 0) continue;
-    continue_search(terminal, {terms.min_rate_bps, terms.max_links, rank}, search);
+    if (!terminal.is_admitted() || terminal.admission.terms.min_rate_bps == 0) continue;
+    continue_search(terminal, rank, search);
     if (search.signature) failed_signatures.insert(*search.signature);
   }
   has_changed_search_ = false;

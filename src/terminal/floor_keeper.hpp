@@ -56,7 +56,7 @@ class FloorKeeper {
   void update_search(const Terminal& terminal, bool needs_search);
   void set_suspended(Terminal& terminal, bool is_suspended);
 
-  void continue_search(Terminal& terminal, const FloorNeed& need, Search& search);
+  void continue_search(Terminal& terminal, const Rank& rank, Search& search);
   std::span<const BeamOption> list_options(const Terminal& terminal, const FloorSet& floors,
                                            Epoch epoch_count);
   FloorParts find_durable_floors(const Terminal& terminal, const FloorNeed& need,

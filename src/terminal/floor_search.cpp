@@ -119,7 +119,7 @@ FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> o
     if (max_units == 0) continue;
     const int left_units =
         max_units - static_cast<int>(get_required_units(need.rate_bps, option.cqi));
-    const bool is_whole = left_units >= 0;
+    const bool is_whole = left_units >= 0 && !(need.keeps_floors && option.is_reassignable);
     const std::tuple key{is_whole,
                          !option.is_draining,
                          option.own_units > 0,

@@ -27,6 +27,9 @@ struct FloorNeed {
   std::uint32_t rate_bps = 0;
   std::size_t max_part_count = 1;
   Rank rank;
+  /// The terminal cannot release its floors yet, so on a contended beam it adds only what they
+  /// lack.
+  bool keeps_floors = false;
 };
 
 struct FloorPart {
