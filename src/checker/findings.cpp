@@ -9,6 +9,7 @@
 #include "checker/double_grants.hpp"
 #include "checker/grant_checks.hpp"
 #include "checker/lease_checks.hpp"
+#include "checker/ledger_audit.hpp"
 #include "checker/minimum_checks.hpp"
 #include "checker/parallel.hpp"
 
@@ -46,6 +47,7 @@ class RunAnalysis {
   RunAnalysis(const RunContext& context, Threading threading)
       : context_(context),
         threading_(threading),
+        ledgers_(context),
         findings_{.service = ServiceMeasures(context)},
         control_plane_(check_control_plane(context, findings_.violations)) {}
 
@@ -57,6 +59,7 @@ class RunAnalysis {
     check_displacements(context_, needed_units_, held_units_, std::move(displacements_), threading_,
                         findings_.violations);
     findings_.unrecorded_access_nodes = find_unrecorded_access_nodes();
+    findings_.audited_region_count = ledgers_.get_region_count();
     findings_.control_plane = std::move(control_plane_.measures);
     return std::move(findings_);
   }
@@ -103,6 +106,7 @@ class RunAnalysis {
       check_grants(user, control_plane_.terms, violations);
       check_deadlines(user, drops, violations);
       check_leases(user, violations);
+      ledgers_.check_user(user, violations);
       collect_shortfall(user, drops, shortfalls);
       collect_displacements(user, displacements, violations);
       add_needed_units(user, needed_units);
@@ -145,6 +149,7 @@ class RunAnalysis {
 
   const RunContext& context_;
   Threading threading_;
+  LedgerAudit ledgers_;
   UnitHoldings holdings_;
   NeededUnitStore needed_units_;
   HeldUnitStore held_units_;

@@ -17,6 +17,7 @@ struct Findings {
   DurationHistogram generator_lags;  ///< After the warm-up.
   /// Nodes that granted units and have no record file, so that their terms cannot be checked.
   std::vector<AccessNodeId> unrecorded_access_nodes;
+  std::size_t audited_region_count = 0;
   std::optional<RunBounds> bounds;
 };
 

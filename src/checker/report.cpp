@@ -331,6 +331,7 @@ Report make_report(const RunContext& context, const Findings& findings) {
   Report report = {{"version", report_version}};
   add_run(context, findings, report);
   add_violations(context, findings.violations, report);
+  report["audited_region_count"] = findings.audited_region_count;
   add_admissions(context, findings.service, report);
   add_availability(context, findings.service, report);
   add_restores(findings.service, report);

@@ -30,6 +30,7 @@ class AdmissionService {
   /// Adds loaded users to the forecast, and then decides the queued newcomers, until `deadline`.
   /// Neither happens in a message handler, where a burst would delay Raft's acknowledgements.
   void process_queues(Time deadline);
+  bool has_unregistered_users() const { return !unregistered_users_.empty(); }
   bool has_queued_users() const {
     return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
   }

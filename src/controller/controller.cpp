@@ -83,6 +83,10 @@ class Controller final : public Node, private raft::Host {
 
   std::string describe_status() const { return replica_.describe_status(); }
 
+  std::optional<LeaderAudit> audit_users() const {
+    return leadership_ ? leadership_->audit_users() : std::nullopt;
+  }
+
   void force_recovery(Term min_term, bool is_voting) {
     replica_.force_recovery(min_term, is_voting, environment_.get_time());
     update_leadership();
@@ -282,6 +286,10 @@ std::string describe_replica_status(const Node& node) {
 
 const controller::Ledger& get_replica_ledger(const Node& node) {
   return dynamic_cast<const controller::Controller&>(node).get_ledger();
+}
+
+std::optional<LeaderAudit> audit_leader(const Node& node) {
+  return dynamic_cast<const controller::Controller&>(node).audit_users();
 }
 
 void force_replica_recovery(Node& node, Term min_term, bool is_voting) {

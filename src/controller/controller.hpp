@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "core/node.hpp"
 #include "topology/network.hpp"
@@ -19,5 +21,13 @@ std::string describe_replica_status(const Node& node);
 void force_replica_recovery(Node& node, Term min_term, bool is_voting);
 /// Returns the entries that the replica `node` has applied.
 const controller::Ledger& get_replica_ledger(const Node& node);
+
+struct LeaderAudit {
+  Term term = 0;
+  std::vector<LedgerRecord> rows;  ///< One for each user that the leader lists anywhere.
+};
+
+/// Returns nothing unless `node` leads its region and has loaded all users. Changes nothing.
+std::optional<LeaderAudit> audit_leader(const Node& node);
 
 }  // namespace skylease

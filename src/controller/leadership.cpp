@@ -150,6 +150,20 @@ void Leadership::handle_timer() {
                          clock_.to_local_time(get_epoch_start(epoch_ + 1) + planning_offset));
 }
 
+std::optional<LeaderAudit> Leadership::audit_users() const {
+  if (!users_loaded_ || !environment_.replica.is_ready() || admissions_.has_unregistered_users())
+    return std::nullopt;
+  LeaderAudit audit{term_};
+  for (std::uint32_t index = 0; index < environment_.network.user_count; ++index) {
+    const auto user = to_id<UserId>(index);
+    const LedgerEntry* entry = environment_.ledger.find_entry(user);
+    const LedgerRecord row{user, environment_.region, entry && entry->is_served(),
+                           planner_.find_user(user) != nullptr, loads_.contains(user)};
+    if (row.in_ledger || row.in_planner || row.in_forecast) audit.rows.push_back(row);
+  }
+  return audit;
+}
+
 Duration Leadership::get_tick_interval() const {
   const bool is_loading =
       users_loaded_ ? uplinks_.has_queued_batches() : loaded_entry_count_ < inherited_users_.size();

@@ -5,6 +5,7 @@
 #include "controller/admission_service.hpp"
 #include "controller/advance_fencer.hpp"
 #include "controller/border_exchange.hpp"
+#include "controller/controller.hpp"
 #include "controller/pass_schedule.hpp"
 #include "controller/session_table.hpp"
 #include "controller/transfer_service.hpp"
@@ -34,6 +35,7 @@ class Leadership {
 
   Term get_term() const { return term_; }
   std::size_t get_user_count() const { return planner_.get_user_count(); }
+  std::optional<LeaderAudit> audit_users() const;
 
  private:
   void load_users(Time deadline);

@@ -28,6 +28,7 @@ class LoadRegistry {
   }
   /// Returns the tile groups that have had a subscriber or a load. The list only grows.
   std::span<const std::uint32_t> get_populated_groups() const { return populated_groups_; }
+  bool contains(UserId user) const { return loads_.contains(user); }
   CapacityForecast& get_forecast() { return forecast_; }
 
  private:

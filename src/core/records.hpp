@@ -127,6 +127,15 @@ struct ExternalRecord {
   ServiceTerms terms;
 };
 
+/// Where a region's leader lists one user at the end of a simulation. The simulator records it.
+struct LedgerRecord {
+  UserId user{};
+  RegionId region{};
+  bool in_ledger = false;  ///< As admitted.
+  bool in_planner = false;
+  bool in_forecast = false;
+};
+
 class RecordSink {
  public:
   virtual ~RecordSink() = default;

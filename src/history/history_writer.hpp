@@ -33,6 +33,7 @@ class HistoryWriter final : public RecordSink {
   void add_record(const EpochRecord& record) override;
   void add_record(const GeneratorLagRecord& record) override;
   void add_record(const ExternalRecord& record) override;
+  void add_record(const LedgerRecord& record);
 
   /// Whether a reply since the last `flush` did anything but accept a region's highest term again.
   bool has_fencing_rows() const { return has_fencing_rows_; }
@@ -57,7 +58,8 @@ class HistoryWriter final : public RecordSink {
   bool has_fencing_rows_ = false;
   std::tuple<std::vector<AdmissionRecord>, std::vector<DemandRecord>, std::vector<LinkRecord>,
              std::vector<GrantRecord>, std::vector<PlanRecord>, std::vector<EpochRecord>,
-             std::vector<GeneratorLagRecord>, std::vector<ExternalRecord>>
+             std::vector<GeneratorLagRecord>, std::vector<ExternalRecord>,
+             std::vector<LedgerRecord>>
       rows_;
 };
 

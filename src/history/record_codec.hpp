@@ -85,6 +85,14 @@ struct Schema<ExternalRecord> {
   }
 };
 
+template <>
+struct Schema<LedgerRecord> {
+  static constexpr BlockType block_type = BlockType::ledger;
+  static auto tie_columns(auto& row) {
+    return std::tie(row.user, row.region, row.in_ledger, row.in_planner, row.in_forecast);
+  }
+};
+
 template <typename Record>
 inline constexpr std::size_t version_1_column_count = SIZE_MAX;
 template <>

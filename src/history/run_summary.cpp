@@ -76,6 +76,7 @@ std::string serialize_run_summary(const RunSummary& summary) {
                        {"end_us", summary.end.count()},
                        {"simulated", summary.simulated},
                        {"models_cpu_time", summary.models_cpu_time},
+                       {"audited_regions", summary.audited_regions},
                        {"policy", summary.policy},
                        {"invalid_reasons", summary.invalid_reasons},
                        {"process_count", summary.process_count},
@@ -104,6 +105,9 @@ RunSummary parse_run_summary(std::string_view text) {
                        .cpu_cores = object.at("cpu_cores"),
                        .peak_memory_mib = object.at("peak_memory_mib")};
     summary.models_cpu_time = object.value("models_cpu_time", false);
+    for (const json& region : object.value("audited_regions", json::array())) {
+      summary.audited_regions.push_back(RegionId{decode_integer<std::uint16_t>(region)});
+    }
     summary.clock_error_ms = object.value("clock_error_ms", 0.0);
     summary.start = decode_duration(object.value("start_us", json(0)));
     summary.session = decode_integer<std::uint64_t>(object.value("session", json(0)));
@@ -124,6 +128,7 @@ void merge_run_summary(const RunSummary& share, RunSummary& total) {
   total.cpu_cores.gateways += share.cpu_cores.gateways;
   total.cpu_cores.terminal_hosts += share.cpu_cores.terminal_hosts;
   total.models_cpu_time |= share.models_cpu_time;
+  std::ranges::copy(share.audited_regions, std::back_inserter(total.audited_regions));
   total.peak_memory_mib += share.peak_memory_mib;
   total.clock_error_ms = std::max(total.clock_error_ms, share.clock_error_ms);
   add_new_faults(share, total);

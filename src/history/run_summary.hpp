@@ -60,6 +60,8 @@ struct RunSummary {
   std::uint64_t history_bytes = 0;
 
   bool models_cpu_time = false;  ///< A simulation in which nodes can be late for lack of CPU.
+  /// The regions whose leader has `LedgerRecord` rows for all of its users.
+  std::vector<RegionId> audited_regions;
 };
 
 std::string serialize_run_summary(const RunSummary& summary);

@@ -19,7 +19,7 @@ class NodeHistory {
 
   /// Starts the file of the next incarnation. No file may be open.
   void open_file();
-  RecordSink& get_sink() { return *writer_; }
+  HistoryWriter& get_sink() { return *writer_; }
   /// Does nothing if no file is open.
   void close_file();
   std::vector<RecordFile> take_files() { return std::move(files_); }

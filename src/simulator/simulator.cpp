@@ -1,7 +1,9 @@
 #include "simulator/simulator.hpp"
 
 #include <algorithm>
+#include <map>
 
+#include "controller/controller.hpp"
 #include "deployment/fault_schedule.hpp"
 #include "deployment/nodes.hpp"
 #include "terminal_host/terminal_host.hpp"
@@ -46,6 +48,25 @@ void run_with_faults(VirtualCluster& cluster, FaultSchedule& schedule, Time end)
   cluster.run_until(end);
 }
 
+/// Records the users of each region's latest leader. Returns the regions that have one.
+std::vector<RegionId> record_ledgers(const Network& network, const VirtualCluster& cluster) {
+  std::map<RegionId, std::pair<simulator::VirtualProcess*, LeaderAudit>> leaders;
+  for (const auto& process : cluster.get_processes()) {
+    const NodeAddress address = process->get_address();
+    if (address.role != Role::controller || process->get_node() == nullptr) continue;
+    std::optional<LeaderAudit> audit = audit_leader(*process->get_node());
+    if (!audit) continue;
+    auto& latest = leaders[network.controllers[address.index].region];
+    if (audit->term > latest.second.term) latest = {process.get(), std::move(*audit)};
+  }
+  std::vector<RegionId> regions;
+  for (const auto& [region, leader] : leaders) {
+    regions.push_back(region);
+    for (const LedgerRecord& row : leader.second.rows) leader.first->add_record(row);
+  }
+  return regions;
+}
+
 }  // namespace
 
 SimulationResult simulate_deployment(const Deployment& deployment,
@@ -81,7 +102,8 @@ SimulationResult simulate_deployment(const Deployment& deployment,
                   .invalid_reasons = schedule.list_missed_faults(),
                   .process_count = static_cast<std::uint32_t>(deployment.nodes.size()),
                   .faults = schedule.get_records(),
-                  .models_cpu_time = options.get_processing_time || options.get_run_time},
+                  .models_cpu_time = options.get_processing_time || options.get_run_time,
+                  .audited_regions = record_ledgers(deployment.network, cluster)},
       .files = cluster.stop_nodes()};
   std::vector<std::string> node_failures;
   for (const auto& process : cluster.get_processes()) {

@@ -78,6 +78,8 @@ class VirtualProcess final : private NodeContext {
 
   /// Requires that all events before `now` have been handled.
   void execute_command(const FaultCommand& command, Time now);
+  /// Adds `row` to the record file of the node, which is not dead.
+  void add_record(const LedgerRecord& row) { history_.get_sink().add_record(row); }
   /// Shuts the node down in order, and returns the record files of all incarnations.
   std::vector<RecordFile> stop_node(Time now);
 

@@ -35,6 +35,15 @@ void LinkRecorder::record_discarded_version(Link& link) const {
   record_version(link, link.version, link.version + link.grant.renewal_epochs, false);
 }
 
+void LinkRecorder::record_discarded_renewal(const Terminal& terminal, Link& link,
+                                            Epoch limit_epoch) const {
+  if (link.held || !link.has_units() ||
+      (terminal.is_active() && terminal.admission.phase != Phase::refused))
+    return;
+  const Epoch epoch = std::min(nodes_.get_node(link.node).renewed_epoch, limit_epoch - 1);
+  if (epoch > link.version) record_version(link, epoch, epoch + 1, false);
+}
+
 void LinkRecorder::close_rows(Link& link, Epoch end_epoch) const {
   if (link.start_epoch < end_epoch) {
     record_version(link, link.start_epoch, end_epoch, true);
@@ -71,6 +80,7 @@ void LinkRecorder::record_lapses(Terminal& terminal) const {
 void LinkRecorder::record_open_links(Terminal& terminal) const {
   // Recording marks a version as recorded, so it works on a copy.
   for (Link link : terminal.links) {
+    record_discarded_renewal(terminal, link, std::numeric_limits<Epoch>::max());
     if (!link.held) continue;
     close_grant(link, std::numeric_limits<Epoch>::max());
     context_.get_history().add_record(

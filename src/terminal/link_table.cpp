@@ -164,6 +164,7 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
   if (map.epoch <= link.version) return discard_grant(map, std::move(grant), term);
   reviews_.request_review(terminal.user, Priority::routine);
 
+  recorder_.record_discarded_renewal(terminal, link, map.epoch);
   const LinkEndReason end_reason = find_end_reason(terminal, link);
   if (link.held && end_reason != LinkEndReason::none) drop_link(terminal, link, end_reason);
   const bool had_units = link.has_units();
@@ -192,6 +193,7 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
 void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   const auto link = find_link(terminal, map.node);
   if (link == terminal.links.end()) return;
+  recorder_.record_discarded_renewal(terminal, *link, map.epoch);
   if (link->held && radio_.has_signal(terminal.user, map.node, clock_.get_current_epoch())) {
     end_link(terminal, *link, LinkEndReason::removed,
              get_first_usable_epoch(map.epoch, clock_.get_time()));

@@ -30,6 +30,30 @@ TEST_F(LeaseTest, RefusedUserMayHoldUnitsOnlyForANewRequest) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(LeaseTest, AdmittedUserMustBeInTheLedgerAndEveryReservation) {
+  admit_user(0, 0);
+  EXPECT_EQ(count_violations(), Counts{});
+  summary.audited_regions = {RegionId{}};
+  EXPECT_EQ(count_violations(), (Counts{{"leaked_lease", 1}}));
+  ledger = {{.in_ledger = true, .in_planner = true}};
+  EXPECT_EQ(count_violations(), (Counts{{"leaked_lease", 1}}));
+  ledger.front().in_forecast = true;
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(LeaseTest, ReservationMayOutliveAReleaseOnlyForFiveSecondsWithAQuorum) {
+  summary.audited_regions = {RegionId{}};
+  ledger = {{.in_forecast = true}};
+  admit_user(0, 0);
+  add_event(0, 25'001ms, released, 2, 0);
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.back().time = 25s;
+  EXPECT_EQ(count_violations(), (Counts{{"leaked_lease", 1}}));
+  for (const int index : {0, 1}) add_fault("pause", Role::controller, index, 24s, 27s);
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(get_report()["audited_region_count"], 0);
+}
+
 TEST_F(LeaseTest, ClaimMustBeAdoptedWithinTwoSecondsAcrossItsVersions) {
   admit_user(0, 0);
   add_grant(0, cell_a, {100, 110}).origin = GrantOrigin::restore;

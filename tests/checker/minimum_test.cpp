@@ -149,6 +149,27 @@ TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHa
   EXPECT_EQ(count_violations()["overcommit"], 0);
 }
 
+TEST_F(DisplacementTest, HigherRankThatMovesInIsAnOvercommit) {
+  scenario.populations.front().count = 1;
+  PopulationSpec& trains = scenario.populations.emplace_back(scenario.populations.front());
+  trains.name = "trains";
+  trains.kind = UserKind::train;
+  trains.count = 3;
+  trains.speed_kmh = 500;
+  trains.routes = {{{44.9, 5}, {45.1, 5}}};
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_successor(units_per_beam, 1s);
+  summary.end = 11s;
+  for (GroundCell& cell : scenario.ground_cells) cell.radius_km = 100;
+  EXPECT_EQ(count_violations(), Counts{});
+  // Cell A and user 0 are moved ahead of user 1, which then enters that cell at about 9 s.
+  const Vec3 position = record_run().world.get_position(UserId{1}, 162);
+  scenario.ground_cells.front() = {"a", position, 1};
+  scenario.populations.front().area.centre = to_lat_lon(position);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+}
+
 TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
   revoke_grant();
   add_waiting_successor(3s);

@@ -132,7 +132,7 @@ RecordedRun PlantedHistoryTest::record_run() const {
     const NodeAddress node = to_address(grant.access_node);
     if (std::ranges::count(files, node, &RecordFile::node) == 0) files.push_back({node});
   }
-  files.push_back(write_rows({Role::controller, 0}, 0, is_any_user, planning_passes));
+  files.push_back(write_rows({Role::controller, 0}, 0, is_any_user, planning_passes, ledger));
   return run;
 }
 

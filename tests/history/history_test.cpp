@@ -83,6 +83,21 @@ TEST(RecordFileTest, EveryFlippedBitIsAnError) {
   }
 }
 
+TEST(RecordFileTest, VersionOneRowsAreReadWithoutTheLaterColumns) {
+  RecordFile file{.node = satellite, .contents = std::string("SKYH\1\0\0\0", 8)};
+  append_block(BlockType::admissions, 1, "\2\4\6\10\2\2", file.contents);
+  append_block(BlockType::epochs, 1, "\2\4\6\10\12\14\2", file.contents);
+  const HistoryReader reader(file);
+  AdmissionRecord admission;
+  reader.visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) { admission = row; });
+  EXPECT_EQ(admission.min_rate_bps, 4);
+  EXPECT_EQ(admission.reason, AdmissionReason::unprotected);
+  EXPECT_EQ(admission.admission_epoch, 0);
+  EpochRecord pass;
+  reader.visit_rows<EpochRecord>([&](const EpochRecord& row) { pass = row; });
+  EXPECT_TRUE(pass.missed);
+}
+
 TEST(RunSummaryTest, SurvivesSerializationAndMergesWithoutDuplicateFaults) {
   const FaultRecord cut = {1s,        infinite_time, "cut",  "controller:0.1",
                            satellite, RegionId{2},   {host}, false};

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
+#include "history/history_reader.hpp"
 #include "support/fault_scenario.hpp"
 
 namespace skylease {
@@ -39,6 +42,26 @@ TEST(SimulatorTest, HistoryDependsOnTheSeedAndNotOnTheThreadCount) {
   EXPECT_TRUE(record_history(1, 2) == expected);
   EXPECT_TRUE(record_history(1, 0) == expected);
   EXPECT_FALSE(record_history(2, 1) == expected);
+}
+
+TEST(SimulatorTest, RecordsTheLedgerOfOnlyTheLatestLeader) {
+  const Deployment deployment(
+      make_fault_scenario(R"(faults = [{ at_s = 4, action = "pause", target = "leader:town" }])"));
+  const RunHistory history = simulate_deployment(deployment, {}).history;
+  EXPECT_EQ(history.summary.audited_regions.size(), deployment.network.regions.size());
+  std::set<UserId> admitted_users;
+  std::multiset<UserId> listed_users;
+  for (const RecordFile& file : history.files) {
+    const HistoryReader reader(file);
+    reader.visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) {
+      if (row.event == AdmissionEvent::admitted) admitted_users.insert(row.user);
+    });
+    reader.visit_rows<LedgerRecord>([&](const LedgerRecord& row) {
+      if (row.in_ledger && row.in_planner && row.in_forecast) listed_users.insert(row.user);
+    });
+  }
+  EXPECT_FALSE(admitted_users.empty());
+  EXPECT_THAT(listed_users, testing::ElementsAreArray(admitted_users));
 }
 
 }  // namespace
