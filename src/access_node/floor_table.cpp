@@ -57,6 +57,7 @@ void FloorTable::write_entry(UserId user, const Entry& entry) {
 
 bool FloorTable::request_floor(const Rank& rank, Floor floor,
                                std::optional<Epoch> preemption_epoch) {
+  sent_notices_.erase(rank.user);
   Entry entry = get_entry(rank.user);
   if (floor.unit_count <= entry.held.get_units_on_beam(floor.beam)) {
     write_entry(rank.user, {rank, floor});

@@ -59,7 +59,6 @@ void LinkTable::follow_plan(UserId user) {
   if (state.planned_floor == lease.get_floor() && state.is_planned_copy == is_copy) return;
   state.planned_floor = lease.get_floor();
   state.is_planned_copy = is_copy;
-  mismatch_epochs_.erase(user);
   if (entry.rank.kind >= FloorKind::confirmed) return;
   if (lease.floor_units > 0) {
     state.region = planned->region;
@@ -139,6 +138,7 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
   }
   if (planned && !state.claimed_share && is_floor_planned(entry, planned->lease)) {
     mismatch_epochs_.erase(user);
+    state.adopted_floor = entry.held;
     if (entry.requested.is_empty()) {
       state.region = planned->region;
       state.cap_units = planned->lease.cap_units;
@@ -148,13 +148,17 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
     if (!planned || state.claimed_share || !entry.held.is_empty()) {
       const Floor terms =
           entry.held.is_empty() ? state.claimed_share.value_or(Floor{}) : entry.held;
+      const Floor proposal = share ? share->floor.planned : Floor{};
+      // A planned floor is no claim while the terminal considers the plan's next one.
+      const bool is_planned =
+          !terms.is_empty() && terms == state.adopted_floor && !proposal.is_empty();
       share = {.region = state.region,
                .beam = terms.beam,
                .cqi = terms.cqi,
                .cap_units =
                    terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : std::uint16_t{0},
-               .origin = GrantOrigin::restore,
-               .floor = {.planned = share ? share->floor.planned : Floor{}}};
+               .origin = is_planned ? GrantOrigin::plan : GrantOrigin::restore,
+               .floor = {.planned = proposal}};
     }
   }
   share->floor.unit_count = entry.held.unit_count;
@@ -197,8 +201,8 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
   return placement_.place_links(std::bind_front(&LeaseTable::get_level, &leases_));
 }
 
-std::vector<ClaimReport> LinkTable::list_due_reports(RegionId region) const {
-  std::vector<ClaimReport> reports;
+std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
+  std::vector<UserLease> reports;
   for (const auto& [user, epoch_count] : mismatch_epochs_) {
     const LinkState& state = states_.at(user);
     const int overdue_epochs =
@@ -206,13 +210,12 @@ std::vector<ClaimReport> LinkTable::list_due_reports(RegionId region) const {
     if (overdue_epochs < 0 || overdue_epochs % claim_report_interval_epochs != 0) continue;
     const FloorTable::Entry entry = floors_.get_entry(user);
     const Lease* lease = leases_.find_lease(region, user);
-    const Floor planned_floor = lease ? lease->get_floor() : Floor{};
     const Floor terms = state.claimed_share.value_or(entry.held);
     const std::uint16_t cap_units = terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : 0;
-    const bool is_relevant = (state.region == region && cap_units > 0) || !planned_floor.is_empty();
+    const bool is_relevant = (state.region == region && cap_units > 0) ||
+                             (lease && lease->floor_units > 0 && !lease->tentative);
     if (!is_relevant || entry.rank.kind == FloorKind::first_unit) continue;
-    reports.push_back(
-        {{user, {terms.beam, terms.cqi, terms.unit_count, cap_units}}, planned_floor});
+    reports.push_back({user, {terms.beam, terms.cqi, terms.unit_count, cap_units}});
   }
   return reports;
 }

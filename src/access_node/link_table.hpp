@@ -39,8 +39,8 @@ class LinkTable {
 
   /// Computes the grants of the map of `epoch`, and returns their changes.
   std::vector<GrantChange> place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs);
-  /// Returns the reports that are due to the leader of `region` after the last map.
-  std::vector<ClaimReport> list_due_reports(RegionId region) const;
+  /// Returns the terms in force of the links that are due for a report to the leader of `region`.
+  std::vector<UserLease> list_due_reports(RegionId region) const;
   /// True if a link of `region` differed from its lease in the last map.
   bool has_claims(RegionId region) const { return claimed_regions_.contains(region); }
 
@@ -64,6 +64,7 @@ class LinkTable {
     Floor planned_floor;
     bool is_planned_copy = false;
     bool is_preempted = false;
+    Floor adopted_floor;  ///< The last held floor that a lease matched.
   };
 
   void follow_plan(UserId user);

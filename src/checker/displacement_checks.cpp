@@ -104,6 +104,11 @@ bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoc
         (grant.access_node == lost.beam.node && grant.version <= lost.version)) {
       return false;
     }
+    // A node that has failed unnoticed still has announced grants, which the network relies on.
+    if (grant.adopted && grant.end_epoch > epoch && !is_copy(grant) &&
+        !user.context.operating_epochs[to_index(grant.access_node)].contains(epoch)) {
+      return true;
+    }
     return std::ranges::any_of(user.get_supported_epochs(grant, recent), [&](EpochSpan supported) {
       return supported.end <= std::min(epoch, grant.end_epoch) &&
              has_failed_unplanned(user, grant, supported.end) &&

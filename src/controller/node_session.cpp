@@ -127,7 +127,7 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   if (!report.ParseFromString(payload)) return false;
   const auto leases = decode_rows<UserLease>(report.leases());
   const auto unmet_users = decode_rows<UserId>(report.unmet_users());
-  const auto claims = decode_rows<ClaimReport>(report.claims());
+  const auto claims = decode_rows<UserLease>(report.claims());
   if (!leases || !unmet_users || !claims || (state_.leases_complete && !leases->empty()))
     return false;
   for (const UserLease& lease : *leases) {
@@ -138,9 +138,9 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   state_.leases_complete = state_.leases_complete || report.leases_complete();
   state_.applied_sequence = std::max(state_.applied_sequence, report.applied_sequence());
   for (const UserId user : *unmet_users) planner_.handle_unmet_lease(node_, user);
-  for (const auto& [in_force, planned_floor] : *claims) {
+  for (const UserLease& in_force : *claims) {
     if (in_force.lease.beam >= environment_.network.get_beam_count(node_)) return false;
-    if (state_.connected) planner_.adopt_claim(node_, in_force, planned_floor);
+    if (state_.connected) planner_.adopt_claim(node_, in_force);
   }
   return true;
 }

@@ -91,6 +91,8 @@ inline constexpr int host_silence_epochs = 12;
 inline constexpr int floor_report_delay_epochs = 2;
 inline constexpr int share_report_delay_epochs = 7;
 inline constexpr int claim_report_interval_epochs = 2;
+/// A leader leaves adopted floors alone for this long, so that the adoption reaches a map.
+inline constexpr int adoption_review_epochs = 8;
 
 // With the default renewal of 3 epochs, a preemption takes effect in the third map after its claim.
 inline constexpr Duration max_claim_latency = 2 * room_query_interval + 4 * epoch_duration;

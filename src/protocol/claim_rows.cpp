@@ -81,20 +81,4 @@ std::optional<RankedUnits> RowCodec<RankedUnits>::decode_row(const Values& value
                      unit_count};
 }
 
-auto RowCodec<ClaimReport>::encode_row(const ClaimReport& row) -> Values {
-  const auto& [user, lease] = row.in_force;
-  return {to_index(user), encode_floor({lease.beam, lease.cqi, lease.floor_units}), lease.cap_units,
-          encode_floor(row.planned_floor)};
-}
-
-std::optional<ClaimReport> RowCodec<ClaimReport>::decode_row(const Values& values) {
-  const auto [user, floor_value, cap_units, planned_value] = values;
-  const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
-  const std::optional<Floor> planned = RowCodec<Floor>::decode_row({planned_value});
-  if (!floor || !planned) return std::nullopt;
-  const Lease lease{floor->beam, floor->cqi, floor->unit_count,
-                    static_cast<std::uint16_t>(cap_units)};
-  return ClaimReport{{to_id<UserId>(user), lease}, *planned};
-}
-
 }  // namespace skylease

@@ -1,10 +1,9 @@
-// The row types of claims, their results and their reports to leaders.
+// The row types of claims and their results.
 #pragma once
 
 #include <optional>
 
 #include "core/floor.hpp"
-#include "core/lease.hpp"
 #include "protocol/packed_rows.hpp"
 
 namespace skylease {
@@ -47,16 +46,9 @@ struct RankedUnits {
   std::uint32_t unit_count = 0;
 };
 
-/// A link whose terms in force differ from its lease.
-struct ClaimReport {
-  UserLease in_force;
-  Floor planned_floor;  ///< That of the lease, by which the leader detects a crossing plan.
-};
-
 SKYLEASE_DECLARE_ROW_CODEC(Floor, 1);
 SKYLEASE_DECLARE_ROW_CODEC(Claim, 6);
 SKYLEASE_DECLARE_ROW_CODEC(ClaimResult, 4);
 SKYLEASE_DECLARE_ROW_CODEC(RankedUnits, 5);
-SKYLEASE_DECLARE_ROW_CODEC(ClaimReport, 4);
 
 }  // namespace skylease

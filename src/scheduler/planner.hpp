@@ -72,9 +72,9 @@ class Planner {
   void set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads);
   /// The access node has no room for the tentative lease of the user.
   void handle_unmet_lease(AccessNodeId node, UserId id);
-  /// Makes `in_force` the user's lease on the access node, unless the floor of that lease is no
-  /// longer `planned_floor`.
-  void adopt_claim(AccessNodeId node, const UserLease& in_force, Floor planned_floor);
+  /// Makes `in_force` the user's lease on the access node. A stale report does no harm,
+  /// because the lease is only a proposal if the link has changed since.
+  void adopt_claim(AccessNodeId node, const UserLease& in_force);
   NodeLoad& get_node(AccessNodeId id) { return nodes_[to_index(id)]; }
   /// True if the access node covers, or is about to cover, a tile with users or subscribers.
   bool needs_node(AccessNodeId id) const { return epoch_ < needed_until_epochs_[to_index(id)]; }

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "core/errors.hpp"
+#include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
 
@@ -9,8 +10,6 @@ namespace skylease::scheduler {
 namespace {
 
 constexpr Epoch avoid_epochs = 15;
-/// The next plan of a user waits this long after an adoption, for the reports of its other links.
-constexpr Epoch adoption_review_epochs = 8;
 /// Every populated tile is searched for rising satellites this often, which is well within the
 /// lookahead of a view.
 constexpr Epoch tile_sweep_epochs = 16;
@@ -249,17 +248,18 @@ void Planner::handle_unmet_lease(AccessNodeId node, UserId id) {
   queue_user(*found, Priority::changed);
 }
 
-void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force, Floor planned_floor) {
+void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force) {
   const auto found = indexes_.find_index(in_force.user);
   if (!found || users_[*found].phase != UserPhase::admitted) return;
   UserState& user = users_[*found];
   PlannedLinks links = user.links;
   PlannedLink* link = find_link(links, node);
-  if ((link ? link->lease.get_floor() : Floor{}) != planned_floor) return;
+  const Floor planned_floor = link ? link->lease.get_floor() : Floor{};
   const Lease& lease = in_force.lease;
   // A share needs no adoption if it is an idle user's first unit, or a plan is about to end it.
   if (lease.floor_units == 0 && planned_floor.is_empty() &&
-      (user.get_offered_rate_bps() == 0 || (link && !get_node(node).is_confirmed(*link)))) {
+      (lease.cap_units == 0 || user.get_offered_rate_bps() == 0 ||
+       (link && !get_node(node).is_confirmed(*link)))) {
     return;
   }
   if (!link && links.size() < PlannedLinks::static_capacity) {
@@ -279,6 +279,8 @@ void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force, Floor pl
   }
   user.only_demand_changed = false;
   user.first_set_epoch = static_cast<std::uint32_t>(epoch_);
+  user.has_recent_adoption = true;
+  user.adoption_epoch = static_cast<std::uint16_t>(epoch_);
   reviews_.set_review(*found, epoch_ + adoption_review_epochs);
 }
 

@@ -1,4 +1,5 @@
 // A planning pass: turns the allocation of each queued user into lease changes.
+#include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
 
@@ -120,6 +121,11 @@ int Planner::plan_with_allocator(UserState& user) {
   }
 
   if (awaits_inherited_state(user, epoch_)) return 1;
+  if (user.has_minimum() && user.has_recent_adoption) {
+    const auto age_epochs = static_cast<std::uint16_t>(epoch_ - user.adoption_epoch);
+    if (age_epochs < adoption_review_epochs) return adoption_review_epochs - age_epochs;
+    user.has_recent_adoption = false;
+  }
   user.inherited = false;
   // An access node can fail before its first map, so that the terminal never reports it as lost.
   for (const PlannedLink& link : user.links) {

@@ -57,6 +57,7 @@ struct alignas(64) UserState {
   bool inherited : 1 = false;  ///< Another leader planned it, and this one has not yet.
   /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
+  bool has_recent_adoption : 1 = false;  ///< `adoption_epoch` is valid.
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;
@@ -83,6 +84,8 @@ struct alignas(64) UserState {
   /// `avoided_nodes` are a last resort before this epoch.
   Epoch avoid_until_epoch = 0;
   InlineVector<AccessNodeId, max_links_per_user + 1> avoided_nodes;
+  /// When a claim was last adopted, modulo 2^16.
+  std::uint16_t adoption_epoch = 0;
   PlannedLinks links;
 
   int get_required_link_count() const { return std::min<int>(2, terms.max_links); }

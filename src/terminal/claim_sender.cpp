@@ -108,16 +108,22 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   spdlog::debug("user {} hears from node {}: outcome {}, {} kept units, epoch {}",
                 to_index(result.user), to_index(node), to_index(result.outcome), result.kept_units,
                 reply.epoch() + result.delay_epochs);
+  const auto erase_notice = [&] {
+    erase_rows(states_[result.user].notices,
+               [&](const PreemptionNotice& notice) { return notice.node == node; });
+  };
   if (result.outcome == ClaimOutcome::preempted) {
-    auto& notices = states_[result.user].notices;
-    erase_rows(notices, [&](const PreemptionNotice& notice) { return notice.node == node; });
-    notices.push_back({node, result.kept_units, reply.epoch() + result.delay_epochs});
+    erase_notice();
+    states_[result.user].notices.push_back(
+        {node, result.kept_units, reply.epoch() + result.delay_epochs});
     return reviews_.request_review(result.user, Priority::urgent);
   }
   const auto stored = states_.find(result.user);
   if (stored == states_.end()) return;
   for (PendingClaim& pending : stored->second.claims) {
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
+    // The node repeats a notice that still holds after the claim.
+    if (result.outcome == ClaimOutcome::granted) erase_notice();
     // An unauthorized claim stays pending, so that it is not repeated at once.
     pending.is_refused = result.outcome == ClaimOutcome::full;
     pending.expiry =

@@ -56,17 +56,18 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
   bool has_claimed = false;
   for (const FloorView& view : floors) {
     // A refused claim counts, so that it is not repeated before the plan can have changed.
-    if (std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0 ||
-        view.floor != view.link->grant.get_floor() || !view.link->held) {
+    if (std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0 || !view.link->held) {
       continue;
     }
     const Grant& grant = view.link->grant;
     const bool is_outdated = grant.origin == GrantOrigin::restore &&
                              (has_new_demand || grant.region != terminal.admission.region);
-    if (is_acceptable(terminal, view, grant.floor.planned)) {
+    const bool has_notice = view.floor != grant.get_floor();
+    if (!has_notice && is_acceptable(terminal, view, grant.floor.planned)) {
       claim_floor(terminal, view.node, grant.floor.planned);
-    } else if (view.working_bps > 0 && (grant.floor.kind == FloorKind::offered || is_outdated)) {
-      claim_floor(terminal, view.node, view.floor);
+    } else if (view.unpreempted_bps > 0 &&
+               (grant.floor.kind == FloorKind::offered || (is_outdated && !has_notice))) {
+      claim_floor(terminal, view.node, grant.get_floor());
     } else {
       continue;
     }
@@ -186,7 +187,12 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
   // Where others wait, a terminal must not hold its minimum twice. It then changes all of its
   // floors for the same epoch, which is the first in which the present ones would not serve it.
   const bool is_simultaneous = std::ranges::none_of(parts, &FloorPart::needs_lead);
-  if (is_simultaneous && (floors.is_served() || is_between_maps(clock_.get_time()))) return;
+  if (is_simultaneous && floors.is_served()) return;
+  // Between two maps the terminal does not know what it holds, so it can only add a whole floor.
+  const bool is_uncertain = is_between_maps(clock_.get_time());
+  if (is_uncertain &&
+      (is_simultaneous || parts.size() > 1 || floors.find_floor(parts.front().node)))
+    return;
 
   std::int64_t surplus_bps =
       floors.sum_rates(&FloorView::unpreempted_bps) - terminal.admission.terms.min_rate_bps;
@@ -205,11 +211,17 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
                 preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt);
   }
   for (const FloorView& view : floors) {
-    if ((view.working_bps == 0 || !floors.is_served()) &&
+    if (!is_uncertain && !floors.is_served() &&
         std::ranges::count(parts, view.node, &FloorPart::node) == 0 &&
         try_give_up(view.unpreempted_bps)) {
       release_floor(terminal, view);
     }
+  }
+}
+
+void FloorKeeper::release_failing_floors(const Terminal& terminal) {
+  for (const FloorView& view : read_floors(terminal, claims_.update_state(terminal))) {
+    if (!view.is_pending && view.working_epochs == 0) release_floor(terminal, view);
   }
 }
 
@@ -219,8 +231,18 @@ void FloorKeeper::continue_search(Terminal& terminal, const Rank& rank, Search& 
   search.signature.reset();
   search.unserved_since = floors.is_served() ? infinite_time : std::min(search.unserved_since, now);
   if (now - suspension_timeout >= search.unserved_since) set_suspended(terminal, true);
-  if (floors.is_secured(false) || !terminal.get_token()) return;
+  if (!floors.is_secured(false) && terminal.get_token()) {
+    const std::optional<FloorParts> parts = choose_parts(terminal, rank, floors, search);
+    if (!parts) return;
+    claim_parts(terminal, floors, *parts);
+  }
+  if (std::ranges::count(floors, 0, &FloorView::working_epochs) > 0 && !is_between_maps(now))
+    release_failing_floors(terminal);
+}
 
+std::optional<FloorParts> FloorKeeper::choose_parts(Terminal& terminal, const Rank& rank,
+                                                    const FloorSet& floors, Search& search) {
+  const Time now = clock_.get_time();
   const ServiceTerms& terms = terminal.admission.terms;
   const FloorNeed need{terms.min_rate_bps, terms.max_links, rank,
                        /*keeps_floors=*/!floors.is_served() &&
@@ -228,7 +250,7 @@ void FloorKeeper::continue_search(Terminal& terminal, const Rank& rank, Search& 
   survey_.select_linked_beams(terminal);
   FloorParts parts = find_free_floors(need, list_options(terminal, floors, preferred_claim_epochs));
   if (parts.size() != 1) {
-    if (!survey_.select_visible_beams(terminal)) return;
+    if (!survey_.select_visible_beams(terminal)) return std::nullopt;
     parts = find_durable_floors(terminal, need, floors);
   }
   if (parts.empty() && !floors.is_served()) {
@@ -245,7 +267,7 @@ void FloorKeeper::continue_search(Terminal& terminal, const Rank& rank, Search& 
       search.signature_expiry = now + suspension_timeout;
     }
   }
-  if (!parts.empty() || !floors.is_served()) claim_parts(terminal, floors, parts);
+  return parts;
 }
 
 Time FloorKeeper::get_next_search_time() const {

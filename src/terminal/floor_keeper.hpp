@@ -61,6 +61,10 @@ class FloorKeeper {
                                            Epoch epoch_count);
   FloorParts find_durable_floors(const Terminal& terminal, const FloorNeed& need,
                                  const FloorSet& floors);
+  /// Returns nothing while the rooms of visible beams are awaited.
+  std::optional<FloorParts> choose_parts(Terminal& terminal, const Rank& rank,
+                                         const FloorSet& floors, Search& search);
+  void release_failing_floors(const Terminal& terminal);
   void claim_parts(const Terminal& terminal, const FloorSet& floors, const FloorParts& parts);
 
   const HostClock& clock_;

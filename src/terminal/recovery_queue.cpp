@@ -148,6 +148,16 @@ void RecoveryQueue::report_silent_links(Terminal& terminal) {
   }
 }
 
+void RecoveryQueue::recover_overdue_links(Terminal& terminal) {
+  for (const Link& link : terminal.links) {
+    const NodeState& node = nodes_.get_node(link.node);
+    if (link.held && node.map_overdue && !terminal.recovery_epoch &&
+        terminal.recovery_time < node.alert_time && !congestion_.expects_lateness(node)) {
+      start_recovery(terminal);
+    }
+  }
+}
+
 void RecoveryQueue::recover_interrupted_links(Terminal& terminal) {
   const Time previous_review = std::exchange(terminal.last_review, clock_.get_time());
   for (const Link& link : terminal.links) {

@@ -216,6 +216,9 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     links_.register_waiting_links(terminal);
     const Observation observation = radio_.get_observation(terminal.user);
     assessment = assessor_.assess_links(terminal);
+    if (assessment.working_rate_bps == 0 && terminal.get_required_rate_bps() > 0) {
+      recoveries_.recover_overdue_links(terminal);
+    }
     reporter_.update_report(terminal, observation, assessment);
     admissions_.schedule_token_renewal(terminal);
     // The signal is discontinuous at a tile's edge, so no prediction across it is a bound.
