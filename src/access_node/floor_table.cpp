@@ -134,6 +134,7 @@ Epoch FloorTable::find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const
 
 std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& placement) {
   std::vector<ClaimResult> notices;
+  std::map<UserId, ClaimResult> previous_notices = std::exchange(sent_notices_, {});
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
     if (get_free_units(beam) >= 0) continue;
     std::vector<Cut> cuts = list_cuts(beam, true);
@@ -144,14 +145,19 @@ std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& 
       const ClaimResult notice{user, ClaimOutcome::preempted,
                                static_cast<std::uint16_t>(kept_units),
                                static_cast<std::uint8_t>(delay_epochs)};
-      if (std::exchange(sent_notices_[user], notice) != notice) notices.push_back(notice);
+      sent_notices_[user] = notice;
+      const auto previous = previous_notices.extract(user);
+      if (!previous || previous.mapped() != notice) notices.push_back(notice);
     }
+  }
+  for (const auto& [user, notice] : previous_notices) {
+    if (get_entry(user).held.unit_count > notice.kept_units)
+      notices.push_back({user, ClaimOutcome::preempted, units_per_beam});
   }
   return notices;
 }
 
 std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& placement) {
-  sent_notices_ = {};
   shrink_if_sparse(entries_);
   std::vector<Entry> requests;
   requests.reserve(requesting_users_.size());

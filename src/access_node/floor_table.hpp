@@ -38,7 +38,7 @@ class FloorTable {
   void demote_floor(UserId user);
 
   /// Drops the requests that higher ranks have since taken the room of. Returns those as `full`,
-  /// and the coming preemptions that have not been returned in this epoch.
+  /// and the coming preemptions that have changed. One that keeps all units cancels a notice.
   std::vector<ClaimResult> take_notices(Epoch epoch, const Placement& placement);
 
   /// Makes the requests held whose units are available in the map of `epoch`, and returns the users
@@ -85,7 +85,7 @@ class FloorTable {
   boost::unordered_flat_map<UserId, Entry> entries_;
   std::array<Beam, beams_per_satellite> beams_;
   std::set<UserId> requesting_users_;
-  boost::unordered_flat_map<UserId, ClaimResult> sent_notices_;
+  std::map<UserId, ClaimResult> sent_notices_;
   std::vector<UserId> updated_users_;
 };
 

@@ -161,6 +161,11 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
                .floor = {.planned = proposal}};
     }
   }
+  // Best-effort units would carry a refused minimum by chance, and then end without a notice.
+  if (entry.rank.kind == FloorKind::none && !state.claimed_share &&
+      !state.planned_floor.is_empty()) {
+    share->cap_units = 0;
+  }
   share->floor.unit_count = entry.held.unit_count;
   share->floor.kind = entry.held.is_empty() ? FloorKind::none : entry.rank.kind;
   share->floor.preempted = state.is_preempted;

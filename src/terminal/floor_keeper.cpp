@@ -104,7 +104,8 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
     if (part == parts.end()) {
-      if (view.is_pending) continue;
+      if (view.is_pending && view.unpreempted_bps > 0)
+        continue;  // A plan may be moving the floor there.
       if (clock_.get_time() < trust_time && view.working_bps > 0 &&
           !view.link->grant.floor.contended) {
         reviews_.schedule_review(terminal.user, trust_time);

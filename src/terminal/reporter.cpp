@@ -84,7 +84,10 @@ void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment)
   if (!terminal.recovery_epoch) return;
   const Epoch epoch = clock_.get_current_epoch();
   const bool has_grant = assessment.has_started_grant && epoch >= *terminal.recovery_epoch;
-  if (has_grant && !std::exchange(terminal.had_recovery_grant, true)) {
+  // A unit that waiting minimums could use is not held for a confirmation.
+  const bool is_contended = std::ranges::any_of(
+      terminal.links, [](const Link& link) { return link.grant.floor.contended; });
+  if (has_grant && !std::exchange(terminal.had_recovery_grant, true) && !is_contended) {
     terminal.recovery_epoch = epoch + grant_confirmation_epochs;
     reviews_.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
   } else if (has_grant || (terminal.had_recovery_grant &&
