@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "core/timing.hpp"
+#include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
 
@@ -44,7 +45,9 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
     const Link* link = terminal.find_link(option.node);
     option.has_link = link && link->held;
     const bool is_linked_beam = option.has_link && link->grant.beam == option.beam;
-    option.has_units = is_linked_beam && link->has_units() && link->grant.cqi <= option.cqi;
+    option.has_units =
+        is_linked_beam && link->grant.cqi <= option.cqi &&
+        get_rate_bps(link->grant) >= std::max(terminal.admission.terms.min_rate_bps, 1U);
     if (const BeamRoom* room = rooms_.find_room(option.node, option.beam)) {
       if (std::ranges::count(room->fenced_regions, terminal.admission.region) == 0) continue;
       option.free_units = room->free_units;

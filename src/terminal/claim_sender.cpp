@@ -11,12 +11,13 @@ namespace skylease::terminal {
 namespace {
 
 bool is_shown_by_map(const Claim& claim, const Link* link) {
-  if (!link) return claim.kind == ClaimKind::release;
+  // A release stays pending, because the next map can still show an earlier claim that it ends.
+  if (!link || claim.kind == ClaimKind::release) return false;
   const Grant& grant = link->grant;
   if (claim.cap_units == 0 && grant.origin != GrantOrigin::restore) {
     return grant.floor.kind <= FloorKind::copy;
   }
-  return claim.kind != ClaimKind::release && grant.get_floor() == claim.floor &&
+  return grant.get_floor() == claim.floor &&
          (claim.floor.is_empty() ? grant.origin == GrantOrigin::restore
                                  : grant.floor.kind >= FloorKind::confirmed) &&
          (grant.region == claim.region || grant.origin != GrantOrigin::restore);

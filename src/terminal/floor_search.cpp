@@ -122,8 +122,8 @@ FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> o
     const bool is_whole = left_units >= 0 && !(need.keeps_floors && option.is_reassignable);
     const std::tuple key{is_whole,
                          !option.is_draining,
-                         option.own_units > 0,
                          option.has_units,
+                         option.own_units > 0,
                          left_units >= contention_threshold_units,
                          option.has_link,
                          option.cqi,
