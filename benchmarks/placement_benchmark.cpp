@@ -10,6 +10,11 @@
 namespace skylease::access_node {
 namespace {
 
+struct LinkUpdate {
+  UserId user{};
+  LinkShare share;
+};
+
 /// Users with Pareto demand, on for 5 s and off for 20 s on average. One in 20 has a minimum.
 class Workload {
  public:
@@ -21,16 +26,15 @@ class Workload {
     std::vector<LinkUpdate> updates;
     for (std::size_t user = 0; user < shares_.size(); ++user) {
       LinkShare& share = shares_[user];
-      const bool was_on = share.cap_units > share.floor_units;
+      const bool was_on = share.cap_units > share.floor.unit_count;
       const bool toggles = random_.draw_bernoulli(was_on ? off_probability : on_probability);
       if (!toggles && share.cqi != 0) continue;
       share.cqi = 10;
       share.beam = user % beams_per_satellite;
-      share.floor_units = share.requested_floor_units =
-          user / beams_per_satellite % 20 == 0 ? 6 : 0;
+      share.floor.unit_count = user / beams_per_satellite % 20 == 0 ? 6 : 0;
       const double demand_units = mean_cap_units_ / 2.0 / std::sqrt(1 - random_.draw_uniform());
-      share.cap_units = std::min<double>(share.floor_units + (was_on != toggles ? demand_units : 0),
-                                         units_per_beam);
+      share.cap_units = std::min<double>(
+          share.floor.unit_count + (was_on != toggles ? demand_units : 0), units_per_beam);
       updates.push_back({to_id<UserId>(user), share});
     }
     return updates;
@@ -58,6 +62,13 @@ class Workload {
 
 int get_unlimited_level(RegionId /*region*/, BeamIndex /*beam*/) { return units_per_beam; }
 
+/// The workload's floors all start in the first epoch and fit, so it needs no `FloorTable`.
+std::vector<GrantChange> place_epoch(Placement& placement, std::span<const LinkUpdate> updates) {
+  placement.begin_epoch(UINT8_MAX);
+  for (const auto& [user, share] : updates) placement.set_link(user, share);
+  return placement.place_links(get_unlimited_level);
+}
+
 /// Arguments: links, mean cap in units, and the rate of changes as a multiple of the normal one.
 void place_epochs(benchmark::State& state) {
   Placement placement({});
@@ -65,9 +76,8 @@ void place_epochs(benchmark::State& state) {
   const auto draw_updates = [&] {
     return workload.draw_updates(0.005 * state.range(2), 0.02 * state.range(2));
   };
-  placement.place_epoch(workload.draw_updates(0.2, 0), get_unlimited_level);
-  for (int epoch = 0; epoch < 300; ++epoch)
-    placement.place_epoch(draw_updates(), get_unlimited_level);
+  place_epoch(placement, workload.draw_updates(0.2, 0));
+  for (int epoch = 0; epoch < 300; ++epoch) place_epoch(placement, draw_updates());
 
   double update_count = 0;
   double change_count = 0;
@@ -77,7 +87,7 @@ void place_epochs(benchmark::State& state) {
   while (state.KeepRunning()) {
     const std::vector<LinkUpdate> updates = draw_updates();
     const auto start = std::chrono::steady_clock::now();
-    const std::vector<GrantChange> changes = placement.place_epoch(updates, get_unlimited_level);
+    const std::vector<GrantChange> changes = place_epoch(placement, updates);
     const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
     state.SetIterationTime(elapsed.count());
 

@@ -30,22 +30,19 @@ def make_variant(file_name, *lines, **tunables):
     return "\n".join([include, *lines, *keys])
 
 
-def make_mechanism_variant(restore_leases, protection):
+def make_mechanism_variant(protection):
     return make_variant(
         "satellite-faults.toml",
         f'population_defaults.protection = "{protection or "shared"}"',
-        restore_leases=restore_leases,
         protection_grants=protection is not None,
     )
 
 
 SWEEPS = {
     "mechanisms": {
-        "Neither": make_mechanism_variant(False, None),
-        "Restores": make_mechanism_variant(True, None),
-        "Shared copies": make_mechanism_variant(False, "shared"),
-        "Both": make_mechanism_variant(True, "shared"),
-        "Both, dedicated": make_mechanism_variant(True, "dedicated"),
+        "Claims only": make_mechanism_variant(None),
+        "Shared copies": make_mechanism_variant("shared"),
+        "Dedicated copies": make_mechanism_variant("dedicated"),
     },
     "fade_margin_db": {
         margin_db: make_variant("rain.toml", fade_margin_db=margin_db) for margin_db in (0, 1, 2, 4)

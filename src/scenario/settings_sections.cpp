@@ -47,7 +47,10 @@ void read_tunables(const TableReader& table, Tunables& tunables) {
   KeyList keys;
   visit_tunables(tunables,
                  [&](std::string_view key, auto&&... /*unused*/) { keys.push_back(key); });
+  keys.emplace_back("restore_leases");
   table.check_keys(keys);
+  // Scenarios of version 0.1 can set this key. It has no effect, because terminals always claim.
+  table.read_bool("restore_leases");
   visit_tunables(tunables, [&]<typename Value>(std::string_view key, Value& value, double minimum,
                                                double maximum) {
     if constexpr (std::is_same_v<Value, bool>) {

@@ -1,14 +1,15 @@
 #include "scheduler/minimum_split.hpp"
 
 namespace skylease::scheduler {
+namespace {
 
-std::optional<MinimumSplit> find_split(const UserState& user,
-                                       std::span<const Candidate> candidates) {
+std::optional<MinimumSplit> fill_beams(const UserState& user, std::span<const Candidate> candidates,
+                                       bool uses_avoided_nodes) {
   MinimumSplit parts;
   const auto get_free_rate_bps = [&](const Candidate& candidate) {
     const bool is_used = std::ranges::any_of(
         parts, [&](const FloorPart& part) { return part.candidate->node == candidate.node; });
-    return candidate.score > 0 && !is_used
+    return candidate.score > 0 && !is_used && (uses_avoided_nodes || !candidate.avoided)
                ? std::int64_t{candidate.free_floor_units} * get_unit_rate_bps(candidate.cqi)
                : 0;
   };
@@ -24,6 +25,14 @@ std::optional<MinimumSplit> find_split(const UserState& user,
     missing_bps -= std::int64_t{floor_units} * get_unit_rate_bps(best->cqi);
   }
   return parts;
+}
+
+}  // namespace
+
+std::optional<MinimumSplit> find_split(const UserState& user,
+                                       std::span<const Candidate> candidates) {
+  if (auto split = fill_beams(user, candidates, /*uses_avoided_nodes=*/false)) return split;
+  return fill_beams(user, candidates, /*uses_avoided_nodes=*/true);
 }
 
 }  // namespace skylease::scheduler

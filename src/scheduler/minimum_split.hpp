@@ -20,7 +20,8 @@ struct FloorPart {
 /// Floors on different access nodes that together carry a minimum.
 using MinimumSplit = boost::container::static_vector<FloorPart, max_links_per_user>;
 
-/// Splits the minimum over the beams with the most room. `candidates` have scores.
+/// Splits the minimum over the beams with the most room, and over avoided access nodes only if the
+/// others do not suffice. `candidates` have scores.
 std::optional<MinimumSplit> find_split(const UserState& user,
                                        std::span<const Candidate> candidates);
 

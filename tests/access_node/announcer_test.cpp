@@ -60,6 +60,24 @@ TEST_F(AnnouncerTest, RestartsASessionWithTheFullState) {
   for (const wire::GrantMap& part : hosts[0].maps) EXPECT_EQ(part.terms_size(), 1);
 }
 
+TEST_F(AnnouncerTest, SendsAFloorOfHundredsOfRangesInSeveralParts) {
+  constexpr int large_user = 0;
+  constexpr int small_count = 1980;
+  open_session(leader);
+  for (int user = 1; user <= small_count; ++user) send_claim(make_claim(user, 5, 5));
+  run_for(100ms);
+  for (int user = 1; user <= small_count; user += 2) send_claim(make_release(user));
+  run_for(500ms);
+  hosts[0].maps.clear();
+  send_claim(make_claim(large_user, 5000, 5000));
+  run_for(100ms);
+  EXPECT_EQ(get_units(large_user), 5000);
+  EXPECT_GT(get_grant(large_user).ranges.size(), 900);
+  EXPECT_GT(hosts[0].maps.size(), 2);
+  for (const ObservedMessage& sent : messages)
+    ASSERT_LE(sent.message.ByteSizeLong(), max_payload_bytes);
+}
+
 TEST_F(AnnouncerTest, RepeatsALostMapWhenTheHostReportsItOverdue) {
   open_session(leader);
   send_plan(leader, {make_lease(0, 0, 10)});
@@ -156,7 +174,6 @@ TEST_F(AnnouncerTest, NoUnitHasTwoUsersUnderRandomPlansLossesAndRestarts) {
     const int cap_units = random.draw_index(3000);
     const int floor_units = random.draw_bernoulli(0.4) ? random.draw_index(cap_units + 1) : 0;
     UserLease row = make_lease(user, floor_units, cap_units, random.draw_index(2));
-    row.lease.restorable = true;
     row.lease.tentative = random.draw_bernoulli(0.1);
     if (random.draw_bernoulli(0.002)) {
       restart_node(from_seconds(random.draw_uniform(-1, 1)));
@@ -166,8 +183,9 @@ TEST_F(AnnouncerTest, NoUnitHasTwoUsersUnderRandomPlansLossesAndRestarts) {
       ++sender.term;
       open_session(sender);
     } else if (random.draw_bernoulli(0.2)) {
-      send_restore({row.user, row.lease.beam, 8, row.lease.floor_units, row.lease.cap_units},
-                   user / network.users_per_host);
+      Claim claim = make_claim(user, floor_units, cap_units, row.lease.beam);
+      if (random.draw_bernoulli(0.5)) claim.preemption_delay_epochs = random.draw_index(4);
+      send_claim(random.draw_bernoulli(0.2) ? make_release(user) : claim);
     } else if (random.draw_bernoulli(0.3)) {
       send_plan(sender, {}, {user});
     } else {

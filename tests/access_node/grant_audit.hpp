@@ -21,7 +21,6 @@ class GrantAudit {
  public:
   /// `epoch` does not decrease between calls.
   void add_renewal(const Grant& grant, Epoch epoch) {
-    ASSERT_LE(grant.ranges.size(), max_ranges_per_grant);
     for (const UnitRange range : grant.ranges) {
       ASSERT_LE(range.first_unit + range.unit_count, units_per_beam);
       for (int unit = range.first_unit; unit < range.first_unit + range.unit_count; ++unit) {

@@ -1,5 +1,4 @@
 #include "access_node/node_fixture.hpp"
-#include "radio/link_budget.hpp"
 
 namespace skylease {
 namespace {
@@ -8,6 +7,11 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 using LeaseTest = AccessNodeTest;
+
+MATCHER_P3(ReportsFloors, user, held_units, planned_units, "") {
+  return arg.in_force.user == to_id<UserId>(user) && arg.in_force.lease.floor_units == held_units &&
+         arg.planned_floor.unit_count == planned_units;
+}
 
 UserLease make_tentative(UserLease row) {
   row.lease.tentative = true;
@@ -18,32 +22,36 @@ UserLease make_standby(int user, int reserve_units, int protected_node = 1) {
   UserLease row = make_lease(user, 0, 0);
   row.lease.reserve_units = reserve_units;
   row.lease.protected_node = to_id<AccessNodeId>(protected_node);
-  row.lease.restorable = true;
   return row;
 }
 
 TEST_F(LeaseTest, OversubscribedFloorIsUnmetUntilRoomAppears) {
   open_session(leader);
   send_plan(leader, {make_lease(0, 6000, 6000), make_lease(1, 6000, 6000)});
-  EXPECT_EQ(leader.last_report.applied_sequence(), 1);
-  EXPECT_THAT(leader.last_report.unmet_users(), ElementsAre(1));
   run_for(100ms);
   EXPECT_EQ(get_units(0), 6000);
   EXPECT_EQ(get_grant(1).renewal_epochs, 1);
+  EXPECT_EQ(get_grant(1).floor.kind, FloorKind::none);
+  run_for(100ms);
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(1, 0, 6000)));
 
+  send_claim(make_release(0));
+  send_claim(make_claim(1, 6000, 6000));
   send_plan(leader, {make_lease(2, 6000, 6000)}, {0});
-  EXPECT_THAT(leader.last_report.unmet_users(), ElementsAre(2));
+  leader.claim_reports.clear();
   run_for(300ms);
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(2, 0, 6000)));
   EXPECT_EQ(get_units(1), 6000);
   EXPECT_EQ(get_grant(1).renewal_epochs, 3);
 }
 
-TEST_F(LeaseTest, NewLeaderLearnsOfUnmetFloorsFromItsFirstPlan) {
+TEST_F(LeaseTest, NewLeaderLearnsOfUnmetFloors) {
   open_session(leader);
   send_plan(leader, {make_lease(0, 6000, 6000), make_lease(1, 6000, 6000)});
   open_session(successor);
   send_plan(successor, {});
-  EXPECT_THAT(successor.last_report.unmet_users(), ElementsAre(1));
+  run_for(200ms);
+  EXPECT_THAT(successor.claim_reports, ElementsAre(ReportsFloors(1, 0, 6000)));
 }
 
 TEST_F(LeaseTest, UnmetIncreaseKeepsThePreviousFloor) {
@@ -51,7 +59,8 @@ TEST_F(LeaseTest, UnmetIncreaseKeepsThePreviousFloor) {
   send_plan(leader, {make_lease(0, 5000, 5000), make_lease(1, 4000, 4000), make_lease(2, 0, 9000)});
   run_for(100ms);
   send_plan(leader, {make_lease(1, 6000, 6000)});
-  EXPECT_THAT(leader.last_report.unmet_users(), ElementsAre(1));
+  run_for(200ms);
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(1, 4000, 6000)));
   run_for(2s);
   EXPECT_GE(get_units(1), 4000);
 }
@@ -140,167 +149,92 @@ TEST_F(LeaseTest, DedicatedCopyIsServedInAFullBeamAndASharedOneIsNot) {
   EXPECT_EQ(get_units(1), 0);
 }
 
-class RestoreTest : public AccessNodeTest {
+/// User 0 has confirmed its planned floor of 30 units. User 1 takes the rest of the beam.
+class ConfirmedFloorTest : public AccessNodeTest {
  protected:
-  static constexpr Restore restore{UserId{0}, 0, 10, 30, 30};
-
-  RestoreTest() {
+  ConfirmedFloorTest() {
     open_session(leader);
-    send_plan(leader, {make_standby(0, 30), make_lease(1, 0, 10'000)});
-    run_for(150ms);
+    send_plan(leader, {make_lease(0, 30, 30), make_lease(1, 0, 10'000)});
+    run_for(100ms);
+    EXPECT_EQ(get_grant(0).floor.kind, FloorKind::offered);
+    send_claim(make_claim(0, 30, 30));
+    run_for(100ms);
+  }
+
+  void expect_confirmed_floor(const Claim& expected, GrantOrigin expected_origin) {
+    EXPECT_EQ(get_grant(0).get_floor(), expected.floor);
+    EXPECT_EQ(get_grant(0).floor.kind, FloorKind::confirmed);
+    EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
+    EXPECT_EQ(get_grant(0).origin, expected_origin);
+    EXPECT_EQ(get_units(0), expected.cap_units);
   }
 };
 
-TEST_F(RestoreTest, IsServedFromTheNextMapAndCanBeUndone) {
-  send_restore(restore);
-  run_for(50ms);
-  EXPECT_EQ(get_units(0), 30);
-  EXPECT_EQ(get_grant(0).origin, GrantOrigin::restore);
-  send_restore({UserId{0}});
-  run_for(100ms);
-  EXPECT_EQ(get_units(0), 0);
+TEST_F(ConfirmedFloorTest, FollowsThePlannedCapAndIsNotReported) {
+  send_plan(leader, {make_lease(0, 30, 80)});
+  run_for(1s);
+  expect_confirmed_floor(make_claim(0, 30, 80), GrantOrigin::plan);
+  EXPECT_THAT(leader.claim_reports, IsEmpty());
 }
 
-TEST_F(RestoreTest, FloorIsLimitedToTheReservedRate) {
-  const int limit_units = get_required_units(30 * get_unit_rate_bps(10), 5);
-  send_restore({UserId{0}, 0, 5, 5000, 5000});
-  send_plan(leader, {make_lease(1, units_per_beam - limit_units, units_per_beam)});
-  EXPECT_THAT(leader.last_report.unmet_users(), IsEmpty());
-  run_for(400ms);
-  EXPECT_EQ(get_units(0), limit_units);
+TEST_F(ConfirmedFloorTest, SurvivesEveryOtherLease) {
+  for (const UserLease& row :
+       {make_lease(0, 10, 10), make_lease(0, 30, 30, 1), make_lease(0, 0, 5), make_standby(0, 30),
+        make_standby(0, 0), make_tentative(make_lease(0, 30, 30))}) {
+    send_plan(leader, {row});
+    run_for(100ms);
+    expect_confirmed_floor(make_claim(0, 30, 30), GrantOrigin::restore);
+  }
 }
 
-TEST_F(RestoreTest, NeedsARestorableLeaseAndTheUsersOwnHost) {
-  send_restore({UserId{1}, 0, 10, 0, 30});
-  send_restore({UserId{2}, 0, 10, 0, 30});
-  EXPECT_EQ(get_metric("refused_restores_total"), 2);
-  send_restore(restore, 1);
-  EXPECT_EQ(get_metric("malformed_messages_total"), 1);
-  EXPECT_EQ(get_metric("restores"), 0);
+TEST_F(ConfirmedFloorTest, ChangesToAProposalOnlyByAClaim) {
+  const Claim proposal = make_claim(0, 35, 35, 1);
+  send_plan(leader, {make_lease(0, 35, 35, 1)});
+  run_for(200ms);
+  EXPECT_EQ(get_grant(0).floor.planned, proposal.floor);
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 30, 35)));
+  send_claim(proposal);
+  run_for(100ms);
+  expect_confirmed_floor(proposal, GrantOrigin::plan);
 }
 
-TEST_F(RestoreTest, IsGrantedUnderTheNewTermAfterAFence) {
-  open_session(successor);
-  send_restore(restore);
-  run_for(100ms);
-  EXPECT_EQ(get_units(0), 30);
-  EXPECT_EQ(hosts[0].maps.back().terms(0).term(), 2);
-}
-
-TEST_F(RestoreTest, SurvivesARewriteOfTheStandbyAndEndsWithPlannedUnits) {
-  send_restore(restore);
-  send_plan(leader, {make_standby(0, 30, 2)});
-  run_for(100ms);
-  EXPECT_EQ(get_grant(0).origin, GrantOrigin::restore);
-  send_plan(leader, {make_lease(0, 35, 35)});
-  run_for(100ms);
-  EXPECT_EQ(get_grant(0).origin, GrantOrigin::plan);
-  EXPECT_EQ(get_units(0), 35);
-}
-
-TEST_F(RestoreTest, KeepsItsFloorWhenAPlanMovesOrDropsTheReservation) {
-  send_restore(restore);
-  UserLease standby = make_standby(0, 0);
-  standby.lease.beam = 1;
-  send_plan(leader, {standby});
-  run_for(100ms);
-  EXPECT_EQ(get_units(0), 30);
-  EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
-}
-
-TEST_F(RestoreTest, GetsADroppedReservationForOneSecond) {
-  send_plan(leader, {make_standby(0, 0)});
-  run_for(900ms);
-  send_restore(restore);
-  run_for(100ms);
-  EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().min_rate_grant_epochs);
-  send_restore({UserId{0}});
-  run_for(100ms);
-  send_restore(restore);
-  run_for(100ms);
-  EXPECT_EQ(get_grant(0).renewal_epochs, Tunables().best_effort_grant_epochs);
-}
-
-TEST_F(RestoreTest, OutlastsTheRemovalOfItsLeaseByOneSecond) {
-  send_restore(restore);
+TEST_F(ConfirmedFloorTest, OutlastsTheRemovalOfItsLeaseUntilItsRelease) {
   send_plan(leader, {}, {0});
   open_session(successor);
   EXPECT_FALSE(successor.leases.contains(UserId{0}));
-  run_for(900ms);
-  EXPECT_EQ(get_units(0), 30);
-  send_restore(restore);
-  run_for(200ms);
+  run_for(5s);
+  expect_confirmed_floor(make_claim(0, 30, 30), GrantOrigin::restore);
+  send_claim(make_release(0));
+  run_for(100ms);
   EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
 }
 
-TEST_F(RestoreTest, EndsWithTheRemovalOfItsLeaseIfItsFloorIsUnmet) {
-  send_plan(leader, {make_lease(1, units_per_beam - 1, units_per_beam - 1)});
-  send_restore(restore);
+TEST_F(ConfirmedFloorTest, IsReportedUntilAPlanAdoptsIt) {
   send_plan(leader, {}, {0});
-  run_for(200ms);
-  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
-}
-
-TEST_F(RestoreTest, RemovedLeaseCanBePlannedAgainDuringItsGracePeriod) {
-  send_restore(restore);
-  send_plan(leader, {}, {0});
-  run_for(200ms);
-  send_plan(leader, {make_lease(0, 35, 35)});
-  run_for(2s);
+  run_for(400ms);
+  ASSERT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 30, 0), ReportsFloors(0, 30, 0)));
+  send_plan(leader, {std::exchange(leader.claim_reports, {}).back().in_force});
+  run_for(1s);
+  expect_confirmed_floor(make_claim(0, 30, 30), GrantOrigin::plan);
+  EXPECT_THAT(leader.claim_reports, IsEmpty());
   EXPECT_THAT(leader.rejections, IsEmpty());
-  EXPECT_EQ(get_units(0), 35);
 }
 
-TEST_F(RestoreTest, RemovedLeaseWithoutARestoreEndsWithTheSecondMap) {
-  send_plan(leader, {}, {0});
-  run_for(100ms);
-  EXPECT_TRUE(hosts[0].grants.contains(UserId{0}));
-  run_for(100ms);
-  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
+TEST_F(ConfirmedFloorTest, ContinuesWithTheSharesAfterTheLeasesExpire) {
+  run_for(40s);
+  ASSERT_EQ(get_metric("leases"), 0);
+  expect_confirmed_floor(make_claim(0, 30, 30), GrantOrigin::restore);
+  EXPECT_GT(get_units(1), 9000);
 }
 
-class DeferredRestoreTest : public RestoreTest {
- protected:
-  DeferredRestoreTest() {
-    UserLease row = make_lease(0, 30, 30);
-    row.lease.restorable = true;
-    send_plan(leader, {row});
-    send_restore(restore);
-  }
-};
-
-TEST_F(DeferredRestoreTest, StartsWhenThePlannedFloorIsWithdrawn) {
-  run_for(300ms);
-  EXPECT_EQ(get_grant(0).origin, GrantOrigin::plan);
-  send_plan(leader, {}, {0});
-  run_for(100ms);
-  EXPECT_EQ(get_grant(0).origin, GrantOrigin::restore);
-  EXPECT_EQ(get_units(0), 30);
-}
-
-TEST_F(DeferredRestoreTest, EndsWithALeaseThatIsNoLongerRestorable) {
-  send_plan(leader, {make_lease(0, 30, 30)});
-  send_plan(leader, {}, {0});
-  run_for(100ms);
-  EXPECT_FALSE(hosts[0].grants.contains(UserId{0}));
-}
-
-TEST_F(DeferredRestoreTest, ExpiresAfterOneSecond) {
-  run_for(1200ms);
-  send_plan(leader, {make_standby(0, 30)});
-  run_for(100ms);
-  EXPECT_EQ(get_units(0), 0);
-}
-
-TEST_F(RestoreTest, ExpiresAfterThirtySeconds) {
-  send_restore(restore);
-  for (int count = 0; count < 3; ++count) {
-    run_for(9950ms);
-    send_plan(leader, {});
-  }
-  EXPECT_EQ(get_units(0), 30);
+TEST_F(ConfirmedFloorTest, ReleaseFreesItsUnitsForAnotherRegionWithoutAPlan) {
+  open_session(neighbour);
+  send_claim(make_release(0));
+  send_plan(neighbour, {make_lease(2, units_per_beam, units_per_beam)});
   run_for(300ms);
   EXPECT_EQ(get_units(0), 0);
+  EXPECT_EQ(get_units(2), units_per_beam);
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 0, 30)));
 }
 
 }  // namespace

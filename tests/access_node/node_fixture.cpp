@@ -13,6 +13,14 @@ UserLease make_lease(int user, int floor_units, int cap_units, int beam) {
            .cap_units = static_cast<std::uint16_t>(cap_units)}};
 }
 
+Claim make_claim(int user, int floor_units, int cap_units, int beam) {
+  const auto [id, lease] = make_lease(user, floor_units, cap_units, beam);
+  return {.user = id,
+          .kind = floor_units > 0 ? ClaimKind::minimum : ClaimKind::share,
+          .floor = {lease.beam, lease.cqi, lease.floor_units},
+          .cap_units = lease.cap_units};
+}
+
 AccessNodeTest::AccessNodeTest()
     : network(make_test_network({.towns = {{41, -8}, {50, 20}},
                                  .users_per_town = 5000,
@@ -34,7 +42,9 @@ void AccessNodeTest::TearDown() {
 void AccessNodeTest::restart_node(Duration wall_clock_error) {
   clock_error_ = wall_clock_error;
   context.now = true_time + clock_error_;
-  node = make_access_node(network, {.address = to_address(node_id), .tunables = tunables}, context);
+  node = make_access_node(
+      network, {.address = to_address(node_id), .tunables = tunables, .token_key = token_key},
+      context);
 }
 
 void AccessNodeTest::run_for(Duration duration) {
@@ -68,6 +78,8 @@ void AccessNodeTest::route_output() {
     ASSERT_EQ(envelope.gateway.has_value(), envelope.destination.role == Role::controller);
     messages.push_back({true_time, envelope, message});
     if (message.has_time_request()) answer_probe(envelope.destination, message.time_request());
+    std::ranges::copy(decode_rows<ClaimResult>(message.claim_reply().results()).value(),
+                      std::back_inserter(results_));
     if (message.has_map_segment() && !random.draw_bernoulli(radio_loss)) {
       receive_at_host(envelope.destination, message.map_segment());
     }
@@ -80,6 +92,7 @@ void AccessNodeTest::route_output() {
 void AccessNodeTest::answer_probe(NodeAddress gateway, const wire::TimeRequest& request) {
   if (gateway.role != Role::gateway) return;
   if (dead_gateways.contains(to_id<GatewayId>(gateway.index))) return;
+  if (probe_loss > 0 && random.draw_bernoulli(probe_loss)) return;
   const auto draw_delay = [&] {
     return from_seconds(random.draw_uniform(0.02, max_gateway_delay_s));
   };
@@ -102,6 +115,8 @@ void AccessNodeTest::receive_at_leader(ScriptedLeader& receiver, const wire::Mes
     ASSERT_TRUE(receiver.last_report.ParseFromString(payload));
     const auto rows = decode_rows<UserLease>(receiver.last_report.leases());
     for (const auto& [user, lease] : rows.value()) receiver.leases[user] = lease;
+    std::ranges::copy(decode_rows<ClaimReport>(receiver.last_report.claims()).value(),
+                      std::back_inserter(receiver.claim_reports));
     receiver.leases_complete |= receiver.last_report.leases_complete();
   }
 }
@@ -130,7 +145,10 @@ void AccessNodeTest::apply_map(ScriptedHost& host, const wire::GrantMap& map) {
   host.maps.push_back(map);
   for (const std::uint32_t user : map.removed_users()) host.grants.erase(to_id<UserId>(user));
   const auto grants = decode_grants(map.grants());
-  for (const Grant& grant : grants.value()) host.grants[grant.user] = grant;
+  for (const Grant& row : grants.value()) {
+    if (const std::optional<Grant> grant = host.assembler.add_row(row))
+      host.grants[row.user] = *grant;
+  }
   if (!map.complete() || map.no_gateway()) return;
   for (const auto& [user, grant] : host.grants) renewals_.emplace(map.epoch(), grant);
 }
@@ -191,10 +209,27 @@ void AccessNodeTest::send_plan(ScriptedLeader& sender, const std::vector<UserLea
   deliver_message(get_address(sender), make_plan(sender, leases, removed_users));
 }
 
-void AccessNodeTest::send_restore(const Restore& restore, std::uint32_t host_index) {
+AdmissionToken AccessNodeTest::make_token(UserId user) {
+  return sign_token(token_key, {.user = user,
+                                .sequence = 1,
+                                .min_rate_bps = 1'000'000'000,
+                                .admission_epoch = 5,
+                                .expiry_epoch = 100'000});
+}
+
+wire::Message AccessNodeTest::make_claim_request(const Claim& claim,
+                                                 const std::optional<AdmissionToken>& token) const {
   wire::Message message;
-  append_row(*message.mutable_restore_request()->mutable_restores(), restore);
-  deliver_message({Role::terminal_host, host_index}, message);
+  wire::ClaimRequest& request = *message.mutable_claim_request();
+  request.set_sent_us(true_time.count());
+  append_row(*request.mutable_claims(), claim);
+  if (token) append_row(*request.mutable_tokens(), *token);
+  return message;
+}
+
+void AccessNodeTest::send_claim(const Claim& claim, const std::optional<AdmissionToken>& token) {
+  deliver_message(to_address(network.get_terminal_host(claim.user)),
+                  make_claim_request(claim, token));
 }
 
 const Grant& AccessNodeTest::get_grant(int user) {

@@ -15,6 +15,10 @@
 namespace skylease {
 
 UserLease make_lease(int user, int floor_units, int cap_units, int beam = 0);
+/// Returns the claim of a minimum, or of a share if `floor_units` is 0, in the terms of
+/// `make_lease`.
+Claim make_claim(int user, int floor_units, int cap_units, int beam = 0);
+inline Claim make_release(int user) { return {.user = to_id<UserId>(user)}; }
 
 struct ScriptedLeader {
   RegionId region{};
@@ -28,6 +32,7 @@ struct ScriptedLeader {
   ReliableStream stream{relay_stream_timeouts};
   bool leases_complete = false;
   wire::LeaseReport last_report;
+  std::vector<ClaimReport> claim_reports;
   std::vector<ForeignLoad> foreign_loads;
   std::vector<wire::Rejection> rejections;
 };
@@ -36,6 +41,7 @@ struct ScriptedHost {
   std::uint64_t incarnation = 0;
   Epoch session = 0;
   ReliableStream stream{radio_stream_timeouts};
+  GrantAssembler assembler;
   std::map<UserId, Grant> grants;
   std::vector<wire::GrantMap> maps;
 };
@@ -49,6 +55,7 @@ struct ObservedMessage {
 class AccessNodeTest : public testing::Test {
  protected:
   static constexpr AccessNodeId node_id{0};
+  static constexpr TokenKey token_key{1, 2, 3};
 
   /// Starts the node and runs it until true time 0.
   AccessNodeTest();
@@ -65,7 +72,15 @@ class AccessNodeTest : public testing::Test {
                           const std::vector<int>& removed_users = {});
   void send_plan(ScriptedLeader& sender, const std::vector<UserLease>& leases,
                  const std::vector<int>& removed_users = {});
-  void send_restore(const Restore& restore, std::uint32_t host_index = 0);
+  /// Returns a token for any floor. All have one admission epoch, so a lower user ranks higher.
+  static AdmissionToken make_token(UserId user);
+  wire::Message make_claim_request(const Claim& claim,
+                                   const std::optional<AdmissionToken>& token) const;
+  /// Sends `claim` from the host of its user.
+  void send_claim(const Claim& claim, const std::optional<AdmissionToken>& token);
+  void send_claim(const Claim& claim) { send_claim(claim, make_token(claim.user)); }
+  /// Returns the results and notices since the last call.
+  std::vector<ClaimResult> take_results() { return std::exchange(results_, {}); }
 
   const Grant& get_grant(int user);
   int get_units(int user) { return count_units(get_grant(user)); }
@@ -87,6 +102,7 @@ class AccessNodeTest : public testing::Test {
   Duration gateway_clock_error{};
   double max_gateway_delay_s = 0.08;
   Duration extra_reply_delay{};  ///< Of the gateways' time responses.
+  double probe_loss = 0;         ///< Of the round trips to gateways.
   bool gateways_calibrating = false;
   double radio_loss = 0;
   std::map<std::uint32_t, ScriptedHost> hosts;
@@ -100,6 +116,7 @@ class AccessNodeTest : public testing::Test {
   void apply_map(ScriptedHost& host, const wire::GrantMap& map);
 
   Duration clock_error_{};
+  std::vector<ClaimResult> results_;
   std::multimap<Time, std::pair<NodeAddress, wire::Message>> arrivals_;
   /// Renewals in the order of their epochs, which retransmissions do not keep across hosts.
   std::multimap<Epoch, Grant> renewals_;

@@ -1,11 +1,9 @@
-#include "access_node/placement.hpp"
-
 #include <gmock/gmock.h>
 
 #include <map>
-#include <set>
 
 #include "access_node/grant_audit.hpp"
+#include "access_node/link_table.hpp"
 #include "core/random.hpp"
 
 namespace skylease::access_node {
@@ -15,40 +13,73 @@ using testing::AllOf;
 using testing::Ge;
 using testing::Le;
 
-LinkShare make_share(int floor_units, int cap_units, int beam = 0) {
-  LinkShare share{.beam = static_cast<BeamIndex>(beam), .cqi = 10};
-  share.floor_units = share.requested_floor_units = floor_units;
-  share.cap_units = cap_units;
+RegionLease make_share(int floor_units, int cap_units, int beam = 0) {
+  return {.lease = {static_cast<BeamIndex>(beam), 10, static_cast<std::uint16_t>(floor_units),
+                    static_cast<std::uint16_t>(cap_units)}};
+}
+
+RegionLease make_copy(int unit_count) {
+  RegionLease share = make_share(0, 0);
+  share.lease.reserve_units = unit_count;
+  share.lease.protection = true;
   return share;
 }
 
-LinkShare make_copy(int unit_count) {
-  LinkShare share = make_share(0, unit_count);
-  share.origin = GrantOrigin::protection;
-  share.is_copy = true;
-  return share;
-}
-
-/// Follows a placement through its changes only, and audits the grants of every epoch.
+/// Acts as the leaders, and as terminals that claim each planned floor and release all others.
+/// Follows the placement through its changes only, and audits the grants of every epoch.
 struct PlacementHarness {
-  explicit PlacementHarness(const Tunables& tunables = {}) : placement(tunables) {}
+  explicit PlacementHarness(const Tunables& tunables = {}) : links(tunables) {}
 
-  void set_shares(int first_user, int user_count, std::optional<LinkShare> share, int stride = 1) {
+  void set_shares(int first_user, int user_count, std::optional<RegionLease> share,
+                  int stride = 1) {
     for (int index = 0; index < user_count; ++index) updates[first_user + index * stride] = share;
+  }
+
+  void apply_plan(RegionId region) {
+    DecodedPlan plan;
+    for (const auto& [index, share] : updates) {
+      const auto user = to_id<UserId>(index);
+      if (share && share->region == region) {
+        plan.leases.push_back({user, share->lease});
+      } else {
+        plan.removed_users.push_back(user);
+      }
+    }
+    for (const auto& [user, share] : shares) {
+      if (share.region == region) plan.digest += hash_lease({user, share.lease});
+    }
+    plan.levels = {{0, plan_level}, {1, plan_level}};
+    EXPECT_TRUE(links.apply_plan(region, plan, /*starts_session=*/false));
+  }
+
+  void release_floor(UserId user) { links.apply_claim({.user = user}, {}, epoch); }
+
+  void apply_updates() {
+    for (const auto& [index, share] : updates) {
+      const auto user = to_id<UserId>(index);
+      shares.erase(user);
+      if (share) shares[user] = *share;
+      if (!share || share->lease.floor_units == 0) release_floor(user);
+    }
+    for (const RegionId region : {RegionId{0}, RegionId{1}}) apply_plan(region);
+    updates.clear();
+    for (const auto& [user, share] : shares) {
+      const Floor floor = share.lease.get_floor();
+      if (floor.is_empty()) continue;
+      links.apply_claim({user, share.region, ClaimKind::minimum, floor, share.lease.cap_units},
+                        {.kind = FloorKind::confirmed, .user = user}, epoch);
+    }
   }
 
   /// Returns the number of changed grants.
   std::size_t run_epochs(int epoch_count = 1) {
     std::size_t change_count = 0;
     for (; epoch_count > 0; --epoch_count, ++epoch) {
-      std::vector<LinkUpdate> batch;
-      batch.reserve(updates.size());
-      for (const auto& [user, share] : updates) batch.push_back({to_id<UserId>(user), share});
-      updates.clear();
-      const auto get_level = [&](RegionId, BeamIndex) { return plan_level; };
-      for (const GrantChange& change : placement.place_epoch(batch, get_level)) {
+      apply_updates();
+      for (const GrantChange& change : links.place_epoch(epoch, max_renewal_epochs)) {
         EXPECT_EQ(change.old_region.has_value(), grants.erase(change.user) > 0);
-        if (change.new_region) grants.emplace(change.user, placement.get_grant(change.user));
+        if (change.new_region)
+          grants.emplace(change.user, links.get_placement().get_grant(change.user));
         ++change_count;
       }
       for (const auto& [user, grant] : grants) audit.add_renewal(grant, epoch);
@@ -64,12 +95,14 @@ struct PlacementHarness {
     return unit_count;
   }
 
-  Placement placement;
-  std::map<int, std::optional<LinkShare>> updates;
+  LinkTable links;
+  std::map<int, std::optional<RegionLease>> updates;
+  std::map<UserId, RegionLease> shares;
   std::map<UserId, Grant> grants;
   GrantAudit audit;
   Epoch epoch = 0;
-  int plan_level = units_per_beam;
+  std::uint16_t plan_level = units_per_beam;
+  std::uint8_t max_renewal_epochs = UINT8_MAX;
 };
 
 struct PlacementTest : testing::Test, PlacementHarness {};
@@ -137,7 +170,7 @@ TEST_F(PlacementTest, ServesNewFloorsAndFirstUnitsDespiteAQuarantine) {
 }
 
 TEST_F(PlacementTest, ReusesUnitsOnlyAfterTheirLastAnnouncedEpoch) {
-  updates[0] = make_share(units_per_beam, units_per_beam);
+  updates[0] = make_share(9000, units_per_beam);
   run_epochs();
   updates = {{0, std::nullopt}, {1, make_share(0, units_per_beam)}};
   run_epochs(2);
@@ -173,19 +206,24 @@ TEST_F(PlacementTest, GrowingFloorKeepsItsModulationUntilItIsPlacedInFull) {
   updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}};
   run_epochs();
   updates = {{0, make_share(900, 900)}, {1, std::nullopt}};
-  updates[0]->cqi = 6;
-  EXPECT_EQ(run_epochs(2), 1);
+  updates[0]->lease.cqi = 6;
+  run_epochs(2);
+  EXPECT_GE(get_units(0), 500);
   EXPECT_EQ(get_grant(0).cqi, 10);
   run_epochs();
   EXPECT_EQ(get_grant(0).cqi, 6);
   EXPECT_EQ(get_units(0), 900);
 }
 
-TEST_F(PlacementTest, FloorsThatExchangeFullBeamsDoNotDeadlock) {
+TEST_F(PlacementTest, FloorsExchangeFullBeamsOnceOneIsReleased) {
   updates = {{0, make_share(9000, 9000, 0)}, {1, make_share(9000, 9000, 1)}};
   run_epochs();
   updates = {{0, make_share(9000, 9000, 1)}, {1, make_share(9000, 9000, 0)}};
-  run_epochs(12);
+  run_epochs(6);
+  EXPECT_EQ(get_grant(0).beam, 0);
+  EXPECT_EQ(get_total_units(), 18'000);
+  release_floor(UserId{0});
+  run_epochs(6);
   EXPECT_EQ(get_grant(0).beam, 1);
   EXPECT_EQ(get_total_units(), 18'000);
 }
@@ -200,13 +238,13 @@ TEST_F(PlacementTest, MovesBestEffortGrantsForAFloorInOneEpoch) {
   EXPECT_EQ(get_total_units(), 5400);
 }
 
-TEST_F(PlacementTest, MovesOtherFloorsWithoutAGapWhenTheyFragmentTheBeam) {
+TEST_F(PlacementTest, PlacesAFloorWithoutAGapBetweenFloorsThatFragmentTheBeam) {
   set_shares(0, 5000, make_share(2, 2));
   run_epochs();
   set_shares(0, 2500, std::nullopt, 2);
   updates[5000] = make_share(4000, 4000);
-  // The quarantine of the removed floors, and then that of the moved ones.
-  for (int count = 0; count < 5; ++count) {
+  // The quarantine of the removed floors.
+  for (int count = 0; count < 3; ++count) {
     run_epochs();
     for (int user = 1; user < 5000; user += 2) ASSERT_EQ(get_units(user), 2);
   }
@@ -229,67 +267,18 @@ TEST_F(PlacementTest, LeasesTakeTurnsWhenTheyOutnumberUnits) {
   }
 }
 
-TEST_F(PlacementTest, RepeatedRestoreOfAnIdleUserPrecedesSecondTurns) {
-  LinkShare restore = make_share(0, 1);
-  restore.origin = GrantOrigin::restore;
-  set_shares(0, 500, restore);
-  updates[500] = make_share(9900, 9900);
-  run_epochs(6);
-  ASSERT_EQ(get_units(499), 0);
-  updates[499] = restore;
-  run_epochs();
-  EXPECT_EQ(get_units(499), 1);
-}
-
-TEST_F(PlacementTest, FloorLendsFirstUnitsOnceWhenFloorsFillTheBeam) {
-  updates = {{0, make_share(4000, 4000)}, {1, make_share(6000, 6000)}};
-  run_epochs();
-  set_shares(2, 30, make_share(0, 50));
-  std::set<int> served_users;
-  int gap_epochs = 0;
-  for (int count = 0; count < 30; ++count) {
-    run_epochs();
-    ASSERT_EQ(get_units(0), 4000);
-    ASSERT_GE(get_units(1), 6000 - 30);
-    gap_epochs += get_units(1) < 6000;
-    for (int user = 2; user < 32; ++user) {
-      if (count < 5 && get_units(user) > 0) served_users.insert(user);
-    }
-  }
-  EXPECT_EQ(served_users.size(), 30);
-  EXPECT_EQ(gap_epochs, 3);
-}
-
-TEST_F(PlacementTest, FloorLendsToARestoreButNotToNewDemand) {
+TEST_F(PlacementTest, NewDemandTakesNoUnitFromAFloor) {
   updates = {{0, make_share(units_per_beam, units_per_beam)}, {1, make_share(0, 0)}};
   run_epochs();
-  LinkShare share = make_share(0, 50);
-  updates[1] = share;
+  updates[1] = make_share(0, 50);
   for (int count = 0; count < 20; ++count) {
     run_epochs();
     ASSERT_EQ(get_units(0), units_per_beam);
   }
-  share.origin = GrantOrigin::restore;
-  updates[1] = share;
-  run_epochs(5);
-  EXPECT_EQ(get_units(1), 1);
 }
 
-TEST_F(PlacementTest, RestoreWithoutRoomForItsFloorChangesModulationAtOnce) {
-  updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}};
-  run_epochs();
-  LinkShare restore = make_share(900, 900);
-  restore.floor_units = 500;
-  restore.cqi = 6;
-  restore.origin = GrantOrigin::restore;
-  updates[0] = restore;
-  run_epochs();
-  EXPECT_EQ(get_grant(0).cqi, 6);
-}
-
-TEST_F(PlacementTest, RearrangementInAShortageLeavesNoQuarantineAndEndsAfterTwoSeconds) {
-  placement.set_shortage(true);
-  updates = {{0, make_share(9000, 9000)}, {1, make_share(499, 499)}, {3, make_share(499, 499, 1)}};
+TEST_F(PlacementTest, ContentionLeavesNoQuarantineAndEndsAfterTwoSeconds) {
+  updates = {{0, make_share(9500, 9500)}, {1, make_share(499, 499)}, {3, make_share(499, 499, 1)}};
   run_epochs();
   EXPECT_EQ(get_grant(1).renewal_epochs, 1);
   EXPECT_EQ(get_grant(3).renewal_epochs, 3);
@@ -301,39 +290,15 @@ TEST_F(PlacementTest, RearrangementInAShortageLeavesNoQuarantineAndEndsAfterTwoS
   EXPECT_EQ(get_grant(2).renewal_epochs, 3);
 }
 
-TEST_F(PlacementTest, UnusedLargeFloorLeavesNoQuarantineWhenItsPlanArrives) {
-  updates = {{0, make_share(9000, 9000)}};
-  run_epochs();
-  EXPECT_EQ(get_grant(0).renewal_epochs, 3);
-  placement.note_unused_grant(UserId{0});
-  run_epochs(2);
-  updates = {{0, std::nullopt}, {1, make_share(9000, 9000)}};
-  run_epochs();
-  EXPECT_EQ(get_units(1), 9000);
-}
-
-TEST_F(PlacementTest, RearrangementDuringATransitionShortensTheNewGrant) {
-  updates = {{0, make_share(500, 500)}, {1, make_share(9400, 9400)}, {2, make_share(9, 9, 1)}};
-  run_epochs();
-  updates = {{0, make_share(900, 900)}, {1, std::nullopt}, {2, make_share(900, 900)}};
-  updates[0]->cqi = updates[2]->cqi = 6;
-  run_epochs();
-  placement.note_unused_grant(UserId{0});
-  run_epochs(2);
-  for (const int user : {0, 2}) {
-    EXPECT_EQ(get_grant(user).cqi, 6);
-    EXPECT_EQ(get_grant(user).renewal_epochs, 1);
-  }
-}
-
-TEST(PlacementRenewalTest, BestEffortGrantsLastOneEpochWhileFloorsHoldMostOfTheBeam) {
+TEST(PlacementRenewalTest, FloorWaitsForOneRenewalOfLongBestEffortGrants) {
   PlacementHarness harness({.best_effort_grant_epochs = 3});
-  harness.updates[0] = make_share(0, 100);
-  for (const int floor_units : {5000, 5001, 5000}) {
-    harness.updates[1] = make_share(floor_units, floor_units);
-    harness.run_epochs();
-    EXPECT_EQ(harness.get_grant(0).renewal_epochs, floor_units > 5000 ? 1 : 3);
-  }
+  harness.set_shares(1, 1000, make_share(0, 100));
+  harness.run_epochs();
+  EXPECT_EQ(harness.get_grant(1).renewal_epochs, 3);
+  harness.updates[0] = make_share(5001, 5001);
+  harness.run_epochs(3);
+  EXPECT_EQ(harness.get_units(0), 5001);
+  EXPECT_EQ(harness.get_grant(0).floor.unit_count, 5001);
 }
 
 TEST(PlacementCopyTest, HighestCopyLevelLeavesCopiesOnlyIdleUnits) {
@@ -370,12 +335,12 @@ TEST_F(PlacementTest, BecomesIdleWhenTheLastQuarantineEnds) {
   run_epochs();
   updates[0] = std::nullopt;
   run_epochs();
-  EXPECT_FALSE(placement.is_idle());
+  EXPECT_FALSE(links.is_idle());
   run_epochs(2);
-  EXPECT_TRUE(placement.is_idle());
+  EXPECT_TRUE(links.is_idle());
 }
 
-std::optional<LinkShare> draw_share(Random& random, int user_count) {
+std::optional<RegionLease> draw_share(Random& random, int user_count) {
   if (random.draw_bernoulli(0.15)) return std::nullopt;
   const auto draw_units = [&](int mean_units) {
     const int limit = random.draw_bernoulli(0.02) ? 40 * mean_units : 2 * mean_units;
@@ -385,29 +350,36 @@ std::optional<LinkShare> draw_share(Random& random, int user_count) {
   if (random.draw_bernoulli(0.1)) return make_copy(cap_units);
   if (random.draw_bernoulli(0.1)) return make_share(0, 0);
   const int floor_units = random.draw_bernoulli(0.4) ? draw_units(30'000 / user_count) : 0;
-  LinkShare share = make_share(floor_units, std::max(floor_units, cap_units), random.draw_index(2));
+  RegionLease share =
+      make_share(floor_units, std::max(floor_units, cap_units), random.draw_index(2));
   share.region = to_id<RegionId>(random.draw_index(2));
   return share;
 }
 
-void expect_shares_served(const PlacementHarness& harness, const std::map<int, LinkShare>& shares) {
+void expect_shares_served(const PlacementHarness& harness) {
+  // A floor that does not fit its new beam stays on its previous one.
   std::array<int, 2> minimum_sums{};
-  for (const auto& [user, share] : shares) {
-    minimum_sums[share.beam] += std::max<int>(share.floor_units, 1);
+  ASSERT_EQ(harness.grants.size(), harness.shares.size());
+  for (const auto& [user, share] : harness.shares) {
+    minimum_sums[share.lease.beam] += std::max<int>(share.lease.floor_units, 1);
+    const Floor held = harness.grants.at(user).get_floor();
+    if (held.beam != share.lease.beam) minimum_sums[held.beam] += held.unit_count;
   }
-  ASSERT_EQ(harness.grants.size(), shares.size());
-  for (const auto& [user, share] : shares) {
-    ASSERT_EQ(harness.get_grant(user).beam, share.beam);
-    ASSERT_TRUE(harness.get_grant(user).ranges ==
-                harness.placement.get_grant(to_id<UserId>(user)).ranges);
-    ASSERT_LE(harness.get_units(user), share.cap_units);
-    if (minimum_sums[share.beam] > units_per_beam || share.is_copy || share.cap_units == 0)
-      continue;
-    ASSERT_GE(harness.get_units(user), std::max<int>(share.floor_units, 1)) << "user " << user;
+  for (const auto& [user, share] : harness.shares) {
+    const Lease& lease = share.lease;
+    const Grant& grant = harness.grants.at(user);
+    ASSERT_TRUE(grant.ranges == harness.links.get_placement().get_grant(user).ranges);
+    ASSERT_GE(count_units(grant), grant.floor.unit_count);
+    const bool is_full = minimum_sums[lease.beam] > units_per_beam;
+    if (is_full && grant.origin == GrantOrigin::restore) continue;
+    ASSERT_EQ(grant.beam, lease.beam);
+    ASSERT_LE(count_units(grant), std::max(lease.cap_units, lease.reserve_units));
+    if (is_full || lease.cap_units == 0) continue;
+    ASSERT_GE(count_units(grant), std::max<int>(lease.floor_units, 1)) << "user " << to_index(user);
   }
 }
 
-TEST(PlacementPropertyTest, NeverOverlapsWhileProbationsAndRearrangementsChangeRenewals) {
+TEST(PlacementPropertyTest, NeverOverlapsWhileContentionAndClockErrorsChangeRenewals) {
   for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -418,21 +390,15 @@ TEST(PlacementPropertyTest, NeverOverlapsWhileProbationsAndRearrangementsChangeR
     const int user_count = 4 << random.draw_index(4);
     for (int round = 0; round < 120; ++round) {
       for (int count = random.draw_index(3); count > 0; --count) {
-        std::optional<LinkShare> share = draw_share(random, user_count);
-        if (share && (share->floor_units > 0 || share->is_copy)) {
-          share->cqi = 9 + random.draw_index(2);
-          share->probationary = random.draw_bernoulli(0.3);
-          share->minimum_units = share->cap_units;
-        }
+        std::optional<RegionLease> share = draw_share(random, user_count);
+        if (share) share->lease.cqi = 9 + random.draw_index(2);
         harness.updates[random.draw_index(user_count)] = share;
       }
-      if (random.draw_bernoulli(0.05)) {
-        harness.placement.note_unused_grant(to_id<UserId>(random.draw_index(user_count)));
-      }
-      harness.placement.set_shortage(random.draw_bernoulli(0.05));
+      harness.max_renewal_epochs =
+          random.draw_bernoulli(0.1) ? 1 + random.draw_index(3) : UINT8_MAX;
       harness.run_epochs();
       for (const auto& [user, grant] : harness.grants) {
-        const Grant placed_grant = harness.placement.get_grant(user);
+        const Grant placed_grant = harness.links.get_placement().get_grant(user);
         ASSERT_TRUE(grant.ranges == placed_grant.ranges);
         ASSERT_TRUE(grant.ranges.empty() || grant.renewal_epochs == placed_grant.renewal_epochs);
       }
@@ -451,22 +417,17 @@ TEST(PlacementPropertyTest, NeverOverlapsAndServesAllFloorsThatFit) {
       tunables.share_tolerance = 0.3 * random.draw_index(4);
     }
     PlacementHarness harness(tunables);
-    std::map<int, LinkShare> shares;
     const int user_count = 4 << random.draw_index(11);
     for (int round = 1; round <= 120; ++round) {
       for (int count = random.draw_index(user_count / 4 + 2); count > 0; --count) {
         const int user = random.draw_index(user_count);
-        const std::optional<LinkShare> share = harness.updates[user] =
-            draw_share(random, user_count);
-        shares.erase(user);
-        if (share) shares[user] = *share;
+        harness.updates[user] = draw_share(random, user_count);
       }
       if (random.draw_bernoulli(0.1)) harness.plan_level = units_per_beam >> random.draw_index(15);
-      harness.placement.set_shortage(round % 11 < static_cast<int>(seed % 8));
       harness.run_epochs();
       if (round % 40 != 0) continue;
       harness.run_epochs(20);
-      expect_shares_served(harness, shares);
+      expect_shares_served(harness);
     }
   }
 }

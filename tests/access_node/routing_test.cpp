@@ -129,6 +129,29 @@ TEST_F(GatewayPathTest, GatewayKillCausesAShortFailoverAndNoLinkDrop) {
   EXPECT_EQ(get_metric("no_gateway_maps_total"), 0);
 }
 
+TEST_F(GatewayPathTest, LossyRelayDropsNoLinkAndDoesNotDelayTheDetectionOfACut) {
+  probe_loss = 1.0 / 3;
+  run_with_leader(600s);
+  EXPECT_EQ(get_metric("no_gateway_maps_total"), 0);
+  EXPECT_EQ(std::ranges::count_if(hosts[0].maps, &wire::GrantMap::gateway_overdue), 0);
+  probe_loss = 1;
+  run_with_leader(480ms);
+  EXPECT_TRUE(hosts[0].maps.back().no_gateway());
+}
+
+TEST_F(GatewayPathTest, RedundantProbesEndAfterTheLoss) {
+  const auto count_probes = [&](double loss) {
+    probe_loss = loss;
+    run_with_leader(10s);
+    messages.clear();
+    run_with_leader(10s);
+    return select_messages(wire::Message::kTimeRequest).size();
+  };
+  max_gateway_delay_s = 0.03;
+  EXPECT_GT(count_probes(1.0 / 3), 400);
+  EXPECT_LT(count_probes(0), 110);
+}
+
 TEST_F(GatewayPathTest, AnnouncesATotalCutAndRecoversThroughAnyGateway) {
   const std::vector<GatewayId> ranking = rank_gateways(network, node_id, true_time);
   dead_gateways.insert(ranking.begin(), ranking.end());

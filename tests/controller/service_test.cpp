@@ -5,24 +5,27 @@
 
 #include "checker/checker.hpp"
 #include "simulator/simulator.hpp"
+#include "support/claim_usage.hpp"
 
 namespace skylease::controller {
 namespace {
 
-/// Only plans restore service here.
 constexpr const char* network_toml = R"(
 shells = [{ satellites = 200, planes = 20, phasing = 1 }]
 gateways = [{ lat_deg = 38, lon_deg = -10, zone = "a" }, { lat_deg = 38, lon_deg = 2, zone = "b" },
             { lat_deg = 38, lon_deg = 14, zone = "c" }]
-scheduler = { restore_leases = false, protection_grants = false, region_user_count = 500 }
+scheduler = { protection_grants = false, region_user_count = 500 }
 )";
 
-/// Expects that all promises are kept and that every user is served at the end.
+/// Expects that all promises are kept, that every user is served at the end, and that a leader
+/// plans or adopts a link within the restore deadline, so that no claim hides a fault of the
+/// controller.
 nlohmann::json simulate_scenario(const std::string& toml) {
   const Deployment deployment(parse_scenario(network_toml + toml));
-  const Verdict verdict =
-      check_history(deployment.scenario, deployment.network, deployment.world,
-                    simulate_deployment(deployment, {}).history, Threading::single_thread);
+  const RunHistory history = simulate_deployment(deployment, {}).history;
+  EXPECT_LT(measure_claim_usage(history).max_unplanned_duration / 1ms, 2000);
+  const Verdict verdict = check_history(deployment.scenario, deployment.network, deployment.world,
+                                        history, Threading::single_thread);
   EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
   EXPECT_EQ(verdict.unserved_user_count_at_end, 0);
   return nlohmann::json::parse(verdict.report_json);
@@ -42,6 +45,17 @@ faults = [{ at_s = 0, action = "cut", target = "controller:0.*", peer = "control
     EXPECT_GT(report["populations"][name]["refused"], 10) << name;
   }
   EXPECT_GT(report["restore_ms"]["min_rate"]["unplanned"]["count"], 0);
+  EXPECT_EQ(report["min_rate_user_epochs"]["lost_by_cause"].value("suspended", 0), 0);
+}
+
+TEST(ServiceTest, MinimumsAreRestoredWhileTheLeaderIsCutFromAllAccessNodes) {
+  nlohmann::json report = simulate_scenario(R"(
+run = { duration_s = 10, warmup_s = 3 }
+populations = [
+  { name = "town", count = 100, area = { lat_deg = 41, lon_deg = -8, radius_km = 1 }, min_rate_kbps = 8000, arrival_s = [0.1, 2] }]
+faults = [{ at_s = 5, action = "cut", target = "leader:town", peer = "satellite:*" },
+          { at_s = 5, action = "kill", target = "busiest:town" }])");
+  EXPECT_GT(report["links_ended_by_reason"]["map_timeout"], 0);
   EXPECT_EQ(report["min_rate_user_epochs"]["lost_by_cause"].value("suspended", 0), 0);
 }
 

@@ -10,15 +10,20 @@ from process_cluster import TIMEOUT_S
 SATELLITE = "access-node-0"
 GATEWAY = "gateway-0"
 MODULUS = 2**64
+BEAM, CQI = 5, 9
+RELEASE, SHARE, MINIMUM = range(3)
 
 
 def split_rows(values, width):
     return [tuple(values[start:start + width]) for start in range(0, len(values), width)]
 
 
-def make_lease(user, floor_units, cap_units, beam=5, restorable=False):
-    cqi = 9
-    return user, beam, cqi, floor_units, cap_units, 0, 0, 4 * restorable
+def make_lease(user, floor_units, cap_units):
+    return user, BEAM, CQI, floor_units, cap_units, 0, 0, 0
+
+
+def make_claim(user, kind, floor_units=0, cap_units=0):
+    return user, 0, kind, BEAM + 16 * CQI + 256 * floor_units, cap_units, 0
 
 
 def hash_lease(lease):
@@ -35,7 +40,9 @@ def parse_grants(values):
     """Yields (user, set of (beam, unit)) for each row of `GrantMap.grants`."""
     values = iter(values)
     for user in values:
-        _, beam, _, _, _, range_count = itertools.islice(values, 6)
+        _, floor, _, _, flags, _, range_count = itertools.islice(values, 7)
+        assert not flags & 4, f"the grant of user {user} has more than one row"
+        beam = floor % 16
         ranges = split_rows(list(itertools.islice(values, 2 * range_count)), 2)
         yield user, {(beam, first + offset) for first, count in ranges for offset in range(count)}
 
@@ -138,9 +145,12 @@ class TerminalHost(ProtocolPeer):
         self.units_by_user = {}
         self.announced_users = set()
         self.answers = []
+        self.tokens = {}
+        self.map_sent_us = 0
 
     def handle_message(self, message):
         self.answers += split_rows(message.downlink.answers, 7)
+        self.tokens.update((row[0], row) for row in split_rows(message.downlink.tokens, 8))
         if message.HasField("map_segment"):
             self.handle_map_segment(message.map_segment)
 
@@ -154,6 +164,7 @@ class TerminalHost(ProtocolPeer):
         self.send_message(map_segment={**session, "segment": {"acknowledged": self.sequence}})
 
     def apply_map(self, grant_map):
+        self.map_sent_us = grant_map.sent_us
         for user in grant_map.removed_users:
             del self.units_by_user[user]
         self.units_by_user.update(parse_grants(grant_map.grants))
@@ -167,6 +178,15 @@ class TerminalHost(ProtocolPeer):
 
     def wait_for_units(self, user, min_unit_count=1):
         self.receive_body("map_segment", lambda _: self.count_units(user) >= min_unit_count)
+
+    def seal_claim(self, claim, token=()):
+        """Takes the cluster time from the newest map."""
+        self.receive_messages(0)
+        request = {"sent_us": self.map_sent_us, "claims": claim, "tokens": token}
+        return self.seal_message(claim_request=request)
+
+    def send_claim(self, claim, token=()):
+        self.send_datagram(SATELLITE, self.seal_claim(claim, token))
 
     def make_uplink(self, request, **fields):
         batch = self.schema.UplinkBatch(batch_id=next(self.batch_ids), requests=request)

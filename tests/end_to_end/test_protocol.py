@@ -7,7 +7,18 @@ import pytest
 
 from peer import NO_GATEWAY, PreparedCluster, import_schema, stop_node
 from process_cluster import TIMEOUT_S
-from protocol_peers import GATEWAY, SATELLITE, Leader, ProtocolPeer, TerminalHost, make_lease
+from protocol_peers import (
+    GATEWAY,
+    MINIMUM,
+    RELEASE,
+    SATELLITE,
+    SHARE,
+    Leader,
+    ProtocolPeer,
+    TerminalHost,
+    make_claim,
+    make_lease,
+)
 
 # The satellite starts above the users, and is high enough to cover them for 10 minutes.
 SCENARIO = """
@@ -20,6 +31,7 @@ CONTROLLERS = [f"controller-{index}" for index in range(3)]
 OTHER_HOST_USER = 50
 MIN_RATE_BPS = 1_000_000
 ADMITTED, REFUSED = 0, 1
+GRANTED, UNAUTHORIZED = 0, 2
 RETRANSMISSION_INTERVAL_S = 0.3
 
 
@@ -120,7 +132,7 @@ def test_oversubscribed_plan_grants_no_unit_twice(schema, leader, host):
     minimums = [make_lease(user, 3000, 10_000) for user in range(5)]
     leader.send_plan(minimums + [make_lease(user, 0, 10_000) for user in range(5, 40)])
     reply = leader.receive_body("session_segment", lambda body: body.segment.sequence == 2)
-    unmet_users = set(schema.LeaseReport.FromString(reply.segment.payload).unmet_users)
+    unmet_users = set(schema.LeaseReport.FromString(reply.segment.payload).claims[::4])
     served_users = set(range(5)) - unmet_users
     assert len(served_users) == 3
     for user in served_users:
@@ -128,26 +140,29 @@ def test_oversubscribed_plan_grants_no_unit_twice(schema, leader, host):
     units = set().union(*host.units_by_user.values())
     assert units <= {(5, unit) for unit in range(10_000)}
 
-    leader.send_plan([], removed_users=served_users)
+    for user in served_users:
+        host.send_claim(make_claim(user, RELEASE))
+    leader.send_plan([], removed_users=range(5))
+    leader.send_plan([minimums[user] for user in unmet_users])
     for user in unmet_users:
         host.wait_for_units(user, 3000)
     assert not any(map(host.count_units, served_users))
 
 
 def test_replayed_and_malformed_datagrams_change_nothing(nodes, leader, host):
-    first_plan = leader.seal_plan([make_lease(0, 100, 100), make_lease(1, 0, 0, restorable=True)])
+    first_plan = leader.seal_plan([make_lease(0, 100, 100), make_lease(1, 0, 0)])
     leader.send_datagram(GATEWAY, first_plan)
     host.wait_for_units(0)
-    restore = host.seal_message(restore_request={"restores": [1, 5, 9, 0, 50]})
-    host.send_datagram(SATELLITE, restore)
+    claim = host.seal_claim(make_claim(1, SHARE, cap_units=50))
+    host.send_datagram(SATELLITE, claim)
     host.wait_for_units(1)
-    host.send_message(restore_request={"restores": [1, 5, 9, 0, 0]})
+    host.send_claim(make_claim(1, RELEASE))
     leader.send_plan([], removed_users=[0])
 
     leader.send_datagram(GATEWAY, first_plan)
-    for datagram in restore, restore[:20], host.seal_datagram(SATELLITE, b"\xff\xff"):
+    for datagram in claim, claim[:20], host.seal_datagram(SATELLITE, b"\xff\xff"):
         host.send_datagram(SATELLITE, datagram)
-    host.send_message(restore_request={"restores": [1, 5, 9, 0, 50, 1]})
+    host.send_claim([*make_claim(1, SHARE, cap_units=50), 1])
     leader.send_plan([make_lease(9, 100, 100)])
     host.wait_for_units(9)
 
@@ -202,12 +217,22 @@ def test_host_cannot_request_for_a_user_of_another_host(nodes, make_request, hos
     assert stop_node(nodes[SATELLITE])["transport_forged_total"] == 1
 
 
-def test_host_cannot_restore_for_a_user_of_another_host(nodes, leader, host):
-    standbys = [make_lease(user, 0, 0, restorable=True) for user in (1, OTHER_HOST_USER)]
+def test_floor_needs_the_token_of_a_real_admission(make_request, host):
+    request_admission(host, make_request(0))
+    host.wait_for_units(0)
+    token = host.tokens[0]
+    for user, expected_outcome in (1, UNAUTHORIZED), (0, GRANTED):
+        host.send_claim(make_claim(user, MINIMUM, 1, 1), token=[user, *token[1:]])
+        reply = host.receive_body("claim_reply", lambda body: body.results)
+        assert reply.results[:2] == [user, expected_outcome]
+
+
+def test_host_cannot_claim_for_a_user_of_another_host(nodes, leader, host):
+    standbys = [make_lease(user, 0, 0) for user in (1, OTHER_HOST_USER)]
     leader.send_plan([make_lease(0, 100, 100), *standbys])
     host.wait_for_units(0)
     for user in OTHER_HOST_USER, 1:
-        host.send_message(restore_request={"restores": [user, 5, 9, 0, 50]})
+        host.send_claim(make_claim(user, SHARE, cap_units=50))
     host.wait_for_units(1)
 
     metrics = stop_node(nodes[SATELLITE])

@@ -38,15 +38,19 @@ struct EventCounts {
   std::size_t grant_count = 0;
   std::size_t commit_timeout_count = 0;
   std::size_t relayed_message_count = 0;
-  std::size_t mirrored_message_count = 0;
-  std::size_t faded_user_count = 0;
+  std::size_t claim_request_count = 0;
+  std::size_t claim_reply_count = 0;
+  std::size_t claim_report_count = 0;
 
   void add_message(const std::string& payload) {
     wire::Message message;
     if (!message.ParseFromString(payload)) return;
     relayed_message_count += message.has_relayed_message();
-    mirrored_message_count += message.has_mirrored_message();
-    faded_user_count += message.link_feedback().faded_users_size();
+    claim_request_count += message.has_claim_request();
+    claim_reply_count += message.claim_reply().rooms_size() > 0;
+    wire::LeaseReport report;
+    claim_report_count += report.ParseFromString(message.session_segment().segment().payload()) &&
+                          report.claims_size() > 0;
   }
 };
 
@@ -60,7 +64,6 @@ Scenario make_scenario(int last_departure_s) {
 
     [scheduler]
     region_user_count = 10
-    restore_leases = true
     protection_grants = true
     beacon_link_count = 1
 
@@ -239,8 +242,9 @@ void fuzz_shortage(Role role, std::string_view input) {
   const Schedule schedule{.edit_start = 1s, .cell_failure = 1200ms, .end = 2500ms};
   const EventCounts counts = Cluster(deployment, schedule, role, input).run_schedule();
   if (!input.empty()) return;
-  SKYLEASE_ASSERT(counts.mirrored_message_count > 0);
-  SKYLEASE_ASSERT(counts.faded_user_count > 0 || role != Role::access_node);
+  SKYLEASE_ASSERT(counts.claim_request_count > 0 || role != Role::access_node);
+  SKYLEASE_ASSERT(counts.claim_reply_count > 0 || role != Role::terminal_host);
+  SKYLEASE_ASSERT(counts.claim_report_count > 0 || role != Role::controller);
 }
 
 std::string make_messages_seed() {

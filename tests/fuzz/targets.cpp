@@ -16,6 +16,11 @@ Target make_message_target() {
   return {[](std::string_view input) { fuzz_messages(role, input); }, make_messages_seed};
 }
 
+template <Role role>
+Target make_shortage_target() {
+  return {[](std::string_view input) { fuzz_shortage(role, input); }, make_messages_seed};
+}
+
 }  // namespace
 
 const std::map<std::string, Target>& get_targets() {
@@ -35,12 +40,9 @@ const std::map<std::string, Target>& get_targets() {
       {"controller", make_message_target<Role::controller>()},
       {"stalled_controller", {fuzz_stalled_controller, make_messages_seed}},
       {"access_node", make_message_target<Role::access_node>()},
-      {"shortage_access_node",
-       {[](std::string_view input) { fuzz_shortage(Role::access_node, input); },
-        make_messages_seed}},
-      {"shortage_controller",
-       {[](std::string_view input) { fuzz_shortage(Role::controller, input); },
-        make_messages_seed}},
+      {"shortage_access_node", make_shortage_target<Role::access_node>()},
+      {"shortage_controller", make_shortage_target<Role::controller>()},
+      {"shortage_terminal_host", make_shortage_target<Role::terminal_host>()},
       {"gateway", make_message_target<Role::gateway>()},
       {"terminal_host", make_message_target<Role::terminal_host>()}};
   return targets;

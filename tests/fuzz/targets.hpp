@@ -40,7 +40,8 @@ void fuzz_messages(Role role, std::string_view input);
 /// then fails, so that its successor queues uplinks.
 void fuzz_stalled_controller(std::string_view input);
 
-/// Edits the messages to `role` in a shortage during rain. They include feedback and mirrored ones.
+/// Edits the messages to `role` in a shortage during rain. They include claims, replies and
+/// reports.
 void fuzz_shortage(Role role, std::string_view input);
 
 std::string make_stored_scenario_seed();

@@ -7,6 +7,7 @@
 #include "history/history_reader.hpp"
 #include "scenario/network_update.hpp"
 #include "simulator/simulator.hpp"
+#include "support/claim_usage.hpp"
 #include "support/fault_scenario.hpp"
 #include "topology/coverage.hpp"
 
@@ -16,12 +17,12 @@ namespace {
 struct Outcome {
   Verdict verdict;
   std::size_t dropped_link_count = 0;
+  std::size_t claimed_link_count = 0;
 };
 
-/// Restores and protection copies would hide a gap.
+/// Protection copies would hide a gap in the plans. So would claims, which the outcome counts.
 Outcome simulate_unprotected(Scenario scenario) {
   scenario.run.warmup = 2s;
-  scenario.tunables.restore_leases = false;
   scenario.tunables.protection_grants = false;
   const Deployment deployment(std::move(scenario));
   const RunHistory history = simulate_deployment(deployment, {.thread_count = 1}).history;
@@ -34,16 +35,18 @@ Outcome simulate_unprotected(Scenario scenario) {
                                     link.end_reason == LinkEndReason::no_gateway;
     });
   }
+  outcome.claimed_link_count = measure_claim_usage(history).claimed_link_count;
   return outcome;
 }
 
 void expect_no_gap(Scenario scenario) {
   for (scenario.run.seed = 1; scenario.run.seed <= 5; ++scenario.run.seed) {
-    const auto [verdict, dropped_link_count] = simulate_unprotected(scenario);
+    const auto [verdict, dropped_link_count, claimed_link_count] = simulate_unprotected(scenario);
     SCOPED_TRACE(verdict.text);
     ASSERT_EQ(verdict.violation_count, 0);
     ASSERT_EQ(verdict.min_rate_availability, 1);
     ASSERT_EQ(dropped_link_count, 0);
+    ASSERT_EQ(claimed_link_count, 0);
   }
 }
 
@@ -75,10 +78,12 @@ void shift_orbits(std::vector<Satellite>& satellites, Epoch first_epoch) {
 }
 
 TEST(NoGapTest, KillWithoutADrainCausesAGap) {
-  const auto [verdict, dropped_link_count] = simulate_unprotected(make_fault_scenario(
-      "faults = [{ at_s = 4, action = 'kill', target = 'busiest:town', duration_s = 0.05 }]"));
+  const auto [verdict, dropped_link_count, claimed_link_count] =
+      simulate_unprotected(make_fault_scenario(
+          "faults = [{ at_s = 4, action = 'kill', target = 'busiest:town', duration_s = 0.05 }]"));
   EXPECT_LT(verdict.min_rate_availability, 1);
   EXPECT_GT(dropped_link_count, 0);
+  EXPECT_GT(claimed_link_count, 0);
 }
 
 TEST(NoGapTest, RestartOfSatellitesAndACell) {

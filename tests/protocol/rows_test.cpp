@@ -31,27 +31,15 @@ TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
   EXPECT_EQ(decoded.report.next_tile, TileId{0});
   EXPECT_EQ(decoded.report.lost_nodes, request.report.lost_nodes);
   EXPECT_NEAR(decoded.report.lon_deg, 179.9, 1e-4);
-  EXPECT_EQ(decoded.report.satellite_loss_db, 282.F / 256);
-  EXPECT_EQ(decoded.report.cell_loss_db, 282.F / 256);
+  EXPECT_EQ(decoded.report.satellite_loss_db, 1.25F);
+  EXPECT_EQ(decoded.report.cell_loss_db, 1.25F);
   EXPECT_TRUE(decoded.report.underserved);
   EXPECT_FALSE(decoded.report.moving);
 }
 
-TEST(Rows, ReportWithALostNodeHasTheExactLoss) {
-  PackedValues packed;
-  append_row(packed, TerminalReport{.satellite_loss_db = 1.125F, .cell_loss_db = 0.5625F});
-  append_row(packed, TerminalReport{.satellite_loss_db = 1.125F,
-                                    .cell_loss_db = 0.5625F,
-                                    .lost_nodes = {AccessNodeId{0}}});
-  const std::vector<TerminalReport> reports = decode_rows<TerminalReport>(packed).value();
-  EXPECT_EQ(reports.at(0).satellite_loss_db, 1.25F);
-  EXPECT_EQ(reports.at(0).cell_loss_db, 0.75F);
-  EXPECT_EQ(reports.at(1).satellite_loss_db, 1.125F);
-  EXPECT_EQ(reports.at(1).cell_loss_db, 0.5625F);
-}
-
 TEST(Rows, RejectsIncompleteAndOutOfRangeLeases) {
-  EXPECT_TRUE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 7}));
+  EXPECT_TRUE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 3}));
+  EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 4}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10, 20, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 16, 15, 10, 20, 0, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 16, 10, 20, 0, 0, 0}));
@@ -60,19 +48,26 @@ TEST(Rows, RejectsIncompleteAndOutOfRangeLeases) {
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10, 10'001, 0, 0, 0}));
 }
 
-TEST(Rows, ProbationSurvivesEncodingBesideTheOtherFlags) {
-  const UserLease lease{
-      UserId{1},
-      {.restorable = true, .probationary = true, .minimum_units = Lease::max_minimum_units}};
-  EXPECT_EQ(RowCodec<UserLease>::decode_row(RowCodec<UserLease>::encode_row(lease)), lease);
-  EXPECT_FALSE(can_decode<UserLease>({1, 0, 0, 0, 0, 0, 0, 65'536}));
+TEST(Rows, ClaimSurvivesEncoding) {
+  Claim claim{UserId{70'000}, RegionId{3}, ClaimKind::minimum, {15, 15, 10'000}, 10'000};
+  EXPECT_EQ(RowCodec<Claim>::decode_row(RowCodec<Claim>::encode_row(claim)), claim);
+  claim.preemption_delay_epochs = 0;
+  EXPECT_EQ(RowCodec<Claim>::decode_row(RowCodec<Claim>::encode_row(claim)), claim);
+}
 
-  PackedValues packed;
-  append_row(packed, TerminalReport{
-                         .satellite_loss_db = 1.125F, .underserved = true, .probationary = true});
-  const TerminalReport report = decode_rows<TerminalReport>(packed).value().at(0);
-  EXPECT_TRUE(report.probationary);
-  EXPECT_EQ(report.satellite_loss_db, 1.125F);
+TEST(Rows, RejectsInconsistentAndOutOfRangeClaims) {
+  const auto can_decode_claim = [](std::uint32_t kind, std::uint32_t cqi, std::uint32_t floor_units,
+                                   std::uint32_t cap_units) {
+    return can_decode<Claim>({1, 0, kind, 16 * cqi + 256 * floor_units, cap_units, 0});
+  };
+  EXPECT_TRUE(can_decode_claim(2, 9, 10, 10));
+  EXPECT_FALSE(can_decode_claim(4, 9, 10, 10));
+  EXPECT_FALSE(can_decode_claim(0, 9, 10, 10));
+  EXPECT_FALSE(can_decode_claim(1, 9, 10, 10));
+  EXPECT_FALSE(can_decode_claim(2, 9, 0, 10));
+  EXPECT_FALSE(can_decode_claim(2, 0, 10, 10));
+  EXPECT_FALSE(can_decode_claim(2, 9, 11, 10));
+  EXPECT_FALSE(can_decode_claim(2, 9, 10, 10'001));
 }
 
 TEST(Rows, RejectsEveryTruncationOfAGrant) {

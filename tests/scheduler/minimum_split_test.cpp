@@ -28,7 +28,7 @@ TEST(MinimumSplitTest, UsesAnAvoidedNodeOnlyIfTheOthersDoNotSuffice) {
     return floors;
   };
   EXPECT_THAT(find_floors(300), ElementsAre(200, 100));
-  EXPECT_THAT(find_floors(1000), ElementsAre(850, 150));
+  EXPECT_THAT(find_floors(1000), ElementsAre(900, 100));
   EXPECT_THAT(find_floors(1101), testing::IsEmpty());
 }
 

@@ -54,31 +54,17 @@ TEST_P(PlannerTest, PlansALostMinimumBeforeTheDeadlineStopsThePass) {
   EXPECT_THAT(find_nodes(0, 1), ElementsAre(testing::Ne(report.lost_nodes[0])));
 }
 
-TEST_P(PlannerTest, HedgesAnUnderservedMinimumBeyondItsLinkLimitForAShortTime) {
+TEST_P(PlannerTest, UnderservedMinimumKeepsOneFloorWithinItsLinkLimit) {
   TerminalReport report = make_report(0);
   planner->add_user(report, 1, {}, {.min_rate_bps = 256'000, .max_links = 1}, UserPhase::admitted);
   run_epoch();
   report.underserved = true;
   planner->apply_report(report, 2, {});
   run_epoch();
-  EXPECT_EQ(find_nodes(0, 1).size(), 4);
-  EXPECT_GE(get_floor_rate_bps(0), 4 * 256'000);
+  EXPECT_EQ(find_nodes(0, 1).size(), 1);
+  EXPECT_GE(get_floor_rate_bps(0), 256'000);
   for (int count = 0; count < 12; ++count) run_epoch();
   EXPECT_EQ(find_nodes(0).size(), 1);
-}
-
-TEST_P(PlannerTest, HedgesABoundedNumberOfUsers) {
-  constexpr std::uint32_t user_count = 3000;
-  for (std::uint32_t user = 0; user < user_count; ++user) {
-    TerminalReport report = make_report(user);
-    report.underserved = true;
-    planner->add_user(report, 1, {}, {.min_rate_bps = 1000}, UserPhase::admitted);
-  }
-  run_epoch();
-  int hedged_count = 0;
-  for (std::uint32_t user = 0; user < user_count; ++user)
-    hedged_count += find_nodes(user, 1).size() > 1;
-  EXPECT_EQ(hedged_count, 1024);
 }
 
 TEST_P(PlannerTest, SpreadsMinimumsOverAccessNodesEvenIfOneBeamHasRoomForAll) {
@@ -200,7 +186,7 @@ TEST_P(PlannerTest, TurnsTheLinkOfAStoppedBurstIntoAStandbyInOneChange) {
   planner->apply_report(make_report(0), 2, {});
   run_epoch();
   for (const PlannedLink& link : planner->find_user(UserId{0})->links) {
-    EXPECT_EQ(link.lease, Lease{.restorable = true});
+    EXPECT_EQ(link.lease, Lease{});
   }
 }
 

@@ -7,8 +7,6 @@ using testing::IsEmpty;
 
 class Beacons : public GroupFixture {
  protected:
-  Beacons() : GroupFixture({.restore_leases = true}) {}
-
   /// Node 0 offers `grant` and sends beacons. Node 1 has a standby.
   void start_user(const Grant& grant = make_grant()) {
     admit_user({}, 1'000'000);
@@ -37,9 +35,9 @@ TEST_F(Beacons, MissingBeaconStartsARestoreBeforeTheNextMaps) {
   run_epochs(2, 11);
   renew_links({0, 1}, 12, 12);
   run_until(1250ms);
-  ASSERT_EQ(restores.size(), 1);
-  EXPECT_EQ(restores[0].time, 1235ms);
-  EXPECT_EQ(restores[0].node, AccessNodeId{1});
+  ASSERT_EQ(claims.size(), 1);
+  EXPECT_EQ(claims[0].time, 1235ms);
+  EXPECT_EQ(claims[0].node, AccessNodeId{1});
 }
 
 TEST_F(Beacons, UserWithDemandRestoresAlthoughTheFailedNodeGaveItNoUnits) {
@@ -47,7 +45,7 @@ TEST_F(Beacons, UserWithDemandRestoresAlthoughTheFailedNodeGaveItNoUnits) {
   run_epochs(2, 11);
   renew_links({0, 1}, 12, 12);
   run_until(1250ms);
-  EXPECT_EQ(restores.size(), 1);
+  EXPECT_EQ(claims.size(), 1);
 }
 
 TEST_F(Beacons, LateBeaconUndoesTheRestoreAndTheNextMissingOneIsIgnored) {
@@ -55,11 +53,17 @@ TEST_F(Beacons, LateBeaconUndoesTheRestoreAndTheNextMissingOneIsIgnored) {
   run_epochs(2, 11);
   renew_links({0, 1}, 12, 12);
   send_beacon(1240ms);
-  run_epochs(13, 15);
+  send_map(0, 13);
+  send_map(1, 13, {{make_claimed_grant(claims.at(0).row)}});
+  send_beacon(1320ms);
+  send_map(0, 14);
+  send_map(1, 14, {{make_standby()}});
+  send_beacon(1420ms);
+  run_epochs(15, 15);
   renew_links({0, 1}, 16, 18);
-  ASSERT_EQ(restores.size(), 2);
-  EXPECT_EQ(restores[1].row.cap_units, 0);
-  EXPECT_LT(restores[1].time, 1245ms);
+  ASSERT_THAT(claims,
+              testing::ElementsAre(IsClaim(1, ClaimKind::share), IsClaim(1, ClaimKind::release)));
+  EXPECT_LT(claims[1].time, get_map_time(13) + 5ms);
   EXPECT_THAT(context.links, IsEmpty());
 }
 
@@ -69,7 +73,7 @@ TEST_F(Beacons, NoBeaconIsExpectedAfterTheLastOne) {
   renew_links({0, 1}, 12, 12);
   send_beacon(1220ms, true);
   renew_links({0, 1}, 13, 15);
-  EXPECT_THAT(restores, IsEmpty());
+  EXPECT_THAT(claims, IsEmpty());
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "radio/link_budget.hpp"
 #include "terminal/scripted_messages.hpp"
 #include "terminal/terminal_group.hpp"
 
@@ -45,6 +46,38 @@ inline Grant make_grant(UnitRange range = {0, 10}, std::uint8_t renewal_epochs =
 
 inline Grant make_standby(Cqi cqi = 0) { return {.user = user, .cqi = cqi}; }
 
+inline Floor make_floor(std::uint32_t rate_bps, Cqi cqi = granted_cqi, BeamIndex beam = 0) {
+  return {beam, cqi, get_beam_units(rate_bps, cqi)};
+}
+
+inline Grant make_floor_grant(Floor floor, GrantOrigin origin = GrantOrigin::plan,
+                              FloorKind kind = FloorKind::confirmed) {
+  return {.user = user,
+          .beam = floor.beam,
+          .cqi = floor.cqi,
+          .origin = origin,
+          .renewal_epochs = 3,
+          .ranges = {{0, floor.unit_count}},
+          .floor = {origin == GrantOrigin::plan ? floor : Floor{}, floor.unit_count, kind}};
+}
+
+/// Returns what an access node announces for a granted `claim`.
+inline Grant make_claimed_grant(const Claim& claim) {
+  const FloorKind kind =
+      claim.kind == ClaimKind::minimum ? FloorKind::confirmed : FloorKind::first_unit;
+  Grant grant = make_floor_grant(claim.floor, GrantOrigin::restore,
+                                 claim.floor.is_empty() ? FloorKind::none : kind);
+  grant.user = claim.user;
+  grant.ranges = {{0, claim.cap_units}};
+  if (claim.kind != ClaimKind::minimum) grant.renewal_epochs = 1;
+  return grant;
+}
+
+/// `lower_units` are held by a floor that every test user outranks.
+inline BeamRoom make_room(int free_units, std::uint32_t lower_units = 0) {
+  return {free_units, {{{FloorKind::confirmed, 0, 1000, UserId{9}}, lower_units}}, {RegionId{0}}};
+}
+
 template <typename Row>
 struct Transmission {
   Time time{};
@@ -53,10 +86,21 @@ struct Transmission {
   Row row;
 };
 
+inline std::ostream& operator<<(std::ostream& stream, const Transmission<Claim>& sent) {
+  const Claim& claim = sent.row;
+  return stream << "kind " << to_index(claim.kind) << " to node " << to_index(sent.node) << " at "
+                << sent.time / 1ms << " ms: beam " << +claim.floor.beam << ", cqi "
+                << +claim.floor.cqi << ", floor " << claim.floor.unit_count << ", cap "
+                << claim.cap_units;
+}
+
+MATCHER_P2(IsClaim, node_index, kind, "") {
+  return arg.node == to_id<AccessNodeId>(node_index) && arg.row.kind == kind;
+}
+
 class GroupFixture : public testing::Test {
  protected:
-  explicit GroupFixture(const Tunables& tunables = {.restore_leases = false},
-                        std::uint32_t user_count = 2)
+  explicit GroupFixture(const Tunables& tunables = {}, std::uint32_t user_count = 2)
       : network{.satellites = std::vector<Satellite>(node_count),
                 .regions = std::vector<Region>(2),
                 .region_runs = {{TileId{0}, RegionId{0}}, {second_region_tile, RegionId{1}}},
@@ -106,6 +150,26 @@ class GroupFixture : public testing::Test {
     send_answer({.user = id, .sequence = 1, .min_rate_bps = terms.min_rate_bps});
   }
 
+  void send_claim_reply(AccessNodeId node, const std::vector<ClaimResult>& results) {
+    wire::Message message;
+    wire::ClaimReply& reply = *message.mutable_claim_reply();
+    reply.set_request_us((context.now + 100us).count());
+    reply.set_epoch(get_epoch(context.now) + 1);
+    for (const ClaimResult& result : results) append_row(*reply.mutable_results(), result);
+    if (const std::optional<BeamRoom>& room = rooms[to_index(node)]) {
+      for (const RegionId region : room->fenced_regions) reply.add_fenced_regions(to_index(region));
+      for (const int beam : {0, 1}) {
+        wire::BeamRoom& row = *reply.add_rooms();
+        row.set_beam(beam);
+        row.set_free_units(room->free_units);
+        for (const RankedUnits& units : room->lowest_ranks)
+          append_row(*row.mutable_lowest_ranks(), units);
+      }
+    }
+    deliver_message(
+        {{to_address(node), to_address(TerminalHostId{0})}, message.SerializeAsString()});
+  }
+
   FakeContext context = [] {
     FakeContext initial;
     initial.now = -100ms;
@@ -117,18 +181,27 @@ class GroupFixture : public testing::Test {
   std::array<MapSession, node_count> sessions{
       {{AccessNodeId{0}}, {AccessNodeId{1}}, {AccessNodeId{2}}, {AccessNodeId{3}}}};
 
+  /// Of each beam of a node. A node without one answers no query.
+  std::array<std::optional<BeamRoom>, node_count> rooms;
+  /// The result of each claim of a floor. Without one, results are lost.
+  std::optional<ClaimOutcome> claim_outcome = ClaimOutcome::granted;
   bool returns_receipts = true;
   Term receipt_term = 1;
   Duration leader_backlog{};
   std::vector<Transmission<TerminalReport>> reports;
   std::vector<Transmission<AdmissionRequest>> requests;
-  std::vector<Transmission<Restore>> restores;
-  std::vector<Transmission<UnusedLink>> unused_links;
-  std::vector<Transmission<UserId>> faded_users;
-  std::vector<Transmission<UserId>> recovering_users;
+  std::vector<Transmission<Claim>> claims;
   std::vector<wire::MapSegment> map_replies;
 
  private:
+  void answer_claims(const DecodedMessage& decoded) {
+    std::vector<ClaimResult> results;
+    for (const Claim& claim : decoded.claims) {
+      if (claim_outcome && !claim.floor.is_empty()) results.push_back({claim.user, *claim_outcome});
+    }
+    if (!results.empty() || rooms[to_index(decoded.node)]) send_claim_reply(decoded.node, results);
+  }
+
   void collect_rows(const DecodedMessage& decoded) {
     const auto region = to_id<RegionId>(decoded.message.uplink().region());
     const auto append_rows = [&](auto& transmissions, const auto& rows) {
@@ -137,13 +210,8 @@ class GroupFixture : public testing::Test {
     };
     append_rows(reports, decoded.reports);
     append_rows(requests, decoded.requests);
-    append_rows(restores, decoded.restores);
-    append_rows(unused_links,
-                decode_rows<UnusedLink>(decoded.message.link_feedback().unused_links()).value());
-    append_rows(faded_users,
-                decode_rows<UserId>(decoded.message.link_feedback().faded_users()).value());
-    append_rows(recovering_users,
-                decode_rows<UserId>(decoded.message.link_feedback().recovering_users()).value());
+    append_rows(claims, decoded.claims);
+    if (decoded.message.has_claim_request()) answer_claims(decoded);
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts) {
       deliver_message(make_downlink(

@@ -91,6 +91,23 @@ TEST_F(Maps, IncompleteMapRenewsNoOtherLink) {
   EXPECT_THAT(get_grant_rows(), ElementsAre(FieldsAre(1, 1, 2, 10), FieldsAre(2, 2, 3, 5)));
 }
 
+TEST_F(Maps, JoinsTheRangesOfAGrantAcrossParts) {
+  constexpr std::uint16_t range_count = 500;
+  admit_user();
+  Grant grant = make_standby(granted_cqi);
+  for (int index = 0; index < range_count; ++index)
+    grant.ranges.push_back({static_cast<std::uint16_t>(2 * index), 1});
+  for (std::size_t first = 0; first < range_count; first += max_ranges_per_row) {
+    ASSERT_THAT(group.get_links(user), IsEmpty());
+    send_map(0, 1,
+             {.grants = {grant},
+              .complete = first + max_ranges_per_row >= range_count,
+              .first_range = first});
+  }
+  EXPECT_EQ(group.get_links(user).at(0).grant.ranges, grant.ranges);
+  EXPECT_EQ(get_grant_rows().size(), range_count);
+}
+
 TEST_F(Maps, AcknowledgesEveryFifthMap) {
   admit_user();
   send_map(0, 1, {{make_standby()}});

@@ -1,5 +1,3 @@
-#include <set>
-
 #include "terminal/group_fixture.hpp"
 
 namespace skylease::terminal {
@@ -11,8 +9,7 @@ constexpr std::uint32_t unlinked_user_count = 5000;
 /// Every idle user has a standby on one of four nodes, which all fall silent after epoch 2.
 class RecoveryQueueTest : public GroupFixture {
  protected:
-  RecoveryQueueTest()
-      : GroupFixture({.restore_leases = false}, idle_user_count + unlinked_user_count) {
+  RecoveryQueueTest() : GroupFixture({}, idle_user_count + unlinked_user_count) {
     std::array<MapContent, node_count> maps;
     for (std::uint32_t index = 0; index < network.user_count; ++index) {
       group.request_admission(UserId{index}, {});
@@ -28,11 +25,11 @@ class RecoveryQueueTest : public GroupFixture {
   }
 
   std::size_t count_recovering_users() const {
-    std::set<UserId> users;
-    for (const auto& report : reports) {
-      if (report.row.demand_bps > 0) users.insert(report.row.user);
+    std::size_t user_count = 0;
+    for (std::uint32_t index = 0; index < network.user_count; ++index) {
+      user_count += group.get_terminal(UserId{index}).recovery_epoch.has_value();
     }
-    return users.size();
+    return user_count;
   }
 
   const std::vector<int> all_nodes{0, 1, 2, 3};

@@ -48,33 +48,25 @@ TEST_F(Reports, RepeatsAReportThroughAnotherNodeUntilItHasAReceipt) {
   EXPECT_THAT(context.demands, ElementsAre(testing::FieldsAre(70ms, user, 5000)));
 }
 
-TEST_F(Reports, IdleTerminalDemandsOneBitAfterALostLinkUntilAGrantWorks) {
+TEST_F(Reports, IdleTerminalReportsALostLinkAndLaterForgetsIt) {
   node_indexes = {0};
-  advance_epochs(3);
-  ASSERT_EQ(reports.size(), 2);
-  EXPECT_EQ(reports[1].time, 360ms);  // An unserved terminal repeats, through another node.
-  EXPECT_NE(reports[1].node, reports[0].node);
+  advance_epochs(2);
+  run_until(350ms);
+  change_map({{make_claimed_grant(claims.at(0).row)}});
+  ASSERT_EQ(reports.size(), 1);
   EXPECT_EQ(reports[0].time, 320ms);  // The first flush after the timeout at 310 ms.
   EXPECT_EQ(reports[0].node, AccessNodeId{0});
-  EXPECT_EQ(reports[0].row.demand_bps, 1);
+  EXPECT_EQ(reports[0].row.demand_bps, 0);
   EXPECT_THAT(reports[0].row.lost_nodes, ElementsAre(AccessNodeId{1}));
 
-  change_map({{make_grant({0, 1})}});
   advance_epochs(4);
   change_map({{make_standby()}});
-  // The grant arrived before 500 ms, when one more repeat can have been queued.
-  std::erase_if(reports, [](const auto& report) { return report.time < 550ms; });
-  ASSERT_EQ(reports.size(), 1);
-  EXPECT_GE(reports[0].time, 900ms);
-  EXPECT_EQ(reports[0].row.demand_bps, 0);
-
   advance_epochs(20);
   EXPECT_EQ(reports.size(), 1);
   group.set_demand(user, 5000);
   advance_epochs(1);
   ASSERT_EQ(reports.size(), 2);
   EXPECT_THAT(reports[1].row.lost_nodes, IsEmpty());
-  EXPECT_THAT(restores, IsEmpty());
 }
 
 TEST_F(Reports, BestEffortUserWithoutUnitsReportsUnderservedWithBackoff) {
@@ -170,33 +162,26 @@ TEST_F(ReportWindow, ShrinksWithoutReceiptsExceptForMinimumsAndOpensAgain) {
 
 using MinimumReports = GroupFixture;
 
-TEST_F(MinimumReports, RepeatWhileTheChannelDoesNotCarryTheGrant) {
+TEST_F(MinimumReports, RepeatWhileNoPlanCarriesTheMinimumUntilASuspension) {
   admit_user({.min_rate_bps = 256'000}, 256'000);
-  send_map(0, 1, {{make_grant()}});
+  send_map(0, 1, {{make_floor_grant(make_floor(256'000))}});
   renew_links({0}, 2, 10);
   EXPECT_EQ(group.get_metrics().at("min_rate_users_served"), 1);
-  ASSERT_EQ(std::exchange(reports, {}).size(), 1);  // The end of the probation.
+  ASSERT_THAT(reports, IsEmpty());
   radio.cqis[0] = granted_cqi - 1;
-  renew_links({0}, 11, 31);
+  renew_links({0}, 11, 11);
   EXPECT_EQ(group.get_metrics().at("min_rate_users_served"), 0);
-  EXPECT_EQ(reports.size(), 5);
-
-  send_answer({.user = user, .sequence = 1, .kind = AnswerKind::suspended});
-  renew_links({0}, 32, 51);
-  EXPECT_EQ(reports.size(), 7);
+  send_map(0, 12, {{make_claimed_grant(claims.at(0).row)}});
+  renew_links({0}, 13, 31);
+  ASSERT_EQ(reports.size(), 5);
   EXPECT_TRUE(reports.back().row.underserved);
-  EXPECT_TRUE(reports.back().row.suspended);
-}
 
-TEST_F(MinimumReports, SuspensionCausesAReportWithTheExactLossAtOnce) {
-  radio.observation.satellite_loss_db = 12.3F;
-  admit_user({.min_rate_bps = 256'000});
-  send_map(0, 1, {{make_grant()}});
-  renew_links({0}, 2, 10);
-  radio.cqis[0] = granted_cqi - 1;
-  send_answer({.user = user, .sequence = 1, .kind = AnswerKind::suspended});
-  renew_links({0}, 11, 12);
-  EXPECT_NEAR(reports.back().row.satellite_loss_db, 12.3, 0.01);
+  rooms.fill(make_room(0));
+  claim_outcome = ClaimOutcome::full;
+  radio.cqis[0] = 1;
+  renew_links({0}, 32, 51);
+  EXPECT_TRUE(group.get_terminal(user).admission.suspended);
+  EXPECT_EQ(reports.size(), 5);
 }
 
 }  // namespace

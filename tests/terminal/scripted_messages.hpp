@@ -29,7 +29,7 @@ struct MapContent {
   bool no_gateway = false;
   bool gateway_overdue = false;
   bool probe_missed = false;
-  bool shortage = false;
+  std::size_t first_range = 0;  ///< Of each grant's row.
 };
 
 /// The sending end of one session of grant maps.
@@ -43,13 +43,13 @@ struct MapSession {
     wire::GrantMap map;
     map.set_epoch(epoch);
     map.set_sent_us((get_map_time(epoch) - 5ms).count());
-    for (const Grant& grant : content.grants) append_grant(*map.mutable_grants(), grant);
+    for (const Grant& grant : content.grants)
+      append_grant(*map.mutable_grants(), grant, content.first_range);
     for (const UserId user : content.removed_users) map.add_removed_users(to_index(user));
     map.add_terms()->set_term(content.term);
     map.set_complete(content.complete);
     map.set_no_gateway(content.no_gateway);
     map.set_probe_missed(content.probe_missed);
-    map.set_shortage(content.shortage);
     map.set_gateway_overdue(content.gateway_overdue);
 
     first_epoch = first_epoch.value_or(epoch);
@@ -88,7 +88,7 @@ struct DecodedMessage {
   std::uint64_t batch_id = 0;  ///< 0 unless the message is an uplink.
   std::vector<TerminalReport> reports;
   std::vector<AdmissionRequest> requests;
-  std::vector<Restore> restores;
+  std::vector<Claim> claims;
 };
 
 inline DecodedMessage decode_message(const SentMessage& sent) {
@@ -99,7 +99,7 @@ inline DecodedMessage decode_message(const SentMessage& sent) {
   decoded.batch_id = batch.batch_id();
   decoded.reports = decode_rows<TerminalReport>(batch.reports()).value();
   decoded.requests = decode_rows<AdmissionRequest>(batch.requests()).value();
-  decoded.restores = decode_rows<Restore>(decoded.message.restore_request().restores()).value();
+  decoded.claims = decode_rows<Claim>(decoded.message.claim_request().claims()).value();
   return decoded;
 }
 

@@ -3,31 +3,33 @@
 namespace skylease::terminal {
 namespace {
 
-/// A user with one link has planned units on node 0 and a hedge on node 1.
-class Hedge : public GroupFixture {
+/// A user with one link has planned units on node 0 and a copy on node 1.
+class CopyBeyondTheLinkLimit : public GroupFixture {
  protected:
-  Hedge() {
+  CopyBeyondTheLinkLimit() {
     admit_user({.max_links = 1}, 1000);
-    Grant hedge = make_grant({0, 1}, 3);
-    hedge.cqi = 1;
-    hedge.origin = GrantOrigin::protection;
+    Grant copy = make_grant({0, 1}, 3);
+    copy.cqi = 1;
+    copy.origin = GrantOrigin::protection;
     send_map(0, 1, {{make_grant()}});
-    send_map(1, 1, {{hedge}});
+    send_map(1, 1, {{copy}});
     renew_links({0, 1}, 2, 3);
   }
 
   AccessNodeId get_held_node() const { return group.get_links(user).at(0).node; }
 };
 
-TEST_F(Hedge, DoesNotEvictAWorkingLink) { EXPECT_EQ(get_held_node(), AccessNodeId{0}); }
+TEST_F(CopyBeyondTheLinkLimit, DoesNotEvictAWorkingLink) {
+  EXPECT_EQ(get_held_node(), AccessNodeId{0});
+}
 
-TEST_F(Hedge, ReplacesALinkWhoseModulationFails) {
+TEST_F(CopyBeyondTheLinkLimit, ReplacesALinkWhoseModulationFails) {
   radio.cqis.fill(granted_cqi - 1);
   renew_links({0, 1}, 4, 4);
   EXPECT_EQ(get_held_node(), AccessNodeId{1});
 }
 
-TEST_F(Hedge, ReplacesAndReportsALinkBeforeItsMapTimeout) {
+TEST_F(CopyBeyondTheLinkLimit, ReplacesAndReportsALinkBeforeItsMapTimeout) {
   renew_links({1}, 4, 5);
   run_until(490ms);
   EXPECT_EQ(get_held_node(), AccessNodeId{1});

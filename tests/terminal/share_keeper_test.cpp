@@ -1,0 +1,171 @@
+#include "core/timing.hpp"
+#include "terminal/group_fixture.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using enum ClaimKind;
+
+constexpr std::uint32_t demand_bps = 1'000'000;
+
+class Shares : public GroupFixture {
+ protected:
+  /// Node 0 fails after its first map. Node 1 accepts the user's share, and has no turn for it.
+  void start_waiting_share() {
+    admit_user({}, demand_bps);
+    send_map(0, 1, {{make_grant()}});
+    send_map(1, 1, {{make_standby()}});
+    renew_links({1}, 2, 2);
+    run_until(250ms);
+    Grant accepted = make_claimed_grant(claims.at(0).row);
+    accepted.ranges.clear();
+    send_map(1, 3, {{accepted}});
+  }
+};
+
+TEST_F(Shares, ObsoleteRestoreIsUndoneWhileItWaitsForATurn) {
+  admit_user();
+  send_map(0, 1, {{{.user = user, .cqi = granted_cqi, .origin = GrantOrigin::restore}}});
+  send_map(0, 2, {{make_standby()}});
+  renew_links({0}, 3, 5);
+  ASSERT_EQ(claims.size(), 1);
+  EXPECT_EQ(claims[0].row.cap_units, 0);
+}
+
+TEST_F(Shares, LinkRemovedDuringAnUndetectedCutStartsARecovery) {
+  admit_user();
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
+  send_map(0, 2, {.removed_users = {user}});
+  renew_links({1}, 2, 3);
+  send_map(0, 3, {.no_gateway = true});
+  run_until(300ms);
+  EXPECT_EQ(claims.at(0).node, AccessNodeId{1});
+}
+
+TEST_F(Shares, ForgetsTheLastRemovalsOfAnAccessNode) {
+  admit_user();
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
+  send_map(0, 2, {.removed_users = {user}});
+  EXPECT_EQ(group.get_metrics().at("recent_removals"), 1);
+  renew_links({1}, 2, 30);
+  EXPECT_EQ(group.get_metrics().at("recent_removals"), 0);
+}
+
+TEST_F(Shares, ShareWithoutATurnIsNotRepeatedAndAFirstUnitGoesToAFreeBeam) {
+  rooms[1] = make_room(0, 100);
+  rooms[2] = make_room(1);
+  start_waiting_share();
+  renew_links({1}, 4, 12);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, share), IsClaim(2, first_unit)));
+  EXPECT_EQ(claims[1].time, 310ms + first_unit_delay);
+  EXPECT_EQ(claims[1].row.floor.unit_count, 1);
+  EXPECT_FALSE(claims[1].row.preemption_delay_epochs);
+}
+
+TEST_F(Shares, FirstUnitPreemptsAfterADelayAndBecomesAShareOnceItHasWorked) {
+  rooms[1] = make_room(0, 100);
+  start_waiting_share();
+  renew_links({1}, 4, 9);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, share), IsClaim(1, first_unit)));
+  EXPECT_GE(claims[1].time, 310ms + first_unit_preemption_delay);
+  EXPECT_TRUE(claims[1].row.preemption_delay_epochs);
+  send_map(1, 10, {{make_claimed_grant(std::exchange(claims, {})[1].row)}});
+  renew_links({1}, 11, 14);
+  EXPECT_THAT(claims, IsEmpty());
+  renew_links({1}, 15, 15);
+  EXPECT_THAT(claims, ElementsAre(IsClaim(1, share)));
+}
+
+TEST_F(Shares, NewDemandIsClaimedAndReleasedIfNoLeaderAnswers) {
+  admit_user();
+  send_map(0, 1, {{make_standby()}});
+  returns_receipts = false;
+  group.set_demand(user, demand_bps);
+  renew_links({0}, 2, 5);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(0, share)));
+  EXPECT_EQ(claims[0].row.cap_units, get_required_units(demand_bps, 10));
+  send_map(0, 6, {{make_claimed_grant(claims[0].row)}});
+  renew_links({0}, 7, 30);
+  claims.clear();
+  group.set_demand(user, 0);
+  renew_links({0}, 31, 31);
+  EXPECT_THAT(claims, ElementsAre(IsClaim(0, release)));
+}
+
+TEST_F(Shares, TerminalWithoutALinkClaimsAStandby) {
+  rooms[3] = make_room(0);
+  admit_user();
+  run_until(900ms);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(3, share)));
+  EXPECT_EQ(claims[0].row.cap_units, 0);
+}
+
+TEST_F(Shares, IdleUserRecoversIfTheFirstMapAfterAPauseRemovesItsLink) {
+  admit_user();
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
+  renew_links({1}, 2, 3);
+  send_map(0, 3, {.removed_users = {user}});
+  renew_links({1}, 4, 4);
+  ASSERT_EQ(claims.size(), 1);
+  EXPECT_EQ(claims[0].node, AccessNodeId{1});
+}
+
+TEST_F(Shares, IdleTerminalTakesOneUnitAfterALostLink) {
+  admit_user();
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
+  renew_links({1}, 2, 3);
+  run_until(320ms);
+  EXPECT_EQ(claims.at(0).row, (Claim{user, {}, share, {0, 10}, 1}));
+  send_map(1, 4, {{make_claimed_grant(claims[0].row)}});
+  renew_links({1}, 5, 8);
+  EXPECT_EQ(claims.size(), 1);
+  run_until(810ms);
+  EXPECT_EQ(claims.at(1).row.cap_units, 0);
+}
+
+class SharesOfALargeHost : public GroupFixture {
+ protected:
+  static constexpr std::uint32_t user_count = 4000;
+
+  SharesOfALargeHost() : GroupFixture({}, user_count) {}
+};
+
+TEST_F(SharesOfALargeHost, TerminalsWithoutALinkDoNotCountAgainstTheRateLimit) {
+  constexpr std::uint32_t linked_count = 1000;
+  std::vector<Grant> standbys(user_count);
+  for (std::uint32_t index = 0; index < user_count; ++index) {
+    standbys[index].user = to_id<UserId>(index);
+    group.request_admission(standbys[index].user, {});
+  }
+  run_until(0ms);
+  for (const Grant& standby : standbys) send_answer({.user = standby.user, .sequence = 1});
+  const auto first_blocked = standbys.begin() + linked_count;
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{standbys.begin(), first_blocked}});
+  send_map(2, 1, {{first_blocked, standbys.end()}});
+  radio.cqis[2] = 0;
+  renew_links({0, 1}, 2, 30);
+  radio.cqis[0] = 0;
+  renew_links({1}, 31, 31);
+  EXPECT_EQ(claims.size(), linked_count);
+}
+
+TEST(TokenBucket, RefillsUpToItsCapacityAndKeepsTheReserve) {
+  TokenBucket bucket(10, 1ms);
+  EXPECT_FALSE(bucket.take_tokens(0s, 8, 3));
+  EXPECT_TRUE(bucket.take_tokens(0s, 10));
+  EXPECT_FALSE(bucket.take_tokens(1ms, 2));
+  EXPECT_TRUE(bucket.take_tokens(2ms, 2));
+  EXPECT_FALSE(bucket.take_tokens(1s, 11));
+}
+
+TEST_F(Shares, NewDemandWaitsForTheLeader) {
+  admit_user({}, demand_bps);
+  send_map(0, 1, {{make_standby()}});
+  renew_links({0}, 2, 20);
+  EXPECT_THAT(claims, IsEmpty());
+}
+
+}  // namespace
+}  // namespace skylease::terminal
