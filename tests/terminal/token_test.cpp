@@ -1,4 +1,5 @@
 #include "terminal/group_fixture.hpp"
+#include "terminal/persistence.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -42,6 +43,29 @@ TEST_F(Tokens, KeepsAndRecordsTheLatestRankUntilTheRelease) {
   EXPECT_FALSE(get_token());
 }
 
+TEST_F(Tokens, AnswerWithoutATokenKeepsTheRecordedRank) {
+  admit_user();
+  send_token(50, token_lifetime);
+  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 1}}}));
+  EXPECT_EQ(context.admissions.back().admission_epoch, 50);
+}
+
+TEST_F(Tokens, RenewedTokenIsSavedAndIsRenewedWithinAMinuteOfARestart) {
+  admit_user();
+  group.get_change_tracker().close_batch();
+  send_token(1, token_lifetime + 1s);
+  EXPECT_THAT(group.get_change_tracker().close_batch(), testing::ElementsAre(user));
+  const AdmissionToken token = get_token().value();
+  wire::StoredAdmission row;
+  encode_admission(group.get_terminal(user), row);
+
+  group.release_admission(user);
+  group.restore_admission(row);
+  group.complete_restart();
+  EXPECT_EQ(get_token(), token);
+  EXPECT_GE(count_token_requests(61s), 1);
+}
+
 TEST_F(Tokens, RenewalsAreSpreadAndLeaveMoreThan15Minutes) {
   admit_user();
   std::vector<Duration> delays;
@@ -71,16 +95,14 @@ TEST_F(Tokens, MinimumAsksBeforeItEntersAnotherTileAndAfterARedirect) {
 }
 
 TEST_F(Tokens, AsksWithBackoffUntilANewTokenArrives) {
-  admit_user();
-  EXPECT_EQ(count_token_requests(10s), 0);
-  group.release_admission(user);
   group.request_admission(user, {});
-  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 3}}}));
+  EXPECT_EQ(count_token_requests(1s), 0);
+  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 1}}}));
   ASSERT_FALSE(get_token());
   EXPECT_EQ(count_token_requests(200ms), 1);
   EXPECT_GE(count_token_requests(3s), 3);
   EXPECT_LT(count_token_requests(30s), 15);
-  send_answer({user, 3});
+  send_answer({user, 1});
   EXPECT_EQ(count_token_requests(20s), 0);
 }
 
