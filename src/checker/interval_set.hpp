@@ -57,6 +57,11 @@ class IntervalSet {
     return next == end() ? std::nullopt : std::optional(*next);
   }
 
+  /// Returns the span that contains `value`.
+  std::optional<Span<Value>> find_span(Value value) const {
+    return contains(value) ? find_next_span(value) : std::nullopt;
+  }
+
   /// Returns the lowest `start` from `earliest` such that the set has [start, start + length).
   std::optional<Value> find_run(Value earliest, Value length) const {
     for (auto span = find_first_ending_after(earliest); span != end(); ++span) {
@@ -151,6 +156,21 @@ inline TimeSet to_times(const EpochSet& epochs) {
 inline EpochSet get_contained_epochs(const TimeSet& times) {
   EpochSet epochs;
   for (const auto [start, end] : times) epochs.add_span({round_up_to_epoch(start), get_epoch(end)});
+  return epochs;
+}
+
+/// Returns the epochs that start in `times`.
+inline EpochSet get_started_epochs(const TimeSet& times) {
+  EpochSet epochs;
+  for (const auto [start, end] : times)
+    epochs.add_span({round_up_to_epoch(start), round_up_to_epoch(end)});
+  return epochs;
+}
+
+/// Returns the epochs that lie at least partly in `times`.
+inline EpochSet get_overlapped_epochs(const TimeSet& times) {
+  EpochSet epochs;
+  for (const auto [start, end] : times) epochs.add_span({get_epoch(start), round_up_to_epoch(end)});
   return epochs;
 }
 

@@ -50,8 +50,9 @@ const PathSegment& VehiclePath::get_segment(Epoch epoch) const {
 }
 
 const VehiclePath& Visibility::get_path(UserId user, const UserProfile& profile) {
-  if (vehicle_ == profile.vehicle) return path_;
-  vehicle_ = profile.vehicle;
+  const TerminalHostId host = context_.network.get_terminal_host(user);
+  if (path_key_ == std::pair(profile.vehicle, host)) return path_;
+  path_key_ = {profile.vehicle, host};
   path_.positions.clear();
   path_.segments.clear();
   path_.tile_spans.clear();
@@ -60,6 +61,8 @@ const VehiclePath& Visibility::get_path(UserId user, const UserProfile& profile)
   } else {
     trace_fixed_path(user);
   }
+  block_path(
+      get_overlapped_epochs(context_.connectivity.get_fault_times(to_address(host), "kill")));
   if (cached_run_count_ > max_cached_run_count) evict_other_tiles();
   return path_;
 }
@@ -166,6 +169,18 @@ void Visibility::trace_moving_path(UserId user) {
   for (Epoch epoch = context_.epochs.start; epoch < context_.epochs.end; ++epoch) {
     const Vec3 position = path_.positions.emplace_back(context_.world.get_position(user, epoch));
     extend_path(epoch + 1, get_tile(position), get_fade(context_.active_fades[epoch], position));
+  }
+}
+
+void Visibility::block_path(const EpochSet& blocked_epochs) {
+  if (blocked_epochs.is_empty()) return;
+  path_.tile_spans.clear();
+  for (const auto& [epochs, tile, fade] : std::exchange(path_.segments, {})) {
+    for (const EpochSpan blocked : blocked_epochs& epochs) {
+      extend_path(blocked.start, tile, fade);
+      extend_path(blocked.end, tile, {.blocked = true});
+    }
+    extend_path(epochs.end, tile, fade);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "checker/run_context.hpp"
@@ -70,7 +71,8 @@ class Visibility {
   explicit Visibility(const RunContext& context, std::vector<TileId> fixed_tiles = {})
       : context_(context), fixed_tiles_(std::move(fixed_tiles)) {}
 
-  /// The result is valid until the next call for another vehicle.
+  /// A user is blocked while its terminal host is dead. The result is valid until the next call for
+  /// another vehicle or host.
   const VehiclePath& get_path(UserId user, const UserProfile& profile);
   /// Returns the coverage of the tile of `tile_span` during at least its epochs.
   const std::vector<CoveredSpan>& get_covered_spans(TileSpan tile_span, AccessNodeId satellite);
@@ -98,13 +100,14 @@ class Visibility {
   void evict_other_tiles();
   void trace_fixed_path(UserId user);
   void trace_moving_path(UserId user);
+  void block_path(const EpochSet& blocked_epochs);
   void extend_path(Epoch end_epoch, TileId tile, const Fade& fade);
 
   const RunContext& context_;
   std::vector<TileId> fixed_tiles_;
   std::map<TileId, TileEntry> tiles_;
   std::size_t cached_run_count_ = 0;  ///< Added to `tiles_` since the last eviction.
-  std::optional<std::uint32_t> vehicle_;
+  std::optional<std::pair<std::uint32_t, TerminalHostId>> path_key_;  ///< Vehicle and host.
   VehiclePath path_;
 };
 

@@ -8,6 +8,7 @@
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
 #include "cli/seed_option.hpp"
+#include "scenario/selector.hpp"
 
 namespace skylease {
 namespace {
@@ -47,8 +48,19 @@ ExitStatus report_run(const RunArguments& arguments, const runtime::LaunchResult
   }
 }
 
+void reject_terminal_host_faults(const Scenario& scenario) {
+  for (const FaultSpec& fault : scenario.faults) {
+    if (std::ranges::none_of(fault.target, selects_terminal_hosts)) continue;
+    throw InputError(
+        fmt::format("{}: the fault with at_s = {} kills a terminal host, which would lose its "
+                    "history; use `skylease simulate`",
+                    scenario.name, to_seconds(fault.at)));
+  }
+}
+
 ExitStatus run_scenario(const RunArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
+  reject_terminal_host_faults(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   const Deployment deployment(std::move(scenario));
   if (arguments.prepare_only) {

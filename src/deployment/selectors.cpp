@@ -8,6 +8,19 @@
 #include "scenario/selector.hpp"
 
 namespace skylease {
+namespace {
+
+NodeSet select_terminal_hosts(const Network& network, std::string_view index_pattern) {
+  NodeSet hosts;
+  for (std::uint32_t index = 0; index < network.get_terminal_host_count(); ++index) {
+    if (matches_pattern(index_pattern, std::to_string(index))) {
+      hosts.insert(NodeAddress{Role::terminal_host, index});
+    }
+  }
+  return hosts;
+}
+
+}  // namespace
 
 bool depends_on_cluster_state(const SelectorList& selectors) {
   return std::ranges::any_of(selectors, [](const std::string& text) {
@@ -58,6 +71,8 @@ NodeSet SelectorResolver::select_nodes(std::string_view text, Time time, Mode mo
       return select_busiest_satellite(get_population_index(scenario, argument), mode);
     case SelectorKind::fault:
       return select_fault_targets(argument, mode);
+    case SelectorKind::terminal_host:
+      return select_terminal_hosts(network, argument);
     default:
       // The other selectors are patterns of node names.
       return filter_nodes(

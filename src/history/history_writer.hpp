@@ -17,7 +17,7 @@ namespace skylease {
 /// Rows are encoded in small blocks, so no call takes long, and an idle writer holds no compression
 /// state. Equal sequences of calls give equal bytes. I/O failures throw `std::system_error`.
 /// Destroying a writer without `close` leaves what a killed process would: the flushed rows.
-class HistoryWriter final : public RecordSink {
+class HistoryWriter : public RecordSink {
  public:
   /// Creates or truncates `path`. The file is open only during a write, so one process can hold
   /// thousands of writers.

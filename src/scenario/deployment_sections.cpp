@@ -133,13 +133,18 @@ FaultSpec read_fault(const TableReader& table, NameRegistry& names) {
 
 /// Checks the selectors of `key`, which select populations if `expects_population`, else nodes.
 void check_selectors(const TableReader& table, std::string_view key, bool expects_population,
-                     SelectorChecker& checker) {
+                     SelectorChecker& checker, bool accepts_terminal_hosts = false) {
   const std::optional<SelectorList> selectors = table.read_strings(key);
   if (!selectors) return;
   if (selectors->empty() && key != "except")
     table.reject_key(key, "expected at least one selector");
   for (const std::string& text : *selectors) {
     if (const auto problem = checker.find_problem(text)) table.reject_key(key, *problem);
+    if (selects_terminal_hosts(text) && !accepts_terminal_hosts) {
+      table.reject_key(key,
+                       "terminal_host:INDEX can only be the target of a scenario's fault with "
+                       "action = \"kill\", disk = \"kept\" and no name");
+    }
     if (text.starts_with("population:") != expects_population ||
         text.starts_with("host_of:population:")) {
       table.reject_key(key, expects_population ? "expected population:NAME"
@@ -189,9 +194,13 @@ void read_faults(const Documents& documents, SelectorChecker& checker, Scenario&
   NameRegistry names;
   for (const TableReader& table : tables) scenario.faults.push_back(read_fault(table, names));
   for (std::size_t index = 0; index < tables.size(); ++index) {
+    const FaultSpec& fault = scenario.faults[index];
+    // A name would let `fault:NAME` apply any other action to a terminal host.
+    const bool is_unnamed_crash =
+        fault.action == FaultAction::kill && fault.disk == RestartDisk::kept && fault.name.empty();
     for (const char* key : {"target", "except", "peer"}) {
-      check_selectors(tables[index], key, scenario.faults[index].action == FaultAction::rerequest,
-                      checker);
+      check_selectors(tables[index], key, fault.action == FaultAction::rerequest, checker,
+                      is_unnamed_crash);
       check_fault_references(tables[index], key, scenario.faults, index);
     }
   }

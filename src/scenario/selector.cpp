@@ -7,9 +7,9 @@ namespace skylease {
 namespace {
 
 /// Indexed by `SelectorKind`.
-constexpr std::array<std::string_view, 12> kind_names = {
-    "satellite", "cell",   "gateway",  "controller", "zone",  "host",
-    "host_of",   "leader", "follower", "busiest",    "fault", "population"};
+constexpr std::array<std::string_view, 13> kind_names = {
+    "satellite", "cell",   "gateway",  "controller", "terminal_host", "zone",      "host",
+    "host_of",   "leader", "follower", "busiest",    "fault",         "population"};
 
 }  // namespace
 
@@ -22,11 +22,14 @@ std::optional<Selector> parse_selector(std::string_view text) {
   if (name == kind_names.end() || argument.empty()) return std::nullopt;
   const auto kind = static_cast<SelectorKind>(name - kind_names.begin());
   if (kind == SelectorKind::host_of &&
-      (argument.starts_with("host_of:") || !parse_selector(argument))) {
+      (argument.starts_with("host_of:") || selects_terminal_hosts(argument) ||
+       !parse_selector(argument))) {
     return std::nullopt;
   }
   return Selector{kind, std::string(argument)};
 }
+
+bool selects_terminal_hosts(std::string_view text) { return text.starts_with("terminal_host:"); }
 
 bool matches_pattern(std::string_view pattern, std::string_view name) {
   std::size_t star = pattern.find('*');

@@ -13,6 +13,7 @@ enum class SelectorKind : std::uint8_t {
   cell,
   gateway,
   controller,
+  terminal_host,
   zone,
   host,
   host_of,
@@ -31,6 +32,9 @@ struct Selector {
 
 /// Returns nothing if `text` is malformed. Every selector of a loaded scenario is well-formed.
 std::optional<Selector> parse_selector(std::string_view text);
+
+/// Returns true if `text` has the form `terminal_host:INDEX`. No other selector matches that role.
+bool selects_terminal_hosts(std::string_view text);
 
 /// Returns true if `name` equals `pattern`, in which each `*` stands for any text.
 bool matches_pattern(std::string_view pattern, std::string_view name);

@@ -27,7 +27,8 @@ std::optional<std::string> SelectorChecker::find_problem(std::string_view text) 
   if (!selector) {
     return fmt::format(
         "\"{}\" is not a selector; expected * or KIND:NAME, where KIND is satellite, cell, "
-        "gateway, controller, zone, host, host_of, leader, follower, busiest, fault or population",
+        "gateway, controller, terminal_host, zone, host, host_of, leader, follower, busiest, fault "
+        "or population",
         text);
   }
   if (selector->kind == SelectorKind::all) return std::nullopt;
@@ -54,6 +55,11 @@ std::vector<std::string_view> SelectorChecker::get_names(SelectorKind kind) {
       return collect_names(scenario_.gateways);
     case SelectorKind::controller:
       return collect_names(get_network().controllers);
+    case SelectorKind::terminal_host:
+      while (terminal_host_names_.size() < get_network().get_terminal_host_count()) {
+        terminal_host_names_.push_back(std::to_string(terminal_host_names_.size()));
+      }
+      return {terminal_host_names_.begin(), terminal_host_names_.end()};
     case SelectorKind::zone:
       return collect_names(get_network().zones);
     case SelectorKind::host:

@@ -26,6 +26,7 @@ class SelectorChecker {
 
   const Scenario& scenario_;
   std::optional<Network> network_;
+  std::vector<std::string> terminal_host_names_;
 };
 
 }  // namespace skylease::input

@@ -2,7 +2,27 @@
 
 namespace skylease::simulator {
 
+void NodeHistory::Writer::add_record(const LinkRecord& record) {
+  LinkRecord link = record;
+  if (crash_time) {
+    link.end = *crash_time;
+    link.end_reason = LinkEndReason::no_signal;
+  }
+  HistoryWriter::add_record(link);
+}
+
+void NodeHistory::record_crash(TerminalHost& host, terminal::UserRange users, Time time) {
+  Writer& writer = writer_.value();
+  writer.crash_time = time;
+  host.record_closing_rows();
+  writer.crash_time.reset();
+  for (std::uint32_t index = 0; index < users.user_count; ++index) {
+    writer.add_record(DemandRecord{time, users.get_user(index), 0});
+  }
+}
+
 void NodeHistory::open_file() {
+  if (writer_) return;
   files_.push_back({address_, static_cast<std::uint32_t>(files_.size())});
   RecordFile& file = files_.back();
   if (output_directory_ == nullptr) {

@@ -105,6 +105,10 @@ void VirtualProcess::execute_command(const FaultCommand& command, Time now) {
   now_ = now;
   switch (command.operation) {
     case FaultCommand::Operation::kill:
+      if (auto* host = dynamic_cast<TerminalHost*>(node_.get())) {
+        history_.record_crash(*host, terminal::get_host_users(environment_.network, address_.index),
+                              now);
+      }
       kill_node();
       break;
     case FaultCommand::Operation::restart:
@@ -139,6 +143,7 @@ std::vector<RecordFile> VirtualProcess::stop_node(Time now) {
     call_node([&] { node_->handle_stop(); });
   }
   kill_node();
+  history_.close_file();
   return history_.take_files();
 }
 
@@ -177,7 +182,7 @@ void VirtualProcess::kill_node() {
   immediate_timer_count_ = 0;
   paused_datagrams_.clear();
   disk_.discard_unsynced_writes(now_);
-  history_.close_file();
+  if (address_.role != Role::terminal_host) history_.close_file();
 }
 
 void VirtualProcess::resume_node() {

@@ -93,11 +93,26 @@ class FaultGenerator : ScenarioWriter {
 
   void add_fault() {
     using Self = FaultGenerator;
-    (this->*draw_choice({&Self::add_kill, &Self::add_kill, &Self::add_kill, &Self::add_kill,
-                         &Self::add_kill, &Self::add_pause, &Self::add_pause, &Self::add_cut,
-                         &Self::add_cut, &Self::add_cut, &Self::add_cut, &Self::add_disk_loss,
-                         &Self::add_disk_fault, &Self::add_disk_fault, &Self::add_hold,
-                         &Self::add_replay, &Self::add_clock_step, &Self::add_rerequest}))();
+    (this->*draw_choice({&Self::add_kill,
+                         &Self::add_kill,
+                         &Self::add_kill,
+                         &Self::add_kill,
+                         &Self::add_kill,
+                         &Self::add_pause,
+                         &Self::add_pause,
+                         &Self::add_cut,
+                         &Self::add_cut,
+                         &Self::add_cut,
+                         &Self::add_cut,
+                         &Self::add_disk_loss,
+                         &Self::add_disk_fault,
+                         &Self::add_disk_fault,
+                         &Self::add_hold,
+                         &Self::add_replay,
+                         &Self::add_clock_step,
+                         &Self::add_rerequest,
+                         &Self::add_terminal_host_crash,
+                         &Self::add_terminal_host_crash}))();
   }
 
   void add_outage(std::string_view action) {
@@ -161,6 +176,14 @@ class FaultGenerator : ScenarioWriter {
     add_header("kill");
     add_string("target", "fault:" + name);
     add_finite_duration();
+  }
+
+  void add_terminal_host_crash() {
+    add_header("kill");
+    const std::string host =
+        fmt::format("terminal_host:{}", random_.draw_index(targets_.terminal_host_count));
+    add_string("target", !is_single_ && random_.draw_bernoulli(0.3) ? "terminal_host:*" : host);
+    add_optional_duration();
   }
 
   void add_rerequest() {

@@ -19,6 +19,7 @@ enum class FaultMode : std::uint8_t {
 struct FaultTargets {
   int population_count = 0;
   int cell_count = 0;
+  int terminal_host_count = 0;
   std::vector<GatewayInput> gateways;
 };
 

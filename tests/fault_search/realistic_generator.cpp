@@ -45,7 +45,8 @@ class RealisticGenerator : ScenarioWriter {
       : ScenarioWriter(Random(seed, 1 + to_index(mode))), mode_(mode) {}
 
   std::string generate_scenario(int max_fault_count) {
-    draw_load();
+    const auto user_count = static_cast<int>(draw_log_uniform(min_user_count, max_user_count));
+    draw_load(user_count);
     add_gateways();
     add_line("\n[[shells]]\nsatellites = 1200\nplanes = 40\nphasing = 1");
     add_uniform("anomaly_offset_deg", 0, 12);
@@ -58,13 +59,14 @@ class RealisticGenerator : ScenarioWriter {
     if (random_.draw_bernoulli(0.1)) add_blockage();
     add_relay_entries();
 
+    targets_.terminal_host_count = draw_integer(1, 3);
     const GeneratedFaults faults =
         generate_realistic_faults(Random(random_.draw_bits()), mode_, targets_, max_fault_count);
     text_ += faults.toml;
     add_line("\n[run]\nstart = 2024-11-18T12:00:00Z\nduration_s = {}",
              std::ceil(std::max(last_event_s_, faults.last_event_s) + observation_duration_s));
     add_line("seed = {}", random_.draw_bits() >> 1);  // TOML integers are signed.
-    add_number_choice("users_per_host", {5000, 50'000, 50'000});
+    add_line("users_per_host = {}", user_count / targets_.terminal_host_count + 1);
     return std::move(text_);
   }
 
@@ -81,8 +83,7 @@ class RealisticGenerator : ScenarioWriter {
 
   /// Rejection sampling keeps the user count log-uniform, and in 90% of the seeds makes the
   /// requested minimums 1.2 to 5 times the capacity.
-  void draw_load() {
-    const auto user_count = static_cast<int>(draw_log_uniform(min_user_count, max_user_count));
+  void draw_load(int user_count) {
     const double min_load_factor = random_.draw_bernoulli(0.9) ? 1.2 : 0.3;
     for (double load_factor = 0; load_factor < min_load_factor || load_factor > 5;) {
       centre_.lat_deg = random_.draw_uniform(-68, 68);

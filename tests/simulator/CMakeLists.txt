@@ -1,1 +1,1 @@
-skylease_add_test(simulator skylease_simulator)
+skylease_add_test(simulator skylease_checker skylease_simulator)

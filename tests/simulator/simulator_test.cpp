@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "checker/checker.hpp"
+#include "history/history_reader.hpp"
 #include "support/fault_scenario.hpp"
 
 namespace skylease {
@@ -39,6 +41,46 @@ TEST(SimulatorTest, HistoryDependsOnTheSeedAndNotOnTheThreadCount) {
   EXPECT_TRUE(record_history(1, 2) == expected);
   EXPECT_TRUE(record_history(1, 0) == expected);
   EXPECT_FALSE(record_history(2, 1) == expected);
+}
+
+Verdict check_simulation(const Deployment& deployment, const RunHistory& history) {
+  return check_history(deployment.scenario, deployment.network, deployment.world, history,
+                       Threading::single_thread);
+}
+
+TEST(SimulatorTest, TerminalHostCrashEndsItsLinksAndExcusesOnlyItsOwnDowntime) {
+  const Deployment deployment(make_fault_scenario(
+      "faults = [{ at_s = 3.05, action = 'kill', target = 'terminal_host:1', duration_s = 3 }]"));
+  RunHistory history = simulate_deployment(deployment, {}).history;
+  const Verdict verdict = check_simulation(deployment, history);
+  EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
+  EXPECT_EQ(verdict.unserved_user_count_at_end, 0);
+
+  FaultRecord& crash = history.summary.faults.at(0);
+  const NodeAddress host{Role::terminal_host, 1};
+  int ended_link_count = 0;
+  HistoryReader(*std::ranges::find(history.files, host, &RecordFile::node))
+      .visit_rows<LinkRecord>([&](const LinkRecord& link) {
+        EXPECT_TRUE(link.end <= crash.start || link.start >= crash.end);
+        ended_link_count += link.end == crash.start;
+      });
+  EXPECT_GE(ended_link_count, 50);
+
+  crash.node = {Role::terminal_host, 0};
+  EXPECT_GT(check_simulation(deployment, history).violation_count, 0);
+  crash.node = host;
+  crash.end = crash.start + 500ms;
+  EXPECT_GT(check_simulation(deployment, history).violation_count, 0);
+}
+
+TEST(SimulatorTest, TerminalHostsAcceptNoOtherFault) {
+  for (const std::string keys : {"action = 'pause', target = 'terminal_host:0'",
+                                 "action = 'kill', target = 'terminal_host:2'",
+                                 "action = 'kill', target = 'terminal_host:*', name = 'crash'",
+                                 "action = 'kill', target = 'host_of:terminal_host:0'"}) {
+    EXPECT_THAT([&] { make_fault_scenario("faults = [{ at_s = 1, " + keys + " }]"); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("faults.target")));
+  }
 }
 
 }  // namespace
