@@ -103,6 +103,8 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
     const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
     admission.sequence = std::max(admission.sequence + 1, epoch + sequence_gap);
     admission.last_answer_refused = admission.phase == Phase::refused;
+    // A request after the saved refusal can have been admitted, so the refusal is not restored.
+    if (admission.last_answer_refused) admission.phase = Phase::requesting;
     if (admission.phase == Phase::inactive) return;
     if (terminal.is_active() || admission.is_bound) admission.next_transmission = clock_.get_time();
   }
