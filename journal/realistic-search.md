@@ -28,3 +28,11 @@ loss has ended, as in all small scenarios and all earlier regressions.
 | `several` | 9 | 7 | 2 | 95 | 99.565%, 31.4% | 1.36 |
 
 The 120 regressions passed with their own seeds and seeds 1 to 3. The four known failures failed 7 of those 16 runs.
+
+## Crashes of terminal hosts
+
+This draw was added later, and changed the meaning of the seeds. A real crash loses the host's open history rows, so `run` refuses
+the fault. The simulator writes those rows itself, and the checker treats the host's users as blocked while it is dead.
+
+Of the first 101 seeds with such a crash, 4 failed with `lost_admission` or `overcommit`: a restarted host recorded a saved refusal
+again, although a later request had been admitted. Such a terminal now restarts as requesting.

@@ -1,5 +1,7 @@
 #include "simulator/node_history.hpp"
 
+#include <algorithm>
+
 namespace skylease::simulator {
 
 void NodeHistory::Writer::add_record(const LinkRecord& record) {
@@ -9,6 +11,15 @@ void NodeHistory::Writer::add_record(const LinkRecord& record) {
     link.end_reason = LinkEndReason::no_signal;
   }
   HistoryWriter::add_record(link);
+}
+
+void NodeHistory::Writer::add_record(const GrantRecord& record) {
+  GrantRecord grant = record;
+  if (crash_time) {
+    grant.end_epoch =
+        std::clamp(get_epoch(*crash_time - 1us) + 1, grant.start_epoch, grant.end_epoch);
+  }
+  HistoryWriter::add_record(grant);
 }
 
 void NodeHistory::record_crash(TerminalHost& host, terminal::UserRange users, Time time) {

@@ -34,8 +34,9 @@ class NodeHistory {
     using HistoryWriter::add_record;
     using HistoryWriter::HistoryWriter;
     void add_record(const LinkRecord& record) override;
+    void add_record(const GrantRecord& record) override;
 
-    std::optional<Time> crash_time;  ///< If set, it is the end of each added link.
+    std::optional<Time> crash_time;  ///< If set, it ends each added link and grant.
   };
 
   NodeAddress address_;
