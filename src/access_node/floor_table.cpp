@@ -8,6 +8,9 @@
 namespace skylease::access_node {
 namespace {
 
+/// The list of a beam with one-unit floors then still fits a datagram.
+constexpr std::size_t exact_rank_count = 56;
+
 int get_entry_units(const FloorTable::Entry& entry, BeamIndex beam) {
   return std::max(entry.held.get_units_on_beam(beam), entry.requested.get_units_on_beam(beam));
 }
@@ -128,13 +131,14 @@ Epoch FloorTable::find_first_preemption_epoch(BeamIndex beam, Epoch epoch) const
   return std::clamp(first_epoch.value_or(epoch), epoch, epoch + UINT8_MAX);
 }
 
-std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch) {
+std::vector<ClaimResult> FloorTable::take_notices(Epoch epoch, const Placement& placement) {
   std::vector<ClaimResult> notices;
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
     if (get_free_units(beam) >= 0) continue;
     std::vector<Cut> cuts = list_cuts(beam, true);
     while (drop_cut_requests(beam, cuts, notices)) cuts = list_cuts(beam, true);
-    const Epoch delay_epochs = find_first_preemption_epoch(beam, epoch) - epoch;
+    const Epoch delay_epochs = std::max(find_first_preemption_epoch(beam, epoch) - epoch,
+                                        placement.get_preemption_delay(beam));
     for (const auto& [user, kept_units] : cuts) {
       const ClaimResult notice{user, ClaimOutcome::preempted,
                                static_cast<std::uint16_t>(kept_units),
@@ -195,7 +199,7 @@ std::vector<RankedUnits> FloorTable::list_lowest_ranks(BeamIndex beam) const {
     unit_sum += unit_count;
     if (++floor_count < std::min(next_listed_count, beams_[beam].units_by_rank.size())) continue;
     rows.push_back({rank, unit_sum});
-    next_listed_count += 1 + floor_count / 4;
+    next_listed_count += floor_count < exact_rank_count ? 1 : floor_count / 2;
   }
   return rows;
 }

@@ -207,6 +207,7 @@ std::vector<ClaimReport> LinkTable::list_due_reports(RegionId region) const {
     const FloorTable::Entry entry = floors_.get_entry(user);
     const Lease* lease = leases_.find_lease(region, user);
     const Floor planned_floor = lease ? lease->get_floor() : Floor{};
+    if (!planned_floor.is_empty() && entry.requested == planned_floor) continue;
     const Floor terms = state.claimed_share.value_or(entry.held);
     const std::uint16_t cap_units = terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : 0;
     const bool is_relevant = (state.region == region && cap_units > 0) || !planned_floor.is_empty();

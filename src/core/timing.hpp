@@ -43,6 +43,18 @@ namespace skylease {
 
 // ---- Claims. See docs/floors.md. ----
 
+/// Access nodes send the maps of the next epoch in this part of an epoch, widened by a radio delay.
+inline constexpr Duration first_map_offset = 48ms;
+inline constexpr Duration last_map_offset = 78ms;
+
+/// Returns the last epoch whose maps have arrived at `time`. A claim changes only later ones.
+constexpr Epoch get_last_mapped_epoch(Time time) { return get_epoch(time - last_map_offset) + 1; }
+
+/// True if claims sent at `time` can take effect in different epochs on different access nodes.
+constexpr bool is_between_maps(Time time) {
+  return get_epoch(time - first_map_offset) != get_epoch(time - last_map_offset);
+}
+
 /// A terminal replaces a floor this long before it stops working, which covers any quarantine.
 inline constexpr Epoch claim_lead_epochs = 6;
 /// Claims prefer a beam and modulation that work for this long.
@@ -65,6 +77,10 @@ inline constexpr Duration suspension_timeout = 300ms;
 inline constexpr Duration first_unit_delay = 2 * share_claim_timeout;
 /// ...which may preempt after this long.
 inline constexpr Duration first_unit_preemption_delay = first_unit_delay + 2 * epoch_duration;
+/// A relay or radio path counts as lossy for this long after a loss.
+inline constexpr Duration loss_memory = 10s;
+/// A floor that was claimed on a suspicion is kept for this long.
+inline constexpr Duration suspicion_duration = 1s;
 /// The longest that a terminal takes to detect a killed, paused or cut access node.
 inline constexpr Duration max_drop_detection_time = 500ms;
 /// The floors of a host that is silent for this long yield to all others.

@@ -22,7 +22,7 @@ class NodeHistory {
 
   /// Starts the file of the next incarnation. Does nothing if a file is open.
   void open_file();
-  RecordSink& get_sink() { return *writer_; }
+  HistoryWriter& get_sink() { return *writer_; }
   /// Records that the links and the demand of all `users` of `host` end at `time`.
   void record_crash(TerminalHost& host, terminal::UserRange users, Time time);
   /// Does nothing if no file is open.

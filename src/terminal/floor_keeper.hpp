@@ -16,12 +16,13 @@ namespace skylease::terminal {
 class FloorKeeper {
  public:
   FloorKeeper(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-              const NodeTable& nodes, AdmissionClient& admissions, const RoomCache& rooms,
-              BeamSurvey& survey, ClaimSender& claims)
+              const NodeTable& nodes, ReviewQueue& reviews, AdmissionClient& admissions,
+              const RoomCache& rooms, BeamSurvey& survey, ClaimSender& claims)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         nodes_(nodes),
+        reviews_(reviews),
         admissions_(admissions),
         rooms_(rooms),
         survey_(survey),
@@ -55,7 +56,7 @@ class FloorKeeper {
   void update_search(const Terminal& terminal, bool needs_search);
   void set_suspended(Terminal& terminal, bool is_suspended);
 
-  void continue_search(Terminal& terminal, const FloorNeed& need, Search& search);
+  void continue_search(Terminal& terminal, const Rank& rank, Search& search);
   std::span<const BeamOption> list_options(const Terminal& terminal, const FloorSet& floors,
                                            Epoch epoch_count);
   FloorParts find_durable_floors(const Terminal& terminal, const FloorNeed& need,
@@ -66,6 +67,7 @@ class FloorKeeper {
   Radio& radio_;
   TerminalTable& terminals_;
   const NodeTable& nodes_;
+  ReviewQueue& reviews_;
   AdmissionClient& admissions_;
   const RoomCache& rooms_;
   BeamSurvey& survey_;

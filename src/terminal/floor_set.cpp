@@ -32,11 +32,19 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     view.is_durable = view.working_epochs == claim_lead_epochs;
     view.is_suspected = !node.is_healthy();
     view.is_pending = link.start_epoch > epoch + 1;
-    if (link.held && view.working_epochs > 0) view.working_bps = get_rate_bps(view.floor);
+    Floor next_floor = view.floor;
     for (const PreemptionNotice& notice : claims.notices) {
       if (notice.node != link.node) continue;
       view.floor.unit_count = notice.kept_units;
-      view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
+      if (notice.epoch == epoch + 1) {
+        next_floor = view.floor;
+      } else {
+        view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
+      }
+    }
+    if (link.held && view.working_epochs > 0) {
+      view.working_bps = get_rate_bps(next_floor);
+      view.unpreempted_bps = get_rate_bps(link.grant.get_floor());
     }
     views_.push_back(view);
   }
@@ -67,10 +75,10 @@ const FloorView* FloorSet::find_floor(AccessNodeId node) const {
   return view == views_.end() ? nullptr : &*view;
 }
 
-std::int64_t FloorSet::get_working_bps() const {
-  std::int64_t rate_bps = 0;
-  for (const FloorView& view : views_) rate_bps += view.working_bps;
-  return rate_bps;
+std::int64_t FloorSet::sum_rates(std::int64_t FloorView::*rate_bps) const {
+  std::int64_t sum_bps = 0;
+  for (const FloorView& view : views_) sum_bps += view.*rate_bps;
+  return sum_bps;
 }
 
 bool FloorSet::is_secured(bool trusts_suspected_nodes) const {

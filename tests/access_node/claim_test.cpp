@@ -91,6 +91,7 @@ TEST_F(ClaimTest, FloorIsLimitedToTheAdmittedRate) {
 }
 
 TEST_F(ClaimTest, ShareNeedsALeaseOrAToken) {
+  send_plan(leader, {}, {1});
   expect_unauthorized(make_claim(2, 0, 30), std::nullopt);
   send_claim(make_claim(0, 0, 30), std::nullopt);
   send_claim(make_claim(2, 0, 40));

@@ -39,7 +39,7 @@ struct TableHarness {
 
   /// Returns the preempted users.
   std::vector<UserId> run_epoch() {
-    table.take_notices(++epoch);
+    table.take_notices(++epoch, placement);
     placement.begin_epoch(max_renewal_epochs);
     update_links();
     std::vector<UserId> preempted_users = table.grant_requests(epoch, placement);
@@ -95,10 +95,10 @@ TEST_F(FloorTableTest, PreemptionIsAnnouncedOnceAndWaitsForItsEpoch) {
     table.request_floor(make_rank(user), make_floor(3000), std::nullopt);
   run_epoch();
   ASSERT_TRUE(table.request_floor(make_rank(0), make_floor(5000), epoch + 3));
-  EXPECT_THAT(table.take_notices(epoch + 1),
+  EXPECT_THAT(table.take_notices(epoch + 1, placement),
               ElementsAre(ClaimResult{UserId{2}, ClaimOutcome::preempted, 2000, 2},
                           ClaimResult{UserId{3}, ClaimOutcome::preempted, 0, 2}));
-  EXPECT_THAT(table.take_notices(epoch + 1), IsEmpty());
+  EXPECT_THAT(table.take_notices(epoch + 1, placement), IsEmpty());
   for (int count = 0; count < 2; ++count) EXPECT_THAT(run_epoch(), IsEmpty());
   EXPECT_THAT(run_epoch(), ElementsAre(UserId{2}, UserId{3}));
   EXPECT_THAT(
@@ -139,7 +139,7 @@ TEST_F(FloorTableTest, DisplacedRequestIsRefusedAndKeepsItsHeldFloor) {
   run_epoch();
   table.request_floor(make_rank(1), make_floor(6000, 0), std::nullopt);
   table.request_floor(make_rank(0), make_floor(6000, 0), epoch);
-  EXPECT_THAT(table.take_notices(epoch), ElementsAre(ClaimResult{UserId{1}, ClaimOutcome::full}));
+  EXPECT_THAT(table.take_notices(epoch, placement), ElementsAre(ClaimResult{UserId{1}, ClaimOutcome::full}));
   EXPECT_THAT(run_epoch(), IsEmpty());
   EXPECT_EQ(get_entry(1).held, make_floor(6000, 1));
 }
@@ -148,7 +148,7 @@ TEST_F(FloorTableTest, ListsTheRanksOfAFullBeamInFewRows) {
   for (int user = 0; user < units_per_beam; ++user)
     table.request_floor(make_rank(user), make_floor(1), std::nullopt);
   const std::vector<RankedUnits> rows = table.list_lowest_ranks(0);
-  ASSERT_THAT(rows, testing::SizeIs(testing::AllOf(testing::Gt(10), testing::Lt(50))));
+  ASSERT_THAT(rows, testing::SizeIs(testing::AllOf(testing::Gt(10), testing::Lt(80))));
   for (const RankedUnits& row : rows)
     EXPECT_EQ(row.unit_count, units_per_beam - to_index(row.rank.user));
   EXPECT_EQ(rows.front().unit_count, 1);
@@ -182,7 +182,7 @@ void apply_random_operation(TableHarness& harness, Random& random) {
     EXPECT_TRUE(harness.table.request_floor(rank, floor, preemption_epoch) || !fits);
     if (unit_count <= expected_floor.get_units_on_beam(floor.beam)) expected_floor = floor;
   }
-  harness.table.take_notices(harness.epoch + 1);
+  harness.table.take_notices(harness.epoch + 1, harness.placement);
   for (int other = 0; other < TableHarness::user_count; ++other) {
     EXPECT_EQ(harness.get_entry(other).held, expected[other].held);
   }

@@ -171,7 +171,7 @@ class ConfirmedFloorTest : public AccessNodeTest {
 };
 
 TEST_F(ConfirmedFloorTest, FollowsThePlannedCapAndIsNotReported) {
-  send_plan(leader, {make_lease(0, 30, 80)});
+  send_plan(leader, {make_lease(0, 30, 80)}, {1});
   run_for(1s);
   expect_confirmed_floor(make_claim(0, 30, 80), GrantOrigin::plan);
   EXPECT_THAT(leader.claim_reports, IsEmpty());

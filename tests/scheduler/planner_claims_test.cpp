@@ -19,8 +19,7 @@ class PlannerClaimsTest : public PlannerTest {
         });
   }
 
-  static Lease make_floor_lease(const BeamPass& pass, std::uint32_t rate_bps) {
-    constexpr Cqi cqi = 3;
+  static Lease make_floor_lease(const BeamPass& pass, std::uint32_t rate_bps, Cqi cqi = 3) {
     const auto unit_count = static_cast<std::uint16_t>(get_required_units(rate_bps, cqi));
     return {pass.beam, cqi, unit_count, unit_count};
   }
@@ -68,7 +67,7 @@ TEST_P(PlannerClaimsTest, SplitKeepsItsSizesWhileTheyFit) {
   EXPECT_EQ(leases[node][user].floor_units, lease.floor_units);
 }
 
-TEST_P(PlannerClaimsTest, PlansOnlyTheFloorsThatFitAndRefusesANewcomer) {
+TEST_P(PlannerClaimsTest, PlansOnlyTheFloorsThatFit) {
   for (int index = 0; index < 200; ++index) add_user(index, 200'000'000);
   run_epoch();
   EXPECT_GE(get_floor_rate_bps(0), 200'000'000);
@@ -78,18 +77,22 @@ TEST_P(PlannerClaimsTest, PlansOnlyTheFloorsThatFitAndRefusesANewcomer) {
     for (const auto& [id, lease] : stored) floors[lease.beam] += lease.floor_units;
     EXPECT_THAT(floors, testing::Each(testing::Le(units_per_beam)));
   }
-  planner->add_user(make_report(500), 1, {}, {.min_rate_bps = 200'000'000, .max_links = 1},
-                    UserPhase::reserving);
-  EXPECT_THAT(run_epoch().events, ElementsAre(UserEvent{UserId{500}, Kind::reservation_failed}));
 }
 
-TEST_P(PlannerClaimsTest, MinimumWithoutRoomGetsBestEffortUnitsAndAFloorAfterALoadFalls) {
+TEST_P(PlannerClaimsTest, RefusesAReservationWithoutRoom) {
+  run_epoch();
+  set_all_foreign_floors(units_per_beam - 100);
+  add_user(0, 40'000'000, 0, UserPhase::reserving);
+  EXPECT_THAT(run_epoch().events, ElementsAre(UserEvent{user, Kind::reservation_failed}));
+}
+
+TEST_P(PlannerClaimsTest, MinimumWithoutRoomGetsStandbysAndAFloorAfterALoadFalls) {
   run_epoch();
   set_all_foreign_floors(units_per_beam - 100);
   add_user(0, 40'000'000);
   run_epoch();
   EXPECT_EQ(get_floor_rate_bps(0), 0);
-  EXPECT_GE(get_cap_rate_bps(make_report(0)), 40'000'000);
+  EXPECT_EQ(find_nodes(0).size(), 2);
   set_all_foreign_floors(0);
   run_epochs(20);
   EXPECT_GE(get_floor_rate_bps(0), 40'000'000);
@@ -156,7 +159,7 @@ TEST_P(PlannerClaimsTest, KeepsAdoptedPartsWhileNoBeamHasRoomForTheWholeFloor) {
   for (int count = 0; count < 2; ++count) {
     run_epoch();
     const BeamPass pass = find_unleased_pass();
-    planner->adopt_claim(pass.access_node, {user, make_floor_lease(pass, min_rate_bps / 2)}, {});
+    planner->adopt_claim(pass.access_node, {user, make_floor_lease(pass, min_rate_bps / 2, max_cqi)}, {});
     nodes.insert(pass.access_node);
   }
   for (int count = 0; count < 40; ++count) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "checker/checker.hpp"
 #include "history/history_reader.hpp"
 #include "support/fault_scenario.hpp"
@@ -81,6 +83,26 @@ TEST(SimulatorTest, TerminalHostsAcceptNoOtherFault) {
     EXPECT_THAT([&] { make_fault_scenario("faults = [{ at_s = 1, " + keys + " }]"); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr("faults.target")));
   }
+}
+
+TEST(SimulatorTest, RecordsTheLedgerOfOnlyTheLatestLeader) {
+  const Deployment deployment(
+      make_fault_scenario(R"(faults = [{ at_s = 4, action = "pause", target = "leader:town" }])"));
+  const RunHistory history = simulate_deployment(deployment, {}).history;
+  EXPECT_EQ(history.summary.audited_regions.size(), deployment.network.regions.size());
+  std::set<UserId> admitted_users;
+  std::multiset<UserId> listed_users;
+  for (const RecordFile& file : history.files) {
+    const HistoryReader reader(file);
+    reader.visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) {
+      if (row.event == AdmissionEvent::admitted) admitted_users.insert(row.user);
+    });
+    reader.visit_rows<LedgerRecord>([&](const LedgerRecord& row) {
+      if (row.in_ledger && row.in_planner && row.in_forecast) listed_users.insert(row.user);
+    });
+  }
+  EXPECT_FALSE(admitted_users.empty());
+  EXPECT_THAT(listed_users, testing::ElementsAreArray(admitted_users));
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ TEST_F(Beacons, LateBeaconUndoesTheRestoreAndTheNextMissingOneIsIgnored) {
   renew_links({0, 1}, 16, 18);
   ASSERT_THAT(claims,
               testing::ElementsAre(IsClaim(1, ClaimKind::share), IsClaim(1, ClaimKind::release)));
-  EXPECT_LT(claims[1].time, get_map_time(13) + 5ms);
+  EXPECT_LE(claims[1].time, get_map_time(13) + 10ms);
   EXPECT_THAT(context.links, IsEmpty());
 }
 

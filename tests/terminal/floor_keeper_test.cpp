@@ -16,8 +16,10 @@ class Floors : public GroupFixture {
  protected:
   /// Runs until the map of epoch 5. Node 0 carries the minimum and node 1 has a standby.
   void start_minimum() {
-    admit_user({.min_rate_bps = min_rate_bps}, demand_bps);
+    group.request_admission(user, {.min_rate_bps = min_rate_bps});
+    group.set_demand(user, demand_bps);
     send_map(0, 1, {{planned_grant}});
+    send_answer({.user = user, .sequence = 1, .min_rate_bps = min_rate_bps});
     send_map(1, 1, {{make_standby(granted_cqi)}});
     renew_links({0, 1}, 2, 5);
     ASSERT_THAT(claims, IsEmpty());
@@ -26,6 +28,7 @@ class Floors : public GroupFixture {
   Grant make_last_claims_grant() const {
     return make_claimed_grant(claims.at(claims.size() - 1).row);
   }
+  void run_reviews() { run_until(context.now + TimerWheel::tick_duration); }
   AdmissionEvent get_last_event() const { return context.admissions.back().event; }
 
   Floor planned_floor = make_floor(min_rate_bps);
@@ -55,6 +58,7 @@ TEST_F(Floors, AcceptsOnlyAProposalThatWorksAndCarriesTheMinimum) {
     send_map(0, ++epoch, {{grant}});
     send_map(1, epoch);
   }
+  run_reviews();
   ASSERT_THAT(claims, ElementsAre(IsClaim(0, minimum)));
   EXPECT_EQ(claims[0].row.floor, working_proposal);
 }
@@ -177,6 +181,7 @@ TEST_F(Floors, HandoverReleasesTheOldFloorOnlyAfterAMapConfirmsTheNewOne) {
   EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
   send_map(1, 11, {{planned_grant}});
   send_map(0, 11);
+  run_reviews();
   EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(0, release)));
 }
 
@@ -245,7 +250,7 @@ TEST_F(Floors, NoticeMovesTheFloorBeforeItsPreemption) {
   start_minimum();
   rooms[0] = make_room(-planned_floor.unit_count);
   send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::preempted, 0, 3}});
-  run_until(context.now + 10ms);
+  run_reviews();
   EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
   EXPECT_EQ(get_last_event(), AdmissionEvent::admitted);
 }
@@ -258,6 +263,7 @@ TEST_F(Floors, PreemptionSuspendsAtOnceAndAClaimOfFreedUnitsResumes) {
   preempted.floor.preempted = true;
   send_map(0, 6, {{preempted}});
   send_map(1, 6);
+  run_reviews();
   EXPECT_EQ(get_last_event(), AdmissionEvent::suspended);
   renew_links({0, 1}, 7, 7);
   claims.clear();
@@ -271,6 +277,7 @@ TEST_F(Floors, PreemptionSuspendsAtOnceAndAClaimOfFreedUnitsResumes) {
   EXPECT_EQ(get_last_event(), AdmissionEvent::suspended);
   send_map(3, 31, {{make_last_claims_grant()}});
   renew_links({0, 1}, 31, 31);
+  run_reviews();
   EXPECT_EQ(get_last_event(), AdmissionEvent::resumed);
   EXPECT_EQ(group.get_metrics().at("suspensions_total"), 1);
 }
@@ -280,7 +287,7 @@ TEST_F(Floors, PreemptsOnlyIfNeitherAWholeFloorNorPartsFit) {
   rooms[1] = make_room(claimed_floor.unit_count - 1);
   rooms[2] = make_room(1);
   admit_user({.min_rate_bps = min_rate_bps});
-  run_until(context.now + 10ms);
+  run_until(context.now + 2 * room_query_interval);
   ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(2, minimum)));
   EXPECT_EQ(claims[1].row.floor.unit_count, 1);
   for (const auto& sent : std::exchange(claims, {})) EXPECT_FALSE(sent.row.preemption_delay_epochs);
@@ -288,12 +295,13 @@ TEST_F(Floors, PreemptsOnlyIfNeitherAWholeFloorNorPartsFit) {
   rooms[1] = rooms[2] = make_room(0);
   run_until(context.now + room_lifetime);
   admit_user({.min_rate_bps = min_rate_bps}, 0, other_user);
-  run_until(context.now + 10ms);
+  run_until(context.now + 2 * room_query_interval);
   ASSERT_THAT(claims, ElementsAre(IsClaim(0, minimum)));
   EXPECT_TRUE(claims[0].row.preemption_delay_epochs);
 }
 
 TEST_F(Floors, FreedUnitsGoToTheHighestWaitingRankAsAPartialFloor) {
+  radio.beam_end_epoch = 0;
   rooms.fill(make_room(0));
   for (const UserId id : {other_user, user}) admit_user({.min_rate_bps = min_rate_bps}, 0, id);
   run_until(context.now + 100ms);
@@ -330,7 +338,7 @@ TEST_F(Floors, ReleaseOfTheAdmissionReleasesTheFloorWithoutALeader) {
   start_minimum();
   returns_receipts = false;
   group.release_admission(user);
-  run_until(context.now + 10ms);
+  run_reviews();
   EXPECT_THAT(claims, ElementsAre(IsClaim(0, release)));
 }
 

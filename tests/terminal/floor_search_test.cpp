@@ -28,22 +28,22 @@ BeamOption make_option(int node, int free_units, int own_units = 0,
   return {to_id<AccessNodeId>(node), 0, default_cqi, own_units, free_units, lowest_ranks};
 }
 
-FloorPart make_part(int node, std::uint16_t unit_count, bool preempts = false) {
-  return {to_id<AccessNodeId>(node), {0, default_cqi, unit_count}, preempts};
+auto is_part(int node, std::uint16_t unit_count, bool preempts = false) {
+  return testing::AllOf(testing::Field(&FloorPart::node, to_id<AccessNodeId>(node)), testing::Field(&FloorPart::floor, Floor{0, default_cqi, unit_count}), testing::Field(&FloorPart::preempts, preempts));
 }
 
 TEST(FloorSearch, PrefersAWholeFloorAndThenItsOwnBeamUnlessThatDrains) {
   std::vector options{make_option(0, 5000), make_option(1, 10, 90)};
-  EXPECT_THAT(find_free_floors(make_need(100), options), ElementsAre(make_part(1, 100)));
-  EXPECT_THAT(find_free_floors(make_need(101), options), ElementsAre(make_part(0, 101)));
+  EXPECT_THAT(find_free_floors(make_need(100), options), ElementsAre(is_part(1, 100)));
+  EXPECT_THAT(find_free_floors(make_need(101), options), ElementsAre(is_part(0, 101)));
   options[1].is_draining = true;
-  EXPECT_THAT(find_free_floors(make_need(100), options), ElementsAre(make_part(0, 100)));
+  EXPECT_THAT(find_free_floors(make_need(100), options), ElementsAre(is_part(0, 100)));
 }
 
 TEST(FloorSearch, KeepsItsOwnPartAndAddsOnlyTheRest) {
   const std::vector options{make_option(0, 90), make_option(1, 0, 30), make_option(2, 20)};
   EXPECT_THAT(find_free_floors(make_need(100), options),
-              ElementsAre(make_part(1, 30), make_part(0, 70)));
+              ElementsAre(is_part(1, 30), is_part(0, 70)));
 }
 
 TEST(FloorSearch, PreemptsTheLowestRankAndNoHigherOne) {
@@ -52,24 +52,24 @@ TEST(FloorSearch, PreemptsTheLowestRankAndNoHigherOne) {
   const std::vector<RankedUnits> second{{make_rank(70), 100}};
   const std::vector options{make_option(0, 10, 0, first), make_option(1, 0, 0, second)};
   EXPECT_THAT(find_free_floors(make_need(50), options), IsEmpty());
-  EXPECT_THAT(find_preempting_floors(make_need(50), options), ElementsAre(make_part(0, 50, true)));
-  EXPECT_THAT(find_preempting_floors(make_need(51), options), ElementsAre(make_part(1, 51, true)));
+  EXPECT_THAT(find_preempting_floors(make_need(50), options), ElementsAre(is_part(0, 50, true)));
+  EXPECT_THAT(find_preempting_floors(make_need(51), options), ElementsAre(is_part(1, 51, true)));
   EXPECT_THAT(find_preempting_floors(make_need(260), options),
-              ElementsAre(make_part(0, 160, true), make_part(1, 100, true)));
+              ElementsAre(is_part(0, 160, true), is_part(1, 100, true)));
   EXPECT_THAT(find_preempting_floors(make_need(261), options), IsEmpty());
 }
 
 TEST(FloorSearch, UnitsOfAPendingPreemptionAreNotObtainable) {
   const std::vector<RankedUnits> ranks{{make_rank(70), 100}};
   const std::vector options{make_option(0, -60, 0, ranks)};
-  EXPECT_THAT(find_preempting_floors(make_need(40), options), ElementsAre(make_part(0, 40, true)));
+  EXPECT_THAT(find_preempting_floors(make_need(40), options), ElementsAre(is_part(0, 40, true)));
   EXPECT_THAT(find_preempting_floors(make_need(41), options), IsEmpty());
 }
 
 TEST(FloorSearch, PartialFloorsExtendOwnPartsFirst) {
   const std::vector options{make_option(0, 20), make_option(1, 2, 3), make_option(2, 30)};
   EXPECT_THAT(find_partial_floors(make_need(100, 2), options),
-              ElementsAre(make_part(1, 5), make_part(2, 30)));
+              ElementsAre(is_part(1, 5), is_part(2, 30)));
 }
 
 int get_usable_units(const BeamOption& option) {
@@ -106,7 +106,7 @@ TEST(FloorSearch, FindsValidFreeFloorsWheneverAnyExist) {
     ASSERT_EQ(!parts.empty(), compute_max_rate_bps(options, need.max_part_count) >= need.rate_bps);
     ASSERT_LE(parts.size(), need.max_part_count);
     std::uint32_t rate_bps = 0;
-    for (const auto& [node, floor, preempts] : parts) {
+    for (const auto& [node, floor, preempts, needs_lead] : parts) {
       ASSERT_FALSE(preempts);
       ASSERT_EQ(std::ranges::count(parts, node, &FloorPart::node), 1);
       ASSERT_LE(floor.unit_count, get_usable_units(options[2 * to_index(node) + floor.beam]));

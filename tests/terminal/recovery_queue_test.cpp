@@ -1,3 +1,5 @@
+#include <set>
+
 #include "terminal/group_fixture.hpp"
 
 namespace skylease::terminal {
@@ -35,9 +37,14 @@ class RecoveryQueueTest : public GroupFixture {
   const std::vector<int> all_nodes{0, 1, 2, 3};
 };
 
-TEST_F(RecoveryQueueTest, StartsFewRecoveriesWhileMapsAreMissing) {
+TEST_F(RecoveryQueueTest, ReportsFewLossesWhileMapsAreMissing) {
   run_until(1s);
-  EXPECT_THAT(count_recovering_users(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
+  std::set<UserId> reporting_users;
+  for (const auto& report : reports) {
+    if (!report.row.lost_nodes.empty()) reporting_users.insert(report.row.user);
+  }
+  EXPECT_THAT(claims, testing::IsEmpty());
+  EXPECT_THAT(reporting_users.size(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
 }
 
 TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {

@@ -59,7 +59,8 @@ TEST_F(Shares, ShareWithoutATurnIsNotRepeatedAndAFirstUnitGoesToAFreeBeam) {
   start_waiting_share();
   renew_links({1}, 4, 12);
   ASSERT_THAT(claims, ElementsAre(IsClaim(1, share), IsClaim(2, first_unit)));
-  EXPECT_EQ(claims[1].time, 310ms + first_unit_delay);
+  EXPECT_GE(claims[1].time, 310ms + first_unit_delay);
+  EXPECT_LT(claims[1].time, 310ms + first_unit_preemption_delay);
   EXPECT_EQ(claims[1].row.floor.unit_count, 1);
   EXPECT_FALSE(claims[1].row.preemption_delay_epochs);
 }
@@ -78,7 +79,7 @@ TEST_F(Shares, FirstUnitPreemptsAfterADelayAndBecomesAShareOnceItHasWorked) {
   EXPECT_THAT(claims, ElementsAre(IsClaim(1, share)));
 }
 
-TEST_F(Shares, NewDemandIsClaimedAndReleasedIfNoLeaderAnswers) {
+TEST_F(Shares, NewDemandIsClaimedUntilItEndsIfNoLeaderAnswers) {
   admit_user();
   send_map(0, 1, {{make_standby()}});
   returns_receipts = false;
@@ -91,7 +92,8 @@ TEST_F(Shares, NewDemandIsClaimedAndReleasedIfNoLeaderAnswers) {
   claims.clear();
   group.set_demand(user, 0);
   renew_links({0}, 31, 31);
-  EXPECT_THAT(claims, ElementsAre(IsClaim(0, release)));
+  ASSERT_EQ(claims.size(), 1);
+  EXPECT_EQ(claims[0].row.cap_units, 0);
 }
 
 TEST_F(Shares, TerminalWithoutALinkClaimsAStandby) {
