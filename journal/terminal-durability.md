@@ -22,5 +22,7 @@ of an earlier admission. Its cost is that a request waits for the old region's q
 Because sequence numbers are saved first, a crash needs no other recovery than a stop, and admitted generated users no longer
 all request again.
 
-Nothing inside a state directory can tell which identifiers were issued after a copy of all of it was made. For that case a
+Nothing inside a state directory can tell which identifiers were issued after a copy of all of it was made. The launcher therefore
+reads the unused identifiers' entries from every leader after a restart, and the host adopts them. That misses terminals that never
+requested admission, and all of them if the ledgers were rolled back too. Independently, a
 request with other terms no longer inherits the ledger's admission, which had let 3 Gbit/s past admission control.

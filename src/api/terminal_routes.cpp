@@ -50,6 +50,10 @@ HttpResponse create_terminal(ClusterView& view, const RouteRequest& request) {
   wire::TerminalCreation& creation = *query.mutable_create_terminal();
   creation.set_population_index(world.get_population_index(to_id<UserId>(population.first_user)));
   *creation.mutable_position() = read_position(body, population.spec);
+  if (!view.get_control().knows_all_terminals()) {
+    throw runtime::UnavailableError(
+        "after a restart, no identifier is issued until every region has a leader");
+  }
 
   const std::uint32_t users_per_host = view.get_network().users_per_host;
   for (std::uint32_t user = population.first_user; user < population.get_end_user();

@@ -96,8 +96,9 @@ void LauncherBase::wait_for_start_time() {
   }
 }
 
-void LauncherBase::open_control() {
-  control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, executor_);
+void LauncherBase::open_control(bool knows_all_terminals) {
+  control_ =
+      std::make_shared<ClusterControl>(io_, clock_, supervisor_, executor_, knows_all_terminals);
   control_->publish_deployment(deployment_);
   if (start_handler_ && !should_abort()) start_handler_(control_);
 }

@@ -47,7 +47,7 @@ class LauncherBase {
   void align_clock();
   double get_clock_error_ms() const;
   /// Makes the cluster available to other threads.
-  void open_control();
+  void open_control(bool knows_all_terminals = true);
   /// Executes the fault steps up to `time`, and the tasks of other threads.
   void run_due_work(Time time);
   /// Each machine records the faults of its own nodes, and the first one those without a node.

@@ -12,6 +12,7 @@
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "runtime/child_process.hpp"
+#include "runtime/terminal_recovery.hpp"
 #include "runtime/timer_gate.hpp"
 #include "terminal_host/terminal_host.hpp"
 
@@ -264,6 +265,11 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
+  if (query.has_ledger_users()) {
+    if (node.get_metrics().at("ready") > 0)
+      *answer.mutable_ledger_page() = read_ledger_page(node, query.ledger_users());
+    return answer;
+  }
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));

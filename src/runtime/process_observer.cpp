@@ -34,9 +34,10 @@ void ProcessObserver::discard_observations(Time min_step_time) {
   entries_.erase(entries_.begin(), entries_.lower_bound({min_step_time.count(), 0, ""}));
 }
 
-std::vector<wire::NodeAnswer> ProcessObserver::query_nodes(const std::vector<NodeAddress>& nodes) {
+std::vector<wire::NodeAnswer> ProcessObserver::query_nodes(const std::vector<NodeAddress>& nodes,
+                                                           const wire::NodeQuery& query) {
   std::vector<wire::NodeAnswer> answers;
-  for (const Entry* const entry : observe_nodes(nodes, {})) {
+  for (const Entry* const entry : observe_nodes(nodes, query)) {
     answers.push_back(entry->observation.answer());
   }
   return answers;

@@ -34,8 +34,9 @@ class ProcessObserver final : public ClusterObserver {
   bool has_remote_hosts() const { return hosts_ != nullptr; }
 
   // These run the event loop while they wait, so they must not be called from a handler.
-  /// Returns each node's metrics, or an empty answer.
-  std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes);
+  /// Returns each node's answer, or an empty one.
+  std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes,
+                                            const wire::NodeQuery& query = {});
   Metrics read_metrics(NodeAddress address) override;
   std::vector<std::uint32_t> count_min_rate_users(std::size_t population_index) override;
 

@@ -5,6 +5,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "runtime/terminal_recovery.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -70,7 +72,7 @@ void Service::start_nodes() {
   next_rotation_ = next_tick_ + options_.retention.segment_s * 1s;
   if (setup_.is_first_start || list_terminal_hosts().empty()) segment_start_ = next_tick_;
   segment_cpu_times_ = supervisor_.read_cpu_times();
-  open_control();
+  open_control(/*knows_all_terminals=*/setup_.is_first_start);
 }
 
 void Service::stop_nodes() {
@@ -124,6 +126,12 @@ bool Service::has_service_resumed() {
   }
   if (running_host_count < host_count || ready_leader_count < deployment_.network.regions.size()) {
     return false;
+  }
+  if (!control_->knows_all_terminals()) {
+    for (const NodeAddress host : list_terminal_hosts()) {
+      if (!recover_external_terminals(deployment_, observer_, host)) return false;
+    }
+    control_->confirm_terminal_recovery();
   }
   leaders_ready_time_ = std::min(leaders_ready_time_, clock_.get_time());
   return unserved_user_count == 0 || clock_.get_time() >= leaders_ready_time_ + max_resume_duration;

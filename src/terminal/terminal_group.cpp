@@ -299,6 +299,13 @@ void TerminalGroup::complete_restart() {
   record_opening_rows();
 }
 
+void TerminalGroup::recover_admission(UserId user, const AdmissionState& admission) {
+  Terminal& terminal = begin_update(user);
+  terminal.admission = admission;
+  admissions_.resume_terminal(terminal);
+  admissions_.record_admission_state(terminal);
+}
+
 void TerminalGroup::record_opening_rows() {
   read_clock();
   for (const Terminal& terminal : terminals_.get_terminals()) {

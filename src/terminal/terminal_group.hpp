@@ -53,6 +53,8 @@ class TerminalGroup : public Node {
   /// States that `user`, which has no write-ahead, made its first request at `tile`.
   void assume_request(UserId user, const ServiceTerms& terms, TileId tile);
   void complete_restart();
+  /// Restarts the inactive `user` from `admission`, which the stored state lacked.
+  void recover_admission(UserId user, const AdmissionState& admission);
 
   /// Records the held links and grants as if the recording ended here, and changes no state.
   void record_closing_rows();

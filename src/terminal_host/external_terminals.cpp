@@ -26,21 +26,48 @@ terminal::UserRange get_population_users(const Population& population, terminal:
   return {begin, std::max(begin, end) - begin};
 }
 
-std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCreation& creation) {
+wire::UserInterval ExternalTerminals::get_unused_users(std::size_t population_index) const {
   const terminal::UserRange users =
-      get_population_users(world_.get_populations().at(creation.population_index()), users_);
-  const UserId end = users.get_user(users.user_count);
-  UserId user = users.get_user(0);
-  if (const auto next = settings_.lower_bound(end); next != settings_.begin()) {
-    user = std::max(user, to_id<UserId>(std::prev(next)->second.user() + 1));
+      get_population_users(world_.get_populations().at(population_index), users_);
+  wire::UserInterval unused;
+  unused.set_first_user(users.first_user);
+  unused.set_end_user(users.first_user + users.user_count);
+  if (const auto next = settings_.lower_bound(to_id<UserId>(unused.end_user()));
+      next != settings_.begin()) {
+    unused.set_first_user(std::max(users.first_user, std::prev(next)->second.user() + 1));
   }
-  if (user == end) return std::nullopt;
-  wire::ExternalTerminal& terminal = settings_[user];
-  terminal.set_user(to_index(user));
-  *terminal.mutable_position() = creation.position();
+  return unused;
+}
+
+void ExternalTerminals::add_terminal(const wire::ExternalTerminal& terminal) {
+  const auto user = to_id<UserId>(terminal.user());
+  settings_[user] = terminal;
   terminals_.get_change_tracker().enable_write_ahead(user);
   record_terminal(terminal);
-  return user;
+}
+
+std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCreation& creation) {
+  const wire::UserInterval unused = get_unused_users(creation.population_index());
+  if (unused.first_user() == unused.end_user()) return std::nullopt;
+  wire::ExternalTerminal terminal;
+  terminal.set_user(unused.first_user());
+  *terminal.mutable_position() = creation.position();
+  add_terminal(terminal);
+  return to_id<UserId>(terminal.user());
+}
+
+void ExternalTerminals::recover_terminal(const wire::LedgerTerminal& entry) {
+  const wire::ExternalTerminal& terminal = entry.terminal();
+  const auto user = to_id<UserId>(terminal.user());
+  if (settings_.contains(user)) return;
+  add_terminal(terminal);
+  terminals_.recover_admission(
+      user, {.terms = to_service_terms(terminal.terms()),
+             .sequence = entry.sequence(),
+             .region = to_id<RegionId>(entry.region()),
+             .phase = entry.is_admitted() ? terminal::Phase::admitted : terminal::Phase::released,
+             .is_bound = entry.is_admitted()});
+  apply_demand(terminal);
 }
 
 std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuery& command) {
@@ -84,8 +111,7 @@ void ExternalTerminals::restore_terminals(
     settings_[to_id<UserId>(row.user())] = row;
   }
   for (const auto& [user, terminal] : settings_) {
-    terminals_.get_change_tracker().enable_write_ahead(user);
-    record_terminal(terminal);
+    add_terminal(terminal);
     apply_demand(terminal);
   }
 }

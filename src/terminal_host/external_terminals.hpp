@@ -19,6 +19,10 @@ class ExternalTerminals {
                     terminal::TerminalGroup& terminals, NodeContext& context)
       : world_(world), radio_(radio), users_(users), terminals_(terminals), context_(context) {}
 
+  /// Returns the identifiers of the population on this host after the highest used one.
+  wire::UserInterval get_unused_users(std::size_t population_index) const;
+  /// Adds the terminal of `entry`, unless it exists.
+  void recover_terminal(const wire::LedgerTerminal& entry);
   /// Returns nothing if this host has no unused identifier of the population.
   std::optional<UserId> create_terminal(const wire::TerminalCreation& creation);
   /// Applies a change of position, demand or admission. Returns why it is rejected, if it is.
@@ -36,6 +40,7 @@ class ExternalTerminals {
   void record_opening_rows();
 
  private:
+  void add_terminal(const wire::ExternalTerminal& terminal);
   void record_terminal(const wire::ExternalTerminal& terminal);
   void apply_demand(const wire::ExternalTerminal& terminal);
 

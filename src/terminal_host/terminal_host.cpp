@@ -129,19 +129,31 @@ void TerminalHost::handle_query(const wire::HostQuery& query,
 
 wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
   Components& host = *components_;
-  std::optional user = to_id<UserId>(query.user());
+  const auto user = to_id<UserId>(query.user());
   if (query.has_get_service_samples())
     return host.service_history.get_samples(query.get_service_samples());
   if (query.has_watch_after_us()) {
-    return host.watcher.watch_user(*user, Time(query.watch_after_us()), host.context.get_time());
+    return host.watcher.watch_user(user, Time(query.watch_after_us()), host.context.get_time());
   }
   wire::HostAnswer answer;
+  const auto add_snapshot = [&](UserId id) {
+    *answer.add_snapshots() = host.watcher.make_snapshot(id, host.context.get_time());
+  };
+  terminal_host::ExternalTerminals& external = host.external_terminals;
   if (query.has_create_terminal()) {
-    user = host.external_terminals.create_terminal(query.create_terminal());
-  } else if (!query.has_get_user()) {
-    answer.set_conflict(host.external_terminals.apply_command(query).value_or(""));
+    if (const auto created = external.create_terminal(query.create_terminal()))
+      add_snapshot(*created);
+  } else if (query.has_recover_terminals()) {
+    const auto& entries = query.recover_terminals().entries();
+    for (const wire::LedgerTerminal& entry : entries) external.recover_terminal(entry);
+    // The snapshot of the last terminal makes the answer wait until all are saved.
+    if (!entries.empty()) add_snapshot(to_id<UserId>(entries.rbegin()->terminal().user()));
+    *answer.mutable_unused_users() =
+        external.get_unused_users(query.recover_terminals().population_index());
+  } else {
+    if (!query.has_get_user()) answer.set_conflict(external.apply_command(query).value_or(""));
+    add_snapshot(user);
   }
-  if (user) *answer.add_snapshots() = host.watcher.make_snapshot(*user, host.context.get_time());
   return answer;
 }
 

@@ -59,6 +59,12 @@ def connect_client(cluster):
     return skylease.Client.from_directory(cluster.directory)
 
 
+def send_admission_request(client, terminal):
+    """Does not wait for the answer, unlike `Terminal.request_admission`."""
+    client.transport.send_request("PUT", f"/v1/terminals/{terminal.user}/admission",
+                                  {"min_rate_bps": MIN_RATE_BPS})
+
+
 def get_region_user_counts(cluster):
     return [region["user_count"] for region in cluster.get_status()["regions"]]
 
@@ -112,22 +118,41 @@ def test_acknowledged_changes_survive_a_crash_and_an_old_data_directory(cluster,
     check_terminals(admitted.user + 2)
 
 
+def test_host_without_any_state_recovers_its_terminals_from_the_ledgers(cluster):
+    client = connect_client(cluster)
+    terminals = [client.create_terminal(*POSITIONS[index % 2]) for index in range(40)]
+    for terminal in terminals:
+        send_admission_request(client, terminal)
+    wait_for_ledgers(cluster, 40)
+    terminals[-1].release_admission()
+    wait_for_ledgers(cluster, 39)
+    cluster.run_command("down")
+    for name in ("data", "cluster"):
+        shutil.rmtree(cluster.directory / name / HOST)
+    cluster.start_cluster()
+    client = connect_client(cluster)
+    assert client.create_terminal(*POSITIONS[0]).user == terminals[-1].user + 1
+    state = client.get_terminal(terminals[-1].user).get_state()
+    assert (state.admission, state.min_rate_bps) == ("released", MIN_RATE_BPS)
+    assert (state.lat_deg, state.lon_deg) == pytest.approx(POSITIONS[1], abs=0.001)
+    wait_for_ledgers(cluster, 39)
+    for terminal in terminals:
+        client.get_terminal(terminal.user).release_admission()
+    wait_for_ledgers(cluster, 0)
+    cluster.check_safety()
+
+
 def test_release_reaches_the_first_region_before_a_request_in_another(cluster):
     client = connect_client(cluster)
     terminals = [client.create_terminal(*POSITIONS[0]) for _ in range(20)]
-
-    def send_request(terminal):
-        client.transport.send_request("PUT", f"/v1/terminals/{terminal.user}/admission",
-                                      {"min_rate_bps": MIN_RATE_BPS})
-
     for terminal in terminals:
-        send_request(terminal)
+        send_admission_request(client, terminal)
     wait_for_ledgers(cluster, len(terminals))
     old_counts = get_region_user_counts(cluster)
     for terminal in terminals:
         terminal.release_admission()
         terminal.set_position(*POSITIONS[1])
-        send_request(terminal)
+        send_admission_request(client, terminal)
     wait_until(lambda: sorted(new - old for new, old in zip(get_region_user_counts(cluster),
                                                             old_counts)) == [-20, 20])
 
