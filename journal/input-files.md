@@ -14,6 +14,8 @@ or a damaged download. A well-formed but unusable record is skipped and listed.
 libcsv and nlohmann-json report no positions. libcsv is therefore fed one line at a time, and the JSON
 parser's callback reads the stream's offset.
 
+unusable-records.md later replaced the rule for malformed values, and the JSON callback.
+
 ## What failed
 
 - CSV quoting on the GeoNames table. Line 7,335 of `cities15000.txt` has a field that starts with an

@@ -8,6 +8,7 @@
 #include "core/report.hpp"
 #include "deployment/nodes.hpp"
 #include "forecast/cells.hpp"
+#include "scenario/survey.hpp"
 
 namespace skylease::capacity {
 namespace {
@@ -20,8 +21,8 @@ constexpr double max_influence_km = 3000;
 
 /// A tile is exhausted once it has less than this fraction of its spare capacity left.
 constexpr double exhausted_fraction = 0.02;
-/// The forecast scans an orbit for each contended area in which it evaluates requests. A worldwide
-/// population has dozens of such areas, and only the tightest determines the headroom.
+/// The forecast scans an orbit for each contended area in which it evaluates requests. A
+/// worldwide population has dozens of such areas, and only the tightest determines the headroom.
 constexpr std::size_t max_evaluated_tile_count = 128;
 /// The tiles are ranked again when the population has grown by at least this fraction.
 constexpr double min_step_fraction = 0.125;
@@ -145,8 +146,8 @@ class AdmissionReplay {
   }
 
   CapacityForecast forecast_;
-  /// The first leader starts its forecast before time 0. The start determines the sampled instants,
-  /// and other instants can change the capacity by several percent.
+  /// The first leader starts its forecast before time 0. The start determines the sampled
+  /// instants, and other instants can change the capacity by several percent.
   Epoch epoch_ = get_epoch(-startup_duration);
 };
 
@@ -227,6 +228,11 @@ CapacityStudy::CapacityStudy(Scenario scenario, std::string_view population_name
       population_index_(find_population(world_, population_name)),
       network_(make_network(scenario_, world_)) {}
 
+double CapacityStudy::compute_uncovered_share() const {
+  const auto population = std::span(world_.get_populations()).subspan(population_index_, 1);
+  return survey_populations(network_, world_, population).front().uncovered_share;
+}
+
 CapacityEstimate CapacityStudy::estimate_capacity() const {
   std::vector<Request> requests = list_requests(world_, network_);
   remove_distant_requests(world_.get_populations()[population_index_], requests);
@@ -239,6 +245,10 @@ CapacityEstimate CapacityStudy::estimate_capacity() const {
   for (const Request& request : requests) {
     if (world_.get_population_index(request.user) != population_index_) continue;
     ++estimate.requested_count;
+    const std::uint64_t rate_bps = request.load.terms.min_rate_bps;
+    estimate.requested_rate_bps += rate_bps;
+    estimate.has_equal_minimums &=
+        estimate.requested_rate_bps == rate_bps * estimate.requested_count;
     if (request.verdict.admitted) {
       admitted_loads.push_back(request.load);
       estimate.unprotected_count += request.verdict.reason == AdmissionReason::unprotected;

@@ -17,6 +17,8 @@ struct Bottleneck {
 
 struct CapacityEstimate {
   std::uint64_t requested_count = 0;
+  std::uint64_t requested_rate_bps = 0;  ///< The sum of the requested minimums.
+  bool has_equal_minimums = true;
   std::uint64_t admitted_count = 0;
   std::uint64_t unprotected_count = 0;
   std::map<AdmissionReason, std::uint64_t> refused_counts;
@@ -32,6 +34,8 @@ class CapacityStudy {
   CapacityStudy(Scenario scenario, std::string_view population_name);
 
   const PopulationSpec& get_population() const { return scenario_.populations[population_index_]; }
+  /// Returns the share of the time in which a user of the population has no access node in view.
+  double compute_uncovered_share() const;
   /// Counts the minimums of all populations nearby.
   CapacityEstimate estimate_capacity() const;
   /// Counts this population alone.

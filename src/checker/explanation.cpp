@@ -127,6 +127,7 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
   const Vec3 position = context.world.get_position(user.id, epoch);
   const TileId tile = get_tile(position);
   return {{"user", user.id},
+          {"name", context.world.get_user_name(user.id)},
           {"population", context.world.get_populations()[user.profile.population_index].spec.name},
           {"kind", user_kind_names[to_index(user.profile.kind)]},
           {"vehicle", user.profile.vehicle},
@@ -193,11 +194,13 @@ Json explain_user(const RunContext& context, UserId id, std::optional<Time> at) 
 
 std::string render_explanation(const Json& explanation) {
   const std::int64_t min_rate_bps = explanation["min_rate_bps"];
+  const std::string name = explanation["name"];
   std::string text = fmt::format(
       "User {} of population {} ({}, vehicle {}), {}\nPosition {:.4f}, {:.4f}; tile {}, region "
       "{}\n",
-      explanation["user"].dump(), explanation["population"].get<std::string>(),
-      explanation["kind"].get<std::string>(), explanation["vehicle"].dump(),
+      explanation["user"].dump() + (name.empty() ? "" : fmt::format(" ({})", name)),
+      explanation["population"].get<std::string>(), explanation["kind"].get<std::string>(),
+      explanation["vehicle"].dump(),
       min_rate_bps > 0 ? "minimum " + format_rate(min_rate_bps) : "best effort",
       explanation["lat_deg"].get<double>(), explanation["lon_deg"].get<double>(),
       explanation["tile"].dump(), explanation["region"].dump());

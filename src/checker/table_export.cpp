@@ -153,7 +153,7 @@ void export_users(const ExportJob& job) {
     const LatLon position = to_lat_lon(world.get_position(user, 0));
     csv.add_row(user, world.get_populations()[profile.population_index].spec.name,
                 user_kind_names[to_index(profile.kind)], profile.vehicle, position.lat_deg,
-                position.lon_deg, profile.terms.min_rate_bps);
+                position.lon_deg, profile.terms.min_rate_bps, world.get_user_name(user));
   });
 }
 
@@ -228,7 +228,7 @@ struct Table {
 };
 
 constexpr Table tables[] = {
-    {"users", "user,population,kind,vehicle,lat_deg,lon_deg,min_rate_bps", export_users},
+    {"users", "user,population,kind,vehicle,lat_deg,lon_deg,min_rate_bps,name", export_users},
     {"access_nodes", "access_node,kind,name", export_access_nodes},
     {"admissions", "time_ms,user,sequence,event,min_rate_bps,reason",
      export_records<AdmissionRecord>},

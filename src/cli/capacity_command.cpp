@@ -8,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/seed_option.hpp"
 #include "history/enum_names.hpp"
+#include "scenario/survey.hpp"
 #include "scenario/utc_time.hpp"
 
 namespace skylease {
@@ -40,6 +41,7 @@ Json describe_bottleneck(const capacity::Bottleneck& bottleneck, UtcTime start) 
 
 Json study_capacity(const CapacityArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
+  print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   const capacity::CapacityStudy study(scenario, arguments.population_name);
   fmt::print(stderr, "forecasting one orbit\n");
@@ -47,18 +49,22 @@ Json study_capacity(const CapacityArguments& arguments) {
   Json refusals = Json::object();
   for (const auto& [reason, count] : estimate.refused_counts)
     refusals[history::get_name(reason)] = count;
-  Json result = {{"version", output_version},
-                 {"population", study.get_population().name},
-                 {"min_rate_kbps", study.get_population().min_rate_kbps},
-                 {"requested", estimate.requested_count},
-                 {"admitted", estimate.admitted_count},
-                 {"unprotected", estimate.unprotected_count},
-                 {"refused_by_reason", refusals},
-                 {"headroom", estimate.headroom_count},
-                 {"capacity", estimate.admitted_count + estimate.headroom_count},
-                 {"tightest", estimate.bottleneck
-                                  ? describe_bottleneck(*estimate.bottleneck, scenario.run.start)
-                                  : Json()}};
+  Json result = {
+      {"version", output_version},
+      {"population", study.get_population().name},
+      {"uncovered_share", study.compute_uncovered_share()},
+      {"min_rate_kbps", estimate.requested_rate_bps / (1000.0 * estimate.requested_count)},
+      {"has_equal_minimums", estimate.has_equal_minimums},
+      {"requested", estimate.requested_count},
+      {"admitted", estimate.admitted_count},
+      {"unprotected", estimate.unprotected_count},
+      {"refused_by_reason", refusals},
+      {"headroom", estimate.headroom_count},
+      {"capacity", estimate.admitted_count + estimate.headroom_count},
+      {"tightest", estimate.bottleneck
+                       ? describe_bottleneck(*estimate.bottleneck, scenario.run.start)
+                       : Json()},
+      {"skipped_record_count", scenario.skipped_records.size()}};
   if (arguments.computes_optimum) {
     fmt::print(stderr, "solving the linear programs\n");
     const bounds::MinimumBound optimum = study.compute_optimum();
@@ -69,10 +75,14 @@ Json study_capacity(const CapacityArguments& arguments) {
 }
 
 void print_result(const Json& result) {
-  fmt::print("{}: {} of {} minimums of {} kbit/s fit\n\n", result["population"].get<std::string>(),
-             result["admitted"].dump(), result["requested"].dump(),
-             result["min_rate_kbps"].get<double>());
-  fmt::print("  Capacity        {} minimums\n", result["capacity"].dump());
+  const std::string name = result["population"];
+  const double uncovered_share = result["uncovered_share"];
+  if (uncovered_share > 0) fmt::print("{}\n", describe_missing_coverage(name, uncovered_share));
+  const std::string_view condition = uncovered_share > 0 ? ", only while covered" : "";
+  fmt::print("{}: {} of {} minimums of {:.7g} kbit/s{} fit{}\n\n", name, result["admitted"].dump(),
+             result["requested"].dump(), result["min_rate_kbps"].get<double>(),
+             result["has_equal_minimums"].get<bool>() ? "" : " on average", condition);
+  fmt::print("  Capacity        {} minimums{}\n", result["capacity"].dump(), condition);
   fmt::print("  Headroom        {} more\n", result["headroom"].dump());
   if (result["unprotected"] != 0)
     fmt::print("  Unprotected     {}\n", result["unprotected"].dump());

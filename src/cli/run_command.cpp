@@ -61,6 +61,7 @@ void reject_terminal_host_faults(const Scenario& scenario) {
 ExitStatus run_scenario(const RunArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
   reject_terminal_host_faults(scenario);
+  print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   const Deployment deployment(std::move(scenario));
   if (arguments.prepare_only) {

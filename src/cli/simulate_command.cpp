@@ -34,6 +34,7 @@ void print_progress(Time now, Time end, std::chrono::duration<double> elapsed) {
 
 void record_simulation(const SimulateArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
+  print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   const Deployment deployment(std::move(scenario));
   const OutputDirectory directory(arguments.output_directory);

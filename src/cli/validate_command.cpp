@@ -105,6 +105,7 @@ void print_json(const Validation& validation) {
       {"median_pass_s", median_pass_s ? ordered_json(*median_pass_s) : ordered_json()},
       {"populations", describe_populations(validation)},
       {"unsurvivable_failures", validation.failures},
+      {"warnings", deployment.scenario.warnings},
       {"skipped_records", skipped}};
   fmt::print("{}\n", result.dump(2, ' ', false, ordered_json::error_handler_t::replace));
 }
@@ -143,6 +144,13 @@ void print_counts(const Validation& validation) {
 }
 
 void print_text(const Validation& validation, bool lists_all_skipped) {
+  const Scenario& scenario = validation.deployment.scenario;
+  for (std::size_t index = 0; index < scenario.populations.size(); ++index) {
+    const double share = validation.survey.populations[index].uncovered_share;
+    if (share > 0)
+      fmt::print("{}\n", describe_missing_coverage(scenario.populations[index].name, share));
+  }
+  for (const std::string& warning : scenario.warnings) fmt::print("warning: {}\n", warning);
   print_counts(validation);
   print_populations(validation);
   if (validation.failures.empty()) {
@@ -151,9 +159,9 @@ void print_text(const Validation& validation, bool lists_all_skipped) {
     fmt::print("\nThe network cannot survive these failures:\n  {}\n",
                fmt::join(validation.failures, "\n  "));
   }
-  const std::vector<SkippedRecord>& skipped = validation.deployment.scenario.skipped_records;
+  const std::vector<SkippedRecord>& skipped = scenario.skipped_records;
   if (!skipped.empty()) {
-    fmt::print("\nSkipped records (--all-skipped lists each):\n{}\n",
+    fmt::print("\nSkipped records: {} (--all-skipped lists each)\n{}\n", skipped.size(),
                summarize_skipped_records(
                    skipped, lists_all_skipped ? skipped.size() : default_example_count));
   }

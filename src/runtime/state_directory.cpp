@@ -70,6 +70,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     directory_.create_temporary_directories();
   } else {
     Scenario scenario = load_scenario(scenario_path);
+    print_input_notices(scenario);
     scenario.run.duration = unlimited_duration;
     const std::string text = serialize_scenario(scenario);
     state_.set_scenario_digest(fmt::format("{:02x}", fmt::join(derive_key({}, text), "")));

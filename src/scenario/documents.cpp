@@ -10,6 +10,43 @@ namespace skylease::input {
 namespace {
 
 constexpr std::size_t max_include_count = 256;
+constexpr std::size_t max_toml_bytes = 16 << 20;
+constexpr int max_key_part_count = 8;
+
+/// Returns the offset of the last character of the TOML string that starts at `start`.
+std::size_t find_string_end(std::string_view text, std::size_t start) {
+  const char quote = text[start];
+  const std::string triple_quote(3, quote);
+  const std::size_t quote_count = text.substr(start).starts_with(triple_quote) ? 3 : 1;
+  for (std::size_t offset = start + quote_count; offset < text.size(); ++offset) {
+    if (quote == '"' && text[offset] == '\\') {
+      ++offset;
+    } else if (text.substr(offset, quote_count) == text.substr(start, quote_count)) {
+      // The content of a multi-line string can end with quotation marks.
+      return std::min(text.find_first_not_of(quote, offset), text.size()) - 1;
+    }
+  }
+  return text.size();
+}
+
+/// toml++ recurses once for each part of a dotted key, without a limit.
+void check_key_depth(const TextFile& file) {
+  const std::string_view text = file.get_text();
+  int part_count = 1;
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    const char character = text[offset];
+    if (character == '"' || character == '\'') offset = find_string_end(text, offset);
+    if (character == '#') offset = std::min(text.find('\n', offset), text.size()) - 1;
+    if (character == '\n' || character == ',' || character == '=') part_count = 1;
+    if (character == '.' && ++part_count > max_key_part_count) {
+      const std::size_t line = file.find_line(offset);
+      reject_input(
+          file.format_location(line),
+          fmt::format("{}: a key can have at most {} dotted parts",
+                      abbreviate_text(trim_text(file.get_line(line))), max_key_part_count));
+    }
+  }
+}
 
 TextFile read_included_file(const TableReader& parent, const std::filesystem::path& path) {
   try {
@@ -22,6 +59,12 @@ TextFile read_included_file(const TableReader& parent, const std::filesystem::pa
 }  // namespace
 
 toml::table parse_toml(const TextFile& file) {
+  if (file.get_text().size() > max_toml_bytes) {
+    reject_input(file.get_name(),
+                 fmt::format("the size of {} bytes exceeds the limit of {} MiB for TOML",
+                             file.get_text().size(), max_toml_bytes >> 20));
+  }
+  check_key_depth(file);
   try {
     return toml::parse(file.get_text(), std::string_view(file.get_name()));
   } catch (const toml::parse_error& error) {

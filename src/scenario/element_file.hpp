@@ -1,7 +1,8 @@
-// Orbital elements from TLE files, and from OMM files in JSON, CSV or XML.
+// Orbital elements from TLE files, and from OMM files in KVN, JSON, CSV or XML.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,12 +15,12 @@ struct ElementRecord {
   std::string location;
   std::string name;  ///< Empty if the file has none.
   ElementSet elements;
-  bool is_debris = false;  ///< Its name or its object type says debris or rocket body.
-  std::string decay_date;  ///< Empty unless the catalogue lists it as decayed.
+  bool is_debris = false;             ///< Its name or its object type says debris or rocket body.
+  std::optional<UtcTime> decay_time;  ///< Absent unless the catalogue lists it as decayed.
 };
 
-/// Recognises the format from the content. Appends the lines that are not element sets to
-/// `skipped`. Throws `InputError` if a set is malformed or the file has none.
+/// Recognises the format from the content. Appends malformed sets, sets that are not for SGP4 and
+/// other text to `skipped`. Throws `InputError` if no set remains.
 std::vector<ElementRecord> read_element_file(const std::filesystem::path& path,
                                              std::vector<SkippedRecord>& skipped);
 

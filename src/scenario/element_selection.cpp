@@ -58,11 +58,9 @@ std::optional<SkippedRecord> find_skip_reason(const ElementRecord& record,
     return make_skipped(record, fmt::format("does not match name = \"{}\"", filter.name), "");
   }
   if (record.is_debris) return make_skipped(record, "is debris or a rocket body", "");
-  const auto decay_time = record.decay_date.empty()
-                              ? std::nullopt
-                              : parse_utc_time(record.decay_date.substr(0, 10) + "T00:00:00");
-  if (decay_time && *decay_time <= time) {
-    return make_skipped(record, "has decayed according to the catalogue", record.decay_date);
+  if (record.decay_time && *record.decay_time <= time) {
+    return make_skipped(record, "has decayed according to the catalogue",
+                        format_utc_time(*record.decay_time));
   }
   const double altitude_km = get_mean_altitude_km(record.elements);
   if (filter.altitude_km && !filter.altitude_km->contains(altitude_km)) {

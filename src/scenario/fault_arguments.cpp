@@ -5,15 +5,15 @@
 #include <sstream>
 
 #include "core/errors.hpp"
-#include "scenario/table_reader.hpp"
+#include "scenario/documents.hpp"
 
 namespace skylease {
 namespace {
 
 toml::table parse_value(const std::string& text) {
   try {
-    return toml::parse("value = " + text);
-  } catch (const toml::parse_error&) {
+    return input::parse_toml(input::TextFile("argument", "value = " + text));
+  } catch (const InputError&) {
     return toml::table{{"value", text}};
   }
 }

@@ -6,28 +6,40 @@
 #include <string>
 #include <vector>
 
-#include "scenario/record.hpp"
-#include "scenario/text_file.hpp"
+#include "scenario/record_list.hpp"
 
 namespace skylease::input {
 
-struct JsonObject {
-  std::string location;  ///< The file, the line and the object's number in the file.
-  nlohmann::json value;
+/// `location` has the file, the line and the object's number in the file.
+using JsonObjectVisitor =
+    std::function<void(const std::string& location, const nlohmann::json& object)>;
+
+/// Calls `visit` for each record of a JSON or JSON Lines file, without holding the document.
+///
+/// The records are the objects in the outermost arrays, except arrays that are part of a GeoJSON
+/// feature. Without such objects, they are the root's members if all are objects, each with its key
+/// as `name`; otherwise the root is the record. Skips values that are not objects.
+void visit_json_objects(const TextFile& file, RecordList& records, const JsonObjectVisitor& visit);
+
+/// Converts JSON objects to records.
+class JsonRecordFactory {
+ public:
+  /// Reports unused fields to `records`. Both arguments must outlive the factory.
+  JsonRecordFactory(std::span<const Column> columns, RecordList& records)
+      : columns_(columns), records_(records), member_indexes_(columns.size()) {}
+
+  /// Returns the members of `object`, and of the objects directly in it, that the columns name. A
+  /// null member is an empty field.
+  Record make_record(const std::string& location, const nlohmann::json& object);
+  /// Returns true if any record had the field `key`.
+  bool has_found_column(const std::string& key) const { return found_keys_.contains(key); }
+
+ private:
+  std::span<const Column> columns_;
+  RecordList& records_;
+  std::set<std::string> found_keys_;
+  std::vector<std::string> member_names_;                   ///< Of the previous object.
+  std::vector<std::optional<std::size_t>> member_indexes_;  ///< One for each column.
 };
-
-struct JsonDocument {  // NOLINT(bugprone-exception-escape): a null `json` cannot throw.
-  std::vector<JsonObject> objects;
-  nlohmann::json remainder;  ///< The document without `objects`; null if the root is one of them.
-};
-
-/// Parses `file` and extracts the objects for which `is_record(object, depth)` is true. The root
-/// has depth 0.
-JsonDocument read_json_objects(const TextFile& file,
-                               const std::function<bool(const nlohmann::json&, int)>& is_record);
-
-/// Returns the members of `object` that `columns` name. A null member is an empty field.
-Record make_json_record(const std::string& location, const nlohmann::json& object,
-                        std::span<const Column> columns);
 
 }  // namespace skylease::input

@@ -3,15 +3,45 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
 namespace skylease::input {
+namespace {
+
+bool is_utf8(std::string_view text) {
+  // The conversion drops invalid sequences.
+  return boost::locale::conv::utf_to_utf<char>(text.begin(), text.end()) == text;
+}
+
+}  // namespace
 
 bool is_valid_name(std::string_view name) {
-  // The conversion drops invalid sequences.
-  return name.size() <= 100 &&
-         boost::locale::conv::utf_to_utf<char>(name.begin(), name.end()) == name &&
+  return name.size() <= 100 && is_utf8(name) &&
          std::ranges::none_of(name, [](unsigned char byte) { return byte < ' ' || byte == '*'; });
+}
+
+std::string read_label_field(const Record& record, std::string_view key) {
+  std::string label = boost::replace_all_copy(std::string(record.get_text(key)), "\u00A0", " ");
+  std::ranges::replace_if(label, boost::is_cntrl(), ' ');
+  if (!is_utf8(label)) {
+    reject_value(record.location, key, label,
+                 "expected UTF-8; for other text set `encoding`, such as \"windows-1252\"");
+  }
+  return label;
+}
+
+std::string read_name_field(const Record& record, std::string_view key) {
+  std::string name = read_label_field(record, key);
+  if (!is_valid_name(name)) record.reject_field(key, name_requirement);
+  return name;
+}
+
+void forbid_placeholder(const Record& record, std::string_view key) {
+  for (const char* placeholder : {"n/a", "#n/a", "nan", "null"}) {
+    if (boost::iequals(record.get_text(key), placeholder))
+      record.reject_field(key, "expected a name");
+  }
 }
 
 std::string NameRegistry::read_name(const TableReader& table, const std::string& default_name) {

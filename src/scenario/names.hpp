@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "scenario/record.hpp"
 #include "scenario/table_reader.hpp"
 
 namespace skylease::input {
@@ -15,6 +16,14 @@ inline constexpr std::size_t max_node_count = 65'535;
 inline constexpr std::string_view name_requirement =
     "expected at most 100 bytes of UTF-8 without `*` or control characters";
 bool is_valid_name(std::string_view name);
+
+/// Returns the field `key` with spaces for control characters. Throws `InputError`, for the whole
+/// file, if it is not UTF-8.
+std::string read_label_field(const Record& record, std::string_view key);
+/// As `read_label_field`, and throws `RecordError` unless the result is a valid name.
+std::string read_name_field(const Record& record, std::string_view key);
+/// Throws `RecordError` if the field `key` stands for a missing value, as `n/a` does.
+void forbid_placeholder(const Record& record, std::string_view key);
 
 /// The names of one kind of object, which must be unique.
 class NameRegistry {

@@ -16,9 +16,10 @@ std::vector<Column> make_omm_columns() {
     columns.push_back({.key = key, .names = {key}, .is_required = true, .is_small_number = true});
   }
   // The three above identify the header. A record's own check names any other missing key.
-  for (const char* key : {"NORAD_CAT_ID", "EPOCH", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER",
-                          "MEAN_ANOMALY", "BSTAR", "OBJECT_NAME", "OBJECT_TYPE", "DECAY_DATE",
-                          "MEAN_ELEMENT_THEORY", "REF_FRAME", "TIME_SYSTEM"}) {
+  for (const char* key :
+       {"NORAD_CAT_ID", "EPOCH", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER", "MEAN_ANOMALY", "BSTAR",
+        "OBJECT_NAME", "OBJECT_TYPE", "DECAY_DATE", "MEAN_ELEMENT_THEORY", "REF_FRAME",
+        "TIME_SYSTEM", "CENTER_NAME", "EPHEMERIS_TYPE"}) {
     columns.push_back({.key = key, .names = {key}});
   }
   return columns;
@@ -30,29 +31,95 @@ std::string get_keyword(const pugi::xml_node& element) {
   return name.substr(name.find(':') + 1);
 }
 
-}  // namespace
+/// Groups a sequence of keywords and values into records.
+class RecordBuilder {
+ public:
+  RecordBuilder(const TextFile& file, RecordList& records) : file_(file), records_(records) {}
 
-std::vector<Record> read_omm_json_records(const TextFile& file) {
-  const int record_depth = file.get_first_character() == '[' ? 1 : 0;
-  const JsonDocument document = read_json_objects(
-      file, [&](const nlohmann::json& /*object*/, int depth) { return depth == record_depth; });
-  if (!document.remainder.empty()) {
-    reject_value(file.format_location(1), "array element", document.remainder.front().dump(),
-                 "expected an OMM object");
+  bool has_record() const { return !records_.get_records().empty(); }
+  bool has_field(std::string_view keyword) const { return get_record().fields.contains(keyword); }
+  void start_record(std::size_t line) { records_.add_record({file_.format_location(line)}); }
+
+  /// Ignores a keyword that is not used.
+  void add_field(std::string_view keyword, std::string_view value) {
+    if (has_record() && std::ranges::find(columns_, keyword, &Column::key) != columns_.end())
+      get_record().fields.emplace(keyword, value);
   }
-  const std::vector<Column> columns = make_omm_columns();
-  std::vector<Record> records;
-  for (const JsonObject& object : document.objects) {
-    records.push_back(make_json_record(object.location, object.value, columns));
-    if (records.back().fields.empty()) {
-      reject_value(object.location, "object", object.value.dump(),
-                   "expected OMM keys such as MEAN_MOTION");
-    }
+
+ private:
+  Record& get_record() const { return records_.get_records().back(); }
+
+  const TextFile& file_;
+  RecordList& records_;
+  std::vector<Column> columns_ = make_omm_columns();
+};
+
+class SegmentWalker : public pugi::xml_tree_walker {
+ public:
+  SegmentWalker(const TextFile& file, RecordList& records) : file_(file), builder_(file, records) {}
+
+  bool for_each(pugi::xml_node& node) override {
+    const std::string keyword = get_keyword(node);
+    if (keyword == "segment") builder_.start_record(file_.find_line(node.offset_debug()));
+    builder_.add_field(keyword, node.child_value());
+    return true;
   }
-  return records;
+
+ private:
+  const TextFile& file_;
+  RecordBuilder builder_;
+};
+
+struct KvnLine {
+  std::string_view keyword;  ///< Empty if the line has no `=`.
+  std::string_view value;    ///< Without the unit in brackets that can follow a number.
+};
+
+KvnLine parse_kvn_line(std::string_view line) {
+  const std::size_t separator = line.find('=');
+  if (separator == std::string_view::npos) return {};
+  KvnLine result{trim_text(line.substr(0, separator)), trim_text(line.substr(separator + 1))};
+  constexpr std::string_view prefix = "USER_DEFINED_";
+  if (result.keyword.starts_with(prefix)) result.keyword.remove_prefix(prefix.size());
+  const std::string_view number = result.value.substr(0, result.value.find('['));
+  if (parse_formatted_number(number, false)) result.value = number;
+  return result;
 }
 
-std::vector<Record> read_omm_xml_records(const TextFile& file) {
+}  // namespace
+
+bool is_omm_kvn_line(std::string_view line) {
+  const std::string_view keyword = parse_kvn_line(line).keyword;
+  return keyword == "CCSDS_OMM_VERS" || keyword == "MEAN_MOTION";
+}
+
+void read_omm_kvn_records(const TextFile& file, RecordList& records) {
+  RecordBuilder builder(file, records);
+  for (std::size_t line = 1; line <= file.get_line_count(); ++line) {
+    const std::string_view text = trim_text(file.get_line(line));
+    if (text.empty() || text.starts_with("COMMENT")) continue;
+    const auto [keyword, value] = parse_kvn_line(text);
+    if (keyword.empty()) {
+      records.skip_line(line, "is not part of an element set");
+      continue;
+    }
+    if (keyword == "CCSDS_OMM_VERS" || !builder.has_record() || builder.has_field(keyword))
+      builder.start_record(line);
+    builder.add_field(keyword, value);
+  }
+}
+
+void read_omm_json_records(const TextFile& file, RecordList& records) {
+  const std::vector<Column> columns = make_omm_columns();
+  JsonRecordFactory factory(columns, records);
+  visit_json_objects(file, records, [&](const std::string& location, const nlohmann::json& object) {
+    Record record = factory.make_record(location, object);
+    if (!record.fields.empty()) return records.add_record(std::move(record));
+    records.skip_record(record.make_skipped("has no OMM keyword", abbreviate_text(object.dump())));
+  });
+}
+
+void read_omm_xml_records(const TextFile& file, RecordList& records) {
   const std::string_view text = file.get_text();
   if (boost::icontains(text.substr(0, 1024), "<html")) {
     reject_input(
@@ -66,21 +133,12 @@ std::vector<Record> read_omm_xml_records(const TextFile& file) {
     reject_input(file.format_location(file.find_line(result.offset)),
                  fmt::format("invalid XML: {}", result.description()));
   }
-  const pugi::xpath_query leaf_query(".//*[not(*)]");
-  std::vector<Record> records;
-  for (const pugi::xpath_node& segment : document.select_nodes("//*[local-name() = 'segment']")) {
-    Record record{file.format_location(file.find_line(segment.node().offset_debug()))};
-    for (const pugi::xpath_node& leaf : segment.node().select_nodes(leaf_query)) {
-      record.fields[get_keyword(leaf.node())] = leaf.node().child_value();
-    }
-    records.push_back(std::move(record));
-  }
-  return records;
+  SegmentWalker walker(file, records);
+  document.traverse(walker);
 }
 
-std::vector<Record> read_omm_csv_records(const TextFile& file,
-                                         std::vector<SkippedRecord>& skipped) {
-  return read_delimited_records(file, make_omm_columns(), skipped).value_or(std::vector<Record>());
+void read_omm_csv_records(const TextFile& file, RecordList& records) {
+  read_delimited_records(file, make_omm_columns(), records);
 }
 
 }  // namespace skylease::input

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/regex.hpp>
 #include <cctype>
+#include <set>
 
 #include "scenario/text_file.hpp"
 
@@ -22,19 +23,53 @@ std::string normalize_name(std::string_view name) {
   return result;
 }
 
+/// Returns true if the normalized `heading` consists of `name` and any of `qualifiers`.
+bool is_qualified_name(std::string heading, const std::string& name,
+                       std::span<const std::string> qualifiers) {
+  const std::size_t offset = heading.find(name);
+  if (offset == std::string::npos) return false;
+  heading.erase(offset, name.size());
+  static const boost::regex year(R"((19|20)\d\d)");
+  heading = boost::regex_replace(heading, year, "#");
+  for (const std::string& qualifier : qualifiers) boost::replace_first(heading, qualifier, "");
+  return heading.empty();
+}
+
 }  // namespace
 
 std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header) {
-  for (const std::string& name : column.names) {
-    const auto match = std::ranges::find(header, normalize_name(name), normalize_name);
-    if (match != header.end()) return match - header.begin();
+  std::vector<std::string> headings;
+  std::ranges::transform(header, std::back_inserter(headings), normalize_name);
+  std::set<std::size_t> qualified_indexes;
+  for (const std::string& spelling : column.names) {
+    const std::string name = normalize_name(spelling);
+    for (std::size_t index = 0; index < headings.size(); ++index) {
+      if (headings[index] == name) return index;
+      if (is_qualified_name(headings[index], name, column.qualifiers))
+        qualified_indexes.insert(index);
+    }
   }
-  return std::nullopt;
+  return qualified_indexes.size() == 1 ? std::optional(*qualified_indexes.begin()) : std::nullopt;
+}
+
+void reject_record_value(std::string_view key, std::string_view value, std::string_view problem) {
+  throw RecordError("has an unusable value",
+                    fmt::format("{} = \"{}\": {}", key, abbreviate_text(value), problem));
+}
+
+DateOrder infer_date_order(std::span<const Record> records, std::string_view key) {
+  std::set<DateOrder> orders;
+  for (const Record& record : records) orders.insert(find_date_order(record.get_text(key)));
+  orders.erase(DateOrder::unknown);
+  return orders.size() == 1 ? *orders.begin() : DateOrder::unknown;
 }
 
 std::optional<double> parse_formatted_number(std::string_view text, bool has_decimal_comma) {
   if (text.size() > max_number_length) return std::nullopt;
-  std::string number(trim_text(text));
+  std::string number = normalize_typography(text);
+  if (number.starts_with('(') && number.ends_with(')'))
+    number = fmt::format("-{}", number.substr(1, number.size() - 2));
+  if (number.ends_with('-')) std::ranges::rotate(number, number.end() - 1);
   if (has_decimal_comma) {
     for (char& character : number) {
       if (character == ',' || character == '.') character = character == ',' ? '.' : ',';
@@ -42,8 +77,7 @@ std::optional<double> parse_formatted_number(std::string_view text, bool has_dec
   }
   if (const auto value = parse_number(number)) return value;
 
-  boost::replace_first(number, "\u2212", "-");
-  for (const char* separator : {" ", "'", "\u00A0", "\u2019", "\u202F"}) {
+  for (const char* separator : {" ", "'", "\u2019"}) {
     boost::replace_all(number, separator, ",");
   }
   static const boost::regex grouped_number(R"([+-]?[1-9]\d{0,2}(,\d{3})+(\.\d*)?)");
@@ -58,8 +92,22 @@ std::string_view Record::get_text(std::string_view key) const {
   return field == fields.end() ? std::string_view() : trim_text(field->second);
 }
 
+std::optional<double> Record::find_number(std::string_view key) const {
+  const std::string_view text = get_text(key);
+  if (has_decimal_comma) return parse_formatted_number(text, *has_decimal_comma);
+  const std::optional<double> with_point = parse_formatted_number(text, false);
+  const std::optional<double> with_comma = parse_formatted_number(text, true);
+  if (with_point && with_comma && with_point != with_comma) {
+    reject_value(location, key, text,
+                 fmt::format("ambiguous between {} and {}, because no coordinate shows the decimal "
+                             "mark; remove the thousands separator or add a decimal",
+                             *with_point, *with_comma));
+  }
+  return with_point ? with_point : with_comma;
+}
+
 double Record::get_number(std::string_view key, const Interval& range) const {
-  const auto value = parse_formatted_number(get_text(key), has_decimal_comma);
+  const std::optional<double> value = find_number(key);
   if (!value || !range.contains(*value)) {
     reject_field(key, "expected a number " + describe_range(range));
   }
@@ -67,7 +115,15 @@ double Record::get_number(std::string_view key, const Interval& range) const {
 }
 
 void Record::reject_field(std::string_view key, std::string_view problem) const {
-  reject_value(location, key, fmt::format("\"{}\"", get_text(key)), problem);
+  reject_record_value(key, get_text(key), problem);
+}
+
+SkippedRecord Record::make_skipped(std::string reason, std::string detail) const {
+  std::vector<std::string> names;
+  for (const char* key : {"route", "name", "NORAD_CAT_ID", "OBJECT_NAME"}) {
+    if (!get_text(key).empty()) names.push_back(abbreviate_text(get_text(key)));
+  }
+  return {location, fmt::format("{}", fmt::join(names, " ")), std::move(reason), std::move(detail)};
 }
 
 }  // namespace skylease::input

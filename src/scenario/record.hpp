@@ -1,12 +1,15 @@
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "core/errors.hpp"
+#include "scenario/skipped_record.hpp"
+#include "scenario/utc_time.hpp"
 #include "world/specs.hpp"
 
 namespace skylease::input {
@@ -14,32 +17,64 @@ namespace skylease::input {
 /// Says which column or property of a file holds the field `key`.
 struct Column {
   std::string key;
-  std::vector<std::string> names;    ///< Accepted names, best first.
+  std::vector<std::string> names;  ///< Accepted names, best first.
+  /// Lower-case words that can accompany a name, as in `Total population`. `#` stands for a year.
+  std::vector<std::string> qualifiers;
   std::optional<std::size_t> index;  ///< From 0; overrides `names`.
   bool is_required = false;
   /// True for a number that is below 1,000, in which a comma can only be a decimal mark.
   bool is_small_number = false;
 };
 
-/// Returns the index in `header` of the best of `column.names`. Letter case, spaces and punctuation
-/// are ignored.
+/// Returns the index in `header` of the best of `column.names`, or else of the only name with
+/// qualifiers. Letter case, spaces and punctuation are ignored.
 std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header);
+
+/// A defect that makes one record unusable, but not the rest of its file.
+class RecordError : public InputError {
+ public:
+  /// `reason` must be a string literal. The arguments become those of a `SkippedRecord`.
+  RecordError(const char* reason, const std::string& detail)
+      : InputError(detail), reason_(reason) {}
+
+  const char* get_reason() const { return reason_; }
+
+ private:
+  const char* reason_;
+};
+
+/// Throws a `RecordError` with the detail `key = "value": problem`.
+[[noreturn]] void reject_record_value(std::string_view key, std::string_view value,
+                                      std::string_view problem);
 
 /// One row, object or element set of an input file, as text fields. All formats share its checks.
 struct Record {
   std::string location;
-  std::map<std::string, std::string, std::less<>> fields;
-  bool has_decimal_comma = false;
+  boost::container::flat_map<std::string, std::string, std::less<>> fields;
+  std::optional<bool> has_decimal_comma = false;  ///< Absent if the file does not tell.
 
   /// Returns the trimmed field, which is empty if `key` is absent.
   std::string_view get_text(std::string_view key) const;
-  /// Throws `InputError` unless the field is a number in `range`.
+  /// Returns nothing unless the field is a number. Throws `InputError`, for the whole file, if its
+  /// value depends on an unknown decimal mark.
+  std::optional<double> find_number(std::string_view key) const;
+  /// Throws `RecordError` unless the field is a number in `range`.
   double get_number(std::string_view key, const Interval& range) const;
+  /// Throws `RecordError`.
   [[noreturn]] void reject_field(std::string_view key, std::string_view problem) const;
+
+  /// The result is named by the fields that identify a site, a route or a satellite.
+  SkippedRecord make_skipped(std::string reason, std::string detail = "") const;
+  SkippedRecord make_skipped(const RecordError& error) const {
+    return make_skipped(error.get_reason(), error.what());
+  }
 };
 
+/// Returns the order of day and month that the fields `key` imply, unless they imply both or none.
+DateOrder infer_date_order(std::span<const Record> records, std::string_view key);
+
 /// Parses a number as a spreadsheet formats it, with optional separators between groups of three
-/// digits.
+/// digits. `(5)` and `5-` are negative.
 std::optional<double> parse_formatted_number(std::string_view text, bool has_decimal_comma);
 
 }  // namespace skylease::input

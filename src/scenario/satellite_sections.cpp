@@ -82,9 +82,9 @@ UtcTime read_start(const Documents& documents, std::span<const ElementSource> so
   for (const TableReader& table : documents.get_sections("run")) {
     const toml::node* node = table.get_node("start");
     if (node == nullptr) continue;
-    const std::string text = node->is_date_time()
-                                 ? (std::ostringstream() << node->as_date_time()->get()).str()
-                                 : node->value_exact<std::string>().value_or("");
+    std::ostringstream stream;
+    if (node->is_date_time() || node->is_date()) stream << toml::toml_formatter(*node);
+    const std::string text = node->value_exact<std::string>().value_or(stream.str());
     start = parse_utc_time(text);
     if (!start && text != "elements")
       table.reject_key("start", "expected a time such as 2024-11-18T12:00:00Z, or \"elements\"");

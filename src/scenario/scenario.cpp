@@ -1,5 +1,7 @@
 #include "scenario/scenario.hpp"
 
+#include <fmt/format.h>
+
 #include "scenario/sections.hpp"
 
 namespace skylease {
@@ -36,6 +38,14 @@ Scenario load_scenario(const std::filesystem::path& path) {
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& base_directory) {
   return read_scenario(TextFile("scenario", std::string(text)), base_directory);
+}
+
+void print_input_notices(const Scenario& scenario) {
+  for (const std::string& warning : scenario.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  if (scenario.skipped_records.empty()) return;
+  fmt::print(stderr, "Skipped records: {} (`skylease validate --all-skipped` lists each)\n{}\n",
+             scenario.skipped_records.size(),
+             summarize_skipped_records(scenario.skipped_records, 1));
 }
 
 FaultSpec parse_fault(std::string_view text, const Scenario& scenario, const Network& network) {

@@ -121,6 +121,7 @@ struct Scenario {
   std::vector<FaultSpec> faults;  ///< In file order, included files first.
   std::vector<HostSpec> hosts;
   std::vector<SkippedRecord> skipped_records;  ///< Not serialized.
+  std::vector<std::string> warnings;           ///< About ambiguous input. Not serialized.
 
   bool operator==(const Scenario&) const = default;
 };
@@ -129,6 +130,9 @@ struct Scenario {
 Scenario load_scenario(const std::filesystem::path& path);
 /// As `load_scenario` for the TOML in `text`, whose paths are relative to `base_directory`.
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& base_directory = ".");
+
+/// Prints the warnings, and the counts of skipped records with examples, to standard error.
+void print_input_notices(const Scenario& scenario);
 
 /// Parses the keys of one `[[faults]]` entry, as TOML, for injection into a running cluster. Times
 /// are relative to the injection. Throws `InputError` for `at_s`, `name`, and for actions that need

@@ -1,5 +1,5 @@
 // The stored form of a scenario: a JSON object for each struct, keyed by member name. A member
-// that a file lacks keeps its default, so adding one needs no new format version.
+// that a file lacks keeps its default, so older versions need no migration.
 #include <fmt/format.h>
 
 #include <boost/describe.hpp>
@@ -29,6 +29,7 @@ BOOST_DESCRIBE_STRUCT(LatLon, (), (lat_deg, lon_deg))
 BOOST_DESCRIBE_STRUCT(Interval, (), (low, high))
 BOOST_DESCRIBE_STRUCT(Area, (), (centre, radius_km))
 BOOST_DESCRIBE_STRUCT(Place, (), (position, weight))
+BOOST_DESCRIBE_STRUCT(ListedUser, (), (name, min_rate_kbps))
 BOOST_DESCRIBE_STRUCT(CircularOrbit, (),
                       (altitude_km, inclination_deg, node_longitude_deg, argument_of_latitude_deg))
 BOOST_DESCRIBE_STRUCT(ElementSet, (),
@@ -43,7 +44,7 @@ BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                        heading_deg, vehicle_count, min_rate_share, min_rate_kbps, protection,
                        require_protection, max_links, demand_kbps, demand_distribution,
                        pareto_shape, activity, activity_start_s, on_s, off_s, arrival_s,
-                       departure_s))
+                       departure_s, listed_users))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host))
@@ -62,7 +63,8 @@ BOOST_DESCRIBE_STRUCT(Scenario, (),
 
 using nlohmann::json;
 
-constexpr int format_version = 1;
+/// Version 2 added `listed_users`.
+constexpr int format_version = 2;
 
 template <typename Value, template <typename...> typename Template>
 constexpr bool is_instance = false;
@@ -152,8 +154,8 @@ Scenario deserialize_scenario(std::string_view text) {
   try {
     const json document = json::parse(text);
     const int version = decode_value<int>(document.at("format_version"));
-    if (version != format_version) {
-      throw InputError(fmt::format("format_version {}; expected {}", version, format_version));
+    if (version < 1 || version > format_version) {
+      throw InputError(fmt::format("format_version {}; expected 1 to {}", version, format_version));
     }
     return decode_value<Scenario>(document);
   } catch (const json::exception& error) {

@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
+#include "scenario/coordinates.hpp"
 #include "scenario/delimited_file.hpp"
-#include "scenario/geojson_file.hpp"
+#include "scenario/geojson_geometry.hpp"
+#include "scenario/names.hpp"
 
 namespace skylease::input {
 namespace {
@@ -41,36 +42,85 @@ void apply_geonames_indexes(std::span<Column> columns) {
                   fmt::join(descriptions, " and "), abbreviate_text(trim_text(file.get_text()))));
 }
 
-/// Rows with the same `route` field are the points of one line, in file order.
-std::vector<Feature> read_table_features(const TextFile& file, std::vector<Column> columns,
-                                         std::vector<SkippedRecord>& skipped) {
+/// Returns `columns` in which those that are named by `keys` are required.
+std::vector<Column> require_columns(std::vector<Column> columns,
+                                    std::initializer_list<std::string_view> keys) {
+  for (Column& column : columns) column.is_required |= std::ranges::count(keys, column.key) > 0;
+  return columns;
+}
+
+void read_table_records(const TextFile& file, std::vector<Column> columns, RecordList& records) {
   const bool is_geonames = is_geonames_table(file);
   if (is_geonames) apply_geonames_indexes(columns);
-  auto records = read_delimited_records(file, columns, skipped, is_geonames ? no_quote : '"');
-  if (!records) reject_missing_header(file, columns);
-  std::vector<Feature> features;
-  std::map<std::string, std::size_t> index_by_route;
-  for (Record& record : *records) {
-    if (record.get_text("lat").empty() || record.get_text("lon").empty()) {
-      skipped.push_back(Feature{record}.make_skipped("has no coordinates"));
+  const std::vector<Column> axis_columns = require_columns(columns, {"lat", "lon"});
+  if (!read_delimited_records(file, axis_columns, records, is_geonames ? no_quote : '"') &&
+      !read_delimited_records(file, require_columns(columns, {"position"}), records)) {
+    reject_missing_header(file, axis_columns);
+  }
+}
+
+/// Adds GeoJSON objects to `sites`, and other objects to `records`.
+void read_json_records(const TextFile& file, std::span<const Column> columns, RecordList& records,
+                       SiteList& sites) {
+  JsonRecordFactory factory(columns, records);
+  visit_json_objects(file, records, [&](const std::string& location, const nlohmann::json& object) {
+    if (is_geojson_object(object)) return add_geojson_object(location, object, factory, sites);
+    records.add_record(factory.make_record(location, object));
+  });
+  for (const Column& column : columns) {
+    if (!column.is_required || column.is_small_number) continue;
+    if (column.index) {
+      reject_value(file.get_name(), "columns." + column.key, std::to_string(*column.index),
+                   "expected the name of a JSON property");
+    }
+    if (!factory.has_found_column(column.key)) {
+      reject_input(file.get_name(), fmt::format("no record has a property named {}; set columns.{}",
+                                                fmt::join(column.names, " or "), column.key));
+    }
+  }
+}
+
+/// A time only serves to detect position errors, so a point without a readable one is still used.
+std::optional<double> read_time_s(const Record& record, DateOrder date_order) {
+  const std::string_view text = record.get_text("time");
+  if (text.empty()) return std::nullopt;
+  if (const auto time_s = record.find_number("time")) return time_s;
+  const std::optional<UtcTime> time = parse_utc_time(text, date_order);
+  return time ? std::optional(to_seconds(time->time_since_epoch())) : std::nullopt;
+}
+
+/// Records with the same `route` field are the points of one line, in file order.
+void add_records(std::span<Record> records, SiteList& sites) {
+  const DateOrder date_order = infer_date_order(records, "time");
+  std::vector<std::vector<TrackPoint>> tracks;
+  std::map<std::string_view, std::size_t> index_by_route;
+  for (Record& record : records) {
+    // The range of longitudes includes that of latitudes.
+    const auto lat_deg = parse_coordinate(record.get_text("lat"), Axis::longitude);
+    const auto lon_deg = parse_coordinate(record.get_text("lon"), Axis::longitude);
+    if (lat_deg && lon_deg) sites.count_position({*lat_deg, *lon_deg});
+    LatLon position;
+    try {
+      position = read_position(record);
+      forbid_placeholder(record, "route");
+    } catch (const RecordError& error) {
+      sites.skip_record(record, error);
       continue;
     }
-    const LatLon point{record.get_number("lat", latitude_range_deg),
-                       record.get_number("lon", longitude_range_deg)};
-    const std::string route(record.get_text("route"));
-    const std::size_t index = route.empty()
-                                  ? features.size()
-                                  : index_by_route.emplace(route, features.size()).first->second;
-    if (index == features.size())
-      features.push_back({.record = std::move(record), .is_line = !route.empty()});
-    features[index].points.push_back(point);
+    if (record.get_text("route").empty()) {
+      sites.add_point(std::move(record), position);
+      continue;
+    }
+    const auto [entry, is_new] = index_by_route.emplace(record.get_text("route"), tracks.size());
+    if (is_new) tracks.emplace_back();
+    tracks[entry->second].push_back({&record, position, read_time_s(record, date_order)});
   }
-  return features;
+  for (const std::vector<TrackPoint>& track : tracks) sites.add_track(*track.front().record, track);
 }
 
 std::optional<SkippedRecord> find_filter_reason(const SiteFilter& filter, const Feature& feature) {
   const auto skip_outside = [&](const char* key, const Interval& range, double value) {
-    return feature.make_skipped(
+    return feature.record.make_skipped(
         fmt::format("is outside filter.{} = [{}, {}]", key, range.low, range.high),
         fmt::format("{}", value));
   };
@@ -88,44 +138,68 @@ std::optional<SkippedRecord> find_filter_reason(const SiteFilter& filter, const 
 
 }  // namespace
 
-SkippedRecord Feature::make_skipped(std::string reason, std::string detail) const {
-  return {record.location, std::string(record.get_text("name")), std::move(reason),
-          std::move(detail)};
-}
-
 std::vector<Column> make_site_columns() {
-  return {{.key = "lat",
-           .names = {"lat_deg", "lat", "latitude", "latitude_deg", "y"},
-           .is_required = true,
-           .is_small_number = true},
-          {.key = "lon",
-           .names = {"lon_deg", "lon", "longitude", "longitude_deg", "lng", "long", "x"},
-           .is_required = true,
-           .is_small_number = true},
-          {.key = "name", .names = {"name", "site", "station", "city", "town", "place"}},
-          {.key = "weight",
-           .names = {"weight", "population", "pop_max", "pop", "subscribers", "users"}},
-          {.key = "zone", .names = {"zone"}},
-          {.key = "radius_km", .names = {"radius_km"}},
-          {.key = "route", .names = {"route", "route_id"}}};
-}
-
-std::vector<Feature> read_features(const TextFile& file, std::span<const Column> columns,
-                                   std::vector<SkippedRecord>& skipped) {
-  const char first_character = file.get_first_character();
-  return first_character == '{' || first_character == '['
-             ? read_geojson_features(file, columns, skipped)
-             : read_table_features(file, {columns.begin(), columns.end()}, skipped);
-}
-
-void parse_weights(std::span<Feature> features) {
-  const auto has_weight = [](const Feature& feature) {
-    return !feature.record.get_text("weight").empty();
+  const auto make_axis_column = [](const char* key, std::vector<std::string> names,
+                                   const std::string& direction) {
+    return Column{.key = key,
+                  .names = std::move(names),
+                  .qualifiers = {"decimal", "degrees", "deg", "dec", "dms", "dd", "wgs84", "gps",
+                                 "°", direction, direction.substr(0, 1)},
+                  .is_small_number = true};
   };
-  if (std::ranges::none_of(features, has_weight)) return;
-  for (Feature& feature : features) {
-    feature.weight = has_weight(feature) ? feature.record.get_number("weight", weight_range) : 0;
+  return {
+      make_axis_column("lat", {"lat_deg", "lat", "latitude", "latitude_deg", "y"}, "north"),
+      make_axis_column("lon", {"lon_deg", "lon", "longitude", "longitude_deg", "lng", "long", "x"},
+                       "east"),
+      {.key = "position",
+       .names = {"lat_lon", "lat_lng", "lat_long", "coordinates", "position", "wkt", "geometry",
+                 "location"}},
+      {.key = "name", .names = {"name", "site", "station", "city", "town", "place", "customer"}},
+      {.key = "weight",
+       .names = {"weight", "population", "pop_max", "pop", "subscribers", "users"},
+       .qualifiers = {"#", "total", "estimated", "estimate", "est", "census"}},
+      {.key = "min_rate_kbps", .names = {"min_rate_kbps", "min_rate_kbit/s"}},
+      {.key = "zone", .names = {"zone"}},
+      {.key = "radius_km", .names = {"radius_km"}},
+      {.key = "route", .names = {"route", "route_id"}},
+      {.key = "time",
+       .names = {"time", "time_s", "timestamp", "date_time", "base_date_time"},
+       .qualifiers = {"utc"}}};
+}
+
+SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
+                        std::vector<SkippedRecord>& skipped) {
+  RecordList records(file, max_site_record_count, skipped);
+  SiteList sites;
+  if (file.is_json()) {
+    read_json_records(file, columns, records, sites);
+  } else {
+    read_table_records(file, {columns.begin(), columns.end()}, records);
   }
+  add_records(records.get_records(), sites);
+  return {sites.take_features(file, skipped), records.get_unused_numeric_fields()};
+}
+
+bool has_field(std::span<const Feature> features, std::string_view key) {
+  return std::ranges::any_of(
+      features, [&](const Feature& feature) { return !feature.record.get_text(key).empty(); });
+}
+
+void parse_weights(std::vector<Feature>& features, std::vector<SkippedRecord>& skipped) {
+  if (!has_field(features, "weight")) return;
+  std::vector<Feature> weighted;
+  weighted.reserve(features.size());
+  for (Feature& feature : features) {
+    const Record& record = feature.record;
+    try {
+      feature.weight =
+          record.get_text("weight").empty() ? 0 : record.get_number("weight", weight_range);
+      weighted.push_back(std::move(feature));
+    } catch (const RecordError& error) {
+      skipped.push_back(record.make_skipped(error));
+    }
+  }
+  features = std::move(weighted);
 }
 
 void apply_site_filter(const SiteFilter& filter, std::vector<Feature>& features,
@@ -139,7 +213,8 @@ void apply_site_filter(const SiteFilter& filter, std::vector<Feature>& features,
   std::ranges::stable_sort(features, std::greater(), &Feature::weight);
   const std::string reason = fmt::format("is beyond filter.max_count = {}", *filter.max_count);
   for (const Feature& feature : std::span(features).subspan(*filter.max_count)) {
-    skipped.push_back(feature.make_skipped(reason, fmt::format("weight {}", feature.weight)));
+    skipped.push_back(
+        feature.record.make_skipped(reason, fmt::format("weight {}", feature.weight)));
   }
   features.resize(*filter.max_count);
 }

@@ -1,7 +1,8 @@
-// Gateways, ground cells, places and routes from CSV, TSV and GeoJSON files.
+// Gateways, ground cells, places, users and routes from CSV, TSV, JSON and GeoJSON files.
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,8 +22,11 @@ struct Feature {
   std::vector<LatLon> points;
   bool is_line = false;
   double weight = 1;
+};
 
-  SkippedRecord make_skipped(std::string reason, std::string detail = "") const;
+struct SiteFile {
+  std::vector<Feature> features;
+  std::set<std::string> unused_numeric_fields;  ///< Their names in the file.
 };
 
 /// A line passes if all of its points do.
@@ -33,16 +37,20 @@ struct SiteFilter {
   std::optional<std::size_t> max_count;  ///< Keeps the features with the greatest weights.
 };
 
-/// Returns the columns `lat`, `lon`, `name`, `weight`, `zone`, `radius_km` and `route` with the
-/// names that headers commonly give them.
+/// Returns the columns that docs/input-files.md lists, with the names that headers give them.
 std::vector<Column> make_site_columns();
 
-/// Recognises the format from the content. Appends the records without a position to `skipped`.
-std::vector<Feature> read_features(const TextFile& file, std::span<const Column> columns,
-                                   std::vector<SkippedRecord>& skipped);
+/// Recognises the format from the content. Appends the records without a usable position to
+/// `skipped`.
+SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
+                        std::vector<SkippedRecord>& skipped);
 
-/// Sets `Feature::weight`, to 0 where a record lacks the weight that others have.
-void parse_weights(std::span<Feature> features);
+/// Returns true if the field `key` of any feature is not empty.
+bool has_field(std::span<const Feature> features, std::string_view key);
+
+/// Sets `Feature::weight`, to 0 where a record lacks the weight that others have. Moves the
+/// features with a malformed weight to `skipped`.
+void parse_weights(std::vector<Feature>& features, std::vector<SkippedRecord>& skipped);
 
 /// Moves the features that `filter` excludes to `skipped`.
 void apply_site_filter(const SiteFilter& filter, std::vector<Feature>& features,

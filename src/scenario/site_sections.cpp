@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/replace.hpp>
 #include <map>
 
 #include "scenario/names.hpp"
@@ -16,25 +15,33 @@ constexpr Interval cell_radius_range_km{0.01, 500};
 struct Site {
   std::string name;
   Vec3 position;
-  Record record;  ///< Has no fields if the scenario defines the site inline.
+  std::string location;
+  std::string zone;                 ///< From the record of a gateway.
+  std::optional<double> radius_km;  ///< From the record of a cell.
 };
 
-std::string get_name_field(const Record& record, std::string_view key) {
-  std::string name(record.get_text(key));
-  for (const char* space : {"\n", "\t", "\u00A0"}) boost::replace_all(name, space, " ");
-  if (!is_valid_name(name)) {
-    record.reject_field(key,
-                        fmt::format("{}; for other text set `encoding`, such as \"windows-1252\"",
-                                    name_requirement));
-  }
-  return name;
+/// Reads the fields that only one kind of site has. Throws `RecordError`.
+using FieldReader = void (*)(const Record&, Site&);
+
+void read_zone_field(const Record& record, Site& site) {
+  forbid_placeholder(record, "zone");
+  site.zone = read_name_field(record, "zone");
+}
+
+void read_radius_field(const Record& record, Site& site) {
+  if (!record.get_text("radius_km").empty())
+    site.radius_km = record.get_number("radius_km", cell_radius_range_km);
 }
 
 /// Reads the entries of one kind of site.
 class SiteReader {
  public:
-  SiteReader(std::string default_name, std::size_t max_count, std::vector<SkippedRecord>& skipped)
-      : default_name_(std::move(default_name)), max_count_(max_count), skipped_(skipped) {}
+  SiteReader(std::string default_name, std::size_t max_count, FieldReader read_fields,
+             std::vector<SkippedRecord>& skipped)
+      : default_name_(std::move(default_name)),
+        max_count_(max_count),
+        read_fields_(read_fields),
+        skipped_(skipped) {}
 
   std::vector<Site> read_sites(const TableReader& table) {
     std::vector<Site> sites =
@@ -52,7 +59,7 @@ class SiteReader {
   std::vector<Site> read_inline_site(const TableReader& table) {
     const std::string name = names_.read_name(table, default_name_);
     const Vec3 position = to_position(table.read_position());
-    return {{name, position, {table.format_location()}}};
+    return {{name, position, table.format_location()}};
   }
 
   std::vector<Site> read_file_sites(const TableReader& table) {
@@ -60,17 +67,29 @@ class SiteReader {
     const std::string prefix = table.read_string("name").value_or(default_name_);
     if (!is_valid_name(prefix)) table.reject_key("name", name_requirement);
     std::vector<Site> sites;
-    for (const Feature& feature : read_site_source(table, FeatureUse::sites, skipped_)) {
-      std::string name = get_name_field(feature.record, "name");
-      if (name.empty()) name = fmt::format("{}-{}", prefix, sites.size() + 1);
-      sites.push_back({names_.add_unique_name(name, feature.record.location),
-                       to_position(feature.points.front()), feature.record});
+    const std::size_t first_skipped_index = skipped_.size();
+    for (const Feature& feature : read_site_source(table, FeatureUse::sites, skipped_).features) {
+      Site site{.position = to_position(feature.points.front()),
+                .location = feature.record.location};
+      try {
+        site.name = read_name_field(feature.record, "name");
+        read_fields_(feature.record, site);
+      } catch (const RecordError& error) {
+        skipped_.push_back(feature.record.make_skipped(error));
+        continue;
+      }
+      if (site.name.empty()) site.name = fmt::format("{}-{}", prefix, sites.size() + 1);
+      site.name = names_.add_unique_name(site.name, site.location);
+      sites.push_back(std::move(site));
     }
+    if (sites.empty())
+      reject_unusable_file(table, std::span(skipped_).subspan(first_skipped_index));
     return sites;
   }
 
   std::string default_name_;
   std::size_t max_count_;
+  FieldReader read_fields_;
   std::vector<SkippedRecord>& skipped_;
   NameRegistry names_;
   std::size_t site_count_ = 0;
@@ -80,19 +99,18 @@ class SiteReader {
 
 void read_gateways(const Documents& documents, Scenario& scenario) {
   std::map<std::string, std::string> zone_spellings;
-  SiteReader reader("gateway", max_node_count, scenario.skipped_records);
+  SiteReader reader("gateway", max_node_count, read_zone_field, scenario.skipped_records);
   for (const TableReader& table : documents.get_entries("gateways")) {
     check_site_keys(table, {"name", "zone", "lat_deg", "lon_deg"});
     const std::string default_zone = table.read_string("zone").value_or("");
     if (!is_valid_name(default_zone)) table.reject_key("zone", name_requirement);
     for (const Site& site : reader.read_sites(table)) {
-      std::string zone = get_name_field(site.record, "zone");
-      if (zone.empty()) zone = default_zone;
+      const std::string& zone = site.zone.empty() ? default_zone : site.zone;
       // Two spellings of one zone would count as independent failure domains.
       const std::string& spelling =
           zone_spellings.emplace(boost::to_lower_copy(zone), zone).first->second;
       if (zone != spelling) {
-        reject_value(site.record.location, "zone", zone,
+        reject_value(site.location, "zone", zone,
                      fmt::format("differs from zone {} only in letter case", spelling));
       }
       scenario.gateways.push_back({site.name, zone, site.position});
@@ -101,15 +119,15 @@ void read_gateways(const Documents& documents, Scenario& scenario) {
 }
 
 void read_ground_cells(const Documents& documents, Scenario& scenario) {
-  SiteReader reader("cell", max_node_count - scenario.satellites.size(), scenario.skipped_records);
+  SiteReader reader("cell", max_node_count - scenario.satellites.size(), read_radius_field,
+                    scenario.skipped_records);
   for (const TableReader& table : documents.get_entries("ground_cells")) {
     check_site_keys(table, {"name", "lat_deg", "lon_deg", "radius_km"});
     const std::optional<double> radius_km = table.read_number("radius_km", cell_radius_range_km);
     for (const Site& site : reader.read_sites(table)) {
       GroundCell cell{site.name, site.position};
       assign_present(cell.radius_km, radius_km);
-      if (!site.record.get_text("radius_km").empty())
-        cell.radius_km = site.record.get_number("radius_km", cell_radius_range_km);
+      assign_present(cell.radius_km, site.radius_km);
       scenario.ground_cells.push_back(std::move(cell));
     }
   }

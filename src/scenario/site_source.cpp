@@ -31,6 +31,7 @@ std::vector<Column> read_columns(const TableReader& entry) {
     column.is_required = true;
     if (table->get_node(column.key)->is_string()) {
       column.names = {*table->read_string(column.key)};
+      column.qualifiers.clear();
     } else {
       column.index = table->read_integer(column.key, {0, 10'000});
     }
@@ -53,7 +54,7 @@ void remove_unusable_features(FeatureUse use, std::vector<Feature>& features,
       reason = "has no positive weight";
     }
     if (reason) {
-      skipped.push_back(feature.make_skipped(*reason));
+      skipped.push_back(feature.record.make_skipped(*reason));
     } else {
       usable.push_back(std::move(feature));
     }
@@ -70,29 +71,33 @@ void check_site_keys(const TableReader& table, KeyList entry_keys) {
   if (!table.has_key("path")) table.forbid_keys(file_keys, "this key requires `path`");
 }
 
-std::vector<Feature> read_site_source(const TableReader& table, FeatureUse use,
-                                      std::vector<SkippedRecord>& skipped) {
+void reject_unusable_file(const TableReader& table, std::span<const SkippedRecord> skipped) {
+  if (skipped.empty()) table.reject_key("path", "the file has no records");
+  table.reject_key("path", "no record is usable:\n" + summarize_skipped_records(skipped, 1));
+}
+
+SiteFile read_site_source(const TableReader& table, FeatureUse use,
+                          std::vector<SkippedRecord>& skipped) {
   const std::filesystem::path path = table.resolve_path(*table.read_string("path"));
   const std::string encoding = table.read_string("encoding").value_or("");
   const std::vector<Column> columns = read_columns(table);
   const SiteFilter filter = read_filter(table);
   const std::size_t first_skipped = skipped.size();
-  std::vector<Feature> features;
+  SiteFile file;
   try {
-    features = read_features(read_text_file(path, encoding), columns, skipped);
-    if (use == FeatureUse::users || table.has_key("filter")) parse_weights(features);
+    file = read_site_file(read_text_file(path, encoding), columns, skipped);
   } catch (const InputError& error) {
     table.reject_key("path", error.what());
   }
+  std::vector<Feature>& features = file.features;
+  const bool has_places =
+      use == FeatureUse::users && std::ranges::none_of(features, &Feature::is_line);
+  if (has_places || filter.max_count || filter.weight != weight_range)
+    parse_weights(features, skipped);
   remove_unusable_features(use, features, skipped);
   apply_site_filter(filter, features, skipped);
-  if (features.empty()) {
-    const std::string summary =
-        summarize_skipped_records(std::span(skipped).subspan(first_skipped), 1);
-    table.reject_key(
-        "path", summary.empty() ? "the file has no records" : "no record is usable:\n" + summary);
-  }
-  return features;
+  if (features.empty()) reject_unusable_file(table, std::span(skipped).subspan(first_skipped));
+  return file;
 }
 
 }  // namespace skylease::input

@@ -17,9 +17,13 @@ enum class FeatureUse : std::uint8_t {
 /// Checks that `table` has only `entry_keys` and the keys that refer to a file.
 void check_site_keys(const TableReader& table, KeyList entry_keys);
 
+/// Throws the `InputError` for a file of `table` whose records are all in `skipped`.
+[[noreturn]] void reject_unusable_file(const TableReader& table,
+                                       std::span<const SkippedRecord> skipped);
+
 /// Reads the file that `table` names, applies its `filter`, and appends every record that is not
-/// in the result to `skipped`. The result is never empty.
-std::vector<Feature> read_site_source(const TableReader& table, FeatureUse use,
-                                      std::vector<SkippedRecord>& skipped);
+/// in the result to `skipped`. The result has a feature.
+SiteFile read_site_source(const TableReader& table, FeatureUse use,
+                          std::vector<SkippedRecord>& skipped);
 
 }  // namespace skylease::input

@@ -130,9 +130,10 @@ void add_zone_failures(const Network& network, std::vector<std::string>& failure
 
 }  // namespace
 
-CoverageSurvey survey_coverage(const Network& network, const World& world) {
+std::vector<PopulationCoverage> survey_populations(const Network& network, const World& world,
+                                                   std::span<const Population> populations) {
   std::vector<CoverageSampler> samplers;
-  for (const Population& population : world.get_populations()) {
+  for (const Population& population : populations) {
     samplers.emplace_back(network,
                           sample_positions(world, population.first_user, population.spec.count));
   }
@@ -144,10 +145,20 @@ CoverageSurvey survey_coverage(const Network& network, const World& world) {
     }
     for (CoverageSampler& sampler : samplers) sampler.add_instant(frames);
   }
-  CoverageSurvey survey{compute_median_pass_s(network, world)};
-  for (const CoverageSampler& sampler : samplers)
-    survey.populations.push_back(sampler.get_coverage());
-  return survey;
+  std::vector<PopulationCoverage> coverages;
+  std::ranges::transform(samplers, std::back_inserter(coverages), &CoverageSampler::get_coverage);
+  return coverages;
+}
+
+CoverageSurvey survey_coverage(const Network& network, const World& world) {
+  return {compute_median_pass_s(network, world),
+          survey_populations(network, world, world.get_populations())};
+}
+
+std::string describe_missing_coverage(std::string_view population_name, double uncovered_share) {
+  return fmt::format(
+      "{}: no coverage for {:.3g}% of the time; no satellite or cell is then in view",
+      population_name, 100 * uncovered_share);
 }
 
 std::vector<std::string> find_unsurvivable_failures(const Network& network, const World& world,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,14 @@ struct CoverageSurvey {
   std::vector<PopulationCoverage> populations;
 };
 
-/// Samples the two hours from time 0, about one orbit.
+/// Samples the two hours from time 0, about one orbit. `populations` are of `world`.
+std::vector<PopulationCoverage> survey_populations(const Network& network, const World& world,
+                                                   std::span<const Population> populations);
+/// Surveys all populations and the passes.
 CoverageSurvey survey_coverage(const Network& network, const World& world);
+
+/// Returns the line with which a command starts if `uncovered_share` is positive.
+std::string describe_missing_coverage(std::string_view population_name, double uncovered_share);
 
 /// Describes each single failure after which the network cannot serve some of its users.
 std::vector<std::string> find_unsurvivable_failures(const Network& network, const World& world,

@@ -14,6 +14,7 @@ namespace skylease::input {
 namespace {
 
 constexpr std::uintmax_t max_file_bytes = 512 << 20;
+constexpr std::ptrdiff_t max_line_count = 30'000'000;
 constexpr std::string_view byte_order_mark = "\uFEFF";
 
 std::string read_bytes(const std::filesystem::path& path) {
@@ -60,11 +61,24 @@ TextFile::TextFile(std::string name, std::string text)
   boost::replace_all(text_, byte_order_mark, "");
   boost::replace_all(text_, "\r\n", "\n");
   std::ranges::replace(text_, '\r', '\n');
+  if (std::ranges::count(text_, '\n') > max_line_count)
+    reject_input(name_, fmt::format("the file exceeds the limit of {} lines", max_line_count));
   std::size_t offset = 0;
   do {
     line_offsets_.push_back(offset);
-    offset = text_.find('\n', offset) + 1;
-  } while (offset != 0 && offset < text_.size());
+    const std::size_t end = std::min(text_.find('\n', offset), text_.size());
+    if (get_text().substr(offset).starts_with("```"))
+      std::fill(text_.data() + offset, text_.data() + end, ' ');
+    offset = end + 1;
+  } while (offset < text_.size());
+}
+
+bool TextFile::is_json() const {
+  for (std::size_t line = 1; line <= get_line_count(); ++line) {
+    const std::string_view text = trim_text(get_line(line));
+    if (!text.empty() && !text.starts_with("//")) return text[0] == '[' || text[0] == '{';
+  }
+  return false;
 }
 
 char TextFile::get_first_character() const {
@@ -134,6 +148,25 @@ std::string_view trim_text(std::string_view text) {
     }
   }
   return text;
+}
+
+std::string normalize_typography(std::string_view text) {
+  std::string result(text);
+  std::ranges::replace(result, '\t', ' ');
+  if (std::ranges::any_of(text, [](unsigned char byte) { return byte >= 0x80; })) {
+    for (const char* space : {"\u00A0", "\u2002", "\u2007", "\u2009", "\u202F", "\u3000"})
+      boost::replace_all(result, space, " ");
+    for (const char* dash : {"\u2010", "\u2011", "\u2012", "\u2013", "\u2212"})
+      boost::replace_all(result, dash, "-");
+    for (const char* invisible : {"\u200B", "\u200E", "\u2060"})
+      boost::replace_all(result, invisible, "");
+    // U+FF01 to U+FF1F are the full-width forms of `!` to `?`, which include the digits.
+    for (char ascii = '!'; ascii <= '?' && result.find("\xEF\xBC") != std::string::npos; ++ascii) {
+      boost::replace_all(result, std::string{'\xEF', '\xBC', static_cast<char>(ascii + 0x60)},
+                         std::string{ascii});
+    }
+  }
+  return std::string(trim_text(result));
 }
 
 std::optional<double> parse_number(std::string_view text) {

@@ -15,7 +15,8 @@ inline constexpr Interval latitude_range_deg{-90, 90};
 /// Includes the convention of 0 to 360 degrees east.
 inline constexpr Interval longitude_range_deg{-180.000001, 360};
 
-/// The text of an input file, with `\n` line ends and no byte order mark.
+/// The text of an input file, with `\n` line ends. Byte order marks are removed, and the lines of
+/// Markdown code fences are blank.
 class TextFile {
  public:
   TextFile(std::string name, std::string text);
@@ -24,6 +25,8 @@ class TextFile {
   std::string_view get_text() const { return text_; }
   /// Returns the first character that is not white space, or 0.
   char get_first_character() const;
+  /// Returns true if an array or an object starts the text, after any `//` comments.
+  bool is_json() const;
 
   std::size_t get_line_count() const { return line_offsets_.size(); }
   /// `line` counts from 1. The result includes the line end.
@@ -53,6 +56,9 @@ std::string describe_range(const Interval& range);
 std::string abbreviate_text(std::string_view text);
 /// Removes white space, including no-break spaces, from both ends.
 std::string_view trim_text(std::string_view text);
+/// Returns trimmed `text` with ASCII for the spaces, dashes and full-width characters that web
+/// pages and word processors substitute.
+std::string normalize_typography(std::string_view text);
 /// Returns nothing unless all of `text` is one finite decimal number.
 std::optional<double> parse_number(std::string_view text);
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "scenario/names.hpp"
+#include "scenario/population_file.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/site_source.hpp"
 
@@ -12,8 +13,6 @@ constexpr std::size_t max_population_count = 4096;
 constexpr Interval distance_range_km{0, 100'000};
 constexpr Interval speed_range_kmh{0, 2000};
 constexpr Interval heading_range_deg{-360, 360};
-/// Rates are 32-bit counts of bit/s.
-constexpr Interval rate_range_kbps{0, 4'000'000};
 
 constexpr std::string_view distribution_names[] = {"fixed", "pareto"};
 constexpr std::string_view activity_names[] = {"exponential", "always", "periodic"};
@@ -28,17 +27,10 @@ Area read_area(const TableReader& entry) {
   return {table.read_position(), *table.read_number("radius_km", distance_range_km)};
 }
 
-void read_placement(const TableReader& table, PopulationSpec& spec,
-                    std::vector<SkippedRecord>& skipped) {
+void read_placement(const TableReader& table, PopulationSpec& spec, Scenario& scenario) {
   if (table.has_key("path")) {
     table.forbid_keys({"area", "route"}, "this key conflicts with `path`");
-    for (Feature& feature : read_site_source(table, FeatureUse::users, skipped)) {
-      if (feature.is_line) {
-        spec.routes.push_back(std::move(feature.points));
-      } else {
-        spec.places.push_back({feature.points.front(), feature.weight});
-      }
-    }
+    read_population_file(table, spec, scenario);
   } else if (auto route = table.read_points("route")) {
     table.forbid_keys({"area"}, "this key conflicts with `route`");
     if (const auto problem = normalize_route(*route))
@@ -154,20 +146,21 @@ void read_populations(const Documents& documents, Scenario& scenario) {
                             "off_s",
                             "arrival_s",
                             "departure_s"});
-    table.require_keys({"count"});
     PopulationSpec& spec = scenario.populations.emplace_back(defaults);
     spec.name = names.read_name(table, "users");
     assign_present(spec.kind, table.read_enum<UserKind>("kind", user_kind_names));
     assign_present(spec.count, table.read_integer("count", {1, max_user_count}));
-    user_count += spec.count;
-    check_population_limits(table, scenario, user_count);
     assign_present(spec.external, table.read_bool("external"));
     if (spec.external) {
       table.check_keys({"name", "kind", "count", "external", "area"});
       spec.area = read_area(table);
-      continue;
+    } else {
+      read_placement(table, spec, scenario);
     }
-    read_placement(table, spec, scenario.skipped_records);
+    if (spec.count == 0) table.require_keys({"count"});
+    user_count += spec.count;
+    check_population_limits(table, scenario, user_count);
+    if (spec.external) continue;
     read_movement(table, spec);
     read_service(table, spec);
     read_link_terms(table, spec);

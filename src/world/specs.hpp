@@ -37,6 +37,14 @@ struct Place {
   bool operator==(const Place&) const = default;
 };
 
+/// A user that a record of a file defines.
+struct ListedUser {
+  std::string name;
+  std::optional<double> min_rate_kbps;  ///< Replaces the population's. 0 is best effort.
+
+  bool operator==(const ListedUser&) const = default;
+};
+
 /// Two or more points joined by great circles; consecutive points are distinct and not antipodal.
 using Route = std::vector<LatLon>;
 
@@ -60,6 +68,9 @@ struct PopulationSpec {
   Area area;
   std::vector<Place> places;
   std::vector<Route> routes;
+  /// If not empty, one for each user and for each of `places`, which have weight 1 and are in the
+  /// order of `get_hilbert_index`.
+  std::vector<ListedUser> listed_users;
   double spread_km = 20;
   double speed_kmh = 0;
   std::optional<double> heading_deg;  ///< Absent: each vehicle draws its own.

@@ -30,15 +30,31 @@ std::uint32_t get_group(const Population& population, std::uint32_t user_index,
 
 /// The last user of each run has a minimum, so the count is exact and even in space.
 bool has_minimum(const Population& population, UserId user) {
-  return get_group(population, to_index(user), population.min_rate_user_count) !=
-         get_group(population, to_index(user) + 1, population.min_rate_user_count);
+  return get_group(population, to_index(user), population.default_minimum_count) !=
+         get_group(population, to_index(user) + 1, population.default_minimum_count);
+}
+
+std::uint32_t get_min_rate_bps(const Population& population, UserId user) {
+  const PopulationSpec& spec = population.spec;
+  const double default_kbps = has_minimum(population, user) ? spec.min_rate_kbps : 0;
+  if (spec.listed_users.empty()) return traffic::to_rate_bps(default_kbps);
+  const ListedUser& listed_user = spec.listed_users[to_index(user) - population.first_user];
+  return traffic::to_rate_bps(listed_user.min_rate_kbps.value_or(default_kbps));
+}
+
+std::uint32_t count_minimums(const Population& population) {
+  if (population.spec.listed_users.empty()) return population.default_minimum_count;
+  std::uint32_t count = 0;
+  for (std::uint32_t user = population.first_user; user < population.get_end_user(); ++user)
+    count += get_min_rate_bps(population, to_id<UserId>(user)) > 0;
+  return count;
 }
 
 ServiceTerms get_terms(const Population& population, UserId user) {
   const PopulationSpec& spec = population.spec;
   ServiceTerms terms{.max_links = static_cast<std::uint8_t>(spec.max_links)};
-  if (has_minimum(population, user)) {
-    terms.min_rate_bps = traffic::to_rate_bps(spec.min_rate_kbps);
+  terms.min_rate_bps = get_min_rate_bps(population, user);
+  if (terms.min_rate_bps > 0) {
     terms.protection = spec.protection;
     terms.require_protection = spec.require_protection;
   }
@@ -56,9 +72,11 @@ World::World(std::vector<PopulationSpec> populations, std::vector<FadeSpec> fade
     const std::uint32_t vehicle_count = spec.vehicle_count == 0 ? count : spec.vehicle_count;
     const auto min_rate_count = static_cast<std::uint32_t>(std::round(spec.min_rate_share * count));
     SKYLEASE_ASSERT(vehicle_count <= count && min_rate_count <= count);
+    SKYLEASE_ASSERT(spec.listed_users.empty() || spec.listed_users.size() == count);
     trajectories_.push_back(mobility::make_trajectories(spec));
     populations_.push_back(
         {std::move(spec), user_count_, first_vehicle, vehicle_count, min_rate_count});
+    populations_.back().min_rate_user_count = count_minimums(populations_.back());
     user_count_ += count;
     first_vehicle += vehicle_count;
   }
@@ -97,6 +115,12 @@ UserProfile World::get_user(UserId user) const {
     profile.departure = std::max<Time>(from_seconds(departure_s), profile.arrival + 1ms);
   }
   return profile;
+}
+
+std::string_view World::get_user_name(UserId user) const {
+  const Population& population = populations_[get_population_index(user)];
+  if (population.spec.listed_users.empty()) return {};
+  return population.spec.listed_users[to_index(user) - population.first_user].name;
 }
 
 bool World::has_terminal(UserId user) const {
@@ -164,8 +188,8 @@ std::vector<TileSubscribers> World::count_subscribers() const {
 DemandState World::start_demand(UserId user, Time min_start) const {
   const UserProfile profile = get_user(user);
   DemandState demand{.random = make_random(seed_, Stream::demand, to_index(user)),
-                     .population_index = profile.population_index,
-                     .has_minimum = profile.terms.min_rate_bps > 0};
+                     .min_rate_bps = profile.terms.min_rate_bps,
+                     .population_index = profile.population_index};
   traffic::start_first_interval(populations_[demand.population_index].spec,
                                 std::max(profile.arrival, min_start), demand);
   return demand;

@@ -25,7 +25,8 @@ struct Population {
   std::uint32_t first_user = 0;
   std::uint32_t first_vehicle = 0;
   std::uint32_t vehicle_count = 0;
-  std::uint32_t min_rate_user_count = 0;
+  std::uint32_t default_minimum_count = 0;  ///< The users that `spec.min_rate_share` selects.
+  std::uint32_t min_rate_user_count = 0;    ///< With the minimums of `spec.listed_users` applied.
 
   std::uint32_t get_end_user() const { return first_user + spec.count; }
   bool is_moving() const { return spec.speed_kmh > 0; }
@@ -58,6 +59,8 @@ class World {
   const std::vector<Population>& get_populations() const { return populations_; }
   std::size_t get_population_index(UserId user) const;
   UserProfile get_user(UserId user) const;
+  /// Returns an empty name unless a file gives the user one.
+  std::string_view get_user_name(UserId user) const;
 
   /// Returns the surface position at the start of `epoch`, in kilometres. A call costs a binary
   /// search and some trigonometry: cache the result for fixed users, and per vehicle for others.

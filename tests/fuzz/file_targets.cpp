@@ -65,8 +65,8 @@ void fuzz_site_file(std::string_view input) {
   const auto file = input::read_text_file(get_temporary_directory().write_file("sites", input));
   const std::vector<input::Column> columns = input::make_site_columns();
   std::vector<SkippedRecord> skipped;
-  std::vector<input::Feature> features = input::read_features(file, columns, skipped);
-  input::parse_weights(features);
+  std::vector<input::Feature> features = input::read_site_file(file, columns, skipped).features;
+  input::parse_weights(features, skipped);
   input::apply_site_filter({.max_count = 2}, features, skipped);
   for (input::Feature& feature : features) {
     if (feature.is_line) input::normalize_route(feature.points);

@@ -187,7 +187,7 @@ TEST(SerializationTest, MissingMembersKeepDefaultsAndUnknownOnesAreIgnored) {
 }
 
 TEST(SerializationTest, RejectsOtherVersionsAndCorruptText) {
-  for (const char* text : {R"({"format_version": 2})", R"({"format_version": 1, "run": 3})",
+  for (const char* text : {R"({"format_version": 99})", R"({"format_version": 1, "run": 3})",
                            R"({"format_version": 1, "faults": [{"action": "x"}]})", "{", "[]"}) {
     EXPECT_THROW(deserialize_scenario(text), InputError) << text;
   }
@@ -241,7 +241,9 @@ TEST_F(ScenarioTest, RejectsInconsistentEntries) {
   EXPECT_THAT(get_error(minimal_toml + "route = [[0, 0], [1, 1]]"), HasSubstr("conflicts"));
   EXPECT_THAT(get_error(minimal_toml + shell_toml + "planes = 5"), HasSubstr("divisor"));
   EXPECT_THAT(get_error(minimal_toml + "[[shells]]\nsatellites = 65535"), HasSubstr("limit"));
-  EXPECT_THAT(get_error(minimal_toml + "[[populations]]\ncount = 200_000_000"), HasSubstr("limit"));
+  EXPECT_THAT(
+      get_error(minimal_toml + "[[populations]]\ncount = 200_000_000\nroute = [[0, 0], [1, 1]]"),
+      HasSubstr("limit"));
   EXPECT_THAT(get_error(minimal_toml + "[[populations]]\ncount = 1\nroute = [[0, 0], [0, 180]]"),
               HasSubstr("antipodal"));
 }
@@ -292,7 +294,7 @@ TEST(UtcTimeTest, ParsesEachFormAndRejectsAmbiguousOnes) {
         "2024-11-18T06:30:00.5-05:30", "2024-323T12:00:00.5"}) {
     EXPECT_EQ(parse_utc_time(text), expected) << text;
   }
-  for (const char* text : {"", "2024-11-18", "2024-02-30T00:00:00Z", "2024-11-18T25:00:00Z",
+  for (const char* text : {"", "2024-11", "2024-02-30T00:00:00Z", "2024-11-18T25:00:00Z",
                            "18-11-24T00:00:00", "11/08/2024 12:00:00", "2024-11-18T12:00:00 PST"}) {
     EXPECT_EQ(parse_utc_time(text), std::nullopt) << text;
   }

@@ -1,0 +1,63 @@
+#include "scenario/record_list.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace skylease::input {
+
+void check_record_count(const Record& record, std::size_t count, std::size_t max_count) {
+  if (count <= max_count) return;
+  reject_input(record.location, fmt::format("the file exceeds the limit of {} records", max_count));
+}
+
+RecordList::RecordList(const TextFile& file, std::size_t max_record_count,
+                       std::vector<SkippedRecord>& skipped)
+    : file_(file),
+      max_record_count_(max_record_count),
+      skipped_(skipped),
+      first_skipped_index_(skipped.size()) {}
+
+void RecordList::add_record(Record record) {
+  check_record_count(record, records_.size() + 1, max_record_count_);
+  records_.push_back(std::move(record));
+}
+
+void RecordList::skip_record(SkippedRecord record) {
+  const auto earlier = std::span(skipped_).subspan(first_skipped_index_);
+  if (earlier.size() >= max_malformed_count) {
+    reject_input(record.location,
+                 fmt::format("the file exceeds the limit of {} malformed records:\n{}",
+                             max_malformed_count, summarize_skipped_records(earlier, 1)));
+  }
+  skipped_.push_back(std::move(record));
+}
+
+void RecordList::skip_line(std::size_t line, std::string reason) {
+  skip_record({file_.format_location(line), "", std::move(reason),
+               abbreviate_text(trim_text(file_.get_line(line)))});
+}
+
+Record RecordList::select_fields(std::string location, std::span<const Column> columns,
+                                 std::span<const std::optional<std::size_t>> indexes,
+                                 std::span<const std::string> names,
+                                 const std::function<std::string(std::size_t)>& get_field) {
+  Record record{std::move(location)};
+  record.fields.reserve(std::ranges::count_if(indexes, &std::optional<std::size_t>::has_value));
+  for (std::size_t column = 0; column < columns.size(); ++column) {
+    if (const auto index = indexes[column])
+      record.fields.emplace(columns[column].key, get_field(*index));
+  }
+  constexpr std::size_t max_sampled_record_count = 100;
+  if (sampled_record_count_ == max_sampled_record_count) return record;
+  ++sampled_record_count_;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (names[index].empty() || std::ranges::count(indexes, std::optional(index)) > 0) continue;
+    const std::string text = get_field(index);
+    if (parse_formatted_number(text, false) || parse_formatted_number(text, true))
+      unused_numeric_fields_.insert(abbreviate_text(names[index]));
+  }
+  return record;
+}
+
+}  // namespace skylease::input
