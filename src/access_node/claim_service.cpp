@@ -64,7 +64,10 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
       results.push_back({claim.user, outcome});
     }
   }
-  if (!results.empty() || beam_mask != 0) send_reply(host, results, beam_mask, status);
+  // Behind a backlog, rooms would attract further claims and results would have timed out.
+  const bool has_backlog = self_.context.get_input_delay() > room_lifetime;
+  if (!has_backlog && (!results.empty() || beam_mask != 0))
+    send_reply(host, results, beam_mask, status);
   send_notices(status);
   return true;
 }

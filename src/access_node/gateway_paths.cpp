@@ -80,7 +80,8 @@ void GatewayPaths::send_probes(bool samples_clock) {
       total_silence_.get_count() % search_interval_epochs != 0) {
     gateways = {active_};
   }
-  const bool is_redundant = suspects_active && is_connected();
+  const bool is_redundant =
+      suspects_active && is_connected() && self_.context.get_time() >= overload_expiry_;
   const std::size_t probe_count = std::max(gateways.size(), is_redundant ? lossy_probe_count : 0);
   for (std::size_t index = 0; index < probe_count; ++index) {
     clock_.request_time(to_address(*gateways.nth(index % gateways.size())));
@@ -120,12 +121,24 @@ void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
   last_reply_time_ = now;
 }
 
+// A lossy relay delays only some replies. Overloaded gateways delay all of them, and redundant
+// probes would prolong the overload.
+void GatewayPaths::detect_overload(Duration round_trip) {
+  const Time now = self_.context.get_time();
+  min_round_trip_ = std::min(min_round_trip_, round_trip);
+  const bool is_late = round_trip - min_round_trip_ > timing::max_round_trip;
+  lateness_start_ = is_late ? std::min(lateness_start_, now) : infinite_time;
+  if (now - timing::max_reorder_delay > lateness_start_) overload_expiry_ = now + loss_memory;
+}
+
 void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gateway_time) {
+  const bool had_missed_probe = has_missed_probe();
   detect_past_cut(round_trip, gateway_time);
+  detect_overload(round_trip);
   // The replies of a gateway that was paused must not delay the detection of the next cut.
   const Duration mean = mean_round_trip_.value_or(std::min<Duration>(round_trip, epoch_duration));
   mean_round_trip_ = (7 * mean + std::min(round_trip, 2 * mean)) / 8;
-  if (has_missed_probe() || total_silence_.get_count() >= failover_epochs ||
+  if (had_missed_probe || total_silence_.get_count() >= failover_epochs ||
       round_trip > 2 * mean + epoch_duration) {
     loss_expiry_ = self_.context.get_time() + loss_memory;
   }

@@ -53,6 +53,7 @@ class GatewayPaths {
 
   Epoch get_disconnect_epochs() const;
   void detect_past_cut(Duration round_trip, Time gateway_time);
+  void detect_overload(Duration round_trip);
   void update_ranking();
   std::size_t get_rank(GatewayId gateway) const;
   GatewayId find_backup_gateway() const;
@@ -79,6 +80,9 @@ class GatewayPaths {
   std::optional<Duration> mean_round_trip_;
   /// Until then the relay counts as lossy, because a reply has ended a silence of whole epochs.
   Time loss_expiry_ = Time::min();
+  Duration min_round_trip_ = Duration::max();
+  Time lateness_start_ = infinite_time;  ///< Since when every reply has been late.
+  Time overload_expiry_ = Time::min();
   Time next_review_time_;
   std::size_t search_rank_ = 0;
   std::uint64_t switch_count_ = 0;

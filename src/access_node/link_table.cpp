@@ -59,7 +59,7 @@ void LinkTable::follow_plan(UserId user) {
   if (state.planned_floor == lease.get_floor() && state.is_planned_copy == is_copy) return;
   state.planned_floor = lease.get_floor();
   state.is_planned_copy = is_copy;
-  mismatch_epochs_.erase(user);
+  mismatch_epochs_[user] = lease.floor_units > 0 ? 0 : -floor_release_epochs;
   if (entry.rank.kind >= FloorKind::confirmed) return;
   if (lease.floor_units > 0) {
     state.region = planned->region;

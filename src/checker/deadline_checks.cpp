@@ -153,8 +153,10 @@ std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const 
     return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
-  // Demand that starts in the last epoch of the clock could not be served in time by any design.
-  if (user.active.contains_span(clock)) return std::nullopt;
+  // Demand prompts one too, if it lasts long enough for a report and a plan.
+  const std::optional<Epoch> demand_start =
+      user.active.find_run(clock.start, clock.get_length() / 2);
+  if (demand_start && *demand_start + clock.get_length() / 2 <= clock.end) return std::nullopt;
   if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
   if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
   return std::nullopt;

@@ -66,6 +66,8 @@ inline constexpr Duration room_query_interval = 20ms;
 inline constexpr Duration room_lifetime = 5 * room_query_interval;
 inline constexpr Duration min_search_interval = room_query_interval / 4;
 inline constexpr Duration claim_result_timeout = 2 * room_query_interval;
+/// After this many requests without a reply, a node without punctual maps gets one per epoch.
+inline constexpr int max_unanswered_request_count = 4;
 /// Maps show a granted floor within the first time, and any other claim within the second.
 inline constexpr Duration granted_claim_timeout = (claim_lead_epochs + 1) * epoch_duration;
 inline constexpr Duration share_claim_timeout = epoch_duration + claim_result_timeout;
@@ -91,6 +93,9 @@ inline constexpr int host_silence_epochs = 12;
 inline constexpr int floor_report_delay_epochs = 2;
 inline constexpr int share_report_delay_epochs = 7;
 inline constexpr int claim_report_interval_epochs = 2;
+/// A floor that a plan removes is reported this much later. A report that crossed the terminal's
+/// release would make the leader plan the floor again.
+inline constexpr int floor_release_epochs = 8;
 
 // With the default renewal of 3 epochs, a preemption takes effect in the third map after its claim.
 inline constexpr Duration max_claim_latency = 2 * room_query_interval + 4 * epoch_duration;

@@ -46,8 +46,9 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   const bool is_leased =
       link && link->grant.origin != GrantOrigin::restore && link->grant.region == claim.region;
   const bool needs_token = has_floor || (claim.kind == ClaimKind::share && !is_leased);
-  queues_[node].push_back({claim, needs_token ? terminal.get_token() : std::nullopt});
-  claim_count_ += claim.kind != ClaimKind::release;
+  queues_[node].claims.push_back({claim, needs_token ? terminal.get_token() : std::nullopt});
+  const bool confirms_plan = has_floor && link && claim.floor == link->grant.floor.planned;
+  claim_count_ += claim.kind != ClaimKind::release && !confirms_plan;
 
   const Floor held_floor = link ? link->grant.get_floor() : Floor{};
   if (has_floor || !held_floor.is_empty()) next_flush_ = clock_.get_time();
@@ -99,6 +100,7 @@ bool ClaimSender::handle_reply(AccessNodeId node, const wire::ClaimReply& reply)
       reply.epoch() > clock_.get_current_epoch() + max_offset || !rooms_.apply_reply(node, reply)) {
     return false;
   }
+  unanswered_requests_.erase(node);
   for (const ClaimResult& result : *results) apply_result(node, reply, result);
   return true;
 }
@@ -149,16 +151,33 @@ void ClaimSender::send_request(AccessNodeId node, std::span<const QueuedClaim> c
   sender_.send_message(node, message);
 }
 
+// A node that lacks CPU time looks like a failed one, and requests would keep it from catching up.
+bool ClaimSender::try_count_request(AccessNodeId node) {
+  UnansweredRequests& requests = unanswered_requests_[node];
+  const Duration elapsed = clock_.get_time() - requests.last_send_time;
+  if (nodes_.get_node(node).is_announcing() || elapsed >= max_claim_age) requests = {};
+  if (requests.request_count >= max_unanswered_request_count && elapsed < epoch_duration)
+    return false;
+  requests = {requests.request_count + 1, clock_.get_time()};
+  return true;
+}
+
 void ClaimSender::flush_requests() {
   if (congestion_.is_congested() && clock_.get_time() < next_flush_ && !rooms_.has_queries())
     return;
-  std::map<AccessNodeId, RoomQuery> queries = rooms_.take_queries();
-  for (const auto& [node, query] : queries) queues_.try_emplace(node);
+  for (auto& [node, query] : rooms_.take_queries()) {
+    queues_[node].query.beam_mask |= query.beam_mask;
+    queues_[node].query.regions.merge(query.regions);
+  }
   if (queues_.empty()) return;
   next_flush_ = get_next_uplink_instant(clock_.get_time());
   request_time_ = get_next_request_time();
-  for (const auto& [node, claims] : std::exchange(queues_, {})) {
-    send_request(node, claims, queries[node]);
+  for (auto& [node, queue] : std::exchange(queues_, {})) {
+    if (try_count_request(node)) {
+      send_request(node, queue.claims, queue.query);
+    } else {
+      queues_[node] = std::move(queue);
+    }
   }
 }
 

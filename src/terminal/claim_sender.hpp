@@ -44,10 +44,12 @@ struct ClaimState {
 /// corrects any lost or replayed message.
 class ClaimSender {
  public:
-  ClaimSender(const HostClock& clock, const TerminalTable& terminals, ReviewQueue& reviews,
-              const CongestionMonitor& congestion, const MessageSender& sender, RoomCache& rooms)
+  ClaimSender(const HostClock& clock, const TerminalTable& terminals, const NodeTable& nodes,
+              ReviewQueue& reviews, const CongestionMonitor& congestion,
+              const MessageSender& sender, RoomCache& rooms)
       : clock_(clock),
         terminals_(terminals),
+        nodes_(nodes),
         reviews_(reviews),
         congestion_(congestion),
         sender_(sender),
@@ -62,6 +64,7 @@ class ClaimSender {
   /// A congested host sends only once per epoch, unless a floor depends on it.
   void flush_requests();
 
+  /// Counts neither releases nor the confirmations of planned floors.
   std::uint64_t get_claim_count() const { return claim_count_; }
 
  private:
@@ -70,18 +73,34 @@ class ClaimSender {
     std::optional<AdmissionToken> token;
   };
 
+  /// What waits to be sent to one access node.
+  struct NodeQueue {
+    std::vector<QueuedClaim> claims;
+    RoomQuery query;
+  };
+
+  /// The requests to one access node since its last reply or punctual map.
+  struct UnansweredRequests {
+    int request_count = 0;
+    Time last_send_time{};
+  };
+
+  /// Returns false if a request to `node` must wait.
+  bool try_count_request(AccessNodeId node);
   Time get_next_request_time() const { return std::max(clock_.get_time(), request_time_ + 1us); }
   void apply_result(AccessNodeId node, const wire::ClaimReply& reply, const ClaimResult& result);
   void send_request(AccessNodeId node, std::span<const QueuedClaim> claims, const RoomQuery& query);
 
   const HostClock& clock_;
   const TerminalTable& terminals_;
+  const NodeTable& nodes_;
   ReviewQueue& reviews_;
   const CongestionMonitor& congestion_;
   const MessageSender& sender_;
   RoomCache& rooms_;
   boost::unordered_flat_map<UserId, ClaimState> states_;
-  std::map<AccessNodeId, std::vector<QueuedClaim>> queues_;
+  std::map<AccessNodeId, NodeQueue> queues_;
+  boost::unordered_flat_map<AccessNodeId, UnansweredRequests> unanswered_requests_;
   Time request_time_ = initial_time;  ///< Of the last requests.
   Time next_flush_ = initial_time;
   std::uint64_t claim_count_ = 0;

@@ -19,7 +19,7 @@ struct BeamOption {
   std::span<const RankedUnits> lowest_ranks;
   bool has_link = false;
   bool has_reservation = false;  ///< The link's lease names this beam for its failure headroom.
-  bool has_units = false;  ///< The link has working units on this beam.
+  bool has_units = false;        ///< The link has working units on this beam.
   bool is_draining = false;
   bool is_reassignable = false;  ///< Any claim is served by the next map.
 };

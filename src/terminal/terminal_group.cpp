@@ -73,7 +73,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
               UplinkRouter(network, clock_, radio, nodes_, congestion_, context.draw_random())),
       rooms_(clock_),
       survey_(clock_, radio, nodes_, rooms_),
-      claims_(clock_, terminals_, reviews_, congestion_, sender_, rooms_),
+      claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
       floors_(clock_, radio, terminals_, nodes_, reviews_, admissions_, rooms_, survey_, claims_),
       shares_(clock_, nodes_, reviews_, congestion_, assessor_, survey_, claims_),
       terms_(network.regions.size()),

@@ -155,6 +155,14 @@ TEST_F(ClaimTest, OldAndFutureRequestsAreIgnoredAndBlockNoLaterOne) {
   }
 }
 
+TEST_F(ClaimTest, ClaimBehindABacklogIsAppliedWithoutAReply) {
+  context.input_delay = 2 * room_lifetime;
+  send_claim(make_claim(0, 30, 30));
+  run_for(100ms);
+  EXPECT_THAT(select_messages(wire::Message::kClaimReply), IsEmpty());
+  EXPECT_EQ(get_units(0), 30);
+}
+
 TEST_F(ClaimTest, RefusalKeepsTheHeldFloorAndStatesTheRoom) {
   send_claim(make_claim(2, 9000, 9000));
   send_claim(make_claim(0, 500, 500));
@@ -192,8 +200,8 @@ TEST_F(ClaimTest, PreemptsAFloorOfAnotherRegionInTheThirdMapAfterANotice) {
   send_plan(neighbour, {make_lease(other_host_user, 6000, 6000)});
   run_for(100ms);
   send_claim(make_preempting_claim(0, 6000));
-  EXPECT_THAT(take_results(), ElementsAre(IsResult(0, granted),
-                                          ClaimResult{UserId{other_host_user}, preempted, 4000}));
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(0, granted), ClaimResult{UserId{other_host_user},
+                                                                            preempted, 4000, 2}));
   for (const int expected_units : {6000, 6000, 4000}) {
     run_for(100ms);
     EXPECT_EQ(get_units(other_host_user), expected_units);

@@ -139,7 +139,8 @@ TEST_F(FloorTableTest, DisplacedRequestIsRefusedAndKeepsItsHeldFloor) {
   run_epoch();
   table.request_floor(make_rank(1), make_floor(6000, 0), std::nullopt);
   table.request_floor(make_rank(0), make_floor(6000, 0), epoch);
-  EXPECT_THAT(table.take_notices(epoch, placement), ElementsAre(ClaimResult{UserId{1}, ClaimOutcome::full}));
+  EXPECT_THAT(table.take_notices(epoch, placement),
+              ElementsAre(ClaimResult{UserId{1}, ClaimOutcome::full}));
   EXPECT_THAT(run_epoch(), IsEmpty());
   EXPECT_EQ(get_entry(1).held, make_floor(6000, 1));
 }

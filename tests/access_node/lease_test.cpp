@@ -1,4 +1,5 @@
 #include "access_node/node_fixture.hpp"
+#include "core/timing.hpp"
 
 namespace skylease {
 namespace {
@@ -211,6 +212,8 @@ TEST_F(ConfirmedFloorTest, OutlastsTheRemovalOfItsLeaseUntilItsRelease) {
 
 TEST_F(ConfirmedFloorTest, IsReportedUntilAPlanAdoptsIt) {
   send_plan(leader, {}, {0});
+  run_for(floor_release_epochs * epoch_duration);
+  ASSERT_THAT(leader.claim_reports, IsEmpty());
   run_for(400ms);
   ASSERT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 30, 0), ReportsFloors(0, 30, 0)));
   send_plan(leader, {std::exchange(leader.claim_reports, {}).back().in_force});

@@ -115,10 +115,9 @@ TEST_F(CommitTimeoutTest, RepeatedReleaseEndsTheLeasesBeforeItCommits) {
   send_requests({make_release(0, 2)});
   run_for(250ms);
   send_requests({make_release(0, 2)});
+  host->enqueue_floor_release(UserId{0});
   run_for(1s);
   EXPECT_EQ(get_metric(to_address(network.get_cell_id(0)), "leases"), 0);
-  // The scripted host neither releases its floor nor acknowledges maps, so the floor times out.
-  run_for(2s);
   EXPECT_EQ(count_occupied_units(), 0);
   EXPECT_TRUE(host->take_answers().empty());
 }

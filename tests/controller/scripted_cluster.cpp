@@ -42,6 +42,13 @@ void ScriptedHost::enqueue_batch(RegionId region, wire::UplinkBatch batch,
   payloads_.push_back(message.SerializeAsString());
 }
 
+void ScriptedHost::enqueue_floor_release(UserId user) {
+  wire::Message message;
+  message.mutable_claim_request()->set_sent_us(context_.get_time().count());
+  append_row(*message.mutable_claim_request()->mutable_claims(), Claim{.user = user});
+  payloads_.push_back(message.SerializeAsString());
+}
+
 void ScriptedHost::handle_message(const Envelope& /*envelope*/, std::string_view payload) {
   wire::Message message;
   ASSERT_TRUE(message.ParseFromString(std::string(payload)));

@@ -19,6 +19,7 @@ class ScriptedHost final : public Node {
 
   void enqueue_batch(RegionId region, wire::UplinkBatch batch, std::uint32_t claimed_host = 0,
                      std::optional<OverdueRequest> overdue_request = {});
+  void enqueue_floor_release(UserId user);
   std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
   void handle_message(const Envelope& envelope, std::string_view payload) override;

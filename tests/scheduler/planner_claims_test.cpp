@@ -159,7 +159,8 @@ TEST_P(PlannerClaimsTest, KeepsAdoptedPartsWhileNoBeamHasRoomForTheWholeFloor) {
   for (int count = 0; count < 2; ++count) {
     run_epoch();
     const BeamPass pass = find_unleased_pass();
-    planner->adopt_claim(pass.access_node, {user, make_floor_lease(pass, min_rate_bps / 2, max_cqi)}, {});
+    planner->adopt_claim(pass.access_node,
+                         {user, make_floor_lease(pass, min_rate_bps / 2, max_cqi)}, {});
     nodes.insert(pass.access_node);
   }
   for (int count = 0; count < 40; ++count) {

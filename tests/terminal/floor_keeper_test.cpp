@@ -159,18 +159,18 @@ TEST_F(Floors, ServedClaimNeedsNoRefreshAndIsStillReported) {
   EXPECT_EQ(group.get_metrics().at("min_rate_users_served"), 1);
 }
 
-TEST_F(Floors, ReleaseFollowsTheReturningMapAndRepeatsUntilItTakesEffect) {
+TEST_F(Floors, ReleaseFollowsAFalseAlarmAndRepeatsUntilItTakesEffect) {
   start_minimum();
   renew_links({1}, 6, 6);
   run_until(630ms);
   send_map(1, 7, {{make_last_claims_grant()}});
   send_map(0, 7);
-  renew_links({0, 1}, 8, 8);
-  send_map(1, 9, {{make_standby()}});
-  send_map(0, 9);
-  renew_links({0, 1}, 10, 30);
+  renew_links({0, 1}, 8, 18);
+  send_map(1, 19, {{make_standby()}});
+  send_map(0, 19);
+  renew_links({0, 1}, 20, 40);
   ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(1, release), IsClaim(1, release)));
-  EXPECT_LE(claims[1].time, get_map_time(7) + 1ms);
+  EXPECT_EQ(claims[1].time, claims[0].time + suspicion_duration);
 }
 
 TEST_F(Floors, HandoverReleasesTheOldFloorOnlyAfterAMapConfirmsTheNewOne) {

@@ -29,7 +29,9 @@ BeamOption make_option(int node, int free_units, int own_units = 0,
 }
 
 auto is_part(int node, std::uint16_t unit_count, bool preempts = false) {
-  return testing::AllOf(testing::Field(&FloorPart::node, to_id<AccessNodeId>(node)), testing::Field(&FloorPart::floor, Floor{0, default_cqi, unit_count}), testing::Field(&FloorPart::preempts, preempts));
+  return testing::AllOf(testing::Field(&FloorPart::node, to_id<AccessNodeId>(node)),
+                        testing::Field(&FloorPart::floor, Floor{0, default_cqi, unit_count}),
+                        testing::Field(&FloorPart::preempts, preempts));
 }
 
 TEST(FloorSearch, PrefersAWholeFloorAndThenItsOwnBeamUnlessThatDrains) {
