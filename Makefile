@@ -12,6 +12,7 @@ export CCACHE_NOHASHDIR ?= 1
 
 BUILD_DIRECTORY := build/$(PRESET)
 PYTHON := /usr/bin/python3
+INSTALL_PACKAGES := @scripts/install-packages
 CPP_FILES = $(shell find $(wildcard src tests benchmarks examples) -name '*.cpp' -o -name '*.hpp')
 
 .PHONY: build packages configure build-tests run test lint format clean
@@ -22,9 +23,10 @@ build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target skylease
 
 packages:
-	@scripts/install-packages
+	$(INSTALL_PACKAGES)
 
-configure: packages
+configure:
+	$(INSTALL_PACKAGES) build
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake --preset $(PRESET)
 
 build-tests: configure
@@ -34,6 +36,7 @@ run: build
 	$(BUILD_DIRECTORY)/skylease run "$(SCENARIO)" --output "$(OUTPUT)"
 
 test: build-tests
+	$(INSTALL_PACKAGES) package test
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
 	SKYLEASE_PROGRAM="$(CURDIR)/$(BUILD_DIRECTORY)/skylease" $(PYTHON) -m pytest -q -ra
 
@@ -43,23 +46,28 @@ test-sanitizers:
 	$(MAKE) build-tests PRESET=tsan
 	scripts/test-sanitizer tsan $(JOBS)
 
-mutation-check: packages
+mutation-check:
+	$(INSTALL_PACKAGES) build python
 	$(PYTHON) tests/mutation/mutation_check.py --jobs $(JOBS)
 
 fuzz:
+	$(INSTALL_PACKAGES) build fuzz
 	$(MAKE) configure PRESET=fuzz
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzer
 	scripts/fuzz $(FUZZ_SECONDS) $(JOBS) $(FUZZ_TARGETS)
 
 package: build
+	$(INSTALL_PACKAGES) package
 	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B $(BUILD_DIRECTORY)
 
 bench: build
+	$(INSTALL_PACKAGES) bench python
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target benchmarks/all admission_bound_test
 	$(PYTHON) benchmarks/run_benchmarks.py $(PARTS) --build $(BUILD_DIRECTORY) \
 		--output "$(BENCH_OUTPUT)" $(if $(QUICK),--quick) $(if $(SEEDS),--seeds $(SEEDS))
 
 lint: configure
+	$(INSTALL_PACKAGES) format lint
 	clang-format-16 --dry-run --Werror $(CPP_FILES)
 	cmake --build $(BUILD_DIRECTORY) --target generated_sources
 	run-clang-tidy-16 -quiet -j $(JOBS) -p $(BUILD_DIRECTORY) '\.cpp$$'
@@ -68,7 +76,8 @@ lint: configure
 	tsc --project web
 	NODE_PATH=/usr/share/nodejs eslint --format unix web
 
-format: packages
+format:
+	$(INSTALL_PACKAGES) format
 	clang-format-16 -i $(CPP_FILES)
 
 clean:

@@ -2,9 +2,19 @@
 include(CMakePackageConfigHelpers)
 
 install(TARGETS skylease)
-install(DIRECTORY scenarios examples DESTINATION ${CMAKE_INSTALL_DATADIR}/skylease
+set(data_directory ${CMAKE_INSTALL_DATADIR}/skylease)
+install(DIRECTORY scenarios examples DESTINATION ${data_directory} PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY docs TYPE DOC)
+install(FILES README.md CHANGELOG.md TYPE DOC)
+# Not the directory, in which docs/monitoring.md creates a secret token.
+install(FILES monitoring/alerts.yml monitoring/prometheus.yml
+  DESTINATION ${data_directory}/monitoring)
+install(FILES systemd/skylease.service DESTINATION lib/systemd/system)
+install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME skylease.conf)
+install(DIRECTORY clients/python/skylease DESTINATION lib/python3/dist-packages
   PATTERN __pycache__ EXCLUDE)
-install(DIRECTORY docs/ TYPE DOC)
+install(DIRECTORY clients/python/examples/ DESTINATION ${data_directory}/examples/python
+  PATTERN __pycache__ EXCLUDE)
 
 # The terminal library, and the modules that it needs.
 set(header_directory ${CMAKE_INSTALL_INCLUDEDIR}/skylease)
@@ -15,8 +25,8 @@ foreach(module core orbit protocol radio terminal topology)
   install(TARGETS skylease_${module} EXPORT skylease-targets)
   install(DIRECTORY src/${module} DESTINATION ${header_directory} FILES_MATCHING PATTERN *.hpp)
 endforeach()
-install(DIRECTORY ${PROJECT_BINARY_DIR}/generated/protocol DESTINATION ${header_directory}
-  FILES_MATCHING PATTERN *.h)
+install(DIRECTORY ${PROJECT_BINARY_DIR}/generated/protocol ${PROJECT_BINARY_DIR}/generated/terminal
+  DESTINATION ${header_directory} FILES_MATCHING PATTERN *.h)
 
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/skylease)
 write_basic_package_version_file(skylease-config-version.cmake COMPATIBILITY SameMinorVersion)
@@ -37,7 +47,8 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # The bundled scenarios read their towns from it.
 set(CPACK_DEBIAN_PACKAGE_DEPENDS libtimezonemap-data)
-# Only programs that use the terminal library need these.
+# Only the terminal library, the monitoring files and the Python client need these.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
-  "libboost1.81-dev, libfmt-dev, libhealpix-cxx-dev, libprotobuf-dev, libspdlog-dev")
+  "libboost1.81-dev, libfmt-dev, libhealpix-cxx-dev, libprotobuf-dev, libspdlog-dev, \
+prometheus, python3 (>= 3.10)")
 include(CPack)

@@ -1,10 +1,16 @@
 """Builds the Debian package, and uses its contents from a temporary directory."""
 
 import json
+import os
 import re
+import shutil
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
+
+REPOSITORY = Path(__file__).resolve().parents[2]
 
 
 def run_command(*arguments, **options):
@@ -71,3 +77,49 @@ def test_example_finds_and_links_the_terminal_library(prefix, tmp_path):
     )
     run_command("cmake", "--build", build_directory)
     assert run_command(build_directory / "terminal_example").count("request for 256000 bit/s") > 1
+
+
+def test_package_has_the_client_and_the_files_for_operators(prefix):
+    client_directory = prefix / "lib/python3/dist-packages"
+    script = "import skylease; print(skylease.__file__)"
+    output = run_command(sys.executable, "-c", script, env={"PYTHONPATH": client_directory})
+    assert output.startswith(str(client_directory))
+
+    monitoring_directory = prefix / "share/skylease/monitoring"
+    (monitoring_directory / "api.token").touch(exist_ok=False)
+    run_command("promtool", "check", "config", monitoring_directory / "prometheus.yml")
+
+    unit = (prefix / "lib/systemd/system/skylease.service").read_text()
+    assert (prefix / re.search(r"ExecStart=/usr/(\S+)", unit)[1]).is_file()
+    user = re.search(r"User=(\S+)", unit)[1]
+    assert (prefix / "lib/sysusers.d/skylease.conf").read_text().startswith(f"u {user} ")
+
+    documents = prefix / "share/doc/skylease"
+    pages = re.findall(r"\((docs/[\w-]+\.md)", (documents / "README.md").read_text())
+    assert pages and all((documents / page).is_file() for page in [*pages, "CHANGELOG.md"])
+
+
+@pytest.fixture
+def list_target_packages(tmp_path):
+    """Runs the installation steps of `make` targets with stubs of a machine without packages."""
+    shutil.copy("/bin/false", tmp_path / "dpkg-query")
+    shutil.copy("/bin/true", tmp_path / "systemctl")
+    shutil.copy("/bin/echo", tmp_path / "apt-get")
+    shutil.copy("/usr/bin/env", tmp_path / "sudo")
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+
+    def list_packages(*targets):
+        recipe = run_command("make", "--dry-run", *targets, cwd=REPOSITORY, env=environment)
+        steps = "\n".join(re.findall("^scripts/install-packages.*", recipe, re.MULTILINE))
+        output = run_command("bash", "-ec", steps, cwd=REPOSITORY, env=environment)
+        return set(" ".join(re.findall("--no-install-recommends (.*)", output)).split())
+
+    return list_packages
+
+
+def test_each_target_installs_only_its_packages(list_target_packages):
+    run_packages = list_target_packages("run")
+    assert {"g++", "libtimezonemap-data"} <= run_packages
+    assert not run_packages & {"chromium", "clang-tidy-16", "eslint", "prometheus"}
+    assert run_packages | {"chromium", "dpkg-dev", "spin"} <= list_target_packages("test")
+    assert list_target_packages("packages") == list_target_packages("test", "lint", "fuzz", "bench")
