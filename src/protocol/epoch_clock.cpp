@@ -259,15 +259,24 @@ void EpochClock::update_estimate(Time now) {
       select_ranked(votes, (votes.size() - 1) / 2, &Interval::get_midpoint);
   const Duration upper_midpoint = select_ranked(votes, votes.size() / 2, &Interval::get_midpoint);
   const Duration estimate = std::clamp(offset, lower_midpoint, upper_midpoint);
+  // Restarted clocks that followed the midpoints of slow round trips to each other would drift
+  // away together.
+  const bool trusts_midpoint = get_required_quality() > Quality::provisional ||
+                               majority.high - majority.low <= max_fast_round_trip;
   const bool follows_peers =
-      is_calibrating() ? !majority.contains(0us) || std::chrono::abs(estimate) > max_midpoint_error
+      is_calibrating() ? !majority.contains(0us) ||
+                             (trusts_midpoint && std::chrono::abs(estimate) > max_midpoint_error)
                        : follows_peers_ || !majority.contains(offset);
   if (follows_peers && !consensus_ && response_count_ < responses_per_step) return;
+  const Duration target = follows_peers ? estimate : 0us;
+  // With a consensus, a clock follows only synchronized peers. It must therefore become
+  // synchronized without another sample, or all clocks can wait for each other.
+  if (!consensus_ && !majority.is_near(target)) return;
   const bool is_far_off = std::chrono::abs(estimate - offset) > max_error;
   const bool tolerates_step = self_.role == Role::gateway ||
                               (is_far_off && (self_.role == Role::controller || is_provisional_));
   const bool can_step = !consensus_ || (is_calibrating() && tolerates_step);
-  target_offset_ = follows_peers ? estimate : 0us;
+  target_offset_ = std::clamp(target, majority.high - max_error, majority.low + max_error);
   start_offset_ = can_step ? target_offset_ : offset;
   if (start_offset_ != offset) ++step_count_;
   slew_start_ = now;

@@ -115,7 +115,8 @@ class EpochClock {
   Time slew_start_{};
   Duration start_offset_{};
   Duration target_offset_{};
-  /// What a majority of the sources allows. Set once the clock has been synchronized.
+  /// What a majority of the sources allows. Set once the clock has been synchronized, and always
+  /// near `target_offset_`.
   std::optional<Interval> consensus_;
   Interval proven_consensus_;   ///< Likewise, however the delays divide between the directions.
   bool is_provisional_ = true;  ///< Every consensus so far came from restarted clocks.

@@ -14,9 +14,10 @@ namespace {
 /// Uses its clock as a controller does: it asks its peers in turn.
 class ClockNode final : public Node {
  public:
-  ClockNode(NodeContext& context, NodeAddress self, std::vector<NodeAddress> peers)
+  ClockNode(NodeContext& context, NodeAddress self, std::vector<NodeAddress> peers,
+            bool first_start)
       : context_(context),
-        clock_(context, self),
+        clock_(context, self, first_start),
         peers_(std::move(peers)),
         next_timer_(context.get_time()) {
     std::erase(peers_, self);
@@ -64,24 +65,31 @@ class Cluster {
     for (const NodeAddress address : addresses_) start_process(address, 0us);
   }
 
-  Process& start_process(NodeAddress address, Duration wall_clock_error) {
+  Process& start_process(NodeAddress address, Duration wall_clock_error, bool first_start = true) {
     Process& process = processes_[address];
     process.wall_clock_error = wall_clock_error;
     process.context.now = now_ + wall_clock_error;
     process.context.random = Random(random_.draw_bits());
-    process.node = address.role == Role::gateway
-                       ? make_gateway(network_, {.address = address}, process.context)
-                       : std::make_unique<ClockNode>(process.context, address, addresses_);
+    process.node =
+        address.role == Role::gateway
+            ? make_gateway(network_, {.address = address, .first_start = first_start},
+                           process.context)
+            : std::make_unique<ClockNode>(process.context, address, addresses_, first_start);
     return process;
   }
 
-  void run_for(Duration duration) {
+  void restart_processes() {
+    for (const NodeAddress address : addresses_) start_process(address, 0us, /*first_start=*/false);
+  }
+
+  void run_for(Duration duration, double min_delay_s = 0.02, double max_delay_s = 0.08) {
     for (const Time end = now_ + duration; now_ < end; now_ += 1ms) {
       for (auto& [address, process] : processes_) {
         process.context.now = now_ + process.wall_clock_error;
         if (process.node->get_next_timer() <= process.context.now) process.node->handle_timer();
         for (const SentMessage& message : std::exchange(process.context.messages, {})) {
-          in_flight_.emplace(now_ + from_seconds(random_.draw_uniform(0.02, 0.08)), message);
+          in_flight_.emplace(now_ + from_seconds(random_.draw_uniform(min_delay_s, max_delay_s)),
+                             message);
         }
       }
       while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
@@ -89,6 +97,12 @@ class Cluster {
         processes_.at(envelope.destination).node->handle_message(envelope, payload);
       }
     }
+  }
+
+  bool is_synchronized() const {
+    return std::ranges::all_of(processes_, [](const auto& entry) {
+      return entry.second.node->get_metrics().at("clock_synchronized") > 0;
+    });
   }
 
   void expect_synchronized() const {
@@ -128,9 +142,28 @@ TEST_P(GatewayClockTest, GatewayRestartedWithASteppedClockAdoptsClusterTime) {
   for (const Duration step : std::vector<Duration>{-550ms, 1h, -1h}) {
     cluster.run_for(20s);
     cluster.expect_synchronized();
-    cluster.start_process(first_gateway, step);
+    cluster.start_process(first_gateway, step, /*first_start=*/false);
     cluster.run_for(600ms);
     cluster.expect_synchronized();
+  }
+}
+
+TEST_P(GatewayClockTest, StartConvergesAfterSlowRoundTrips) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Cluster cluster(GetParam(), seed);
+    if (seed % 2 == 1) cluster.restart_processes();
+    const bool has_wrong_clock = seed % 3 == 1;
+    if (has_wrong_clock)
+      cluster.start_process(first_gateway, from_seconds(random.draw_uniform(-1, 1)), seed % 2 == 0);
+    const double min_delay_s = random.draw_uniform(0.05, 0.25);
+    // The longer period outlasts the calibration of restarted clocks.
+    cluster.run_for(seed % 5 == 0 ? 22s : 2s, min_delay_s,
+                    min_delay_s + random.draw_uniform(0, 0.3));
+    cluster.run_for(6s);
+    EXPECT_TRUE(cluster.is_synchronized());
+    if (!has_wrong_clock) cluster.expect_synchronized();
   }
 }
 
