@@ -18,6 +18,7 @@ from summarize_runs import summarize_case, summarize_run
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 SCENARIO_DIRECTORIES = (ROOT_DIRECTORY / "scenarios", ROOT_DIRECTORY / "benchmarks/scenarios")
 CASE_DIRECTORY = ROOT_DIRECTORY / "tests/fault_search/cases"
+BASELINE_COMMIT = "ea50cac4cc24b4495dcbc132b3a70a2b14d36067"  # See journal/baseline.md.
 BEAMS_PER_SATELLITE = 16
 QUICK_USER_FRACTION = 0.02
 LONG_RUN_SIZE = 0.25
@@ -38,7 +39,7 @@ class BenchmarkSuite:
         with (self.options.output / "results.txt").open("a") as results:
             print(line, file=results)
 
-    def run_command(self, *arguments, stdin=None):
+    def run_command(self, *arguments, stdin=None, expected_statuses=(0,)):
         """Returns true if the command succeeded. Its progress on stderr is not recorded."""
         arguments = list(map(str, arguments))
         self.print_line(f"\n$ {shlex.join(arguments)}")
@@ -48,9 +49,9 @@ class BenchmarkSuite:
             for line in process.stdout:
                 self.print_line(line.rstrip())
         self.print_line(f"status {process.returncode} after {time.monotonic() - start_s:.1f} s")
-        if process.returncode != 0:
+        if process.returncode not in expected_statuses:
             self.failed_commands.append(shlex.join(arguments))
-        return process.returncode == 0
+        return process.returncode in expected_statuses
 
     def run_script(self, name, *arguments, stdin=None):
         self.run_command(sys.executable, f"benchmarks/{name}", *arguments, stdin=stdin)
@@ -75,45 +76,56 @@ class BenchmarkSuite:
             for entry in ("history", "data"):
                 shutil.rmtree(directory / entry)
 
-    def run_scenario(self, program, name, seed, directory):
-        self.run_command(program, "run", self.prepare_scenario(name), "--seed", seed,
+    def run_scenario(self, name, seed, directory):
+        self.run_command(self.program, "run", self.prepare_scenario(name), "--seed", seed,
                          "--output", directory)
+        self.print_summary(directory)
+
+    def print_summary(self, directory):
         if (directory / "report.json").exists():
             self.print_line(f"summary of {directory.name}: {summarize_run(directory)}")
 
     def measure_scenario(self, name):
         for seed in self.seeds:
             with self.reserve_run_directory(f"{name}-{seed}") as directory:
-                self.run_scenario(self.program, name, seed, directory)
+                self.run_scenario(name, seed, directory)
                 if (directory / "report.json").exists():
                     self.print_line(summarize_control_traffic(directory))
 
     def build_baseline(self):
-        """Returns the program of the tag `baseline`, or None if it cannot be built."""
+        """Returns the program of BASELINE_COMMIT, or None if it cannot be built."""
         directory = self.options.build.parent / "baseline"
         is_cloned = directory.exists() or self.run_command(
-            "git", "clone", "--quiet", "--branch", "baseline", ROOT_DIRECTORY, directory)
-        if is_cloned and self.run_command("make", "-C", directory, "build", "PRESET=release"):
+            "git", "clone", "--quiet", ROOT_DIRECTORY, directory)
+        if (is_cloned
+                and self.run_command("git", "-C", directory, "checkout", "--quiet", BASELINE_COMMIT)
+                and self.run_command("make", "-C", directory, "build", "PRESET=release")):
             return directory / "build/release/skylease"
         return None
+
+    def run_baseline(self, baseline, seed, directory):
+        """Runs the program `baseline`, and replaces its report with that of today's checker."""
+        # A violation or an invalid run of the baseline is a result, not a failure of the benchmark.
+        verdicts = (0, 1, 3)
+        self.run_command(baseline, "run", self.prepare_scenario("zanthe-faults"), "--seed", seed,
+                         "--output", directory, expected_statuses=verdicts)
+        (directory / "report.json").unlink(missing_ok=True)
+        self.run_command(self.program, "check", directory, expected_statuses=verdicts)
+        self.print_summary(directory)
 
     def compare_with_baseline(self):
         baseline = self.build_baseline()
         for seed in self.seeds:
             if baseline:
-                failure_count = len(self.failed_commands)
                 with self.reserve_run_directory(f"baseline-{seed}") as directory:
-                    self.run_scenario(baseline, "zanthe-faults", seed, directory)
-                    # The baseline's violations are a result, not a failure of the benchmark.
-                    if (directory / "report.json").exists():
-                        del self.failed_commands[failure_count:]
+                    self.run_baseline(baseline, seed, directory)
             with self.reserve_run_directory(f"zanthe-faults-{seed}") as directory:
-                self.run_scenario(self.program, "zanthe-faults", seed, directory)
+                self.run_scenario("zanthe-faults", seed, directory)
 
     def measure_admission_rate(self):
         for seed in self.seeds:
             with self.reserve_run_directory(f"admission-burst-{seed}") as directory:
-                self.run_scenario(self.program, "admission-burst", seed, directory)
+                self.run_scenario("admission-burst", seed, directory)
                 with subprocess.Popen([self.program, "export", directory, "admissions"],
                                       stdout=subprocess.PIPE) as export:
                     self.run_script("admission_rate.py", stdin=export.stdout)

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `ea50cac4cc24b4495dcbc132b3a70a2b14d36067`, tagged `baseline`, is the first that ran
+Commit `ea50cac4cc24b4495dcbc132b3a70a2b14d36067` is the first that ran
 `scenarios/zanthe.toml` in real time with all five promises kept. Restores and protection copies are off
 in it, so every restore goes through the controller.
 
