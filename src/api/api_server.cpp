@@ -98,8 +98,9 @@ HttpResponse ApiServer::handle_request(const HttpRequest& request) {
   HttpResponse response = service->router.handle_request(request);
   if (response.read_chunk) {
     // A stream refers to its service, and so keeps it alive.
-    response.read_chunk = [stream = std::pair(service, response.read_chunk)] {
-      return stream.second();
+    response.read_chunk = [stream = std::pair(service, response.read_chunk)](
+                              const DisconnectWaiter& wait_for_disconnect) {
+      return stream.second(wait_for_disconnect);
     };
   }
   return response;

@@ -8,6 +8,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "core/time.hpp"
+
 namespace skylease::api {
 
 using Json = nlohmann::ordered_json;
@@ -39,6 +41,9 @@ struct HttpRequest {
   std::string body;
 };
 
+/// Waits for at most the given time, and returns true as soon as the client has disconnected.
+using DisconnectWaiter = std::function<bool(Duration)>;
+
 struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string content_type = "application/json";
@@ -46,7 +51,7 @@ struct HttpResponse {
   std::map<std::string, std::string> headers;
   /// If set, replaces `body`. Blocks for at most a few seconds, and returns the next non-empty
   /// chunk, or nothing at the end. Does not throw.
-  std::function<std::optional<std::string>()> read_chunk;
+  std::function<std::optional<std::string>(const DisconnectWaiter&)> read_chunk;
 };
 
 /// Called from several threads at once. Does not throw.

@@ -367,13 +367,14 @@ components:
     Status:
       type: object
       required: [time_s, admitted_users, refused_users, min_rate_users, min_rate_users_served,
-                 down_nodes, regions]
+                 gateway_count, down_nodes, regions]
       properties:
         time_s: {type: number}
         admitted_users: {type: integer}
         refused_users: {type: integer}
         min_rate_users: {type: integer}
         min_rate_users_served: {type: integer}
+        gateway_count: {type: integer, description: The gateways of this machine}
         down_nodes:
           description: The controllers, gateways and terminal hosts that did not answer
           type: array

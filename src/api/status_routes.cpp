@@ -54,7 +54,9 @@ Json describe_status(ClusterView& view) {
   }
   Json down_nodes = Json::array();
   for (const Role role : {Role::controller, Role::gateway, Role::terminal_host}) {
-    for (const auto samples = view.get_samples(role); const NodeSample& sample : *samples) {
+    const auto samples = view.get_samples(role);
+    if (role == Role::gateway) status["gateway_count"] = samples->size();
+    for (const NodeSample& sample : *samples) {
       if (!sample.is_up()) down_nodes.push_back(get_node_name(view.get_network(), sample.node));
     }
   }

@@ -161,7 +161,7 @@ void add_terminal_routes(Router& router, ClusterView& view) {
     const auto stream =
         std::make_shared<TerminalStream>(view, *semaphore, make_user_query(view, request).user());
     return HttpResponse{.content_type = "application/x-ndjson",
-                        .read_chunk = [stream] { return stream->read_chunk(); }};
+                        .read_chunk = std::bind_front(&TerminalStream::read_chunk, stream)};
   });
 }
 

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
@@ -12,8 +10,10 @@ namespace skylease::api {
 namespace {
 
 constexpr Duration poll_interval = 50ms;
-/// Writing an empty line reveals that a client has disconnected.
+/// Empty lines let both sides detect that the other has stopped.
 constexpr Duration heartbeat_interval = 500ms;
+/// A client's next request can overtake the end of the stream that it has just closed.
+constexpr Duration permit_timeout = 500ms;
 
 Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
   Json ranges = Json::array();
@@ -58,9 +58,22 @@ Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& s
           {"links", std::move(links)}};
 }
 
+bool StreamSemaphore::try_acquire_for(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (!released_.wait_for(lock, timeout, [this] { return count_ > 0; })) return false;
+  --count_;
+  return true;
+}
+
+void StreamSemaphore::release() {
+  const std::lock_guard lock(mutex_);
+  ++count_;
+  released_.notify_one();
+}
+
 TerminalStream::TerminalStream(ClusterView& view, StreamSemaphore& semaphore, std::uint32_t user)
     : view_(view) {
-  if (!semaphore.try_acquire()) {
+  if (!semaphore.try_acquire_for(permit_timeout)) {
     throw HttpError(HttpStatus::too_many_requests,
                     fmt::format("the server already has {} streams", max_stream_count));
   }
@@ -70,10 +83,10 @@ TerminalStream::TerminalStream(ClusterView& view, StreamSemaphore& semaphore, st
   append_line(poll_host().snapshots(0));
 }
 
-std::optional<std::string> TerminalStream::read_chunk() {
+std::optional<std::string> TerminalStream::read_chunk(const DisconnectWaiter& wait_for_disconnect) {
   if (has_failed_) return std::nullopt;
   try {
-    return wait_for_lines();
+    return wait_for_lines(wait_for_disconnect);
   } catch (const std::exception& error) {
     has_failed_ = true;
     return make_error_response(HttpStatus::unavailable, error.what()).body;
@@ -88,10 +101,13 @@ wire::HostAnswer TerminalStream::poll_host() {
   return answer;
 }
 
-std::string TerminalStream::wait_for_lines() {
+std::string TerminalStream::wait_for_lines(const DisconnectWaiter& wait_for_disconnect) {
   for (Duration elapsed{}; unread_lines_.empty(); elapsed += poll_interval) {
     if (elapsed >= heartbeat_interval) return "\n";
-    std::this_thread::sleep_for(poll_interval);
+    // A stopping server also closes the connection for reading.
+    if (wait_for_disconnect(poll_interval))
+      throw runtime::UnavailableError(
+          "the cluster has stopped or the client has closed the connection");
     const wire::HostAnswer answer = poll_host();
     for (const wire::UserSnapshot& snapshot : answer.snapshots()) append_line(snapshot);
   }

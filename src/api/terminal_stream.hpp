@@ -1,13 +1,25 @@
 #pragma once
 
-#include <semaphore>
+#include <condition_variable>
 
 #include "api/cluster_view.hpp"
 #include "api/http.hpp"
 
 namespace skylease::api {
 
-using StreamSemaphore = std::counting_semaphore<max_stream_count>;
+/// Counts the free streams. `std::counting_semaphore` of libstdc++ 12 can lose a wake-up.
+class StreamSemaphore {
+ public:
+  explicit StreamSemaphore(std::size_t count) : count_(count) {}
+
+  bool try_acquire_for(Duration timeout);
+  void release();
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable released_;
+  std::size_t count_;
+};
 
 /// Returns the `TerminalState` of openapi.yaml.
 Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& snapshot);
@@ -19,7 +31,7 @@ class TerminalStream {
   TerminalStream(ClusterView& view, StreamSemaphore& semaphore, std::uint32_t user);
 
   /// See `HttpResponse::read_chunk`. After a failure, the last line is an error object.
-  std::optional<std::string> read_chunk();
+  std::optional<std::string> read_chunk(const DisconnectWaiter& wait_for_disconnect);
 
  private:
   struct SemaphoreReleaser {
@@ -27,7 +39,7 @@ class TerminalStream {
   };
 
   wire::HostAnswer poll_host();
-  std::string wait_for_lines();
+  std::string wait_for_lines(const DisconnectWaiter& wait_for_disconnect);
   void append_line(const wire::UserSnapshot& snapshot);
 
   ClusterView& view_;

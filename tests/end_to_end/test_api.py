@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import jsonschema
@@ -161,9 +162,25 @@ def test_streams_are_bounded_and_freed_on_disconnect(cluster):
             for _ in range(32):
                 wait_until(lambda: open_stream(stack) == 200)
             assert open_stream(stack) == 429
+            assert cluster.client.get_terminal(0).wait_until(lambda state: state.links, TIMEOUT_S)
             assert cluster.send_request("GET", "/v1")[0] == 200
     with contextlib.ExitStack() as stack:
         wait_until(lambda: open_stream(stack) == 200)
+
+
+def test_closed_streams_free_their_resources_at_once(cluster):
+    for _ in range(200):
+        with contextlib.closing(cluster.client.get_terminal(0).stream_grants()) as stream:
+            assert next(stream).user == 0
+
+
+def test_more_threads_than_connections_request_admission(program, tmp_path):
+    def admit_terminal(_):
+        terminal = cluster.client.create_terminal(**POSITION)
+        return terminal.request_admission(timeout_s=TIMEOUT_S).admission
+
+    with start_cluster(program, tmp_path) as cluster, ThreadPoolExecutor(100) as executor:
+        assert list(executor.map(admit_terminal, range(100))) == 100 * ["admitted"]
 
 
 def test_connections_are_bounded_and_idle_ones_are_closed(cluster):

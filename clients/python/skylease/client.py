@@ -1,6 +1,7 @@
 """The client and its terminals."""
 
 import json
+import time
 from collections.abc import Callable, Generator
 from contextlib import closing
 from pathlib import Path
@@ -10,6 +11,7 @@ from .models import Json, Status, TerminalState, parse_status, parse_terminal_st
 from .transport import Transport
 
 DEFAULT_TIMEOUT_S = 10.0
+POLL_INTERVAL_S = 0.2
 FaultAction = Literal[
     "kill", "pause", "cut", "hold", "clock_step", "slow_disk", "full_disk", "rerequest", "drain"
 ]
@@ -76,9 +78,20 @@ class Terminal:
     def wait_until(
         self, predicate: Callable[[TerminalState], bool], timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> TerminalState:
-        """Returns the first state that satisfies `predicate`, or raises TimeoutError."""
-        with closing(self.stream_grants(timeout_s)) as states:
-            return next(filter(predicate, states))
+        """Returns the first state that satisfies `predicate`, or raises TimeoutError.
+
+        While no stream is free, it polls, and can then miss a state that lasts only briefly.
+        """
+        deadline_s = time.monotonic() + timeout_s
+        while (remaining_s := deadline_s - time.monotonic()) > 0:
+            events = self._transport.stream_events_if_free(f"{self._path}/grants", remaining_s)
+            with closing(events):
+                for state in filter(predicate, map(parse_terminal_state, events)):
+                    return state
+            if predicate(state := self.get_state()):
+                return state
+            time.sleep(POLL_INTERVAL_S)
+        raise TimeoutError(f"{self._path}: timeout_s = {timeout_s} has passed")
 
     def _send_request(self, method: str, suffix: str, body: Json | None = None) -> TerminalState:
         return parse_terminal_state(self._transport.send_request(method, self._path + suffix, body))

@@ -1,13 +1,19 @@
 """JSON over HTTP with a bearer token."""
 
 import json
+import threading
 import time
 from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from urllib.parse import urlsplit
 
 from .models import Json
+
+# The server accepts 64 connections, of which 32 can be streams. The rest is left to other clients.
+MAX_CONCURRENT_REQUESTS = 16
+MAX_CONCURRENT_WAITS = 28
 
 
 class ApiError(Exception):
@@ -36,6 +42,8 @@ class Transport:
             raise ValueError(f"url {url!r}: expected the scheme http or https")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._timeout_s = timeout_s
+        self._request_permits = threading.Semaphore(MAX_CONCURRENT_REQUESTS)
+        self._wait_permits = threading.Semaphore(MAX_CONCURRENT_WAITS)
 
     @contextmanager
     def open_response(
@@ -51,7 +59,7 @@ class Transport:
                 yield response
 
     def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
-        with self.open_response(method, path, body) as response:
+        with self._request_permits, self.open_response(method, path, body) as response:
             result: Json = json.load(response)
             return result
 
@@ -61,7 +69,7 @@ class Transport:
             # The server's heartbeat, an empty line, bounds the time between checks of timeout_s.
             for line in response:
                 if timeout_s is not None and time.monotonic() - start_s > timeout_s:
-                    raise TimeoutError(f"{path}: timeout_s = {timeout_s} has passed")
+                    raise TimeoutError(f"{path}: timeout_s = {timeout_s:.3g} has passed")
                 if line.isspace():
                     continue
                 event = json.loads(line)
@@ -69,3 +77,15 @@ class Transport:
                     raise ApiError(event["error"]["status"], event["error"]["message"])
                 yield event
         raise ConnectionError(f"{path}: the server closed the stream")
+
+    def stream_events_if_free(self, path: str, timeout_s: float) -> Generator[Json, None, None]:
+        """As `stream_events`, but yields nothing if the client or the server has no free stream."""
+        if not self._wait_permits.acquire(blocking=False):
+            return
+        try:
+            yield from self.stream_events(path, timeout_s)
+        except ApiError as error:
+            if error.status != HTTPStatus.TOO_MANY_REQUESTS:
+                raise
+        finally:
+            self._wait_permits.release()

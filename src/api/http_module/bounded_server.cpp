@@ -30,6 +30,13 @@ void simplify_request(httplib::Request& request) {
   }
 }
 
+/// The connection that this thread serves. The library does not pass it to handlers.
+thread_local socket_t served_socket = INVALID_SOCKET;
+
+bool wait_for_disconnect(Duration timeout) {
+  return BoundedStream(served_socket).wait_for_disconnect(timeout);
+}
+
 void copy_response(const HttpResponse& source, httplib::Response& response) {
   response.status = static_cast<int>(source.status);
   for (const auto& [name, value] : source.headers) response.set_header(name, value);
@@ -37,7 +44,8 @@ void copy_response(const HttpResponse& source, httplib::Response& response) {
   response.set_chunked_content_provider(
       source.content_type,
       [read_chunk = source.read_chunk](std::size_t /*offset*/, httplib::DataSink& sink) {
-        if (const auto chunk = read_chunk()) return sink.write(chunk->data(), chunk->size());
+        if (const auto chunk = read_chunk(wait_for_disconnect))
+          return sink.write(chunk->data(), chunk->size());
         sink.done();
         return true;
       });
@@ -76,9 +84,14 @@ class BoundedServer final : public HttpServer, private httplib::Server {
   struct Connection {
     runtime::FileDescriptor socket;
     std::future<void> completion;  ///< Its destructor waits for the thread.
+
+    bool has_ended_by(std::chrono::steady_clock::time_point deadline) const {
+      return completion.wait_until(deadline) == std::future_status::ready;
+    }
   };
 
   bool process_and_close_socket(socket_t socket) override;
+  void remove_closed_connections();
   void serve_connection(socket_t socket);
 
   /// Set when the library could not parse this thread's request. The next bytes are no request.
@@ -156,11 +169,21 @@ void BoundedServer::start_serving(HttpHandler handler) {
   });
 }
 
+/// At the limit, waits briefly for the threads whose clients have already disconnected.
+void BoundedServer::remove_closed_connections() {
+  const auto now = std::chrono::steady_clock::now();
+  connections_.remove_if(
+      [&](const Connection& connection) { return connection.has_ended_by(now); });
+  if (connections_.size() < max_connection_count) return;
+  connections_.remove_if([&](const Connection& connection) {
+    return BoundedStream(connection.socket.get()).wait_for_disconnect(0s) &&
+           connection.has_ended_by(now + 1s);
+  });
+}
+
 bool BoundedServer::process_and_close_socket(socket_t socket) {
   runtime::FileDescriptor descriptor(socket);
-  connections_.remove_if([](const Connection& connection) {
-    return connection.completion.wait_for(0s) == std::future_status::ready;
-  });
+  remove_closed_connections();
   if (connections_.size() == max_connection_count) {
     reject_connection(socket);
     return false;
@@ -176,6 +199,7 @@ bool BoundedServer::process_and_close_socket(socket_t socket) {
 }
 
 void BoundedServer::serve_connection(socket_t socket) {
+  served_socket = socket;
   BoundedStream stream(socket);
   for (bool is_closed = false; !is_closed && !has_parse_error && stream.begin_request();) {
     if (!process_request(stream, /*close_connection=*/false, is_closed, simplify_request)) break;

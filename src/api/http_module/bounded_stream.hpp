@@ -33,6 +33,9 @@ class BoundedStream final : public httplib::Stream {
     for (deadline_ = Clock::now() + timeout; fill_buffer();) unread_ = {};
   }
 
+  /// See `DisconnectWaiter`.
+  bool wait_for_disconnect(Duration duration) const { return wait_for_event(POLLRDHUP, duration); }
+
   bool is_readable() const override {
     const Clock::duration remaining = deadline_ - Clock::now();
     return remaining > 0s && wait_for_event(POLLIN, remaining);
