@@ -9,7 +9,8 @@
  * @typedef {{region: number, leader: ?string, term: number, user_count: number,
  *   replicas: {name: string, site: string, state: string, term: number}[]}} RegionStatus
  * @typedef {{time_s: number, admitted_users: number, refused_users: number, min_rate_users: number,
- *   min_rate_users_served: number, down_nodes: string[], regions: RegionStatus[]}} Status
+ *   min_rate_users_served: number, gateway_count: number, down_nodes: string[],
+ *   regions: RegionStatus[]}} Status
  * @typedef {{state: string, link_count: number, max_beam_load: number, position: ?Position,
  *   next_position: ?Position}} AccessNode
  * @typedef {{time_s: number, next_time_s: number, access_nodes: AccessNode[]}} AccessNodeList
@@ -21,11 +22,30 @@
  *   unit_counts: number[], origins: string[]}} Beam
  * @typedef {{access_node: number, name: string, beam: number, cqi: number, version: number,
  *   origin: string, rate_bps: number}} Link
- * @typedef {{time_s: number, population: string, admission: string, min_rate_bps: number,
- *   demand_bps: number, lat_deg: number, lon_deg: number, links: Link[]}} TerminalState
+ * @typedef {{time_s: number, population: string, admission: string, reason: ?string,
+ *   min_rate_bps: number, demand_bps: number, lat_deg: number, lon_deg: number,
+ *   links: Link[]}} TerminalState
  */
 
+const RESPONSE_TIMEOUT_MS = 10000;
+
 export class AuthenticationError extends Error {}
+export class ConnectionError extends Error {}
+
+/**
+ * Returns the result of `promise`, or aborts `request` and throws if that takes too long.
+ * @template T
+ * @param {Promise<T>} promise @param {AbortController} request @returns {Promise<T>}
+ */
+function awaitResponse(promise, request) {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(() => {
+      reject(new Error(`no answer within ${RESPONSE_TIMEOUT_MS / 1000} s`));
+      request.abort();
+    }, RESPONSE_TIMEOUT_MS);
+    promise.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
 
 export class Api {
   /** @param {string} token */
@@ -34,21 +54,25 @@ export class Api {
   }
 
   /** @param {string} path @param {RequestInit} options */
-  async sendRequest(path, options = {}) {
-    const response = await fetch(`v1/${path}`, {...options, headers: this.headers});
+  async sendRequest(path, options) {
+    const response = await fetch(`v1/${path}`, {...options, headers: this.headers}).catch(() => {
+      throw new ConnectionError("the server cannot be reached");
+    });
     if (response.ok) return response;
     const {message} = (await response.json()).error;
     throw response.status === 401 ? new AuthenticationError(message) : new Error(message);
   }
 
-  /** @param {string} path */
-  async getJson(path) {
-    return (await this.sendRequest(path)).json();
+  /** @param {string} path @param {RequestInit} options */
+  getJson(path, options = {}) {
+    const request = new AbortController();
+    const response = this.sendRequest(path, {...options, signal: request.signal});
+    return awaitResponse(response.then(result => result.json()), request);
   }
 
   /** @param {{action: string, target: string, duration_s: number}} fault */
   injectFault(fault) {
-    return this.sendRequest("faults", {method: "POST", body: JSON.stringify(fault)});
+    return this.getJson("faults", {method: "POST", body: JSON.stringify(fault)});
   }
 
   /**
@@ -56,11 +80,15 @@ export class Api {
    * @returns {AsyncGenerator<TerminalState>}
    */
   async* streamGrants(user, signal) {
-    const {body} = await this.sendRequest(`terminals/${user}/grants`, {signal});
+    const request = new AbortController();
+    signal.addEventListener("abort", () => request.abort());
+    const response = this.sendRequest(`terminals/${user}/grants`, {signal: request.signal});
+    const {body} = await awaitResponse(response, request);
     if (!body) return;
     const reader = body.pipeThrough(new window.TextDecoderStream()).getReader();
+    const readChunk = () => awaitResponse(reader.read(), request);
     let incompleteLine = "";
-    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
       const lines = (incompleteLine + chunk.value).split("\n");
       incompleteLine = lines.pop() || "";
       for (const event of lines.filter(Boolean).map(line => JSON.parse(line))) {

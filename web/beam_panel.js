@@ -1,10 +1,19 @@
 import {describeError, pollWhileVisible} from "./api.js";
-import {COLORS, Plot, getCategoryColor} from "./canvas.js";
+import {COLORS, Plot, drawText, getCategoryColor} from "./canvas.js";
 import {addTooltip, formatCount, getTypedElement, setText} from "./dom.js";
 
 const BLOCK_COUNT = 100;
 const SLOT_COUNT = 100;
 const POLL_PAUSE_MS = 500;
+const MARK_COLOR = "#ffffff";
+
+/** @param {Plot} plot @param {{start: number, end: number}} range @param {string} color */
+function fillUnits(plot, {start, end}, color) {
+  for (let block = Math.floor(start / SLOT_COUNT); block * SLOT_COUNT < end; ++block) {
+    const slots = [start, end].map(unit => unit - block * SLOT_COUNT);
+    plot.fillRectangle(slots, [block, block + 1], color);
+  }
+}
 
 /** The block-by-slot grid of one beam. */
 export class BeamPanel {
@@ -20,6 +29,8 @@ export class BeamPanel {
     this.selection = {node: -1, beam: 0, followsLoad: true};
     /** @type {{user: number, start: number, end: number, origin: string}[]} */
     this.ranges = [];
+    /** @type {?number} */
+    this.markedUser = null;
     this.plot = this.drawGrid();
 
     for (const name of network.access_nodes) this.nodeSelect.add(new Option(name));
@@ -87,6 +98,13 @@ export class BeamPanel {
     this.plot = this.drawGrid();
   }
 
+  /** @param {?number} user */
+  markUser(user) {
+    if (user === this.markedUser) return;
+    this.markedUser = user;
+    this.plot = this.drawGrid();
+  }
+
   /** @param {number} x @param {number} y */
   findRange(x, y) {
     const [slot, block] = this.plot.fromPixel(x, y).map(Math.floor);
@@ -102,14 +120,20 @@ export class BeamPanel {
       plot.drawTickLabel(index + 0.5, index === 0 ? "slot 0" : String(index));
     }
     plot.fillRectangle(plot.xRange, plot.yRange, COLORS.background);
-    for (const {user, start, end, origin} of this.ranges) {
-      plot.context.globalAlpha = origin === "protection" ? 0.35 : 1;
-      for (let block = Math.floor(start / SLOT_COUNT); block * SLOT_COUNT < end; ++block) {
-        const slots = [start, end].map(unit => unit - block * SLOT_COUNT);
-        plot.fillRectangle(slots, [block, block + 1], getCategoryColor(user));
-      }
+    for (const range of this.ranges) {
+      plot.context.globalAlpha = range.origin === "protection" ? 0.35 : 1;
+      fillUnits(plot, range, getCategoryColor(range.user));
     }
     plot.context.globalAlpha = 1;
+    const markedRanges = this.ranges.filter(range => range.user === this.markedUser);
+    for (const range of markedRanges) {
+      fillUnits(plot, range, MARK_COLOR);
+      const [x, y] = plot.toPixel(SLOT_COUNT, Math.floor(range.start / SLOT_COUNT) + 0.5);
+      drawText(plot.context, "◀", x + 2, y, "left", MARK_COLOR);
+    }
+    const unitCount = markedRanges.reduce((sum, range) => sum + range.end - range.start, 0);
+    setText("beam-mark",
+      unitCount > 0 ? `◀ white: ${formatCount(unitCount)} units of user ${this.markedUser}` : "");
     return plot;
   }
 }

@@ -2,6 +2,8 @@ import {describeError} from "./api.js";
 import {createElement, createRow, getElement, getTypedElement, setText} from "./dom.js";
 
 const MAX_ROW_COUNT = 50;
+/** Longer than a double click. A selector such as `busiest` matches another node each time. */
+const MIN_INJECTION_INTERVAL_MS = 1000;
 /** Each selector kind takes the name of a population. */
 const PRESETS = [
   {label: "Kill leader", action: "kill", kind: "leader"},
@@ -15,13 +17,17 @@ const PRESETS = [
 /** @param {import("./api.js").Api} api @param {string} action @param {string} target */
 async function injectFault(api, action, target) {
   const duration = getTypedElement("fault-duration", HTMLInputElement);
-  if (!duration.reportValidity()) return;
+  const {classList} = getElement("faults-panel");
+  if (classList.contains("busy") || !duration.reportValidity()) return;
+  classList.add("busy");
   try {
     await api.injectFault({action, target, duration_s: duration.valueAsNumber});
     setText("fault-error", "");
+    await new Promise(resolve => setTimeout(resolve, MIN_INJECTION_INTERVAL_MS));
   } catch (error) {
     setText("fault-error", describeError(error));
   }
+  classList.remove("busy");
 }
 
 /** @param {import("./api.js").Api} api @param {import("./api.js").Network} network */
@@ -34,6 +40,7 @@ export function addFaultControls(api, network) {
   }
   const targets = network.gateways.flatMap(({name, zone}) => [`gateway:${name}`, `zone:${zone}`]);
   for (const name of new Set(targets.sort())) getElement("fault-targets").append(new Option(name));
+  getElement("fault-error").onclick = () => setText("fault-error", "");
   getElement("fault-form").onsubmit = event => {
     event.preventDefault();
     injectFault(api, getTypedElement("fault-action", HTMLSelectElement).value,

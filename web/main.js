@@ -1,12 +1,13 @@
-import {Api, AuthenticationError, describeError, pollWhileVisible} from "./api.js";
+import {Api, AuthenticationError, describeError} from "./api.js";
 import {loadLand} from "./base_map.js";
 import {BeamPanel} from "./beam_panel.js";
 import {ClusterClock} from "./clock.js";
+import {ConnectionMonitor} from "./connection.js";
 import {formatCount, getElement, getTypedElement, setText} from "./dom.js";
 import {addFaultControls, showFaults} from "./fault_panel.js";
 import {MapPanel} from "./map_panel.js";
-import {computeAvailability, drawAvailability, drawRestores} from "./service_plots.js";
-import {showRegions, showSummary} from "./status_panels.js";
+import {drawAvailability, drawRestores} from "./service_plots.js";
+import {showHealth, showRegions, showSummary} from "./status_panels.js";
 import {UserPanel} from "./user_panel.js";
 
 /** @typedef {import("./api.js").Network} Network */
@@ -14,12 +15,7 @@ import {UserPanel} from "./user_panel.js";
 const STATUS_PAUSE_MS = 1000;
 const ACCESS_NODE_PAUSE_MS = 2000;
 const TOKEN_PREFIX = "#token=";
-
-/** @param {unknown} error Null if the server has answered. */
-function showConnection(error) {
-  getElement("connection").className = error ? "error" : "";
-  setText("connection", error ? `Disconnected: ${describeError(error)}` : "Live");
-}
+const WRONG_TOKEN_TEXT = "The token is wrong. Without --token-file, each start makes a new one.";
 
 /** @param {Network} network */
 function showScenario(network) {
@@ -35,6 +31,8 @@ class Dashboard {
     this.api = api;
     this.network = network;
     this.clock = new ClusterClock();
+    this.connection = new ConnectionMonitor(error => this.handleError(error));
+    this.hasBeenDisconnected = false;
     /** @type {BeamPanel} */
     this.beam = new BeamPanel(api, network, user => this.user.selectUser(user));
     const selectBeam = this.beam.selectBeam.bind(this.beam);
@@ -45,22 +43,38 @@ class Dashboard {
   }
 
   startUpdates() {
-    pollWhileVisible(STATUS_PAUSE_MS, () => this.loadStatus(), showConnection);
-    pollWhileVisible(ACCESS_NODE_PAUSE_MS, () => this.loadAccessNodes(), showConnection);
+    this.connection.startPolling(STATUS_PAUSE_MS, () => this.loadStatus());
+    this.connection.startPolling(ACCESS_NODE_PAUSE_MS, () => this.loadAccessNodes());
     this.drawFrames();
+  }
+
+  /** @param {unknown} error */
+  handleError(error) {
+    this.hasBeenDisconnected = true;
+    // A restarted cluster has a new token, which the reloaded page asks for.
+    if (error instanceof AuthenticationError) location.reload();
+  }
+
+  /** Another cluster can have taken the address while the page was disconnected. */
+  async reloadIfNetworkChanged() {
+    const network = await this.api.getJson("network");
+    if (JSON.stringify(network) !== JSON.stringify(this.network)) location.reload();
+    this.hasBeenDisconnected = false;
   }
 
   async loadStatus() {
     const [status, timeline, {faults}] =
       await Promise.all(["status", "timeline", "faults"].map(path => this.api.getJson(path)));
+    const hasNewGateways = status.gateway_count > this.network.gateways.length;
+    if (this.hasBeenDisconnected || hasNewGateways) await this.reloadIfNetworkChanged();
     this.clock.addSample(status.time_s);
     this.map.downNodes = status.down_nodes;
-    showSummary(status, this.map.nodes.access_nodes, computeAvailability(timeline.seconds));
+    showSummary(status, this.map.nodes.access_nodes, timeline.seconds);
+    showHealth(status, this.map.nodes.access_nodes, faults);
     showRegions(status.regions);
     showFaults(faults);
     drawAvailability(timeline, faults);
     drawRestores(timeline, faults);
-    showConnection(null);
   }
 
   async loadAccessNodes() {
@@ -79,6 +93,8 @@ class Dashboard {
     const timeS = this.clock.getTime();
     this.map.drawFrame(timeS, this.beam.selection.node, this.user.getState());
     this.user.drawFrame(timeS);
+    this.beam.markUser(this.user.user);
+    this.connection.showState();
     const date = new Date(Date.parse(this.network.start) + 1000 * timeS).toISOString();
     setText("clock", `${date.slice(0, 10)} ${date.slice(11, 19)} UTC · ${Math.floor(timeS)} s`);
   }
@@ -93,7 +109,7 @@ async function connectDashboard(token) {
     getElement("dashboard").hidden = false;
     new Dashboard(api, network, land).startUpdates();
   } catch (error) {
-    showLogin(error instanceof AuthenticationError ? "The token is wrong." : describeError(error));
+    showLogin(error instanceof AuthenticationError ? WRONG_TOKEN_TEXT : describeError(error));
   }
 }
 

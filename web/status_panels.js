@@ -1,7 +1,13 @@
-// The summary row and the table of regions.
+// The health badge, the summary row and the table of regions.
 
 import {getCategoryColor} from "./canvas.js";
-import {createElement, createRow, formatAvailability, formatCount, getElement} from "./dom.js";
+import {
+  createElement, createRow, formatAvailability, formatCount, getElement, setText,
+} from "./dom.js";
+import {computeAvailability} from "./service_plots.js";
+
+/** @typedef {import("./api.js").Status} Status */
+/** @typedef {import("./api.js").AccessNode} AccessNode */
 
 /** @param {string} label @param {string} value */
 function createFigure(label, value, suffix = "", className = "") {
@@ -15,11 +21,38 @@ function createFraction(label, count, total) {
   return createFigure(label, formatCount(count), ` of ${formatCount(total)}`, className);
 }
 
+/** @param {Status} status @param {string} role */
+function countDownNodes(status, role) {
+  return status.down_nodes.filter(name => name.startsWith(`${role}:`)).length;
+}
+
 /**
- * @param {import("./api.js").Status} status @param {import("./api.js").AccessNode[]} nodes
- * @param {number} availability
+ * @param {Status} status @param {AccessNode[]} nodes @param {import("./api.js").Fault[]} faults
  */
-export function showSummary(status, nodes, availability) {
+export function showHealth(status, nodes, faults) {
+  const [gatewayCount, controllerCount] =
+    ["gateway", "controller"].map(role => countDownNodes(status, role));
+  const hostCount = status.down_nodes.length - gatewayCount - controllerCount;
+  const leaderlessCount = status.regions.filter(region => region.leader === null).length;
+  const problems = Object.entries({
+    "regions without a leader": leaderlessCount,
+    "gateways down": gatewayCount,
+    "controllers down": controllerCount,
+    "terminal hosts down": hostCount,
+    "access nodes down": nodes.filter(node => node.state === "down").length,
+    "active faults": faults.filter(fault => fault.end_s === null).length,
+  }).filter(([, count]) => count > 0).map(([label, count]) => `${label} ${formatCount(count)}`);
+  const hasOutage = (gatewayCount > 0 && gatewayCount === status.gateway_count) ||
+    (status.min_rate_users > 0 && status.min_rate_users_served === 0);
+  const state = hasOutage ? "Outage" : problems.length > 0 ? "Degraded" : "Healthy";
+  getElement("health").className = state.toLowerCase();
+  setText("health", problems.length > 0 ? `${state}: ${problems.join(", ")}` : state);
+}
+
+/**
+ * @param {Status} status @param {AccessNode[]} nodes @param {import("./api.js").Second[]} seconds
+ */
+export function showSummary(status, nodes, seconds) {
   const [upCount, downCount] =
     ["up", "down"].map(state => nodes.filter(node => node.state === state).length);
   const leaderCount = status.regions.filter(region => region.leader !== null).length;
@@ -27,9 +60,12 @@ export function showSummary(status, nodes, availability) {
     createFigure("Admitted users", formatCount(status.admitted_users),
       ` and ${formatCount(status.refused_users)} refused`),
     createFraction("Minimums served", status.min_rate_users_served, status.min_rate_users),
-    createFigure("Availability", formatAvailability(availability), " last 5 min"),
+    createFigure("Availability", formatAvailability(computeAvailability(seconds)),
+      ` last ${seconds.length} s`),
     createFigure("Links", formatCount(nodes.reduce((sum, node) => sum + node.link_count, 0))),
     createFraction("Access nodes up", upCount, upCount + downCount),
+    createFraction("Gateways up", status.gateway_count - countDownNodes(status, "gateway"),
+      status.gateway_count),
     createFraction("Regions with a leader", leaderCount, status.regions.length));
 }
 

@@ -27,6 +27,14 @@ function chooseInitialUser({populations}) {
   return population.first_user + Math.ceil(population.count / population.min_rate_count) - 1;
 }
 
+/** @param {TerminalState} state */
+function describeTerminal(state) {
+  const reason = state.reason ? ` (${state.reason})` : "";
+  const minimum = state.min_rate_bps > 0 ? `min ${formatRate(state.min_rate_bps)} · ` : "";
+  const demand = `demand ${formatRate(state.demand_bps)}`;
+  return `${state.population} · ${state.admission}${reason} · ${minimum}${demand}`;
+}
+
 /** One user's links over time, one row per access node. */
 export class UserPanel {
   /**
@@ -39,7 +47,8 @@ export class UserPanel {
     this.clock = clock;
     this.canvas = getTypedElement("user", HTMLCanvasElement);
     this.input = getTypedElement("user-id", HTMLInputElement);
-    this.user = 0;
+    /** @type {?number} */
+    this.user = null;
     this.stream = new AbortController();
     /** @type {{startS: number, endS: number, state: TerminalState}[]} */
     this.spans = [];
@@ -52,7 +61,8 @@ export class UserPanel {
 
     this.input.max = String(network.user_count - 1);
     this.input.onchange = () => {
-      if (this.input.reportValidity()) this.selectUser(this.input.valueAsNumber);
+      if (this.input.checkValidity()) this.selectUser(this.input.valueAsNumber);
+      else this.clearSelection(`No such user: expected an integer from 0 to ${this.input.max}`);
     };
     this.canvas.onclick = event => {
       const link = this.findLink(event.offsetX, event.offsetY);
@@ -73,25 +83,31 @@ export class UserPanel {
 
   /** @param {number} user */
   selectUser(user) {
+    this.clearSelection("Loading");
     this.user = this.input.valueAsNumber = user;
+  }
+
+  /** @param {string} summary */
+  clearSelection(summary) {
+    this.user = null;
     this.spans = [];
     this.stream.abort();
-    setText("user-summary", "Loading");
+    setText("user-summary", summary);
   }
 
   getState() {
-    return this.spans.length > 0 ? this.spans[this.spans.length - 1].state : undefined;
+    const current = this.spans.find(span => span.endS === Infinity);
+    return current && current.state;
   }
 
   async readStream() {
+    if (this.user === null) return;
     this.stream = new AbortController();
     try {
       for await (const state of this.api.streamGrants(this.user, this.stream.signal)) {
         this.closeSpan(state.time_s);
         this.spans.push({startS: state.time_s, endS: Infinity, state});
-        const minimum = state.min_rate_bps > 0 ? `min ${formatRate(state.min_rate_bps)} · ` : "";
-        const demand = `demand ${formatRate(state.demand_bps)}`;
-        setText("user-summary", `${state.population} · ${state.admission} · ${minimum}${demand}`);
+        setText("user-summary", describeTerminal(state));
       }
     } finally {
       this.closeSpan(this.clock.getTime());

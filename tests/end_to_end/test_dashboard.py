@@ -1,13 +1,19 @@
 """The dashboard in headless Chromium."""
 
+import contextlib
+import json
 import os
 import re
 import shutil
+import signal
 
 import pytest
+from lasting_cluster import Cluster, write_scenario
 from process_cluster import TIMEOUT_S, wait_until
 from selenium import webdriver
+from selenium.common.exceptions import WebDriverException
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
@@ -24,7 +30,7 @@ BROWSER_ARGUMENTS = [
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     "--no-first-run",
     "--no-proxy-server",
-    "--window-size=1400,1000",
+    "--window-size=1280,720",
 ]
 # Backgrounds, axes and labels are nearly grey, so only data has saturated pixels.
 COUNT_SATURATED_PIXELS = """
@@ -69,7 +75,12 @@ def page(browser, cluster):
 
 
 def wait_for_text(browser, element_id, pattern):
-    wait_until(lambda: re.search(pattern, browser.find_element(By.ID, element_id).text))
+    def has_text():
+        # The page can reload at any time.
+        with contextlib.suppress(WebDriverException):
+            return re.search(pattern, browser.find_element(By.ID, element_id).text)
+
+    wait_until(has_text)
 
 
 def wait_for_drawing(browser, canvas_id):
@@ -78,6 +89,11 @@ def wait_for_drawing(browser, canvas_id):
 
 def click_button(browser, label):
     browser.find_element(By.XPATH, f"//button[text()='{label}']").click()
+
+
+def select_user(browser, user):
+    keys = [Keys.CONTROL, "a", Keys.NULL, str(user), Keys.ENTER]
+    browser.find_element(By.ID, "user-id").send_keys(*keys)
 
 
 def test_page_asks_for_the_token_and_keeps_it_out_of_the_url(page, cluster):
@@ -125,10 +141,105 @@ def test_coastlines_enclose_the_continents(page):
 
 
 def test_names_stay_text(page):
-    page.find_element(By.ID, "user-id").send_keys(Keys.CONTROL, "a", Keys.NULL, "200", Keys.ENTER)
+    select_user(page, 200)
     wait_for_text(page, "user-summary", "^<i>villages</i> ")
     page.find_element(By.ID, "fault-target").send_keys("gateway:<b>x</b>", Keys.ENTER)
     wait_for_text(page, "fault-error", '"gateway:<b>x</b>" matches nothing')
+
+
+def test_long_error_is_wholly_visible(page):
+    page.find_element(By.ID, "fault-target").send_keys("gateway:" + 300 * "x", Keys.ENTER)
+    wait_for_text(page, "fault-error", "matches nothing")
+    assert page.execute_script("""
+      const error = document.getElementById("fault-error");
+      const {left, top, right, bottom} = error.getBoundingClientRect();
+      return error.scrollWidth <= error.clientWidth &&
+        document.elementFromPoint(left + 5, top + 5) === error &&
+        document.elementFromPoint(right - 5, bottom - 5) === error;""")
+
+
+def test_unknown_user_clears_the_panel(page):
+    wait_for_text(page, "user-summary", "^town")
+    select_user(page, 400)
+    wait_for_text(page, "user-summary", "^No such user: expected an integer from 0 to 399$")
+
+
+def test_refusal_has_its_reason(page, cluster):
+    with cluster.client.create_terminal(42, -9) as terminal:
+        terminal.request_admission(4_000_000_000, timeout_s=TIMEOUT_S)
+        select_user(page, terminal.user)
+        wait_for_text(page, "user-summary", r"refused \(no_capacity\)")
+
+
+def test_beam_marks_the_units_of_the_selected_user(page, cluster):
+    def is_marked():
+        state = terminal.wait_until(lambda state: state.granted_rate_bps, TIMEOUT_S)
+        link = max(state.links, key=lambda link: link.rate_bps)
+        page.execute_script("""
+          for (const [id, index] of Object.entries(arguments[0]).sort().reverse()) {
+            const select = document.getElementById(id);
+            if (select.selectedIndex === index || index >= select.length) continue;
+            select.selectedIndex = index;
+            select.onchange();
+          }""", {"beam-node": link.access_node, "beam-index": link.beam})
+        return page.find_element(By.ID, "beam-mark").text.endswith(f"of user {terminal.user}")
+
+    with cluster.client.create_terminal(42, -9) as terminal:
+        terminal.request_admission(500_000, timeout_s=TIMEOUT_S)
+        select_user(page, terminal.user)
+        wait_until(is_marked)
+
+
+def test_hanging_server_is_not_live(page, cluster):
+    cluster.process.send_signal(signal.SIGSTOP)
+    try:
+        wait_for_text(page, "connection", "^No update for|^Disconnected")
+        assert not page.find_element(By.ID, "health").is_displayed()
+    finally:
+        cluster.process.send_signal(signal.SIGCONT)
+    wait_for_text(page, "connection", "^Live$")
+
+
+def test_double_click_injects_one_fault(page, cluster):
+    def list_kills():
+        faults = cluster.get_json("/v1/faults")["faults"]
+        return [fault for fault in faults if fault["start_s"] >= start_s]
+
+    wait_for_text(page, "summary", r"Minimums served\s+[1-9]")
+    start_s = cluster.client.get_status().time_s
+    duration = page.find_element(By.ID, "fault-duration")
+    duration.clear()
+    duration.send_keys("1")
+    button = page.find_element(By.XPATH, "//button[text()='Kill busiest satellite']")
+    ActionChains(page).double_click(button).perform()
+    wait_until(lambda: any(fault["end_s"] for fault in list_kills()))
+    assert len(list_kills()) == 1
+
+
+def test_page_shows_dead_gateways_and_survives_a_restart(browser, program, tmp_path):
+    def read_token():
+        return (cluster.directory / "api.token").read_text().strip()
+
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        url = json.loads((cluster.directory / "api.json").read_text())["url"]
+        browser.get(f"{url}/#token={read_token()}")
+        wait_for_text(browser, "health", "^Healthy$")
+        cluster.run_command("fault", "kill", "gateway:b", "gateway:c")
+        wait_for_text(browser, "health", "^Degraded: gateways down 2,")
+        wait_for_text(browser, "summary", r"Gateways up\s+1 of 3")
+        stop_s = cluster.run_command("fault", "kill", "gateway:a")["time_s"]
+        wait_for_text(browser, "health", "^Outage: .*gateways down 3,")
+
+        cluster.run_command("down")
+        wait_for_text(browser, "connection-help", "api.json")
+        cluster.start_cluster("--http-port", url.rsplit(":", 1)[1])
+        wait_for_text(browser, "login-error", "each start makes a new one")
+        browser.find_element(By.ID, "token").send_keys(read_token(), Keys.ENTER)
+        wait_for_text(browser, "connection", "^Live$")
+        span_s = int(re.search(r"last (\d+) s", browser.find_element(By.ID, "summary").text)[1])
+        assert span_s <= cluster.get_status()["time_s"] - stop_s
+        browser.get("about:blank")
 
 
 def test_button_kills_the_leader_and_the_table_shows_a_higher_term(page, cluster):

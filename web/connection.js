@@ -1,0 +1,49 @@
+import {ConnectionError, describeError, pollWhileVisible} from "./api.js";
+import {setText} from "./dom.js";
+
+/** Figures are outdated once their next update is this much overdue. */
+const MAX_DELAY_MS = 3000;
+const RECONNECTION_HELP = "After `skylease up`, open the address that it prints, which is also " +
+  "in api.json in the state directory. With the same --http-port, this page reconnects by itself.";
+
+/** Polls the server, and shows whether the page's figures are current. */
+export class ConnectionMonitor {
+  /** @param {(error: unknown) => void} handleError */
+  constructor(handleError) {
+    this.handleError = handleError;
+    /** @type {{pauseMs: number, updatedMs: number, hasLoaded: boolean, error: unknown}[]} */
+    this.polls = [];
+  }
+
+  /** @param {number} pauseMs @param {() => Promise<void>} task */
+  startPolling(pauseMs, task) {
+    /** @type {ConnectionMonitor["polls"][number]} */
+    const poll = {pauseMs, updatedMs: performance.now(), hasLoaded: false, error: null};
+    this.polls.push(poll);
+    pollWhileVisible(pauseMs, async () => {
+      await task();
+      Object.assign(poll, {updatedMs: performance.now(), hasLoaded: true, error: null});
+    }, error => {
+      poll.error = error;
+      this.handleError(error);
+    });
+  }
+
+  /** Returns an empty string while all figures are current. */
+  findProblem() {
+    const failed = this.polls.find(poll => poll.error);
+    if (failed) return `Disconnected: ${describeError(failed.error)}`;
+    const nowMs = performance.now();
+    const late = this.polls.find(poll => nowMs - poll.updatedMs > poll.pauseMs + MAX_DELAY_MS);
+    return late ? `No update for ${Math.floor((nowMs - late.updatedMs) / 1000)} s` : "";
+  }
+
+  showState() {
+    const problem = this.findProblem();
+    const hasLoaded = this.polls.every(poll => poll.hasLoaded);
+    setText("connection", problem || (hasLoaded ? "Live" : "Connecting"));
+    document.body.classList.toggle("outdated", problem !== "");
+    const isUnreachable = this.polls.some(poll => poll.error instanceof ConnectionError);
+    setText("connection-help", isUnreachable ? RECONNECTION_HELP : "");
+  }
+}
