@@ -23,44 +23,96 @@ Verdict make_verdict(const checker::Findings& findings, const checker::Report& r
           .report_json = checker::serialize_report(report)};
 }
 
-ExitStatus check_run(const checker::RecordedRun& run, const std::filesystem::path& output_directory,
-                     VerdictFormat format) {
-  const checker::RunContext context = run.make_context();
-  const checker::Findings findings =
-      analyze_run(context, Threading::all_cores, BoundsMode::computed);
-  const checker::Report report = make_report(context, findings);
-  const checker::ReportDigest digest = checker::make_digest(report);
-  const Verdict verdict = make_verdict(findings, report, digest);
+struct CheckedRun {
+  checker::Findings findings;
+  checker::Report report;
+  checker::ReportDigest digest;
+};
 
-  fmt::print("{}", format == VerdictFormat::json ? verdict.report_json : verdict.text);
-  const OutputDirectory output(output_directory);
-  history::write_file(output.get_json_report_path(), verdict.report_json);
-  history::write_file(output.get_html_report_path(), render_html(context, findings, digest));
-  return verdict.exit_status;
+CheckedRun check_and_print(const checker::RunContext& context, VerdictFormat format) {
+  CheckedRun run{analyze_run(context, Threading::all_cores, BoundsMode::computed)};
+  run.report = make_report(context, run.findings);
+  run.digest = checker::make_digest(run.report);
+  fmt::print("{}", format == VerdictFormat::json ? checker::serialize_report(run.report)
+                                                 : render_text(run.digest));
+  std::fflush(stdout);
+  return run;
+}
+
+void write_reports(const OutputDirectory& output, const checker::Report& report,
+                   const std::string& html) {
+  history::write_file(output.get_json_report_path(), checker::serialize_report(report));
+  history::write_file(output.get_html_report_path(), html);
+}
+
+ExitStatus check_run(const checker::RecordedRun& recorded,
+                     const std::filesystem::path& output_directory, VerdictFormat format) {
+  const checker::RunContext context = recorded.make_context();
+  const CheckedRun run = check_and_print(context, format);
+  write_reports(OutputDirectory(output_directory), run.report,
+                render_html(context, run.findings, run.digest));
+  return run.digest.exit_status;
+}
+
+/// Appends the window's report to `reports`, unless the window is skipped.
+checker::WindowSection check_window(const history::Window& window, VerdictFormat format,
+                                    checker::Report& reports) {
+  try {
+    const checker::RecordedRun recorded = checker::load_recorded_window(window);
+    const checker::RunContext context = recorded.make_context();
+    const CheckedRun run = check_and_print(context, format);
+    reports.push_back(run.report);
+    return {{window.start, window.end},
+            run.digest.exit_status,
+            run.digest.conclusion,
+            render_findings(context, run.findings, run.digest)};
+  } catch (const InputError& error) {
+    // A power loss can damage one window, which must not hide the later ones.
+    const bool is_damaged = history::is_retained(window);
+    const std::string conclusion =
+        fmt::format("skipped: {}", is_damaged ? error.what() : "deleted by the retention limit");
+    fmt::print(stderr, "{}\n", conclusion);
+    return {{window.start, window.end},
+            is_damaged ? ExitStatus::bad_input : ExitStatus::promises_kept,
+            conclusion};
+  }
+}
+
+/// Returns the worst verdict of `sections`.
+checker::ReportDigest combine_verdicts(std::span<const checker::WindowSection> sections) {
+  using enum ExitStatus;
+  for (const auto& [status, text] :
+       {std::pair(promise_broken, "FAILED: a promise was broken"),
+        std::pair(bad_input, "INCOMPLETE: the history is damaged"),
+        std::pair(invalid_run, "INVALID: the run did not follow its scenario")}) {
+    if (const auto count =
+            std::ranges::count(sections, status, &checker::WindowSection::exit_status)) {
+      return {.exit_status = status,
+              .conclusion = fmt::format("{} in {} of {} windows", text, count, sections.size())};
+    }
+  }
+  return {.conclusion = "PASSED: all 5 promises kept in every retained window"};
 }
 
 ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
                          VerdictFormat format) {
+  const OutputDirectory output(directories.front());
+  const Scenario scenario = deserialize_scenario(output.read_serialized_scenario());
   const std::vector<history::Window> windows = checker::list_recorded_windows(directories);
-  ExitStatus result = ExitStatus::promises_kept;
-  for (std::size_t number = 1; const history::Window& window : windows) {
-    fmt::print(stderr, "checking window {} of {}: {:.1f} to {:.1f} s\n", number++, windows.size(),
-               to_seconds(window.start), to_seconds(window.end));
-    try {
-      const ExitStatus status =
-          check_run(checker::load_recorded_window(window), directories.front(), format);
-      if (result == ExitStatus::promises_kept || status == ExitStatus::promise_broken)
-        result = status;
-      std::fflush(stdout);
-    } catch (const InputError& error) {
-      // A power loss can damage one window, which must not hide the later ones.
-      const bool is_damaged = history::is_retained(window);
-      fmt::print(stderr, "skipped: {}\n",
-                 is_damaged ? error.what() : "deleted by the retention limit");
-      if (is_damaged && result != ExitStatus::promise_broken) result = ExitStatus::bad_input;
-    }
+  std::vector<checker::WindowSection> sections;
+  checker::Report reports = checker::Report::array();
+  for (const history::Window& window : windows) {
+    fmt::print(stderr, "checking window {} of {}: {:.1f} to {:.1f} s\n", sections.size() + 1,
+               windows.size(), to_seconds(window.start), to_seconds(window.end));
+    sections.push_back(check_window(window, format, reports));
   }
-  return result;
+  checker::ReportDigest digest = combine_verdicts(sections);
+  digest.title = "Retained history: " + checker::describe_periods(windows, scenario.run.start);
+  if (format == VerdictFormat::text) fmt::print("\n{}\n{}\n", digest.title, digest.conclusion);
+  checker::Report report = reports.empty() ? checker::Report::object() : reports.back();
+  report["windows"] = std::move(reports);
+  write_reports(output, report, render_windows_html(scenario.name, digest, sections));
+  return digest.exit_status;
 }
 
 }  // namespace

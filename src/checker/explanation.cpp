@@ -101,11 +101,17 @@ void add_derived_events(const UserTimeline& user, std::vector<Event>& events) {
   }
 }
 
+std::string describe_service(const UserTimeline& user, Time time) {
+  if (!user.admission.admitted_times.contains(time)) return "not admitted";
+  const Epoch epoch = get_epoch(time);
+  // Service is judged only in epochs that lie wholly between the admission and the release.
+  if (!user.admitted.contains(epoch)) return "admitted";
+  return user.active.contains(epoch) ? "served" : "idle";
+}
+
 Json describe_state(const UserTimeline& user, const std::vector<Event>& events, Time time) {
   const Epoch epoch = get_epoch(time);
-  std::string status = !user.admitted.contains(epoch) ? "not admitted"
-                       : user.active.contains(epoch)  ? "served"
-                                                      : "idle";
+  std::string status = describe_service(user, time);
   for (const Event& event : events) {
     if (event.kind == "outage" && event.times.contains(time))
       status = "outage, " + event.description;
@@ -138,6 +144,14 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
           {"region", context.network.get_tile_region(tile)}};
 }
 
+Json describe_event(const Event& event) {
+  const auto [start, end] = event.times;
+  return {{"start_s", to_seconds(start)},
+          {"end_s", end == infinite_time ? Json() : Json(to_seconds(end))},
+          {"kind", event.kind},
+          {"description", event.description}};
+}
+
 std::string render_event(const Json& event) {
   const Json& end_s = event["end_s"];
   std::string end;
@@ -147,8 +161,6 @@ std::string render_event(const Json& event) {
   return fmt::format("{:9.3f} {:>9}  {:<9}  {}\n", event["start_s"].get<double>(), end,
                      event["kind"].get<std::string>(), event["description"].get<std::string>());
 }
-
-}  // namespace
 
 Time parse_run_time(const RunContext& context, std::string_view text) {
   const UtcTime start = context.scenario.run.start;
@@ -162,12 +174,8 @@ Time parse_run_time(const RunContext& context, std::string_view text) {
                   to_seconds(run_start), to_seconds(run_end)));
 }
 
-Json explain_user(const RunContext& context, UserId id, std::optional<Time> at) {
+Json explain_window(const RunContext& context, UserId id, std::optional<Time> at) {
   const Network& network = context.network;
-  if (to_index(id) >= network.user_count) {
-    throw InputError(fmt::format("--user {}: expected a user from 0 to {}", to_index(id),
-                                 network.user_count - 1));
-  }
   const HostRecords host(*context.host_files[to_index(network.get_terminal_host(id))], network,
                          {to_index(id), to_index(id) + 1});
   UserCursor cursor(host);
@@ -181,14 +189,53 @@ Json explain_user(const RunContext& context, UserId id, std::optional<Time> at) 
   Json explanation = describe_user(user, at ? get_epoch(*at) : context.epochs.start);
   if (at) explanation["at"] = describe_state(user, events, *at);
   explanation["events"] = Json::array();
-  for (const auto& [times, kind, description] : events) {
-    if (at && (times.end < *at - context_window || times.start > *at + context_window)) continue;
-    explanation["events"].push_back(
-        {{"start_s", to_seconds(times.start)},
-         {"end_s", times.end == infinite_time ? Json() : Json(to_seconds(times.end))},
-         {"kind", kind},
-         {"description", description}});
+  for (const Event& event : events) {
+    if (at && (event.times.end < *at - context_window || event.times.start > *at + context_window))
+      continue;
+    explanation["events"].push_back(describe_event(event));
   }
+  return explanation;
+}
+
+/// Appends the events of one of several windows. An event that spans windows is cut at their
+/// boundaries, because each of them lists it.
+void append_window_events(const RunSummary& window, Json window_events, bool is_last,
+                          Json& events) {
+  const bool is_first = events.empty();
+  const Json bounds = describe_event(
+      {{window.start, window.end},
+       "window",
+       is_first ? "start of the retained history" : "starts with the admission state and demand"});
+  events.push_back(bounds);
+  for (Json& event : window_events) {
+    if (!is_last && event["end_s"].is_null())
+      event["end_s"] = std::max(event["start_s"], bounds["end_s"]);
+    if (!is_first && (event["end_s"].is_null() || event["end_s"] > bounds["start_s"])) {
+      event["start_s"] = std::max(event["start_s"], bounds["start_s"]);
+    }
+    events.push_back(std::move(event));
+  }
+}
+
+}  // namespace
+
+Json explain_user(const Recording& recording, UserId id, const std::optional<std::string>& at) {
+  if (const std::uint32_t user_count = recording.latest.network.user_count;
+      to_index(id) >= user_count) {
+    throw InputError(
+        fmt::format("--user {}: expected a user from 0 to {}", to_index(id), user_count - 1));
+  }
+  Json explanation;
+  Json events = Json::array();
+  recording.visit_contexts([&](const RunContext& context) {
+    explanation = explain_window(context, id,
+                                 at ? std::optional(parse_run_time(context, *at)) : std::nullopt);
+    if (recording.windows.size() < 2) return;
+    append_window_events(context.history.summary, std::move(explanation["events"]),
+                         &context.history == &recording.latest.history, events);
+  });
+  if (!events.empty()) explanation["events"] = std::move(events);
+  explanation["period"] = recording.describe_coverage();
   return explanation;
 }
 
@@ -204,6 +251,7 @@ std::string render_explanation(const Json& explanation) {
       min_rate_bps > 0 ? "minimum " + format_rate(min_rate_bps) : "best effort",
       explanation["lat_deg"].get<double>(), explanation["lon_deg"].get<double>(),
       explanation["tile"].dump(), explanation["region"].dump());
+  text += fmt::format("History read: {}\n", explanation["period"].get<std::string>());
   if (explanation.contains("at")) {
     const Json& state = explanation["at"];
     text +=

@@ -14,6 +14,7 @@ h2 { margin-top: 1.6em; } h3 { margin: 1em 0 0; font-size: 1em; }
 table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums; }
 th, td { text-align: left; vertical-align: top; padding: .3em .6em; border-bottom: 1px solid #e4e7eb; }
 .passed { color: #146c2e; font-weight: 600; } .failed { color: #b3261e; font-weight: 600; }
+details { border-top: 1px solid #e4e7eb; padding: .5em 0; } summary { cursor: pointer; }
 svg text { font-size: 12px; fill: currentColor; } svg { color: #616e7c; }
 polyline { fill: none; stroke: currentColor; stroke-width: 1.5; }
 .line0 { color: #1d63c4; } .line1 { color: #b96a00; }
@@ -35,11 +36,18 @@ std::string render_list(const std::vector<std::string>& items) {
   return items.empty() ? "" : "<ul>" + html + "</ul>";
 }
 
+const char* get_verdict_class(ExitStatus status) {
+  return status == ExitStatus::promises_kept ? "passed" : "failed";
+}
+
+std::string render_conclusion(const ReportDigest& digest) {
+  return fmt::format("<p>{}</p>\n<h2 class=\"{}\">{}</h2>{}\n", escape_html(digest.title),
+                     get_verdict_class(digest.exit_status), escape_html(digest.conclusion),
+                     render_list(digest.invalid_reasons));
+}
+
 std::string render_verdict(const ReportDigest& digest) {
-  std::string html =
-      fmt::format("<h2 class=\"{}\">{}</h2>{}\n<table>\n",
-                  digest.exit_status == ExitStatus::promises_kept ? "passed" : "failed",
-                  escape_html(digest.conclusion), render_list(digest.invalid_reasons));
+  std::string html = render_conclusion(digest) + "<table>\n";
   for (const PromiseVerdict& promise : digest.promises) {
     html += fmt::format("<tr><td class=\"{}\">{}</td><td>{}</td><td>{}{}</td></tr>\n",
                         promise.kept ? "passed" : "failed", promise.kept ? "kept" : "broken",
@@ -110,10 +118,7 @@ std::string render_faults(const std::vector<FaultRecord>& faults) {
   return html + "</table>\n";
 }
 
-}  // namespace
-
-std::string render_html(const RunContext& context, const Findings& findings,
-                        const ReportDigest& digest) {
+std::string render_page(std::string_view scenario_name, std::string_view body) {
   return fmt::format(R"(<!DOCTYPE html>
 <html lang="en">
 <head>
@@ -124,14 +129,38 @@ std::string render_html(const RunContext& context, const Findings& findings,
 </head>
 <body>
 <h1>Skylease report</h1>
-<p>{}</p>
-{}{}{}{}</body>
+{}</body>
 </html>
 )",
-                     escape_html(context.scenario.name), style_sheet, escape_html(digest.title),
-                     render_verdict(digest), render_plots(context, findings),
-                     render_populations(context, findings.service),
-                     render_faults(context.history.summary.faults));
+                     escape_html(scenario_name), style_sheet, body);
+}
+
+}  // namespace
+
+std::string render_findings(const RunContext& context, const Findings& findings,
+                            const ReportDigest& digest) {
+  return render_verdict(digest) + render_plots(context, findings) +
+         render_populations(context, findings.service) +
+         render_faults(context.history.summary.faults);
+}
+
+std::string render_html(const RunContext& context, const Findings& findings,
+                        const ReportDigest& digest) {
+  return render_page(context.scenario.name, render_findings(context, findings, digest));
+}
+
+std::string render_windows_html(std::string_view scenario_name, const ReportDigest& digest,
+                                std::span<const WindowSection> sections) {
+  std::string html = render_conclusion(digest);
+  for (const WindowSection& section : sections) {
+    html += fmt::format(
+        "<details{}><summary>{:.1f} to {:.1f} s: <span "
+        "class=\"{}\">{}</span></summary>\n{}</details>\n",
+        &section == &sections.back() ? " open" : "", to_seconds(section.times.start),
+        to_seconds(section.times.end), get_verdict_class(section.exit_status),
+        escape_html(section.conclusion), section.html);
+  }
+  return render_page(scenario_name, html);
 }
 
 }  // namespace skylease::checker

@@ -14,11 +14,13 @@ struct Replica {
   TimeSet gateway_times;
   std::vector<TimeSet> peer_times;  ///< By rank: when both can replicate to each other.
   std::set<Time> restarts;
+  std::set<Time> voting_times;  ///< Of its `VotingRecord`s.
   bool votes = true;
   std::optional<Time> catch_up_start;
 };
 
-std::vector<Replica> make_replicas(const Connectivity& connectivity, const Region& region) {
+std::vector<Replica> make_replicas(const RunSummary& summary, const Connectivity& connectivity,
+                                   const Region& region) {
   std::vector<Replica> replicas;
   for (const ControllerId id : region.replicas) {
     Replica& replica = replicas.emplace_back();
@@ -32,6 +34,9 @@ std::vector<Replica> make_replicas(const Connectivity& connectivity, const Regio
     }
     for (const TimeSpan dead : connectivity.get_fault_times(replica.address, "kill")) {
       replica.restarts.insert(dead.end);
+    }
+    for (const VotingRecord& record : summary.voting_replicas) {
+      if (record.replica == replica.address) replica.voting_times.insert(record.time);
     }
   }
   return replicas;
@@ -59,6 +64,7 @@ bool advance_group(std::span<Replica> replicas, Time time) {
       replica.votes = true;
     }
     if (replica.restarts.contains(time)) replica.votes = false;
+    if (replica.voting_times.contains(time)) replica.votes = true;
   }
   std::vector<std::size_t> leader_ranks;
   for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
@@ -107,7 +113,8 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
       if (time < summary.end) event_times.insert({time, time + replica_catch_up_time});
     }
   }
-  std::vector<Replica> replicas = make_replicas(connectivity, region);
+  for (const VotingRecord& record : summary.voting_replicas) event_times.insert(record.time);
+  std::vector<Replica> replicas = make_replicas(summary, connectivity, region);
   QuorumHistory quorum{.eligible_times = std::vector<TimeSet>(replicas.size())};
   for (Time time{}; time < summary.end;) {
     const Time next_time = *event_times.upper_bound(time);

@@ -6,7 +6,8 @@
 
 namespace skylease::checker {
 
-/// A restarted replica votes again after this long in contact with a quorum.
+/// A restarted replica votes again after this long in contact with a quorum, or from an earlier
+/// `VotingRecord` on.
 inline constexpr Duration replica_catch_up_time = 2s;
 
 struct QuorumHistory {

@@ -12,6 +12,15 @@
 namespace skylease::checker {
 namespace {
 
+/// Returns false if a machine's session ends between the two windows.
+bool are_contiguous(const history::Window& previous, const history::Window& next) {
+  return std::ranges::equal(
+      previous.segments, next.segments, [](const auto& earlier, const auto& later) {
+        return earlier.empty() || later.empty() ||
+               earlier.back().summary.session == later.front().summary.session;
+      });
+}
+
 Scenario parse_stored_scenario(const OutputDirectory& directory, std::string_view text) {
   try {
     return deserialize_scenario(text);
@@ -108,6 +117,47 @@ std::vector<history::Window> list_recorded_windows(
                     directories.front().string()));
   }
   return windows;
+}
+
+std::string describe_periods(std::span<const history::Window> windows, UtcTime start) {
+  std::vector<TimeSpan> periods;
+  for (std::size_t index = 0; index < windows.size(); ++index) {
+    const history::Window& window = windows[index];
+    if (index == 0 || !are_contiguous(windows[index - 1], window)) {
+      periods.push_back({window.start, window.end});
+    }
+    periods.back().end = window.end;
+  }
+  std::vector<std::string> texts;
+  texts.reserve(periods.size());
+  for (const TimeSpan period : periods) {
+    texts.push_back(
+        fmt::format("{:.1f} to {:.1f} s", to_seconds(period.start), to_seconds(period.end)));
+  }
+  return fmt::format("{} after {}", fmt::join(texts, ", "), format_utc_time(start));
+}
+
+void Recording::visit_contexts(const std::function<void(const RunContext&)>& visit) const {
+  for (std::size_t index = 0; index + 1 < windows.size(); ++index) {
+    visit(load_recorded_window(windows[index]).make_context());
+  }
+  visit(latest.make_context());
+}
+
+std::string Recording::describe_coverage() const {
+  const history::Window only{latest.history.summary.start, latest.history.summary.end};
+  return describe_periods(windows.empty() ? std::span(&only, 1) : std::span(windows),
+                          latest.scenario.run.start);
+}
+
+Recording load_recording(const std::vector<std::filesystem::path>& directories,
+                         const std::optional<std::string>& at) {
+  if (at || !history::is_state_directory(directories.front())) {
+    return {load_recorded_run(directories, at)};
+  }
+  std::vector<history::Window> windows = list_recorded_windows(directories);
+  RecordedRun latest = load_recorded_window(windows.back());
+  return {std::move(latest), std::move(windows)};
 }
 
 }  // namespace skylease::checker

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "checker/run_context.hpp"
@@ -34,5 +35,24 @@ RecordedRun load_recorded_window(const history::Window& window);
 /// Returns the windows of state directories. Throws InputError if there is none.
 std::vector<history::Window> list_recorded_windows(
     const std::vector<std::filesystem::path>& directories);
+/// Returns a text such as "0.0 to 61.2 s, 75.0 to 90.3 s after 2025-01-01T00:00:00Z". Consecutive
+/// windows are one period.
+std::string describe_periods(std::span<const history::Window> windows, UtcTime start);
+
+/// What `export` and `explain` read.
+struct Recording {
+  RecordedRun latest;
+  /// Empty for an output directory, and if a time has selected one window.
+  std::vector<history::Window> windows;
+
+  /// Calls `visit` for each window in order of time, or once for `latest`.
+  void visit_contexts(const std::function<void(const RunContext&)>& visit) const;
+  /// As `describe_periods`.
+  std::string describe_coverage() const;
+};
+
+/// As `load_recorded_run`, but selects all windows of state directories unless `at` is present.
+Recording load_recording(const std::vector<std::filesystem::path>& directories,
+                         const std::optional<std::string>& at);
 
 }  // namespace skylease::checker

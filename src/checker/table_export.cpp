@@ -24,7 +24,7 @@ constexpr std::size_t blocks_per_part = 16;
 constexpr Epoch max_user_epochs_per_part = 1 << 18;
 
 struct ExportJob {
-  const RunContext& context;
+  const Recording& recording;
   UserSpan users;
   std::ostream& output;
 
@@ -50,16 +50,14 @@ struct ExportJob {
             tbb::make_filter<CsvBuffer, void>(filter_mode::serial_in_order, write_buffer));
   }
 
-  void write_users(const std::function<void(UserId, Visibility&, CsvBuffer&)>& format_user) const {
-    const auto part_size = static_cast<std::uint32_t>(std::clamp<Epoch>(
-        max_user_epochs_per_part / (context.epochs.get_length() + 1), 1, users_per_task));
-    tbb::enumerable_thread_specific<Visibility> visibilities([&] { return Visibility(context); });
+  void write_users(const World& world, std::uint32_t part_size,
+                   const std::function<void(UserId, CsvBuffer&)>& format_user) const {
     write_parts((users.get_length() + part_size - 1) / part_size, [&](std::size_t part,
                                                                       CsvBuffer& csv) {
       const std::uint32_t start = users.start + part * part_size;
       for (std::uint32_t index = start; index < std::min(start + part_size, users.end); ++index) {
         const auto user = to_id<UserId>(index);
-        if (context.world.has_terminal(user)) format_user(user, visibilities.local(), csv);
+        if (world.has_terminal(user)) format_user(user, csv);
       }
     });
   }
@@ -69,7 +67,7 @@ struct ExportJob {
   }
 
   UserSpan select_host_users(std::uint32_t host_index) const {
-    return get_host_users(context.network, host_index).clip_to(users);
+    return get_host_users(recording.latest.network, host_index).clip_to(users);
   }
 };
 
@@ -109,25 +107,36 @@ void format_row(const EpochRecord& row, CsvBuffer& csv) {
 template <typename Record>
 constexpr bool is_per_user = requires(Record row) { row.user; };
 
+/// `segment` is null unless `files` belong to one of several exported segments.
 template <typename Record>
-void export_files(const ExportJob& job, std::span<const RecordFile* const> files) {
+void export_files(const ExportJob& job, std::span<const RecordFile* const> files,
+                  const history::LinkedSegment* segment) {
   std::vector<std::unique_ptr<HistoryReader>> readers(files.size());
   run_batches(files.size(), 1, Threading::all_cores, [&](std::size_t index, std::size_t) {
     readers[index] = std::make_unique<HistoryReader>(*files[index]);
   });
-  std::vector<std::pair<const HistoryReader*, std::size_t>> parts;
+  std::vector<std::pair<const HistoryReader*, Span<std::size_t>>> parts;
   for (const auto& reader : readers) {
-    for (std::size_t block = 0; block < reader->get_block_count(); block += blocks_per_part) {
-      parts.emplace_back(reader.get(), block);
+    Span<std::size_t> blocks{0, reader->get_block_count()};
+    if (is_per_user<Record> && segment) {
+      using enum history::BlockType;
+      if (segment->continues_previous) blocks.start = reader->find_block(opening_marker);
+      if (segment->is_continued) blocks.end = reader->find_block(closing_marker);
+    }
+    for (std::size_t block = blocks.start; block < blocks.end; block += blocks_per_part) {
+      parts.emplace_back(reader.get(), blocks.clip_to({block, block + blocks_per_part}));
     }
   }
   job.write_parts(parts.size(), [&](std::size_t index, CsvBuffer& csv) {
-    const auto [reader, first_block] = parts[index];
-    const std::size_t end_block =
-        std::min(first_block + blocks_per_part, reader->get_block_count());
-    reader->visit_rows<Record>(first_block, end_block, [&](const Record& row) {
+    const auto [reader, blocks] = parts[index];
+    reader->visit_rows<Record>(blocks.start, blocks.end, [&](Record row) {
       if constexpr (is_per_user<Record>) {
         if (!job.users.contains(to_index(row.user))) return;
+      }
+      if constexpr (std::is_same_v<Record, LinkRecord>) {
+        if (segment && segment->precedes_gap && row.end == infinite_time) {
+          row.end = std::max(row.start, segment->summary.end);
+        }
       }
       format_row(row, csv);
     });
@@ -135,20 +144,46 @@ void export_files(const ExportJob& job, std::span<const RecordFile* const> files
 }
 
 template <typename Record>
-void export_records(const ExportJob& job) {
-  std::vector<const RecordFile*> files;
-  for (const RecordFile& file : job.context.history.files) {
+void export_selected_files(const ExportJob& job, std::span<const RecordFile> files,
+                           const history::LinkedSegment* segment) {
+  std::vector<const RecordFile*> batch;
+  for (const RecordFile& file : files) {
     if ((file.node.role == Role::terminal_host) != is_per_user<Record>) continue;
     if (is_per_user<Record> && job.select_host_users(file.node.index).is_empty()) continue;
-    files.push_back(&file);
-    if (files.size() == max_open_files) export_files<Record>(job, std::exchange(files, {}));
+    batch.push_back(&file);
+    if (batch.size() == max_open_files)
+      export_files<Record>(job, std::exchange(batch, {}), segment);
   }
-  export_files<Record>(job, files);
+  export_files<Record>(job, batch, segment);
+}
+
+template <typename Record>
+void export_records(const ExportJob& job) {
+  if (job.recording.windows.empty()) {
+    export_selected_files<Record>(job, job.recording.latest.history.files, nullptr);
+  }
+  for (const history::LinkedSegment& segment : link_segments(job.recording.windows)) {
+    export_selected_files<Record>(job, segment.directory.list_record_files(), &segment);
+    if (!segment.directory.has_summary()) {
+      throw InputError(fmt::format("{} was deleted by the retention limit during the export",
+                                   segment.directory.get_root().string()));
+    }
+  }
+}
+
+/// Exports a table that is computed from one window at a time.
+template <void (*export_window)(const ExportJob&, const RunContext&)>
+void export_windows(const ExportJob& job) {
+  job.recording.visit_contexts(std::bind_front(export_window, std::cref(job)));
 }
 
 void export_users(const ExportJob& job) {
-  const World& world = job.context.world;
-  job.write_users([&](UserId user, Visibility&, CsvBuffer& csv) {
+  const RecordedRun& latest = job.recording.latest;
+  World world = job.recording.windows.empty() ? latest.world : make_world(latest.scenario);
+  for (const history::Window& window : job.recording.windows) {
+    add_external_users(load_window(window), latest.network, world);
+  }
+  job.write_users(world, users_per_task, [&](UserId user, CsvBuffer& csv) {
     const UserProfile profile = world.get_user(user);
     const LatLon position = to_lat_lon(world.get_position(user, 0));
     csv.add_row(user, world.get_populations()[profile.population_index].spec.name,
@@ -158,7 +193,7 @@ void export_users(const ExportJob& job) {
 }
 
 void export_access_nodes(const ExportJob& job) {
-  const Network& network = job.context.network;
+  const Network& network = job.recording.latest.network;
   CsvBuffer csv;
   for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index) {
     const auto node = to_id<AccessNodeId>(index);
@@ -170,16 +205,20 @@ void export_access_nodes(const ExportJob& job) {
 
 void export_faults(const ExportJob& job) {
   CsvBuffer csv;
-  for (const FaultRecord& fault : job.context.history.summary.faults) {
+  const auto& [latest, windows] = job.recording;
+  for (const FaultRecord& fault :
+       windows.empty() ? latest.history.summary.faults : join_faults(windows)) {
     csv.add_row(fault.start, fault.end, fault.action, fault.node_name, fault.region);
   }
   job.write_text(csv.get_text());
 }
 
-void export_coverage(const ExportJob& job) {
-  const RunContext& context = job.context;
-  job.write_users([&](UserId user, Visibility& visibility, CsvBuffer& csv) {
-    const UserChannel channel(context, visibility, user, context.world.get_user(user));
+void export_coverage(const ExportJob& job, const RunContext& context) {
+  const auto part_size = static_cast<std::uint32_t>(std::clamp<Epoch>(
+      max_user_epochs_per_part / (context.epochs.get_length() + 1), 1, users_per_task));
+  tbb::enumerable_thread_specific<Visibility> visibilities([&] { return Visibility(context); });
+  job.write_users(context.world, part_size, [&](UserId user, CsvBuffer& csv) {
+    const UserChannel channel(context, visibilities.local(), user, context.world.get_user(user));
     for (const AccessNodeId node : channel.find_candidates()) {
       std::map<std::pair<BeamIndex, Cqi>, EpochSet> coverage;
       channel.visit_coverage(node, context.epochs, max_cqi,
@@ -204,8 +243,7 @@ void format_outages(const UserTimeline& user, CsvBuffer& csv) {
   }
 }
 
-void export_outages(const ExportJob& job) {
-  const RunContext& context = job.context;
+void export_outages(const ExportJob& job, const RunContext& context) {
   job.write_parts(context.host_files.size(), [&](std::size_t host_index, CsvBuffer& csv) {
     const UserSpan users = job.select_host_users(host_index);
     if (users.is_empty()) return;
@@ -244,8 +282,9 @@ constexpr Table tables[] = {
     {"epochs", "region,epoch,term,user_count,changed_count,compute_us",
      export_records<EpochRecord>},
     {"faults", "start_ms,end_ms,action,node,region", export_faults},
-    {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps", export_coverage},
-    {"outages", "user,start_ms,end_ms,cause", export_outages},
+    {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps",
+     export_windows<export_coverage>},
+    {"outages", "user,start_ms,end_ms,cause", export_windows<export_outages>},
 };
 
 std::optional<std::uint32_t> parse_index(std::string_view text) {
@@ -274,7 +313,7 @@ UserSpan parse_user_range(std::string_view text, std::uint32_t user_count) {
   return {*first, std::min(*last, user_count - 1) + 1};
 }
 
-void export_table(const RunContext& context, std::string_view table_name,
+void export_table(const Recording& recording, std::string_view table_name,
                   std::optional<UserSpan> users, std::ostream& output) {
   const Table* table = std::ranges::find(tables, table_name, &Table::name);
   if (table == std::end(tables)) {
@@ -284,7 +323,8 @@ void export_table(const RunContext& context, std::string_view table_name,
   if (users && table->header.find("user,") == std::string_view::npos) {
     throw InputError(fmt::format("--users: table '{}' has no user column", table_name));
   }
-  const ExportJob job{context, users.value_or(UserSpan{0, context.network.user_count}), output};
+  const ExportJob job{recording, users.value_or(UserSpan{0, recording.latest.network.user_count}),
+                      output};
   job.write_text(fmt::format("{}\n", table->header));
   table->write_rows(job);
 }

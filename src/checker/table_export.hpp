@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "checker/host_records.hpp"
-#include "checker/run_context.hpp"
+#include "checker/recorded_run.hpp"
 
 namespace skylease::checker {
 
@@ -18,7 +18,7 @@ UserSpan parse_user_range(std::string_view text, std::uint32_t user_count);
 
 /// Writes a table of docs/history.md as CSV with a header. Throws InputError for an unknown
 /// `table_name`, and if `users` is present for a table without a `user` column.
-void export_table(const RunContext& context, std::string_view table_name,
+void export_table(const Recording& recording, std::string_view table_name,
                   std::optional<UserSpan> users, std::ostream& output);
 
 }  // namespace skylease::checker

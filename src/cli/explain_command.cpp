@@ -19,11 +19,8 @@ struct ExplainOptions {
 
 void run_explain(const ExplainOptions& options) {
   operations::flush_live_histories(options.directories);
-  const checker::RecordedRun run = checker::load_recorded_run(options.directories, options.at);
-  const checker::RunContext context = run.make_context();
-  std::optional<Time> at;
-  if (options.at) at = parse_run_time(context, *options.at);
-  const auto explanation = explain_user(context, to_id<UserId>(options.user), at);
+  const auto explanation = explain_user(checker::load_recording(options.directories, options.at),
+                                        to_id<UserId>(options.user), options.at);
   std::cout << (options.json ? explanation.dump(2) + "\n"
                              : checker::render_explanation(explanation));
 }

@@ -22,10 +22,14 @@ void run_export(const ExportOptions& options) {
   const std::vector<std::filesystem::path> directories(options.arguments.begin(),
                                                        std::prev(options.arguments.end()));
   operations::flush_live_histories(directories);
-  const checker::RecordedRun run = checker::load_recorded_run(directories, options.at);
+  const checker::Recording recording = checker::load_recording(directories, options.at);
   std::optional<checker::UserSpan> users;
-  if (options.users) users = checker::parse_user_range(*options.users, run.network.user_count);
-  export_table(run.make_context(), options.arguments.back(), users, std::cout);
+  if (options.users)
+    users = checker::parse_user_range(*options.users, recording.latest.network.user_count);
+  export_table(recording, options.arguments.back(), users, std::cout);
+  if (history::is_state_directory(directories.front())) {
+    fmt::print(stderr, "exported {}\n", recording.describe_coverage());
+  }
 }
 
 }  // namespace
@@ -42,8 +46,7 @@ void add_export_command(CLI::App& app, ExitStatus& /*exit_status*/) {
   command->add_option("--users", options->users, "Only users A to B, both included")
       ->type_name("A-B");
   command
-      ->add_option("--at", options->at,
-                   "In a state directory: export the window at this time, not the latest")
+      ->add_option("--at", options->at, "In a state directory: export only the window at this time")
       ->type_name("TIME");
   command->footer(fmt::format("Tables: {}\n\nExample:\n  skylease export out grants --users 0-99",
                               fmt::join(checker::get_table_names(), ", ")));

@@ -76,10 +76,8 @@ void add_up_command(CLI::App& app, ExitStatus& exit_status) {
   const auto arguments = std::make_shared<UpArguments>();
   CLI::App& command = add_operator_command(
       app, "up", "Start or resume a cluster that keeps running; return once it serves", *arguments);
-  command
-      .add_option("scenario", arguments->scenario_path,
-                  "Scenario file; only a first start reads it")
-      ->required();
+  command.add_option("scenario", arguments->scenario_path,
+                     "Scenario file. After the first start it is optional, and must be unchanged");
   command.add_flag("--foreground", arguments->stays_in_foreground,
                    "Run until SIGTERM or `down`, as under systemd");
   add_timeout_option(command, *arguments);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <string>
 #include <vector>
@@ -24,6 +25,10 @@ class HistoryReader {
 
   /// Both counts include all record types.
   std::size_t get_block_count() const { return blocks_.size(); }
+  /// Returns the index of the first block of `type`, or the block count.
+  std::size_t find_block(history::BlockType type) const {
+    return std::ranges::find(blocks_, type, &BlockEntry::type) - blocks_.begin();
+  }
 
   template <typename Record, typename Visitor>
   void visit_rows(Visitor&& visit) const {

@@ -25,6 +25,14 @@ static void from_json(const nlohmann::json& object, NodeAddress& address) {
   address = {object.at("role"), decode_integer<std::uint32_t>(object.at("index"))};
 }
 
+static void to_json(nlohmann::json& object, const VotingRecord& record) {
+  object = {{"time_us", record.time.count()}, {"replica", record.replica}};
+}
+
+static void from_json(const nlohmann::json& object, VotingRecord& record) {
+  record = {Time(decode_integer<Time::rep>(object.at("time_us"))), object.at("replica")};
+}
+
 namespace {
 
 using nlohmann::json;
@@ -61,7 +69,8 @@ FaultRecord decode_fault(const json& object) {
   return fault;
 }
 
-void add_new_faults(const RunSummary& source, RunSummary& total) {
+void add_new_records(const RunSummary& source, RunSummary& total) {
+  std::ranges::copy(source.voting_replicas, std::back_inserter(total.voting_replicas));
   for (const FaultRecord& fault : source.faults) {
     if (std::ranges::count(total.faults, fault) == 0) total.faults.push_back(fault);
   }
@@ -84,7 +93,8 @@ std::string serialize_run_summary(const RunSummary& summary) {
                        {"faults", faults},
                        {"start_us", summary.start.count()},
                        {"session", summary.session},
-                       {"history_bytes", summary.history_bytes}};
+                       {"history_bytes", summary.history_bytes},
+                       {"voting_replicas", summary.voting_replicas}};
   return object.dump(2, ' ', false, json::error_handler_t::replace) + "\n";
 }
 
@@ -106,6 +116,7 @@ RunSummary parse_run_summary(std::string_view text) {
     summary.start = decode_duration(object.value("start_us", json(0)));
     summary.session = decode_integer<std::uint64_t>(object.value("session", json(0)));
     summary.history_bytes = decode_integer<std::uint64_t>(object.value("history_bytes", json(0)));
+    object.value("voting_replicas", json::array()).get_to(summary.voting_replicas);
     for (const json& fault : object.at("faults")) summary.faults.push_back(decode_fault(fault));
     return summary;
   } catch (const json::exception& error) {
@@ -123,7 +134,7 @@ void merge_run_summary(const RunSummary& share, RunSummary& total) {
   total.cpu_cores.terminal_hosts += share.cpu_cores.terminal_hosts;
   total.peak_memory_mib += share.peak_memory_mib;
   total.clock_error_ms = std::max(total.clock_error_ms, share.clock_error_ms);
-  add_new_faults(share, total);
+  add_new_records(share, total);
 }
 
 void append_run_summary(const RunSummary& next, RunSummary& total) {
@@ -143,7 +154,7 @@ void append_run_summary(const RunSummary& next, RunSummary& total) {
   }
   std::erase_if(total.faults, [](const FaultRecord& fault) { return fault.end == infinite_time; });
   total.session = next.session;
-  add_new_faults(next, total);
+  add_new_records(next, total);
 }
 
 }  // namespace skylease

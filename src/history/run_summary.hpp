@@ -29,6 +29,12 @@ struct FaultRecord {
   bool operator==(const FaultRecord&) const = default;
 };
 
+/// The launcher saw that a replica voted again after its restart.
+struct VotingRecord {
+  Time time{};
+  NodeAddress replica;
+};
+
 /// Mean number of busy cores between time 0 and the end of the run.
 struct CpuCores {
   double controllers = 0;
@@ -58,6 +64,7 @@ struct RunSummary {
   /// Consecutive segments of one session continue each other's record files.
   std::uint64_t session = 0;
   std::uint64_t history_bytes = 0;
+  std::vector<VotingRecord> voting_replicas;
 };
 
 std::string serialize_run_summary(const RunSummary& summary);

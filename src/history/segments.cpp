@@ -107,6 +107,18 @@ RunSummary join_summaries(const Segments& segments) {
   return total;
 }
 
+RunSummary summarize_window(const Window& window) {
+  RunSummary summary;
+  for (const Segments& segments : window.segments) {
+    if (!segments.empty()) merge_run_summary(join_summaries(segments), summary);
+  }
+  summary.policy = window.segments.front().front().summary.policy;
+  summary.start = window.start;
+  summary.end = window.end;
+  std::ranges::copy(window.outages, std::back_inserter(summary.faults));
+  return summary;
+}
+
 void append_files(const Segments& segments, std::vector<RecordFile>& files) {
   std::map<NodeAddress, std::size_t> last_indexes;
   for (const Segment& segment : segments) {
@@ -194,22 +206,57 @@ bool is_retained(const Window& window) {
 }
 
 RunHistory load_window(const Window& window) {
-  RunHistory history;
-  for (const Segments& segments : window.segments) {
-    if (segments.empty()) continue;
-    merge_run_summary(join_summaries(segments), history.summary);
-    append_files(segments, history.files);
-  }
-  RunSummary& summary = history.summary;
-  summary.policy = window.segments.front().front().summary.policy;
-  summary.start = window.start;
-  summary.end = window.end;
-  std::ranges::copy(window.outages, std::back_inserter(summary.faults));
+  RunHistory history{summarize_window(window)};
+  for (const Segments& segments : window.segments) append_files(segments, history.files);
   // A node that was dead or paused at a rotation has no file in the new segment.
-  for (const FaultRecord& fault : summary.faults) {
+  for (const FaultRecord& fault : history.summary.faults) {
     if (fault.node && fault.node->role == Role::access_node) history.files.push_back({*fault.node});
   }
   return history;
+}
+
+std::vector<LinkedSegment> link_segments(std::span<const Window> windows) {
+  std::vector<LinkedSegment> linked;
+  std::map<std::size_t, std::size_t> last_indexes;  // By machine.
+  for (const Window& window : windows) {
+    for (std::size_t machine = 0; machine < window.segments.size(); ++machine) {
+      for (const Segment& segment : window.segments[machine]) {
+        LinkedSegment next{segment};
+        if (last_indexes.contains(machine)) {
+          LinkedSegment& previous = linked[last_indexes[machine]];
+          if (previous.directory.get_root() == segment.directory.get_root()) continue;
+          next.continues_previous = previous.summary.session == segment.summary.session;
+          previous.is_continued = next.continues_previous;
+          previous.precedes_gap = !next.continues_previous;
+        }
+        last_indexes[machine] = linked.size();
+        linked.push_back(std::move(next));
+      }
+    }
+  }
+  std::ranges::stable_sort(linked, {}, [](const Segment& each) { return each.summary.start; });
+  return linked;
+}
+
+std::vector<FaultRecord> join_faults(std::span<const Window> windows) {
+  const auto get_key = [](const FaultRecord& fault) {
+    return std::tie(fault.start, fault.action, fault.node_name);
+  };
+  std::vector<FaultRecord> joined;
+  Time previous_end{};
+  for (const Window& window : windows) {
+    std::vector<FaultRecord> faults = summarize_window(window).faults;
+    std::ranges::sort(faults, {}, get_key);
+    std::erase_if(joined, [&](const FaultRecord& fault) {
+      return std::ranges::binary_search(faults, get_key(fault), {}, get_key);
+    });
+    for (FaultRecord& fault : joined) {
+      if (fault.end == infinite_time) fault.end = std::max(fault.start, previous_end);
+    }
+    std::ranges::move(faults, std::back_inserter(joined));
+    previous_end = window.end;
+  }
+  return joined;
 }
 
 }  // namespace skylease::history

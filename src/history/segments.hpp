@@ -44,4 +44,16 @@ std::vector<Window> list_windows(std::span<const std::filesystem::path> state_di
 bool is_retained(const Window& window);
 RunHistory load_window(const Window& window);
 
+struct LinkedSegment : Segment {
+  bool continues_previous = false;  ///< Its opening rows repeat the state of the previous segment.
+  bool is_continued = false;        ///< The next segment repeats its closing rows.
+  bool precedes_gap = false;        ///< The machine has a later segment that does not continue it.
+};
+
+/// Returns each segment of `windows` once, in order of time.
+std::vector<LinkedSegment> link_segments(std::span<const Window> windows);
+/// Returns each fault of `windows` once. One that a later window does not continue ends with its
+/// last window.
+std::vector<FaultRecord> join_faults(std::span<const Window> windows);
+
 }  // namespace skylease::history

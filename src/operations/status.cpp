@@ -65,8 +65,17 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
     if (group.find_leader()) continue;
     return fmt::format("region {} has no leader; {}", to_index(region), group.describe_wait());
   }
-  if (sum_metric(cluster.nodes, "serving") == 0) return "no access node reaches a gateway";
+  const Nodes gateways = filter_nodes(cluster.nodes, Role::gateway);
+  if (std::ranges::none_of(gateways, &NodeState::has_answered)) return "no gateway is running";
+  if (sum_metric(gateways, "clock_synchronized") == 0) return "no gateway has a synchronized clock";
+  // An access node without links sleeps, and so does not notice that it has lost its gateways.
+  const Nodes serving =
+      filter_nodes(cluster.nodes, [](const NodeState& node) { return node.has_flag("serving"); });
+  if (serving.empty()) return "no access node reaches a gateway";
   if (cluster.is_resuming) return "users are reconnecting";
+  if (sum_metric(cluster.nodes, "admitted_users") > 0 && sum_metric(serving, "links") == 0) {
+    return "no admitted user has a link to an access node that reaches a gateway";
+  }
   return std::nullopt;
 }
 
@@ -87,8 +96,10 @@ Json summarize_status(const ClusterState& cluster) {
       if (action != "drain") faults.push_back({{"action", action}, {"node", node.name}});
     }
   }
+  const std::optional<std::string> blocker = find_service_blocker(cluster);
   return {{"scenario", cluster.scenario},
-          {"serving", !find_service_blocker(cluster)},
+          {"serving", !blocker},
+          {"reason", blocker ? Json(*blocker) : Json()},
           {"time", cluster.time},
           {"time_s", cluster.time_s},
           {"epoch", get_epoch(from_seconds(cluster.time_s))},
@@ -113,14 +124,15 @@ std::string render_status(const Json& status) {
     faults.push_back(fault["action"].get<std::string>() + " " + fault["node"].get<std::string>());
   }
   return fmt::format(
-             "{} is {} at {:.1f} s (epoch {}, {})\n"
+             "{} is {} at {:.1f} s (epoch {}, {}){}\n"
              "Users: {} admitted, {} refused; {} of {} minimums served\n"
              "Nodes: {} of {} running\n",
              status["scenario"].get<std::string>(), status["serving"] ? "serving" : "NOT serving",
              status["time_s"].get<double>(), status["epoch"].dump(),
-             status["time"].get<std::string>(), users["admitted"].dump(), users["refused"].dump(),
-             users["minimums_served"].dump(), users["minimums"].dump(),
-             node_count - status["nodes_down"].size(), node_count) +
+             status["time"].get<std::string>(),
+             status["serving"] ? "" : ": " + status["reason"].get<std::string>(),
+             users["admitted"].dump(), users["refused"].dump(), users["minimums_served"].dump(),
+             users["minimums"].dump(), node_count - status["nodes_down"].size(), node_count) +
          render_list("Down", status["nodes_down"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) + "\n" +
          render_regions(status["regions"]);

@@ -236,7 +236,8 @@ RunSummary Service::summarize_segment() {
       .process_count = static_cast<std::uint32_t>(supervisor_.list_nodes().size()),
       .cpu_cores = get_cpu_cores(previous_cpu_times, segment_cpu_times_, end - previous_end),
       .peak_memory_mib = memory_mib,
-      .clock_error_ms = get_clock_error_ms()};
+      .clock_error_ms = get_clock_error_ms(),
+      .voting_replicas = std::exchange(segment_voting_replicas_, {})};
   std::ranges::copy_if(
       schedule_.get_records(), std::back_inserter(summary.faults),
       [&](const FaultRecord& fault) { return fault.end >= previous_end && is_local_fault(fault); });
@@ -282,7 +283,24 @@ std::vector<NodeAddress> Service::list_terminal_hosts() const {
 
 std::vector<wire::NodeAnswer> Service::query_nodes(const std::vector<NodeAddress>& nodes) {
   observer_.set_step_time(clock_.get_time());
-  return observer_.query_nodes(nodes);
+  std::vector<wire::NodeAnswer> answers = observer_.query_nodes(nodes);
+  for (auto answer = answers.begin(); const NodeAddress node : nodes) {
+    if (get_metric(*answer++, "voting") > 0 && supervisor_.is_running(node)) record_voting(node);
+  }
+  return answers;
+}
+
+/// Records only the first observation after each start of `replica`.
+void Service::record_voting(NodeAddress replica) {
+  const auto previous = voting_times_.find(replica);
+  if (previous != voting_times_.end() &&
+      std::ranges::none_of(schedule_.get_records(), [&](const FaultRecord& fault) {
+        return fault.node == replica && fault.action == "kill" && fault.end > previous->second;
+      })) {
+    return;
+  }
+  voting_times_[replica] = clock_.get_time();
+  segment_voting_replicas_.push_back({voting_times_[replica], replica});
 }
 
 }  // namespace skylease::runtime

@@ -44,6 +44,7 @@ class Service : private LauncherBase {
   void sleep_until(Time time);
   std::vector<NodeAddress> list_terminal_hosts() const;
   std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes);
+  void record_voting(NodeAddress replica);
 
   // These are in service_requests.cpp.
   Json handle_request(const Json& request);
@@ -76,6 +77,8 @@ class Service : private LauncherBase {
   Time leaders_ready_time_ = infinite_time;
   PerRole<Duration> segment_cpu_times_{};
   std::vector<std::string> segment_failures_;
+  std::vector<VotingRecord> segment_voting_replicas_;
+  std::map<NodeAddress, Time> voting_times_;  ///< Of each replica's last `VotingRecord`.
   std::map<NodeAddress, Backoff> backoffs_;
   std::map<NodeAddress, Time> host_restart_times_;
 };

@@ -8,6 +8,7 @@
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
 #include "runtime/keys.hpp"
+#include "runtime/scenario_edits.hpp"
 #include "scenario/utc_time.hpp"
 
 namespace skylease::runtime {
@@ -52,7 +53,12 @@ bool is_launcher_running(const fs::path& root) { return is_file_locked(get_lock_
 
 StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_path)
     : directory_(root) {
+  const fs::path state_path = directory_.get_cluster_path() / state_name;
   std::error_code error;
+  if (scenario_path.empty() && !fs::exists(state_path, error)) {
+    throw InputError(fmt::format("--state {} holds no cluster; a first start needs a scenario file",
+                                 root.string()));
+  }
   if (fs::create_directories(root, error); error) {
     throw InputError(fmt::format("--state {}: {}", root.string(), error.message()));
   }
@@ -60,12 +66,9 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
   if (lock_.get() < 0) {
     throw InputError(fmt::format("--state {}: the cluster is already running", root.string()));
   }
-  if (const fs::path path = directory_.get_cluster_path() / state_name; fs::exists(path)) {
-    state_ = read_state(path);
-    if (const std::string name = read_scenario().name; name != scenario_path.stem()) {
-      throw InputError(fmt::format("--state {} holds scenario {}, not {}", root.string(), name,
-                                   scenario_path.stem().string()));
-    }
+  if (fs::exists(state_path)) {
+    state_ = read_state(state_path);
+    if (!scenario_path.empty()) check_scenario_file(scenario_path);
     directory_.remove_temporary_files();
     directory_.create_temporary_directories();
   } else {
@@ -74,6 +77,8 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     scenario.run.duration = unlimited_duration;
     const std::string text = serialize_scenario(scenario);
     state_.set_scenario_digest(fmt::format("{:02x}", fmt::join(derive_key({}, text), "")));
+    for (const std::string& key : list_changed_tunables(scenario.tunables))
+      state_.add_changed_tunables(key);
     discard_failed_start(directory_);
     directory_.create_exclusively(text);
     fs::create_directory(history::get_segments_path(root));
@@ -81,6 +86,28 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     sync_path(root);
   }
   writer_.emplace(directory_.get_cluster_path());
+}
+
+void StateDirectory::check_scenario_file(const fs::path& path) const {
+  const std::string root = directory_.get_root();
+  try {
+    Scenario stored = read_scenario();
+    if (stored.name != path.stem()) {
+      throw InputError(fmt::format("--state {} holds scenario {}, not {}", root, stored.name,
+                                   path.stem().string()));
+    }
+    const auto& keys = state_.changed_tunables();
+    if (const auto edit = find_scenario_edit(path, std::move(stored), {keys.begin(), keys.end()})) {
+      throw InputError(
+          fmt::format("{} or its input files differ from the scenario in --state {}: {}\n"
+                      "`skylease apply` adds element sets and gateways; other changes need a new "
+                      "state directory",
+                      path.string(), root, *edit));
+    }
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}\n`skylease up --state {}` resumes the stored scenario",
+                                 error.what(), root));
+  }
 }
 
 Scenario StateDirectory::read_scenario() const {

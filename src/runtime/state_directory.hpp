@@ -17,8 +17,8 @@ bool is_launcher_running(const std::filesystem::path& root);
 /// A launcher's exclusive use of a state directory.
 class StateDirectory {
  public:
-  /// Creates the directory if needed. Only a first start reads `scenario_path`. Throws InputError
-  /// if the directory is in use, or holds anything but the state of a scenario of that name.
+  /// Creates the directory if needed. Only a first start needs `scenario_path`. Throws InputError
+  /// if the directory is in use, or holds anything but the state of that scenario.
   StateDirectory(const std::filesystem::path& root, const std::filesystem::path& scenario_path);
 
   /// Includes the changes that `store_scenario` has made, and has an unlimited duration.
@@ -43,6 +43,7 @@ class StateDirectory {
   void wait_until_synced() { writer_->wait_until_idle(); }
 
  private:
+  void check_scenario_file(const std::filesystem::path& path) const;
   void write_state();
 
   ClusterDirectory directory_;

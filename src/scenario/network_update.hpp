@@ -38,4 +38,9 @@ void check_update_epoch(Epoch first_epoch, Time now);
 NetworkChanges update_scenario(Scenario& scenario, const Network& network,
                                const NetworkUpdate& update, Time now);
 
+/// As `load_scenario`, but reads no element file: it takes the element sets from `element_source`,
+/// and `run.start` too if that depends on them.
+Scenario load_scenario_with_elements(const std::filesystem::path& path,
+                                     const Scenario& element_source);
+
 }  // namespace skylease

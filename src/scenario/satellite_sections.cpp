@@ -77,7 +77,8 @@ UtcTime get_median_epoch(std::span<const ElementSource> sources) {
   return *median;
 }
 
-UtcTime read_start(const Documents& documents, std::span<const ElementSource> sources) {
+UtcTime read_start(const Documents& documents, std::span<const ElementSource> sources,
+                   const Scenario* element_source) {
   std::optional<UtcTime> start;
   for (const TableReader& table : documents.get_sections("run")) {
     const toml::node* node = table.get_node("start");
@@ -92,7 +93,8 @@ UtcTime read_start(const Documents& documents, std::span<const ElementSource> so
       table.reject_key("start", "the scenario has no [[element_files]]");
   }
   if (start) return *start;
-  return sources.empty() ? default_start : get_median_epoch(sources);
+  if (sources.empty()) return default_start;
+  return element_source ? element_source->run.start : get_median_epoch(sources);
 }
 
 std::vector<ElementRecord> select_records(const ElementSource& source, Scenario& scenario) {
@@ -122,7 +124,8 @@ void check_satellite_count(const TableReader& table, std::string_view key,
 
 }  // namespace
 
-void read_satellites(const Documents& documents, Scenario& scenario) {
+void read_satellites(const Documents& documents, Scenario& scenario,
+                     const Scenario* element_source) {
   NameRegistry shell_names;
   for (const TableReader& table : documents.get_entries("shells")) {
     const WalkerShell shell = read_shell(table);
@@ -133,9 +136,16 @@ void read_satellites(const Documents& documents, Scenario& scenario) {
 
   std::vector<ElementSource> sources;
   for (const TableReader& table : documents.get_entries("element_files")) {
-    sources.push_back(read_element_source(table, scenario.skipped_records));
+    sources.push_back(element_source ? ElementSource{table}
+                                     : read_element_source(table, scenario.skipped_records));
   }
-  scenario.run.start = read_start(documents, sources);
+  scenario.run.start = read_start(documents, sources, element_source);
+  if (element_source && !sources.empty()) {
+    std::ranges::copy_if(
+        element_source->satellites, std::back_inserter(scenario.satellites),
+        [](const Satellite& each) { return std::holds_alternative<ElementSet>(each.orbit); });
+    return;
+  }
   std::vector<ElementRecord> records;
   for (const ElementSource& source : sources)
     std::ranges::move(select_records(source, scenario), std::back_inserter(records));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scenario/network_update.hpp"
 #include "scenario/sections.hpp"
 
 namespace skylease {
@@ -9,11 +10,12 @@ namespace {
 
 using namespace input;
 
-Scenario read_scenario(const TextFile& file, const std::filesystem::path& directory) {
+Scenario read_scenario(const TextFile& file, const std::filesystem::path& directory,
+                       const Scenario* element_source = nullptr) {
   const Documents documents(file, directory);
   Scenario scenario{.name = std::filesystem::path(file.get_name()).stem()};
   read_settings(documents, scenario);
-  read_satellites(documents, scenario);
+  read_satellites(documents, scenario, element_source);
   read_gateways(documents, scenario);
   read_ground_cells(documents, scenario);
   read_populations(documents, scenario);
@@ -34,6 +36,11 @@ Scenario read_scenario(const TextFile& file, const std::filesystem::path& direct
 
 Scenario load_scenario(const std::filesystem::path& path) {
   return read_scenario(read_text_file(path), path.parent_path());
+}
+
+Scenario load_scenario_with_elements(const std::filesystem::path& path,
+                                     const Scenario& element_source) {
+  return read_scenario(read_text_file(path), path.parent_path(), &element_source);
 }
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& base_directory) {

@@ -227,6 +227,11 @@ TEST_F(DeadlineTest, RestartedReplicaVotesOnlyAfterCatchingUp) {
             R"([{"region": 0, "start_ms": 10100, "end_ms": 20000}])"_json);
   second_kill.start = 12s;
   EXPECT_EQ(get_report()["no_quorum"].size(), 0);
+  second_kill.start = 10'500ms;
+  summary.voting_replicas = {{4s, {Role::controller, 0}}, {10'400ms, {Role::controller, 2}}};
+  EXPECT_EQ(get_report()["no_quorum"].size(), 1);
+  summary.voting_replicas.push_back({10'400ms, {Role::controller, 0}});
+  EXPECT_EQ(get_report()["no_quorum"].size(), 0);
 }
 
 TEST_F(DeadlineTest, DiskWithSyncsOfOneSecondCountsAsFailed) {

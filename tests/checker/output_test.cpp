@@ -21,7 +21,7 @@ class OutputTest : public PlantedHistoryTest {
 
   std::string export_rows(std::string_view table, std::optional<UserSpan> users = {}) const {
     std::ostringstream output;
-    export_table(record_run().make_context(), table, users, output);
+    export_table({record_run()}, table, users, output);
     return output.str().substr(output.str().find('\n') + 1);
   }
 };
@@ -70,19 +70,31 @@ TEST_F(OutputTest, NamesStayTextInHtml) {
   EXPECT_THAT(html, HasSubstr("FAILED: 1 of the 5 promises broken"));
 }
 
+TEST_F(OutputTest, ExplanationFollowsTheInstantsOfAdmissionAndRelease) {
+  add_event(2, 5050ms, AdmissionEvent::released, 2);
+  const Recording recording{record_run()};
+  const auto get_status = [&](const char* at) -> std::string {
+    return explain_user(recording, UserId{2}, at)["at"]["status"];
+  };
+  EXPECT_EQ(get_status("2"), "not admitted");
+  EXPECT_EQ(get_status("2.01"), "admitted");
+  EXPECT_EQ(get_status("3"), "idle");
+  EXPECT_EQ(get_status("5.04"), "admitted");
+  EXPECT_EQ(get_status("5.06"), "not admitted");
+}
+
 TEST_F(OutputTest, ExplanationNamesTheCauseAndTheAlternatives) {
-  const RecordedRun run = record_run();
-  const RunContext context = run.make_context();
-  const Time at = parse_run_time(context, "2024-11-18T12:00:10.2Z");
-  EXPECT_EQ(at, parse_run_time(context, "10.2"));
-  const std::string text = render_explanation(explain_user(context, UserId{0}, at));
+  const Recording recording{record_run()};
+  const auto explanation = explain_user(recording, UserId{0}, "2024-11-18T12:00:10.2Z");
+  EXPECT_EQ(explanation, explain_user(recording, UserId{0}, "10.2"));
+  const std::string text = render_explanation(explanation);
   EXPECT_THAT(text, HasSubstr("At 10.200 s: outage, access_node_failure"));
   EXPECT_THAT(text, HasSubstr("last served by cell:a"));
   EXPECT_THAT(text, HasSubstr("usable access nodes: [2,3]"));
   EXPECT_THAT(text, Not(HasSubstr("admitted, sequence 1")));
-  EXPECT_THROW(parse_run_time(context, "30"), InputError);
-  EXPECT_THROW(parse_run_time(context, "noon"), InputError);
-  EXPECT_THROW(explain_user(context, UserId{4}, at), InputError);
+  EXPECT_THROW(explain_user(recording, UserId{0}, "30"), InputError);
+  EXPECT_THROW(explain_user(recording, UserId{0}, "noon"), InputError);
+  EXPECT_THROW(explain_user(recording, UserId{4}, "10.2"), InputError);
 }
 
 }  // namespace

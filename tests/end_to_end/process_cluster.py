@@ -83,5 +83,6 @@ def find_node_processes(output_directory):
     return pids
 
 
-def export_table(run_skylease, directory, table):
-    return list(csv.DictReader(io.StringIO(run_skylease("export", directory, table).stdout)))
+def export_table(run_skylease, directory, table, *options):
+    result = run_skylease("export", directory, table, *options)
+    return list(csv.DictReader(io.StringIO(result.stdout)))

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -35,7 +36,7 @@ def cluster(new_cluster):
 
 
 def get_sequences(run_skylease, cluster):
-    """Returns each user's highest sequence number in the latest window."""
+    """Returns each user's highest sequence number."""
     sequences = {}
     for row in export_table(run_skylease, cluster.directory, "admissions"):
         sequences[row["user"]] = max(sequences.get(row["user"], 0), int(row["sequence"]))
@@ -60,12 +61,14 @@ def test_down_then_up_keeps_every_admission(cluster, run_skylease):
 
     assert cluster.start_cluster()["regions"][0]["term"] > old_term
     cluster.wait_until_healthy()
-    cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
+    restart_s = cluster.get_status()["time_s"]
+    cluster.wait_until_time(restart_s + 1)
     # The leader serves all users although none has asked again.
-    events = {row["event"] for row in export_table(run_skylease, cluster.directory, "admissions")}
-    assert not events & {"request", "refused"}
+    restart = ["--at", restart_s]
+    rows = export_table(run_skylease, cluster.directory, "admissions", *restart)
+    assert not {row["event"] for row in rows} & {"request", "refused"}
     assert get_sequences(run_skylease, cluster) == old_sequences
-    new_grants = export_table(run_skylease, cluster.directory, "grants")
+    new_grants = export_table(run_skylease, cluster.directory, "grants", *restart)
     assert (min(int(row["version"]) for row in new_grants)
             > max(int(row["version"]) for row in old_grants))
     assert (cluster.directory / "logs/controller-0.log").read_text().count("first_start=true") == 1
@@ -73,6 +76,68 @@ def test_down_then_up_keeps_every_admission(cluster, run_skylease):
     assert [report["admissions"]["admitted"] for report in reports] == 2 * [USER_COUNT]
     explanation = run_skylease("explain", cluster.directory, "--user", 3, "--at", 1.5, "--json")
     assert json.loads(explanation.stdout)["at"]["time_s"] == 1.5
+
+
+def test_export_explain_and_reports_cover_every_window(cluster, run_skylease):
+    def export_rows(table, *options):
+        return export_table(run_skylease, cluster.directory, table, *options)
+
+    def run_session(gateway):
+        time_s = cluster.run_command("fault", "kill", gateway)["time_s"]
+        export_rows("faults")  # Starts a second segment.
+        cluster.wait_until_time(time_s + 1)
+        cluster.run_command("down")
+        return time_s
+
+    times_s = [run_session("gateway:b")]
+    cluster.start_cluster()
+    times_s.append(run_session("gateway:c"))
+
+    for table in ("admissions", "demand", "grants", "plans", "epochs", "coverage", "outages"):
+        parts = [row for time_s in times_s for row in export_rows(table, "--at", time_s)]
+        assert sorted(map(str, export_rows(table))) == sorted(map(str, parts)), table
+    assert len(export_rows("users")) == USER_COUNT
+    faults = [(row["node"], row["end_ms"] != "") for row in export_rows("faults")]
+    assert faults == [("gateway:b", True), ("gateway:c", False)]
+    open_starts_ms = [float(row["start_ms"]) for row in export_rows("links") if not row["end_ms"]]
+    assert min(open_starts_ms) > 1000 * times_s[0]
+    period = r"0\.0 to [\d.]+ s, [\d.]+ to [\d.]+ s after 2025-01-01T00:00:00Z"
+    assert re.search(period, run_skylease("export", cluster.directory, "faults").stderr)
+    explanation = run_skylease("explain", cluster.directory, "--user", 3).stdout
+    assert re.search(period, explanation) and "request, sequence" in explanation
+
+    reports = cluster.check_safety()
+    assert json.loads((cluster.directory / "report.json").read_text())["windows"] == reports
+    html = (cluster.directory / "report.html").read_text()
+    assert re.search(period, html) and "gateway:b" in html and "gateway:c" in html
+    (cluster.directory / "segments/00000001/history/terminal-host-0.0.records").write_text("SKYH")
+    result = cluster.run_program("check", cluster.directory, expected_statuses=(1, 2))
+    assert result.stdout.endswith("in 1 of 2 windows\n")
+    assert "in 1 of 2 windows" in (cluster.directory / "report.html").read_text()
+
+
+def test_up_refuses_an_edited_scenario(new_cluster):
+    cluster = new_cluster
+    assert "a first start needs a scenario file" in cluster.read_error("up")
+    cluster.start_cluster()
+    cluster.run_command("down")
+    (scenario,) = cluster.up_arguments
+    scenario.write_text(scenario.read_text().replace("count = 120", "count = 130"))
+    assert "count changed from 120 to 130" in cluster.read_error("up", scenario)
+    assert cluster.run_command("up")["serving"]
+
+
+@pytest.mark.parametrize("action, target", [
+    ("kill", ["gateway:*"]), ("cut", ["gateway:*"]), ("cut", ["satellite:*", "cell:*"])])
+def test_status_fails_without_a_path_to_a_gateway(cluster, action, target):
+    cluster.wait_until_time(3)  # Access nodes without users are asleep by then.
+    cluster.run_command("fault", action, *target)
+    wait_until(lambda: cluster.get_status()["users"]["minimums_served"] == 0)
+    cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
+    wait_until(lambda: not cluster.get_status()["serving"])
+    assert cluster.run_command("status", expected_statuses=(1,))["reason"]
+    cluster.run_command("fault", "heal", *target)
+    cluster.wait_until_healthy()
 
 
 def test_up_never_replaces_data(new_cluster):
@@ -282,6 +347,7 @@ def test_restart_and_replace_keep_the_quorum(cluster):
     cluster.wait_until_healthy()
     (report,) = cluster.check_safety()
     assert report["valid"] and report["admissions"]["admitted"] == USER_COUNT
+    assert report["no_quorum"] == []
 
 
 def test_recover_continues_without_a_member(cluster):

@@ -80,6 +80,37 @@ TEST(SegmentsTest, WindowsEndAtARestartAMissingSegmentAndTenMinutes) {
                           FieldsAre(6min, 16min)));
 }
 
+TEST(SegmentsTest, SegmentsAreLinkedAcrossWindowsButNotAcrossRestarts) {
+  Machine machine(terminal_host);
+  for (const Time start : {0min, 6min}) machine.record_segment(start, start + 6min);
+  machine.restart_launcher();
+  machine.record_segment(13min, 14min);
+  Machine ground(controller);
+  ground.record_segment(1s, 14min);
+  std::vector<std::tuple<Time, bool, bool, bool>> links;
+  for (const auto& each :
+       link_segments(history::list_windows(std::vector{machine.get_root(), ground.get_root()}))) {
+    links.emplace_back(each.summary.start, each.continues_previous, each.is_continued,
+                       each.precedes_gap);
+  }
+  EXPECT_THAT(
+      links,
+      ElementsAre(FieldsAre(0min, false, true, false), FieldsAre(1s, false, false, false),
+                  FieldsAre(6min, true, false, true), FieldsAre(13min, false, false, false)));
+}
+
+TEST(SegmentsTest, FaultThatSpansWindowsIsListedOnce) {
+  const auto make_window = [](Time start, std::vector<FaultRecord> faults) {
+    return history::Window{
+        start, start + 10s, {{{OutputDirectory(""), {.faults = std::move(faults)}}}}};
+  };
+  const FaultRecord ended{1s, 12s, "kill", "a"};
+  const std::vector windows = {
+      make_window(0s, {{1s, infinite_time, "kill", "a"}, {2s, infinite_time, "cut", "b"}}),
+      make_window(10s, {ended})};
+  EXPECT_THAT(join_faults(windows), ElementsAre(FaultRecord{2s, 10s, "cut", "b"}, ended));
+}
+
 TEST(SegmentsTest, SizeLimitCountsTheSegmentsOfEarlierSessions) {
   Machine machine(terminal_host, {.history_mib = 1});
   for (Time start = 0s; start < 6s; start += 1s) {

@@ -1,0 +1,20 @@
+// Detects edits of a scenario file that a restart would ignore.
+#pragma once
+
+#include <set>
+
+#include "scenario/scenario.hpp"
+
+namespace skylease::runtime {
+
+/// Returns the keys of the `tunables` that differ from this program's defaults.
+std::set<std::string> list_changed_tunables(const Tunables& tunables);
+
+/// Describes the first difference between the scenario file `path` and `stored`. The effects of
+/// `apply`, `run.duration_s`, the removal of all faults and a new default of a tunable are no
+/// differences. `changed_tunables` is the result of `list_changed_tunables` at the first start.
+/// Throws InputError if the file is invalid.
+std::optional<std::string> find_scenario_edit(const std::filesystem::path& path, Scenario stored,
+                                              std::set<std::string> changed_tunables);
+
+}  // namespace skylease::runtime
