@@ -112,7 +112,7 @@ class AccessNode final : public Node, public BeamInspector {
 
   std::size_t get_link_count() const override { return shared_.placement.get_link_count(); }
   std::vector<Grant> list_grants(BeamIndex beam) const override {
-    return shared_.placement.list_grants(beam);
+    return shared_.serving ? shared_.placement.list_grants(beam) : std::vector<Grant>();
   }
   int get_occupied_unit_count(BeamIndex beam) const override {
     return shared_.placement.get_occupied_unit_count(beam);

@@ -305,9 +305,10 @@ components:
         links: {type: array, maxItems: 3, items: {$ref: "#/components/schemas/Link"}}
 
     Link:
-      description: The latest grant version of a link. A standby has no ranges
+      description: The latest grant version of a link. A standby or an expired grant has no ranges
       type: object
-      required: [access_node, name, beam, cqi, version, region, term, origin, rate_bps, ranges]
+      required: [access_node, name, beam, cqi, version, region, term, origin, rate_bps, expiry_s,
+                 ranges]
       properties:
         access_node: {type: integer}
         name: {type: string}
@@ -318,6 +319,10 @@ components:
         term: {type: integer, format: int64}
         origin: {$ref: "#/components/schemas/Origin"}
         rate_bps: {$ref: "#/components/schemas/Rate"}
+        expiry_s:
+          description: When the ranges end unless a grant map renews them. Null without ranges
+          type: number
+          nullable: true
         ranges:
           type: array
           items:

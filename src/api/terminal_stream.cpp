@@ -32,6 +32,7 @@ Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
           {"term", link.term()},
           {"origin", history::get_name(to_id<GrantOrigin>(link.origin()))},
           {"rate_bps", unit_count * get_unit_rate_bps(link.cqi())},
+          {"expiry_s", link.has_expiry_us() ? Json(to_seconds(Time(link.expiry_us()))) : Json()},
           {"ranges", std::move(ranges)}};
 }
 
@@ -97,7 +98,6 @@ wire::HostAnswer TerminalStream::poll_host() {
   wire::HostAnswer answer = view_.query_host(query_);
   if (view_.is_outdated())
     throw runtime::UnavailableError("the network has changed; open a new stream");
-  if (!answer.conflict().empty()) throw HttpError(HttpStatus::too_many_requests, answer.conflict());
   return answer;
 }
 

@@ -44,6 +44,8 @@ class TerminalGroup : public Node {
   /// Makes the terminal observe its radio again, before its last observation expires.
   void request_review(UserId user) { begin_update(user); }
   const Terminal& get_terminal(UserId user) const { return terminals_.get_terminal(user); }
+  /// Returns the first epoch in which the units of `link` are invalid unless a map renews them.
+  Epoch get_expiry_epoch(const Link& link) const { return nodes_.get_expiry_epoch(link); }
   const ServiceMeter& get_service_meter() const { return service_meter_; }
 
   ChangeTracker& get_change_tracker() { return changes_; }

@@ -1,6 +1,6 @@
 #include "terminal_host/user_watcher.hpp"
 
-#include <fmt/format.h>
+#include <algorithm>
 
 namespace skylease::terminal_host {
 namespace {
@@ -21,7 +21,7 @@ const char* get_state_name(const terminal::Terminal& terminal) {
   return phase_names[to_index(admission.phase)];
 }
 
-wire::LinkSnapshot make_link_snapshot(const terminal::Link& link) {
+wire::LinkSnapshot make_link_snapshot(const terminal::Link& link, Time expiry, Time now) {
   wire::LinkSnapshot snapshot;
   snapshot.set_access_node(to_index(link.node));
   snapshot.set_beam(link.grant.beam);
@@ -30,6 +30,8 @@ wire::LinkSnapshot make_link_snapshot(const terminal::Link& link) {
   snapshot.set_version(link.version);
   snapshot.set_region(to_index(link.grant.region));
   snapshot.set_term(link.term);
+  if (!link.has_units() || expiry <= now) return snapshot;
+  snapshot.set_expiry_us(expiry.count());
   for (const UnitRange& range : link.grant.ranges) {
     snapshot.add_first_units(range.first_unit);
     snapshot.add_unit_counts(range.unit_count);
@@ -52,7 +54,9 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
   snapshot.mutable_position()->set_lat_deg(position.lat_deg);
   snapshot.mutable_position()->set_lon_deg(position.lon_deg);
   for (const terminal::Link& link : terminal.links) {
-    if (link.held) *snapshot.add_links() = make_link_snapshot(link);
+    if (!link.held) continue;
+    const Time expiry = get_epoch_start(terminals_.get_expiry_epoch(link));
+    *snapshot.add_links() = make_link_snapshot(link, expiry, now);
   }
   return snapshot;
 }
@@ -60,8 +64,9 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
 wire::HostAnswer UserWatcher::watch_user(UserId user, Time after, Time now) {
   wire::HostAnswer answer;
   if (watches_.size() == max_watch_count && !watches_.contains(user)) {
-    answer.set_conflict(fmt::format("the terminal host already watches {} users", max_watch_count));
-    return answer;
+    // There are far fewer streams, so the least recently renewed watch is that of a closed one.
+    watches_.erase(std::ranges::min_element(watches_, {},
+                                            [](const auto& entry) { return entry.second.expiry; }));
   }
   Watch& watch = watches_[user];
   watch.expiry = now + watch_timeout;
@@ -87,8 +92,9 @@ void UserWatcher::sample_user(UserId user, Watch& watch, Time now) const {
   wire::UserSnapshot snapshot = make_snapshot(user, now);
   wire::UserSnapshot state = snapshot;
   state.clear_time_us();
-  // A vehicle's position changes in every epoch, and must not produce an event each time.
+  // A vehicle's position and an expiry change in every epoch, which must not produce an event.
   state.clear_position();
+  for (wire::LinkSnapshot& link : *state.mutable_links()) link.clear_expiry_us();
   std::string serialized_state = state.SerializeAsString();
   if (serialized_state == watch.last_state) return;
   watch.last_state = std::move(serialized_state);

@@ -98,6 +98,47 @@ TEST_P(PositionJumpTest, KeepsAllPromises) {
 
 INSTANTIATE_TEST_SUITE_P(CellsTilesAndRegions, PositionJumpTest, testing::Values(0.1, 3, 30));
 
+TEST(UserSnapshotTest, ListsUnitsOnlyUntilTheirExpiry) {
+  const Deployment deployment = make_deployment(
+      "faults = [{ action = 'pause', target = ['satellite:*', 'cell:*'], at_s = 9.5, duration_s = "
+      "1 }]");
+  std::map<int, int> granted_link_counts;
+  simulate_and_check(deployment, [&](TerminalHost& host, int second) {
+    wire::HostQuery query;
+    query.set_get_user(true);
+    for (std::uint32_t user = 0; user < first_external_user; ++user) {
+      query.set_user(user);
+      const wire::UserSnapshot snapshot = host.answer_query(query).snapshots(0);
+      for (const wire::LinkSnapshot& link : snapshot.links()) {
+        ASSERT_EQ(link.has_expiry_us(), !link.unit_counts().empty());
+        if (!link.has_expiry_us()) continue;
+        ++granted_link_counts[second];
+        ASSERT_GT(link.expiry_us(), snapshot.time_us());
+        ASSERT_LE(Duration(link.expiry_us() - snapshot.time_us()), 500ms);
+      }
+    }
+  });
+  EXPECT_GE(granted_link_counts[9], first_external_user);
+  EXPECT_EQ(granted_link_counts[10], 0);
+  EXPECT_GE(granted_link_counts[15], first_external_user);
+}
+
+TEST(UserSnapshotTest, AbandonedWatchesDoNotBlockNewOnes) {
+  Scenario scenario = make_deployment().scenario;
+  scenario.populations[0].count = 1000;
+  scenario.run.duration = 2s;
+  int snapshot_count = 0;
+  simulate_and_check(Deployment(scenario), [&](TerminalHost& host, int second) {
+    wire::HostQuery query;
+    query.set_watch_after_us(Time::min().count());
+    for (std::uint32_t user = 0; second == 1 && user < 1000; ++user) {
+      query.set_user(user);
+      snapshot_count += host.answer_query(query).snapshots_size();
+    }
+  });
+  EXPECT_EQ(snapshot_count, 1000);
+}
+
 std::pair<Verdict, wire::ServiceSample> measure_service(const Deployment& deployment) {
   wire::ServiceSample totals;
   Verdict verdict = simulate_and_check(deployment, [&](TerminalHost& host, int /*second*/) {

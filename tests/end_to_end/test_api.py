@@ -195,6 +195,17 @@ def test_connections_are_bounded_and_idle_ones_are_closed(cluster):
     assert cluster.send_request("GET", "/v1")[0] == 200
 
 
+def test_beam_of_an_isolated_node_lists_no_grants(cluster):
+    def list_users():
+        return cluster.get_json(f"/v1/access-nodes/{CELL_INDEX}/beams/0")["users"]
+
+    with cluster.client.create_terminal(**POSITION) as terminal:
+        terminal.request_admission(500_000, timeout_s=TIMEOUT_S)
+        wait_until(list_users)
+        cluster.client.inject_fault("cut", "cell:town", 10)  # Its leases last longer.
+        wait_until(lambda: not list_users())
+
+
 def test_documented_example_runs(cluster):
     example = REPOSITORY / "clients/python/examples/ferry.py"
     assert example.read_text() in (REPOSITORY / "docs/api.md").read_text()

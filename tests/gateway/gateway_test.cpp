@@ -105,12 +105,13 @@ class Cluster {
     });
   }
 
-  void expect_synchronized() const {
+  /// `tolerance_s` applies to the processes with a correct wall clock.
+  void expect_synchronized(double tolerance_s = 0) const {
     for (const auto& [address, process] : processes_) {
       const Metrics metrics = process.node->get_metrics();
       EXPECT_EQ(metrics.at("clock_synchronized"), 1);
       EXPECT_NEAR(metrics.at("clock_offset_seconds"), -to_seconds(process.wall_clock_error),
-                  process.wall_clock_error == 0us ? 0 : 0.02);
+                  process.wall_clock_error == 0us ? tolerance_s : 0.02);
     }
   }
 
@@ -153,17 +154,20 @@ TEST_P(GatewayClockTest, StartConvergesAfterSlowRoundTrips) {
     SCOPED_TRACE(seed);
     Random random(seed);
     Cluster cluster(GetParam(), seed);
-    if (seed % 2 == 1) cluster.restart_processes();
+    const bool first_start = seed % 2 == 0;
+    if (!first_start) cluster.restart_processes();
     const bool has_wrong_clock = seed % 3 == 1;
     if (has_wrong_clock)
-      cluster.start_process(first_gateway, from_seconds(random.draw_uniform(-1, 1)), seed % 2 == 0);
+      cluster.start_process(first_gateway, from_seconds(random.draw_uniform(-1, 1)), first_start);
     const double min_delay_s = random.draw_uniform(0.05, 0.25);
     // The longer period outlasts the calibration of restarted clocks.
     cluster.run_for(seed % 5 == 0 ? 22s : 2s, min_delay_s,
                     min_delay_s + random.draw_uniform(0, 0.3));
     cluster.run_for(6s);
     EXPECT_TRUE(cluster.is_synchronized());
-    if (!has_wrong_clock) cluster.expect_synchronized();
+    if (has_wrong_clock) continue;
+    cluster.run_for(30s);  // Restarted clocks can step until their calibration ends.
+    cluster.expect_synchronized(first_start ? 0 : 0.02);
   }
 }
 

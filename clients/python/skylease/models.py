@@ -18,7 +18,10 @@ class UnitRange:
 
 @dataclass(frozen=True)
 class Link:
-    """The latest grant version of one link. A standby has no ranges."""
+    """The latest grant version of one link. A standby or an expired grant has no ranges.
+
+    `expiry_s` is when the ranges end unless they are renewed, on the scale of `time_s`.
+    """
 
     access_node: int
     name: str
@@ -30,6 +33,7 @@ class Link:
     origin: Literal["plan", "protection", "restore"]
     rate_bps: int
     ranges: tuple[UnitRange, ...]
+    expiry_s: float | None = None
 
 
 @dataclass(frozen=True)
