@@ -3,8 +3,8 @@ import {setText} from "./dom.js";
 
 /** Figures are outdated once their next update is this much overdue. */
 const MAX_DELAY_MS = 3000;
-const RECONNECTION_HELP = "After `skylease up`, open the address that it prints, which is also " +
-  "in api.json in the state directory. With the same --http-port, this page reconnects by itself.";
+const RECONNECTION_HELP = "After a restart, open the address that `up` prints, which is " +
+  "also in api.json. With the same --http-port, this page reconnects by itself.";
 
 /** Polls the server, and shows whether the page's figures are current. */
 export class ConnectionMonitor {

@@ -21,6 +21,8 @@ constexpr Row rows[] = {
     {"Seed", "/seed", 0, 1, false},
     {"Policy", "/policy"},
     {"Simulated", "/simulated"},
+    {"Start, s", "/start_s", 1, 1, false},
+    {"Duration, s", "/duration_s", 1},
     {"Valid", "/valid"},
     {"Violations", "/violations"},
     {"Minimum-rate availability, %", "/min_rate_availability", 5, 100, false},

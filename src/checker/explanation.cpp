@@ -199,20 +199,14 @@ Json explain_window(const RunContext& context, UserId id, std::optional<Time> at
 
 /// Appends the events of one of several windows. An event that spans windows is cut at their
 /// boundaries, because each of them lists it.
-void append_window_events(const RunSummary& window, Json window_events, bool is_last,
+void append_window_events(const RunSummary& window, Json window_events, TimeSpan limits,
                           Json& events) {
-  const bool is_first = events.empty();
-  const Json bounds = describe_event(
-      {{window.start, window.end},
-       "window",
-       is_first ? "start of the retained history" : "starts with the admission state and demand"});
-  events.push_back(bounds);
+  events.push_back(describe_event({{window.start, window.end}, "window", "recorded period"}));
   for (Json& event : window_events) {
-    if (!is_last && event["end_s"].is_null())
-      event["end_s"] = std::max(event["start_s"], bounds["end_s"]);
-    if (!is_first && (event["end_s"].is_null() || event["end_s"] > bounds["start_s"])) {
-      event["start_s"] = std::max(event["start_s"], bounds["start_s"]);
-    }
+    event["start_s"] = std::max(event["start_s"].get<double>(), to_seconds(limits.start));
+    if (event["end_s"].is_null() && limits.end != infinite_time)
+      event["end_s"] = to_seconds(limits.end);
+    if (!event["end_s"].is_null()) event["end_s"] = std::max(event["start_s"], event["end_s"]);
     events.push_back(std::move(event));
   }
 }
@@ -227,13 +221,19 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
   }
   Json explanation;
   Json events = Json::array();
+  Time previous_end = Time::min();
   recording.visit_contexts([&](const RunContext& context) {
     explanation = explain_window(context, id,
                                  at ? std::optional(parse_run_time(context, *at)) : std::nullopt);
     if (recording.windows.size() < 2) return;
-    append_window_events(context.history.summary, std::move(explanation["events"]),
-                         &context.history == &recording.latest.history, events);
+    const RunSummary& window = context.history.summary;
+    const bool is_last = window.end == recording.windows.back().end;
+    append_window_events(window, std::move(explanation["events"]),
+                         {previous_end, is_last ? infinite_time : window.end}, events);
+    previous_end = window.end;
   });
+  std::ranges::stable_sort(events.get_ref<Json::array_t&>(), {},
+                           [](const Json& event) { return event["start_s"].get<double>(); });
   if (!events.empty()) explanation["events"] = std::move(events);
   explanation["period"] = recording.describe_coverage();
   return explanation;

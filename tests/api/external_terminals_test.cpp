@@ -98,6 +98,18 @@ TEST_P(PositionJumpTest, KeepsAllPromises) {
 
 INSTANTIATE_TEST_SUITE_P(CellsTilesAndRegions, PositionJumpTest, testing::Values(0.1, 3, 30));
 
+int count_granted_links(const wire::UserSnapshot& snapshot) {
+  int link_count = 0;
+  for (const wire::LinkSnapshot& link : snapshot.links()) {
+    EXPECT_EQ(link.has_expiry_us(), !link.unit_counts().empty());
+    if (!link.has_expiry_us()) continue;
+    ++link_count;
+    EXPECT_GT(link.expiry_us(), snapshot.time_us());
+    EXPECT_LE(Duration(link.expiry_us() - snapshot.time_us()), 500ms);
+  }
+  return link_count;
+}
+
 TEST(UserSnapshotTest, ListsUnitsOnlyUntilTheirExpiry) {
   const Deployment deployment = make_deployment(
       "faults = [{ action = 'pause', target = ['satellite:*', 'cell:*'], at_s = 9.5, duration_s = "
@@ -108,18 +120,13 @@ TEST(UserSnapshotTest, ListsUnitsOnlyUntilTheirExpiry) {
     query.set_get_user(true);
     for (std::uint32_t user = 0; user < first_external_user; ++user) {
       query.set_user(user);
-      const wire::UserSnapshot snapshot = host.answer_query(query).snapshots(0);
-      for (const wire::LinkSnapshot& link : snapshot.links()) {
-        ASSERT_EQ(link.has_expiry_us(), !link.unit_counts().empty());
-        if (!link.has_expiry_us()) continue;
-        ++granted_link_counts[second];
-        ASSERT_GT(link.expiry_us(), snapshot.time_us());
-        ASSERT_LE(Duration(link.expiry_us() - snapshot.time_us()), 500ms);
-      }
+      host.handle_query(query, [&granted_link_counts, second](const wire::HostAnswer& answer) {
+        granted_link_counts[second] += count_granted_links(answer.snapshots(0));
+      });
     }
   });
   EXPECT_GE(granted_link_counts[9], first_external_user);
-  EXPECT_EQ(granted_link_counts[10], 0);
+  EXPECT_EQ(granted_link_counts.at(10), 0);
   EXPECT_GE(granted_link_counts[15], first_external_user);
 }
 
@@ -133,7 +140,9 @@ TEST(UserSnapshotTest, AbandonedWatchesDoNotBlockNewOnes) {
     query.set_watch_after_us(Time::min().count());
     for (std::uint32_t user = 0; second == 1 && user < 1000; ++user) {
       query.set_user(user);
-      snapshot_count += host.answer_query(query).snapshots_size();
+      host.handle_query(query, [&](const wire::HostAnswer& answer) {
+        snapshot_count += answer.snapshots_size();
+      });
     }
   });
   EXPECT_EQ(snapshot_count, 1000);

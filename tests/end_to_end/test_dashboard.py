@@ -220,11 +220,19 @@ def test_page_shows_dead_gateways_and_survives_a_restart(browser, program, tmp_p
     def read_token():
         return (cluster.directory / "api.token").read_text().strip()
 
-    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+    second_region = """
+        [[populations]]
+        name = "east"
+        count = 120
+        area = { lat_deg = 0, lon_deg = 40, radius_km = 30 }
+    """
+    scenario = write_scenario(tmp_path, "scheduler.region_user_count = 120", second_region)
+    with Cluster(program, tmp_path / "state", scenario) as cluster:
         cluster.start_cluster()
         url = json.loads((cluster.directory / "api.json").read_text())["url"]
         browser.get(f"{url}/#token={read_token()}")
         wait_for_text(browser, "health", "^Healthy$")
+        wait_for_text(browser, "summary", r"Regions with a leader\s+2 of 2")
         cluster.run_command("fault", "kill", "gateway:b", "gateway:c")
         wait_for_text(browser, "health", "^Degraded: gateways down 2,")
         wait_for_text(browser, "summary", r"Gateways up\s+1 of 3")
