@@ -114,6 +114,7 @@ class AccessNode final : public Node, public BeamInspector {
     return shared_.links.get_placement().get_link_count();
   }
   std::vector<Grant> list_grants(BeamIndex beam) const override {
+    if (!shared_.serving) return {};
     return shared_.links.get_placement().list_grants(beam);
   }
   int get_occupied_unit_count(BeamIndex beam) const override {

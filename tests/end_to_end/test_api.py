@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import jsonschema
@@ -161,9 +162,25 @@ def test_streams_are_bounded_and_freed_on_disconnect(cluster):
             for _ in range(32):
                 wait_until(lambda: open_stream(stack) == 200)
             assert open_stream(stack) == 429
+            assert cluster.client.get_terminal(0).wait_until(lambda state: state.links, TIMEOUT_S)
             assert cluster.send_request("GET", "/v1")[0] == 200
     with contextlib.ExitStack() as stack:
         wait_until(lambda: open_stream(stack) == 200)
+
+
+def test_closed_streams_free_their_resources_at_once(cluster):
+    for _ in range(200):
+        with contextlib.closing(cluster.client.get_terminal(0).stream_grants()) as stream:
+            assert next(stream).user == 0
+
+
+def test_more_threads_than_connections_request_admission(program, tmp_path):
+    def admit_terminal(_):
+        terminal = cluster.client.create_terminal(**POSITION)
+        return terminal.request_admission(timeout_s=TIMEOUT_S).admission
+
+    with start_cluster(program, tmp_path) as cluster, ThreadPoolExecutor(100) as executor:
+        assert list(executor.map(admit_terminal, range(100))) == 100 * ["admitted"]
 
 
 def test_connections_are_bounded_and_idle_ones_are_closed(cluster):
@@ -176,6 +193,17 @@ def test_connections_are_bounded_and_idle_ones_are_closed(cluster):
     assert set(answers) == {b"", b"HTTP/1.1 503"}
     assert answers.count(b"") <= 64
     assert cluster.send_request("GET", "/v1")[0] == 200
+
+
+def test_beam_of_an_isolated_node_lists_no_grants(cluster):
+    def list_users():
+        return cluster.get_json(f"/v1/access-nodes/{CELL_INDEX}/beams/0")["users"]
+
+    with cluster.client.create_terminal(**POSITION) as terminal:
+        terminal.request_admission(500_000, timeout_s=TIMEOUT_S)
+        wait_until(list_users)
+        cluster.client.inject_fault("cut", "cell:town", 10)  # Its leases last longer.
+        wait_until(lambda: not list_users())
 
 
 def test_documented_example_runs(cluster):
