@@ -51,8 +51,13 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
 
 bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
                                const FloorSet& floors) {
+  // The leader makes the cap of a planned floor follow the demand.
+  const auto is_planned = [](const FloorView& view) {
+    return view.working_bps > 0 && view.link->grant.origin == GrantOrigin::plan;
+  };
   const bool has_new_demand =
-      std::exchange(terminal.claimed_demand_bps, terminal.demand_bps) != terminal.demand_bps;
+      std::exchange(terminal.claimed_demand_bps, terminal.demand_bps) != terminal.demand_bps &&
+      std::ranges::none_of(floors, is_planned);
   bool has_claimed = false;
   for (const FloorView& view : floors) {
     // A refused claim counts, so that it is not repeated before the plan can have changed.
