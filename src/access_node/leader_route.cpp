@@ -170,7 +170,7 @@ Time LeaderRoute::get_hello_time(bool has_leases) const {
   return std::max(std::min(receipt_deadline, plan_deadline), next_hello_time_);
 }
 
-void LeaderRoute::send_hello(Term term, std::uint64_t session) {
+void LeaderRoute::send_hello(Term term, std::uint64_t session, bool has_claims) {
   const Time now = self_.context.get_time();
   next_hello_time_ = now + hello_interval;
   if (has_input_backlog()) return;
@@ -179,7 +179,7 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session) {
   hello.set_region(to_index(region_));
   hello.set_incarnation(self_.incarnation);
   hello.set_term(term);
-  hello.set_urgent(now < urgency_expiry_);
+  hello.set_urgent(has_claims || now < urgency_expiry_);
   hello.set_session(session);
   std::erase_if(offer_expiries_, [&](const auto& entry) { return entry.second <= now; });
   const GatewayId gateway = paths_.get_gateway_for_attempt(hello_count_++);

@@ -42,7 +42,7 @@ class LeaderRoute {
 
   /// Returns when the next Hello is due, or `infinite_time`.
   Time get_hello_time(bool has_leases) const;
-  void send_hello(Term term, std::uint64_t session);
+  void send_hello(Term term, std::uint64_t session, bool has_claims);
 
  private:
   struct QueuedUplink {

@@ -59,6 +59,7 @@ void LinkTable::follow_plan(UserId user) {
   if (state.planned_floor == lease.get_floor() && state.is_planned_copy == is_copy) return;
   state.planned_floor = lease.get_floor();
   state.is_planned_copy = is_copy;
+  if (lease.floor_units == 0) mismatch_epochs_.try_emplace(user, -floor_release_epochs);
   if (entry.rank.kind >= FloorKind::confirmed) return;
   if (lease.floor_units > 0) {
     state.region = planned->region;
@@ -215,6 +216,8 @@ std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
     if (overdue_epochs < 0 || overdue_epochs % claim_report_interval_epochs != 0) continue;
     const FloorTable::Entry entry = floors_.get_entry(user);
     const Lease* lease = leases_.find_lease(region, user);
+    const Floor planned_floor = lease ? lease->get_floor() : Floor{};
+    if (!planned_floor.is_empty() && entry.requested == planned_floor) continue;
     const Floor terms = state.claimed_share.value_or(entry.held);
     const std::uint16_t cap_units = terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : 0;
     const bool is_relevant = (state.region == region && cap_units > 0) ||

@@ -50,6 +50,10 @@ HttpResponse create_terminal(ClusterView& view, const RouteRequest& request) {
   wire::TerminalCreation& creation = *query.mutable_create_terminal();
   creation.set_population_index(world.get_population_index(to_id<UserId>(population.first_user)));
   *creation.mutable_position() = read_position(body, population.spec);
+  if (!view.get_control().knows_all_terminals()) {
+    throw runtime::UnavailableError(
+        "after a restart, no identifier is issued until every region has a leader");
+  }
 
   const std::uint32_t users_per_host = view.get_network().users_per_host;
   for (std::uint32_t user = population.first_user; user < population.get_end_user();
@@ -157,7 +161,7 @@ void add_terminal_routes(Router& router, ClusterView& view) {
     const auto stream =
         std::make_shared<TerminalStream>(view, *semaphore, make_user_query(view, request).user());
     return HttpResponse{.content_type = "application/x-ndjson",
-                        .read_chunk = [stream] { return stream->read_chunk(); }};
+                        .read_chunk = std::bind_front(&TerminalStream::read_chunk, stream)};
   });
 }
 

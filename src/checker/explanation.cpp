@@ -101,11 +101,17 @@ void add_derived_events(const UserTimeline& user, std::vector<Event>& events) {
   }
 }
 
+std::string describe_service(const UserTimeline& user, Time time) {
+  if (!user.admission.admitted_times.contains(time)) return "not admitted";
+  const Epoch epoch = get_epoch(time);
+  // Service is judged only in epochs that lie wholly between the admission and the release.
+  if (!user.admitted.contains(epoch)) return "admitted";
+  return user.active.contains(epoch) ? "served" : "idle";
+}
+
 Json describe_state(const UserTimeline& user, const std::vector<Event>& events, Time time) {
   const Epoch epoch = get_epoch(time);
-  std::string status = !user.admitted.contains(epoch) ? "not admitted"
-                       : user.active.contains(epoch)  ? "served"
-                                                      : "idle";
+  std::string status = describe_service(user, time);
   for (const Event& event : events) {
     if (event.kind == "outage" && event.times.contains(time))
       status = "outage, " + event.description;
@@ -127,6 +133,7 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
   const Vec3 position = context.world.get_position(user.id, epoch);
   const TileId tile = get_tile(position);
   return {{"user", user.id},
+          {"name", context.world.get_user_name(user.id)},
           {"population", context.world.get_populations()[user.profile.population_index].spec.name},
           {"kind", user_kind_names[to_index(user.profile.kind)]},
           {"vehicle", user.profile.vehicle},
@@ -135,6 +142,14 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
           {"lon_deg", to_lat_lon(position).lon_deg},
           {"tile", tile},
           {"region", context.network.get_tile_region(tile)}};
+}
+
+Json describe_event(const Event& event) {
+  const auto [start, end] = event.times;
+  return {{"start_s", to_seconds(start)},
+          {"end_s", end == infinite_time ? Json() : Json(to_seconds(end))},
+          {"kind", event.kind},
+          {"description", event.description}};
 }
 
 std::string render_event(const Json& event) {
@@ -146,8 +161,6 @@ std::string render_event(const Json& event) {
   return fmt::format("{:9.3f} {:>9}  {:<9}  {}\n", event["start_s"].get<double>(), end,
                      event["kind"].get<std::string>(), event["description"].get<std::string>());
 }
-
-}  // namespace
 
 Time parse_run_time(const RunContext& context, std::string_view text) {
   const UtcTime start = context.scenario.run.start;
@@ -161,12 +174,8 @@ Time parse_run_time(const RunContext& context, std::string_view text) {
                   to_seconds(run_start), to_seconds(run_end)));
 }
 
-Json explain_user(const RunContext& context, UserId id, std::optional<Time> at) {
+Json explain_window(const RunContext& context, UserId id, std::optional<Time> at) {
   const Network& network = context.network;
-  if (to_index(id) >= network.user_count) {
-    throw InputError(fmt::format("--user {}: expected a user from 0 to {}", to_index(id),
-                                 network.user_count - 1));
-  }
   const HostRecords host(*context.host_files[to_index(network.get_terminal_host(id))], network,
                          {to_index(id), to_index(id) + 1});
   UserCursor cursor(host);
@@ -180,27 +189,69 @@ Json explain_user(const RunContext& context, UserId id, std::optional<Time> at) 
   Json explanation = describe_user(user, at ? get_epoch(*at) : context.epochs.start);
   if (at) explanation["at"] = describe_state(user, events, *at);
   explanation["events"] = Json::array();
-  for (const auto& [times, kind, description] : events) {
-    if (at && (times.end < *at - context_window || times.start > *at + context_window)) continue;
-    explanation["events"].push_back(
-        {{"start_s", to_seconds(times.start)},
-         {"end_s", times.end == infinite_time ? Json() : Json(to_seconds(times.end))},
-         {"kind", kind},
-         {"description", description}});
+  for (const Event& event : events) {
+    if (at && (event.times.end < *at - context_window || event.times.start > *at + context_window))
+      continue;
+    explanation["events"].push_back(describe_event(event));
   }
+  return explanation;
+}
+
+/// Appends the events of one of several windows. An event that spans windows is cut at their
+/// boundaries, because each of them lists it.
+void append_window_events(const RunSummary& window, Json window_events, TimeSpan limits,
+                          Json& events) {
+  events.push_back(describe_event({{window.start, window.end}, "window", "recorded period"}));
+  for (Json& event : window_events) {
+    event["start_s"] = std::max(event["start_s"].get<double>(), to_seconds(limits.start));
+    if (event["end_s"].is_null() && limits.end != infinite_time)
+      event["end_s"] = to_seconds(limits.end);
+    if (!event["end_s"].is_null()) event["end_s"] = std::max(event["start_s"], event["end_s"]);
+    events.push_back(std::move(event));
+  }
+}
+
+}  // namespace
+
+Json explain_user(const Recording& recording, UserId id, const std::optional<std::string>& at) {
+  if (const std::uint32_t user_count = recording.latest.network.user_count;
+      to_index(id) >= user_count) {
+    throw InputError(
+        fmt::format("--user {}: expected a user from 0 to {}", to_index(id), user_count - 1));
+  }
+  Json explanation;
+  Json events = Json::array();
+  Time previous_end = Time::min();
+  recording.visit_contexts([&](const RunContext& context) {
+    explanation = explain_window(context, id,
+                                 at ? std::optional(parse_run_time(context, *at)) : std::nullopt);
+    if (recording.windows.size() < 2) return;
+    const RunSummary& window = context.history.summary;
+    const bool is_last = window.end == recording.windows.back().end;
+    append_window_events(window, std::move(explanation["events"]),
+                         {previous_end, is_last ? infinite_time : window.end}, events);
+    previous_end = window.end;
+  });
+  std::ranges::stable_sort(events.get_ref<Json::array_t&>(), {},
+                           [](const Json& event) { return event["start_s"].get<double>(); });
+  if (!events.empty()) explanation["events"] = std::move(events);
+  explanation["period"] = recording.describe_coverage();
   return explanation;
 }
 
 std::string render_explanation(const Json& explanation) {
   const std::int64_t min_rate_bps = explanation["min_rate_bps"];
+  const std::string name = explanation["name"];
   std::string text = fmt::format(
       "User {} of population {} ({}, vehicle {}), {}\nPosition {:.4f}, {:.4f}; tile {}, region "
       "{}\n",
-      explanation["user"].dump(), explanation["population"].get<std::string>(),
-      explanation["kind"].get<std::string>(), explanation["vehicle"].dump(),
+      explanation["user"].dump() + (name.empty() ? "" : fmt::format(" ({})", name)),
+      explanation["population"].get<std::string>(), explanation["kind"].get<std::string>(),
+      explanation["vehicle"].dump(),
       min_rate_bps > 0 ? "minimum " + format_rate(min_rate_bps) : "best effort",
       explanation["lat_deg"].get<double>(), explanation["lon_deg"].get<double>(),
       explanation["tile"].dump(), explanation["region"].dump());
+  text += fmt::format("History read: {}\n", explanation["period"].get<std::string>());
   if (explanation.contains("at")) {
     const Json& state = explanation["at"];
     text +=

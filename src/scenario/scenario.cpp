@@ -1,5 +1,8 @@
 #include "scenario/scenario.hpp"
 
+#include <fmt/format.h>
+
+#include "scenario/network_update.hpp"
 #include "scenario/sections.hpp"
 
 namespace skylease {
@@ -7,11 +10,12 @@ namespace {
 
 using namespace input;
 
-Scenario read_scenario(const TextFile& file, const std::filesystem::path& directory) {
+Scenario read_scenario(const TextFile& file, const std::filesystem::path& directory,
+                       const Scenario* element_source = nullptr) {
   const Documents documents(file, directory);
   Scenario scenario{.name = std::filesystem::path(file.get_name()).stem()};
   read_settings(documents, scenario);
-  read_satellites(documents, scenario);
+  read_satellites(documents, scenario, element_source);
   read_gateways(documents, scenario);
   read_ground_cells(documents, scenario);
   read_populations(documents, scenario);
@@ -34,8 +38,21 @@ Scenario load_scenario(const std::filesystem::path& path) {
   return read_scenario(read_text_file(path), path.parent_path());
 }
 
+Scenario load_scenario_with_elements(const std::filesystem::path& path,
+                                     const Scenario& element_source) {
+  return read_scenario(read_text_file(path), path.parent_path(), &element_source);
+}
+
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& base_directory) {
   return read_scenario(TextFile("scenario", std::string(text)), base_directory);
+}
+
+void print_input_notices(const Scenario& scenario) {
+  for (const std::string& warning : scenario.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  if (scenario.skipped_records.empty()) return;
+  fmt::print(stderr, "Skipped records: {} (`skylease validate --all-skipped` lists each)\n{}\n",
+             scenario.skipped_records.size(),
+             summarize_skipped_records(scenario.skipped_records, 1));
 }
 
 FaultSpec parse_fault(std::string_view text, const Scenario& scenario, const Network& network) {

@@ -48,6 +48,7 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
     option.has_units =
         is_linked_beam && link->grant.cqi <= option.cqi &&
         get_rate_bps(link->grant) >= std::max(terminal.admission.terms.min_rate_bps, 1U);
+    option.has_reservation = is_linked_beam && link->grant.cqi > 0;
     if (const BeamRoom* room = rooms_.find_room(option.node, option.beam)) {
       if (std::ranges::count(room->fenced_regions, terminal.admission.region) == 0) continue;
       option.free_units = room->free_units;

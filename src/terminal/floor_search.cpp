@@ -113,7 +113,7 @@ void trim_parts(FloorParts& parts, std::uint32_t rate_bps) {
 
 FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> options) {
   FloorParts best_parts;
-  std::tuple<bool, bool, bool, bool, bool, bool, Cqi, int> best_key;
+  std::tuple<bool, bool, bool, bool, bool, bool, bool, Cqi, int> best_key;
   for (const BeamOption& option : options) {
     const int max_units = get_unpreempted_units(option);
     if (max_units == 0) continue;
@@ -125,6 +125,7 @@ FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> o
                          option.has_units,
                          option.own_units > 0,
                          left_units >= contention_threshold_units,
+                         option.has_reservation,
                          option.has_link,
                          option.cqi,
                          left_units};

@@ -73,7 +73,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
               UplinkRouter(network, clock_, radio, nodes_, congestion_, context.draw_random())),
       rooms_(clock_),
       survey_(clock_, radio, nodes_, rooms_),
-      claims_(clock_, terminals_, reviews_, congestion_, sender_, rooms_),
+      claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
       floors_(clock_, radio, terminals_, nodes_, reviews_, admissions_, rooms_, survey_, claims_),
       shares_(clock_, nodes_, reviews_, congestion_, assessor_, survey_, claims_),
       terms_(network.regions.size()),
@@ -304,6 +304,13 @@ void TerminalGroup::complete_restart() {
   maps_.note_restart();
   for (Terminal& terminal : terminals_.get_terminals()) admissions_.resume_terminal(terminal);
   record_opening_rows();
+}
+
+void TerminalGroup::recover_admission(UserId user, const AdmissionState& admission) {
+  Terminal& terminal = begin_update(user);
+  terminal.admission = admission;
+  admissions_.resume_terminal(terminal);
+  admissions_.record_admission_state(terminal);
 }
 
 void TerminalGroup::record_opening_rows() {

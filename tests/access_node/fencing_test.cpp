@@ -189,14 +189,17 @@ TEST_F(FencingTest, IgnoresBodiesFromTheWrongSender) {
   EXPECT_EQ(node->get_next_timer(), infinite_time);
 }
 
-TEST_F(FencingTest, LeasesOutliveTheLeaderThenExpireAndTheNodeSleeps) {
+TEST_F(FencingTest, LeasesOutliveTheLeaderThenExpireAndTheNodeSleepsAfterTheRelease) {
   open_session(leader);
   send_plan(leader, {make_lease(0, 10, 10)});
   run_for(10s);
   send_plan(leader, {});
   run_for(14900ms);
   EXPECT_EQ(get_units(0), 10);
-  run_for(700ms);
+  run_for(200ms);
+  EXPECT_EQ(get_metric("leases"), 0);
+  send_claim(make_release(0));
+  run_for(600ms);
   EXPECT_EQ(get_metric("links"), 0);
   EXPECT_TRUE(hosts[0].grants.empty());
   EXPECT_EQ(node->get_next_timer(), infinite_time);
@@ -254,7 +257,7 @@ class GrantHorizonTest : public AccessNodeTest,
     gateway_clock_error = extra_reply_delay = request_delay;
     restart_node();
     open_session(leader);
-    send_plan(leader, {make_lease(user, units_per_beam, units_per_beam)});
+    send_plan(leader, {make_lease(user, 9000, units_per_beam)});
     run_for(2s);
   }
 

@@ -11,8 +11,7 @@ constexpr std::uint32_t unlinked_user_count = 5000;
 /// Every idle user has a standby on one of four nodes, which all fall silent after epoch 2.
 class RecoveryQueueTest : public GroupFixture {
  protected:
-  RecoveryQueueTest()
-      : GroupFixture({.restore_leases = false}, idle_user_count + unlinked_user_count) {
+  RecoveryQueueTest() : GroupFixture({}, idle_user_count + unlinked_user_count) {
     std::array<MapContent, node_count> maps;
     for (std::uint32_t index = 0; index < network.user_count; ++index) {
       group.request_admission(UserId{index}, {});
@@ -28,19 +27,24 @@ class RecoveryQueueTest : public GroupFixture {
   }
 
   std::size_t count_recovering_users() const {
-    std::set<UserId> users;
-    for (const auto& report : reports) {
-      if (report.row.demand_bps > 0) users.insert(report.row.user);
+    std::size_t user_count = 0;
+    for (std::uint32_t index = 0; index < network.user_count; ++index) {
+      user_count += group.get_terminal(UserId{index}).recovery_epoch.has_value();
     }
-    return users.size();
+    return user_count;
   }
 
   const std::vector<int> all_nodes{0, 1, 2, 3};
 };
 
-TEST_F(RecoveryQueueTest, StartsFewRecoveriesWhileMapsAreMissing) {
+TEST_F(RecoveryQueueTest, ReportsFewLossesWhileMapsAreMissing) {
   run_until(1s);
-  EXPECT_THAT(count_recovering_users(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
+  std::set<UserId> reporting_users;
+  for (const auto& report : reports) {
+    if (!report.row.lost_nodes.empty()) reporting_users.insert(report.row.user);
+  }
+  EXPECT_THAT(claims, testing::IsEmpty());
+  EXPECT_THAT(reporting_users.size(), testing::AllOf(testing::Gt(500), testing::Lt(2000)));
 }
 
 TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {
