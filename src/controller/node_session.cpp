@@ -112,7 +112,8 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
     ++environment_.counters.malformed_messages;
     return restart_session();
   }
-  if (!payloads.empty()) last_reply_time_ = environment_.get_time();
+  // Reports of claims also come from a node that does not hear this leader.
+  if (!payloads.empty() && !state_.connected) last_reply_time_ = environment_.get_time();
   state_.foreign_loads = std::move(*foreign_loads);
   if (state_.connected) {
     planner_.set_foreign_loads(node_, state_.foreign_loads);

@@ -71,8 +71,12 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
   if (stored == states_.end()) return {};
   ClaimState& state = stored->second;
   erase_rows(state.claims, [&](const PendingClaim& pending) {
-    return clock_.get_time() >= pending.expiry ||
-           is_shown_by_map(pending.claim, terminal.find_link(pending.node));
+    const Link* link = terminal.find_link(pending.node);
+    const bool is_preempted = link && link->grant.floor.preempted &&
+                              !pending.claim.floor.is_empty() &&
+                              link->version > get_last_mapped_epoch(pending.request_time);
+    return clock_.get_time() >= pending.expiry || is_preempted ||
+           is_shown_by_map(pending.claim, link);
   });
   erase_rows(state.notices, [&](const PreemptionNotice& notice) {
     const Link* link = terminal.find_link(notice.node);
@@ -126,7 +130,8 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   for (PendingClaim& pending : stored->second.claims) {
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // The node repeats a notice that still holds after the claim.
-    if (result.outcome == ClaimOutcome::granted) erase_notice();
+    pending.is_granted = result.outcome == ClaimOutcome::granted;
+    if (pending.is_granted) erase_notice();
     // An unauthorized claim stays pending, so that it is not repeated at once.
     pending.is_refused = result.outcome == ClaimOutcome::full;
     pending.expiry =

@@ -20,6 +20,7 @@ struct PendingClaim {
   bool is_refused = false;
   Time request_time{};
   Time expiry{};
+  bool is_granted = false;
 };
 
 /// The floor on `node` has only `kept_units` from `epoch` on.

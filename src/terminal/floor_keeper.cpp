@@ -60,6 +60,13 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
       std::ranges::none_of(floors, is_planned);
   bool has_claimed = false;
   for (const FloorView& view : floors) {
+    // A fade can end before the smaller floor that was claimed for it begins.
+    const Claim* claim = claims.find_claim(view.node);
+    if (claim && get_rate_bps(claim->floor) < view.unpreempted_bps && floors.is_served() &&
+        !floors.is_secured(true)) {
+      claim_floor(terminal, view.node, view.link->grant.get_floor());
+      has_claimed = true;
+    }
     // A refused claim counts, so that it is not repeated before the plan can have changed.
     if (std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0 || !view.link->held) {
       continue;
@@ -163,11 +170,23 @@ void FloorKeeper::review_floors(Terminal& terminal) {
 std::span<const BeamOption> FloorKeeper::list_options(const Terminal& terminal,
                                                       const FloorSet& floors, Epoch epoch_count) {
   std::vector<BeamOption>& options = survey_.list_options(terminal, epoch_count);
+  // Floors that a terminal cannot release yet count as they are, even if they end soon.
+  const bool tops_up = !floors.is_served() && floors.is_served_by_maps();
+  for (const FloorView& view : floors) {
+    const auto has_beam = [&](const BeamOption& option) {
+      return option.node == view.node && option.beam == view.floor.beam;
+    };
+    if (tops_up && view.working_bps > 0 && !view.is_pending &&
+        std::ranges::none_of(options, has_beam)) {
+      options.push_back({view.node, view.floor.beam, view.floor.cqi});
+    }
+  }
   for (BeamOption& option : options) {
     const FloorView* view = floors.find_floor(option.node);
     if (view && view->floor.beam == option.beam) {
       option.own_units = view->floor.unit_count;
-      if (view->is_durable) option.cqi = std::max(option.cqi, view->floor.cqi);
+      if (view->is_durable || (tops_up && view->working_bps > 0))
+        option.cqi = std::max(option.cqi, view->floor.cqi);
     } else if (const Link* link = view ? nullptr : terminal.find_link(option.node);
                link && link->grant.floor.kind == FloorKind::copy) {
       option.own_units = link->grant.get_floor().get_units_on_beam(option.beam);
@@ -251,8 +270,7 @@ std::optional<FloorParts> FloorKeeper::choose_parts(Terminal& terminal, const Ra
   const Time now = clock_.get_time();
   const ServiceTerms& terms = terminal.admission.terms;
   const FloorNeed need{terms.min_rate_bps, terms.max_links, rank,
-                       /*keeps_floors=*/!floors.is_served() &&
-                           floors.sum_rates(&FloorView::unpreempted_bps) >= terms.min_rate_bps};
+                       /*keeps_floors=*/!floors.is_served() && floors.is_served_by_maps()};
   survey_.select_linked_beams(terminal);
   FloorParts parts = find_free_floors(need, list_options(terminal, floors, preferred_claim_epochs));
   if (parts.size() != 1) {

@@ -15,7 +15,9 @@ int get_unpreempted_units(const BeamOption& option) {
 }
 
 int get_obtainable_units(const BeamOption& option, const Rank& rank) {
-  const auto end = std::ranges::lower_bound(option.lowest_ranks, rank, {}, &RankedUnits::rank);
+  // Most searches are those of the lowest ranks, so a linear scan is the fastest.
+  const auto end = std::ranges::find_if(option.lowest_ranks,
+                                        [&](const RankedUnits& row) { return row.rank >= rank; });
   const int lower_units = end == option.lowest_ranks.begin() ? 0 : std::prev(end)->unit_count;
   return option.own_units + std::max(option.free_units + lower_units, 0);
 }

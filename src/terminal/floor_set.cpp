@@ -59,6 +59,12 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     if (view == views_.end())
       view = views_.insert(view, {pending.node, terminal.find_link(pending.node)});
     view->floor = pending.claim.floor;
+    for (const PreemptionNotice& notice : claims.notices) {
+      if (notice.node == pending.node && view->link && view->link->grant.beam == view->floor.beam &&
+          pending.is_granted) {
+        view->floor.unit_count = std::min(view->floor.unit_count, notice.kept_units);
+      }
+    }
     view->is_pending = true;
     view->is_durable = count_epochs(pending.node, view->floor) == claim_lead_epochs;
     view->is_suspected = is_monitored && node.is_serving() && !node.is_healthy();

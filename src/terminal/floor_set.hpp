@@ -44,6 +44,10 @@ class FloorSet {
 
   std::int64_t sum_rates(std::int64_t FloorView::*rate_bps) const;
   bool is_served() const { return sum_rates(&FloorView::working_bps) >= terms_.min_rate_bps; }
+  /// True if the floors of the last maps serve the minimum unless one is preempted.
+  bool is_served_by_maps() const {
+    return sum_rates(&FloorView::unpreempted_bps) >= terms_.min_rate_bps;
+  }
   /// True if durable floors, pending ones included, carry the minimum within the link limit.
   bool is_secured(bool trusts_suspected_nodes) const;
   /// Returns the number of epochs, from the next one, for which the minimum is still served.
