@@ -26,3 +26,35 @@ Nothing inside a state directory can tell which identifiers were issued after a 
 reads the unused identifiers' entries from every leader after a restart, and the host adopts them. That misses terminals that never
 requested admission, and all of them if the ledgers were rolled back too. Independently, a
 request with other terms no longer inherits the ledger's admission, which had let 3 Gbit/s past admission control.
+
+## The model test
+
+Its first version passed 900 seeds, but also passed when requests preceded the sync: later moves and releases removed the leaked
+entries. It now stops using terminals at random and at crashes.
+
+After requests got one repeat interval, 1 of 1,000 seeds leaked an admission. A new leader redirected a release by an entry
+that its unapplied log had replaced. A redirect now waits for a commit of the unchanged entry. Storing the release's sequence number
+in that entry would be wrong: it would reject the user's return, and two regions would redirect to each other.
+The stricter test then passed 2,000 seeds.
+
+| Planted bug | Failing seeds of 20 |
+|---|---|
+| Answers precede the sync | 16 |
+| Both copies are in the data directory | 19 |
+| Requests precede the sync | 8 |
+| A request overwrites a release | 20 |
+| `commit_timeout` ends the binding | 4 |
+| Redirects of any sequence number count | 0 |
+| Unsaved arrivals are forgotten | 3 |
+
+## Cost
+
+Measured on a shared 32-core machine with a load average near 30. The API figures are from three alternating runs of `PUT demand`.
+
+| | `a14b530` | Now |
+|---|---|---|
+| One caller: median; p99 | 1.0 ms; 1.2 to 1.3 ms | 1.6 ms; 2.0 to 8.3 ms |
+| 16 callers, of at most 1,000 calls per second | 988 to 996 | 990 to 996 |
+
+In one `perf` profile of a 20 s simulation in which 200,000 users arrive, marking and writing changes took 0.8% of all samples. A user
+that does not change costs nothing.

@@ -89,10 +89,9 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   if (try_repeat_answer(request, origin)) return;
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
-  if (committed && committed->state == LedgerState::transferred) {
-    Answer redirect = make_answer(*committed);
-    redirect.sequence = request.sequence;
-    return downlinks_.add_answer(origin.node, redirect);
+  const bool is_transferred = committed && committed->state == LedgerState::transferred;
+  if (is_transferred && request.sequence == committed->sequence) {
+    return downlinks_.add_answer(origin.node, make_answer(*committed));
   }
   // No decision is possible before the ledger is complete. The terminal repeats the request.
   const bool is_ledger_complete = environment_.replica.has_applied_earlier_terms();
@@ -108,6 +107,11 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
 
   Proposal proposal{committed ? *committed : LedgerEntry{user}, origin.node, request.report,
                     origin.version};
+  if (is_transferred) {
+    // The user can have returned under another leader. Committing the same entry rules that out.
+    proposal.redirected_sequence = request.sequence;
+    return proposals_.submit_proposal(proposal);
+  }
   proposal.entry.sequence = request.sequence;
   const bool changes_terms =
       committed && committed->is_served() && committed->terms != request.terms;
@@ -237,6 +241,11 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
+  if (proposal.redirected_sequence > 0) {
+    Answer redirect = make_answer(entry);
+    redirect.sequence = proposal.redirected_sequence;
+    return downlinks_.add_answer(*proposal.uplink_node, redirect);
+  }
   if (proposal.is_released) {
     planner_.remove_user(entry.user);
     return downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));

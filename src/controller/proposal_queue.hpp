@@ -13,6 +13,8 @@ struct Proposal {
   std::optional<AccessNodeId> uplink_node;
   TerminalReport report;
   std::uint64_t report_version = 0;
+  /// If positive, `entry` is unchanged, and its commit redirects the request with this number.
+  std::uint32_t redirected_sequence = 0;
   bool is_released = false;  ///< The terminal has sent a release since this request.
 };
 

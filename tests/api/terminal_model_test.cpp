@@ -17,7 +17,7 @@ namespace {
 
 using Operation = FaultCommand::Operation;
 
-constexpr std::uint32_t first_external_user = 60;
+constexpr std::uint32_t first_external_user = 160;
 constexpr Time query_end = 25s;
 constexpr Time run_end = 50s;
 
@@ -28,12 +28,13 @@ shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
 gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }, { lat_deg = -4, lon_deg = -2 }]
 populations = [
   { count = 60, kind = "ship", speed_kmh = 300, min_rate_share = 0.5, min_rate_kbps = 64, arrival_s = [0, 20], departure_s = [5, 70], area = { lat_deg = 0, lon_deg = 10, radius_km = 600 } },
-  { name = "external", external = true, count = 68, area = { lat_deg = 0, lon_deg = 10, radius_km = 900 } },
+  { count = 100, arrival_s = [10, 24], departure_s = [10, 24], area = { lat_deg = 0, lon_deg = 10, radius_km = 600 } },
+  { name = "external", external = true, count = 224, area = { lat_deg = 0, lon_deg = 10, radius_km = 900 } },
 ]
 relay = [{ end_s = 25, loss = 0.02, duplicate = 0.05, reorder = 0.05, reorder_ms = 1000 }]
-run = { duration_s = 50, users_per_host = 64 }
+run = { duration_s = 50, users_per_host = 256 }
 )");
-  scenario.tunables.region_user_count = 20;
+  scenario.tunables.region_user_count = 60;
   return Deployment(std::move(scenario));
 }
 
@@ -81,6 +82,9 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
     for (auto& [user, user_events] : events) {
       if (get_host_address(user) == host) user_events.emplace_back();
     }
+    std::erase_if(queried_users, [&](std::uint32_t user) {
+      return get_host_address(user) == host && random.draw_bernoulli(0.7);
+    });
     constexpr std::array operations{Operation::copy_disk, Operation::revert_disk,
                                     Operation::erase_disk};
     cluster.execute_command({operations[random.draw_index(operations.size())], host});
@@ -109,7 +113,7 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
     }
     const Duration duration =
         from_seconds(random.draw_uniform(0.01, kind.action == FaultAction::slow_disk ? 5 : 1));
-    const double max_sync_s = kind.role == Role::controller ? 3 : 0.3;
+    const double max_sync_s = kind.role == Role::controller ? 3 : 1;
     schedule.inject_fault({.action = kind.action,
                            .duration = duration,
                            .deliver_at = duration + from_seconds(random.draw_uniform(0, 5)),
@@ -125,16 +129,17 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
   }
 
   void create_terminal() {
-    TerminalHost* const host = find_host(first_external_user + random.draw_index(8));
+    TerminalHost* const host = find_host(first_external_user + random.draw_index(200));
     if (host == nullptr) return;
     wire::HostQuery query;
-    query.mutable_create_terminal()->set_population_index(1);
+    query.mutable_create_terminal()->set_population_index(2);
     *query.mutable_create_terminal()->mutable_position() = draw_position();
     host->handle_query(query, [this, query](const wire::HostAnswer& answer) {
       if (answer.snapshots().empty()) return;
       const std::uint32_t user = answer.snapshots(0).user();
       EXPECT_FALSE(events.contains(user)) << "identifier " << user << " was issued twice";
       events[user].push_back({query, answer});
+      queried_users.push_back(user);
     });
   }
 
@@ -223,6 +228,8 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
                                     1};
   FaultSchedule schedule{deployment, *this};
   std::map<std::uint32_t, std::vector<TerminalEvent>> events;  ///< By issued identifier.
+  /// Terminals leave this set, because further moves and releases could remove a leaked entry.
+  std::vector<std::uint32_t> queried_users;
 
  private:
   // The faults name their targets, so the schedule observes nothing.
@@ -236,9 +243,10 @@ TEST_P(TerminalModelTest, AnswersAndLedgersMatchTheSequentialModel) {
   ASSERT_GE(deployment.network.regions.size(), 3);
   run_until(Time::zero());
   while (cluster.get_time() < query_end) {
-    if (events.size() < 6 || random.draw_bernoulli(0.02)) create_terminal();
-    if (!events.empty()) {
-      const std::uint32_t user = std::next(events.begin(), random.draw_index(events.size()))->first;
+    if (queried_users.size() < 8 && random.draw_bernoulli(0.2)) create_terminal();
+    if (!queried_users.empty()) {
+      const std::uint32_t user = queried_users[random.draw_index(queried_users.size())];
+      if (random.draw_bernoulli(0.05)) std::erase(queried_users, user);
       while (random.draw_bernoulli(0.6)) send_query(draw_query(user));
     }
     if (random.draw_bernoulli(0.015)) inject_random_fault();

@@ -82,6 +82,24 @@ TEST_F(ControllerTest, RequestWithOtherTermsDoesNotInheritAnAdmission) {
   EXPECT_EQ(get_metric(find_leader(), "served_users"), 0);
 }
 
+TEST_F(ControllerTest, RedirectsAReleaseOnlyWithAQuorum) {
+  ASSERT_EQ(request_answer(make_request(0, 1)).kind, AnswerKind::admitted);
+  TerminalReport report = make_report(0, other_region);
+  report.moving = true;
+  wire::UplinkBatch batch;
+  append_row(*batch.mutable_reports(), report);
+  host->enqueue_batch(home_region, batch);
+  run_for(2s);
+  const Answer redirect = request_answer(make_release(0, 2));
+  EXPECT_EQ(redirect.kind, AnswerKind::redirected);
+  EXPECT_EQ(redirect.sequence, 2);
+
+  set_conditions(find_leader(), make_cut(Role::controller));
+  send_to_current_leader({make_release(0, 2)});
+  run_for(3s);
+  EXPECT_TRUE(host->take_answers().empty());
+}
+
 TEST_F(ControllerTest, LeaderCutFromAllGatewaysHandsOver) {
   ASSERT_EQ(request_answer(make_request(0, 1)).kind, AnswerKind::admitted);
   const NodeAddress first_leader = find_leader();
