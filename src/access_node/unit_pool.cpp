@@ -84,17 +84,6 @@ void UnitPool::release_range(UnitRange range, Epoch free_epoch) {
   free_ranges_.clear();
 }
 
-void UnitPool::quarantine_window(UnitRange window, Epoch free_epoch) {
-  for (const UnitRange range : free_units_.list_ranges()) {
-    const UnitRange inside = intersect_ranges(range, window);
-    if (inside.unit_count == 0) continue;
-    free_units_.remove_range(inside);
-    free_count_ -= inside.unit_count;
-    release_range(inside, free_epoch);
-  }
-  free_ranges_.clear();
-}
-
 void UnitPool::index_free_ranges() {
   if (!free_ranges_.empty() || free_count_ == 0) return;
   free_ranges_ = free_units_.list_ranges();

@@ -37,8 +37,6 @@ class UnitPool {
   void advance_epoch(Epoch epoch);
   /// Returns `range` to the pool. It can be granted for `free_epoch` and later epochs.
   void release_range(UnitRange range, Epoch free_epoch);
-  /// Keeps the free units inside `window` in quarantine until `free_epoch`.
-  void quarantine_window(UnitRange window, Epoch free_epoch);
 
   /// True if `range_count` free ranges hold `unit_count` units.
   bool can_allocate(int unit_count, std::size_t range_count);

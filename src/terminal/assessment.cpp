@@ -87,12 +87,6 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
   return std::max<Epoch>(horizon - (has_minimum ? claim_lead_epochs : durable_epochs), 1);
 }
 
-bool LinkAssessor::is_decodable(const Link& link) const {
-  const Grant& grant = link.grant;
-  return radio_.get_cqi(grant.user, link.node, to_beam_mask(grant.beam),
-                        clock_.get_current_epoch() + 1) >= grant.cqi;
-}
-
 Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
   Assessment assessment;
   Epoch horizon = horizon_epochs.front();

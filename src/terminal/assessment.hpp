@@ -42,8 +42,6 @@ class LinkAssessor {
   Assessment assess_links(const Terminal& terminal) const;
   /// Returns the highest CQI that `beam` supports in each of the next `epoch_count` epochs.
   Cqi get_sustained_cqi(const Link& link, BeamIndex beam, Epoch epoch_count) const;
-  /// True if the channel supports the beam and modulation of the link in the next epoch.
-  bool is_decodable(const Link& link) const;
 
  private:
   Epoch find_horizon(const Link& link, BeamMask beams, Cqi cqi) const;

@@ -28,15 +28,14 @@ void expire_removals(NodeState& node, Time now);
 class LinkTable {
  public:
   LinkTable(const HostClock& clock, Radio& radio, TerminalTable& terminals, NodeTable& nodes,
-            ReviewQueue& reviews, const CongestionMonitor& congestion, const LinkAssessor& assessor,
-            const LinkRecorder& recorder, RecoveryQueue& recoveries)
+            ReviewQueue& reviews, const CongestionMonitor& congestion, const LinkRecorder& recorder,
+            RecoveryQueue& recoveries)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         nodes_(nodes),
         reviews_(reviews),
         congestion_(congestion),
-        assessor_(assessor),
         recorder_(recorder),
         recoveries_(recoveries) {}
 
@@ -88,7 +87,6 @@ class LinkTable {
   NodeTable& nodes_;
   ReviewQueue& reviews_;
   const CongestionMonitor& congestion_;
-  const LinkAssessor& assessor_;
   const LinkRecorder& recorder_;
   RecoveryQueue& recoveries_;
 };

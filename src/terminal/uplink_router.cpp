@@ -13,8 +13,6 @@ constexpr Duration failure_penalty_duration = 3s;
 /// A receipt shows for this long that a node without maps works.
 constexpr Duration receipt_lifetime = 2s;
 constexpr Duration probe_interval = 280ms;
-/// Probes of nodes that seem to work leave this many tokens to terminals without a path.
-constexpr int reserved_probe_count = 16;
 constexpr std::size_t max_compared_node_count = 64;
 /// Answers return through the node that carried the request. A power of two.
 constexpr Epoch answer_epochs = 8;
@@ -47,10 +45,10 @@ bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
   return radio_.get_cqi(user, node, all_beams, test_epoch) > 0;
 }
 
-void UplinkRouter::request_probe(Path path, int reserved_token_count) {
+void UplinkRouter::request_probe(Path path) {
   Time& probe_time = paths_[path].probe_time;
   if (clock_.get_time() - probe_time < probe_interval) return;
-  if (!probe_tokens_.take_tokens(clock_.get_time(), 1, reserved_token_count)) return;
+  if (!probe_tokens_.take_tokens(clock_.get_time(), 1)) return;
   probe_time = clock_.get_time();
   probes_.push_back(path);
 }
@@ -106,23 +104,6 @@ std::optional<AccessNodeId> UplinkRouter::find_best_node(
     }
   }
   return best_node;
-}
-
-/// A restarted node has no leases, so only an uplink makes it search for a leader that it cannot
-/// hear.
-bool UplinkRouter::probe_nodes_in_view(UserId user, RegionId region) {
-  if (!node_searches_.take_tokens(clock_.get_time(), 1)) return false;
-  bool has_failed_node = false;
-  for (const AccessNodeId node : radio_.find_candidate_nodes(user)) {
-    if (!radio_.has_signal(user, node, clock_.get_current_epoch())) continue;
-    const NodeState& node_state = nodes_.get_node(node);
-    const bool has_failed = node_state.failure_time != initial_time && !node_state.is_serving();
-    if (has_failed || !congestion_.is_congested()) {
-      request_probe({node, region}, has_failed ? 0 : reserved_probe_count);
-    }
-    has_failed_node |= has_failed;
-  }
-  return has_failed_node;
 }
 
 AccessNodeId UplinkRouter::select_other_node(const Terminal& terminal, AccessNodeId preferred) {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/token_bucket.hpp"
-#include "terminal/congestion_monitor.hpp"
+#include "terminal/node_table.hpp"
 #include "topology/network.hpp"
 
 namespace skylease::terminal {
@@ -22,21 +22,13 @@ class UplinkRouter {
   using Path = std::pair<AccessNodeId, RegionId>;
 
   UplinkRouter(const Network& network, const HostClock& clock, Radio& radio, const NodeTable& nodes,
-               const CongestionMonitor& congestion, std::uint64_t salt)
-      : network_(network),
-        clock_(clock),
-        radio_(radio),
-        nodes_(nodes),
-        congestion_(congestion),
-        salt_(salt) {}
+               std::uint64_t salt)
+      : network_(network), clock_(clock), radio_(radio), nodes_(nodes), salt_(salt) {}
 
   /// Returns nothing if `terminal` has no signal from any access node.
   std::optional<AccessNodeId> select_node(const Terminal& terminal);
   /// Returns the nodes in view other than `preferred` in turn, or `preferred` if there is none.
   AccessNodeId select_other_node(const Terminal& terminal, AccessNodeId preferred);
-  /// For a suspended minimum, which may need a node that only another replica reaches.
-  /// Returns true if it found a node in view of `user` that failed and has sent no map since.
-  bool probe_nodes_in_view(UserId user, RegionId region);
   void handle_receipt(Path path) { paths_[path].receipt_time = clock_.get_time(); }
   void handle_timeout(Path path);
   std::vector<Path> take_probes() { return std::exchange(probes_, {}); }
@@ -66,13 +58,12 @@ class UplinkRouter {
   std::optional<AccessNodeId> find_best_node(UserId user, RegionId region,
                                              std::optional<AccessNodeId> best_satellite);
   void limit_candidates(std::vector<AccessNodeId>& nodes, UserId user, RegionId region);
-  void request_probe(Path path, int reserved_token_count = 0);
+  void request_probe(Path path);
 
   const Network& network_;
   const HostClock& clock_;
   Radio& radio_;
   const NodeTable& nodes_;
-  const CongestionMonitor& congestion_;
   /// Makes hosts rank equivalent nodes differently.
   std::uint64_t salt_;
   /// By tile group and region.
@@ -81,7 +72,6 @@ class UplinkRouter {
   std::vector<Path> probes_;
   /// A search has had more access nodes in view than it compared.
   bool has_dense_sky_ = false;
-  TokenBucket node_searches_{10, 20ms};
   TokenBucket probe_tokens_{32, 10ms};
 };
 

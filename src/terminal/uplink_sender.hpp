@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "terminal/congestion_monitor.hpp"
 #include "terminal/message_sender.hpp"
 #include "terminal/reporter.hpp"
 #include "terminal/terminal_table.hpp"

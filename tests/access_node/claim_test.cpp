@@ -105,7 +105,7 @@ TEST_F(ClaimTest, ShareSurvivesARewriteOfTheStandbyAndEndsWithPlannedUnits) {
   send_plan(leader, {make_lease(0, 0, 0, 1)});
   run_for(share_report_delay_epochs * epoch_duration);
   EXPECT_EQ(get_grant(0).origin, GrantOrigin::restore);
-  EXPECT_EQ(leader.claim_reports.at(0).in_force, make_lease(0, 0, 30));
+  EXPECT_EQ(leader.claim_reports.at(0), make_lease(0, 0, 30));
   send_plan(leader, {make_lease(0, 0, 60)});
   run_for(100ms);
   EXPECT_EQ(get_grant(0).origin, GrantOrigin::plan);

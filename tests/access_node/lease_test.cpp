@@ -9,9 +9,8 @@ using testing::IsEmpty;
 
 using LeaseTest = AccessNodeTest;
 
-MATCHER_P3(ReportsFloors, user, held_units, planned_units, "") {
-  return arg.in_force.user == to_id<UserId>(user) && arg.in_force.lease.floor_units == held_units &&
-         arg.planned_floor.unit_count == planned_units;
+MATCHER_P2(ReportsFloor, user, held_units, "") {
+  return arg.user == to_id<UserId>(user) && arg.lease.floor_units == held_units;
 }
 
 UserLease make_tentative(UserLease row) {
@@ -34,14 +33,14 @@ TEST_F(LeaseTest, OversubscribedFloorIsUnmetUntilRoomAppears) {
   EXPECT_EQ(get_grant(1).renewal_epochs, 1);
   EXPECT_EQ(get_grant(1).floor.kind, FloorKind::none);
   run_for(100ms);
-  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(1, 0, 6000)));
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloor(1, 0)));
 
   send_claim(make_release(0));
   send_claim(make_claim(1, 6000, 6000));
   send_plan(leader, {make_lease(2, 6000, 6000)}, {0});
   leader.claim_reports.clear();
   run_for(300ms);
-  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(2, 0, 6000)));
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloor(2, 0)));
   EXPECT_EQ(get_units(1), 6000);
   EXPECT_EQ(get_grant(1).renewal_epochs, 3);
 }
@@ -52,7 +51,7 @@ TEST_F(LeaseTest, NewLeaderLearnsOfUnmetFloors) {
   open_session(successor);
   send_plan(successor, {});
   run_for(200ms);
-  EXPECT_THAT(successor.claim_reports, ElementsAre(ReportsFloors(1, 0, 6000)));
+  EXPECT_THAT(successor.claim_reports, ElementsAre(ReportsFloor(1, 0)));
 }
 
 TEST_F(LeaseTest, UnmetIncreaseKeepsThePreviousFloor) {
@@ -61,7 +60,7 @@ TEST_F(LeaseTest, UnmetIncreaseKeepsThePreviousFloor) {
   run_for(100ms);
   send_plan(leader, {make_lease(1, 6000, 6000)});
   run_for(200ms);
-  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(1, 4000, 6000)));
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloor(1, 4000)));
   run_for(2s);
   EXPECT_GE(get_units(1), 4000);
 }
@@ -184,7 +183,9 @@ TEST_F(ConfirmedFloorTest, SurvivesEveryOtherLease) {
         make_standby(0, 0), make_tentative(make_lease(0, 30, 30))}) {
     send_plan(leader, {row});
     run_for(100ms);
-    expect_confirmed_floor(make_claim(0, 30, 30), GrantOrigin::restore);
+    const bool is_proposal = row.lease.floor_units > 0 && !row.lease.tentative;
+    expect_confirmed_floor(make_claim(0, 30, 30),
+                           is_proposal ? GrantOrigin::plan : GrantOrigin::restore);
   }
 }
 
@@ -193,7 +194,7 @@ TEST_F(ConfirmedFloorTest, ChangesToAProposalOnlyByAClaim) {
   send_plan(leader, {make_lease(0, 35, 35, 1)});
   run_for(200ms);
   EXPECT_EQ(get_grant(0).floor.planned, proposal.floor);
-  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 30, 35)));
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloor(0, 30)));
   send_claim(proposal);
   run_for(100ms);
   expect_confirmed_floor(proposal, GrantOrigin::plan);
@@ -215,8 +216,8 @@ TEST_F(ConfirmedFloorTest, IsReportedUntilAPlanAdoptsIt) {
   run_for(floor_release_epochs * epoch_duration);
   ASSERT_THAT(leader.claim_reports, IsEmpty());
   run_for(400ms);
-  ASSERT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 30, 0), ReportsFloors(0, 30, 0)));
-  send_plan(leader, {std::exchange(leader.claim_reports, {}).back().in_force});
+  ASSERT_THAT(leader.claim_reports, ElementsAre(ReportsFloor(0, 30), ReportsFloor(0, 30)));
+  send_plan(leader, {std::exchange(leader.claim_reports, {}).back()});
   run_for(1s);
   expect_confirmed_floor(make_claim(0, 30, 30), GrantOrigin::plan);
   EXPECT_THAT(leader.claim_reports, IsEmpty());
@@ -237,7 +238,7 @@ TEST_F(ConfirmedFloorTest, ReleaseFreesItsUnitsForAnotherRegionWithoutAPlan) {
   run_for(300ms);
   EXPECT_EQ(get_units(0), 0);
   EXPECT_EQ(get_units(2), units_per_beam);
-  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloors(0, 0, 30)));
+  EXPECT_THAT(leader.claim_reports, ElementsAre(ReportsFloor(0, 0)));
 }
 
 }  // namespace

@@ -115,7 +115,7 @@ void AccessNodeTest::receive_at_leader(ScriptedLeader& receiver, const wire::Mes
     ASSERT_TRUE(receiver.last_report.ParseFromString(payload));
     const auto rows = decode_rows<UserLease>(receiver.last_report.leases());
     for (const auto& [user, lease] : rows.value()) receiver.leases[user] = lease;
-    std::ranges::copy(decode_rows<ClaimReport>(receiver.last_report.claims()).value(),
+    std::ranges::copy(decode_rows<UserLease>(receiver.last_report.claims()).value(),
                       std::back_inserter(receiver.claim_reports));
     receiver.leases_complete |= receiver.last_report.leases_complete();
   }

@@ -32,7 +32,7 @@ struct ScriptedLeader {
   ReliableStream stream{relay_stream_timeouts};
   bool leases_complete = false;
   wire::LeaseReport last_report;
-  std::vector<ClaimReport> claim_reports;
+  std::vector<UserLease> claim_reports;
   std::vector<ForeignLoad> foreign_loads;
   std::vector<wire::Rejection> rejections;
 };

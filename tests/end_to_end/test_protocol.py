@@ -150,7 +150,7 @@ def test_oversubscribed_plan_grants_no_unit_twice(schema, leader, host):
 
 
 def test_replayed_and_malformed_datagrams_change_nothing(nodes, leader, host):
-    first_plan = leader.seal_plan([make_lease(0, 100, 100), make_lease(1, 0, 0)])
+    first_plan = leader.seal_plan([make_lease(0, 0, 100), make_lease(1, 0, 0)])
     leader.send_datagram(GATEWAY, first_plan)
     host.wait_for_units(0)
     claim = host.seal_claim(make_claim(1, SHARE, cap_units=50))

@@ -1,3 +1,4 @@
+#include "core/timing.hpp"
 #include "scheduler/planner_fixture.hpp"
 
 namespace skylease::scheduler {
@@ -104,8 +105,8 @@ TEST_P(PlannerClaimsTest, AdoptsAMoveOfTheFloorVerbatimAndKeepsIt) {
   const AccessNodeId previous_node = *find_nodes(0, 1).begin();
   const BeamPass pass = find_unleased_pass();
   const Lease claimed = make_floor_lease(pass, min_rate_bps);
-  planner->adopt_claim(pass.access_node, {user, claimed}, {});
-  planner->adopt_claim(previous_node, {user, {}}, leases[previous_node][user].get_floor());
+  planner->adopt_claim(pass.access_node, {user, claimed});
+  planner->adopt_claim(previous_node, {user, {}});
   run_epoch();
   EXPECT_EQ(leases[pass.access_node][user], claimed);
   for (int count = 0; count < 30; ++count, run_epoch()) {
@@ -114,17 +115,14 @@ TEST_P(PlannerClaimsTest, AdoptsAMoveOfTheFloorVerbatimAndKeepsIt) {
   }
 }
 
-TEST_P(PlannerClaimsTest, IgnoresAReportThatCrossedAPlan) {
+TEST_P(PlannerClaimsTest, PlansAFloorAgainAfterAReportOfItsLoss) {
   add_user(0, min_rate_bps);
   run_epochs(2);
-  const AccessNodeId node = *find_nodes(0, 1).begin();
-  const Lease planned = leases[node][user];
-  Floor previous_floor = planned.get_floor();
-  ++previous_floor.unit_count;
-  planner->adopt_claim(node, {user, {}}, previous_floor);
-  planner->adopt_claim(node, {user, {.cqi = 3, .cap_units = 5}}, {});
+  planner->adopt_claim(*find_nodes(0, 1).begin(), {user, {}});
   run_epoch();
-  EXPECT_EQ(leases[node][user], planned);
+  EXPECT_EQ(get_floor_rate_bps(0), 0);
+  run_epochs(adoption_review_epochs);
+  EXPECT_GE(get_floor_rate_bps(0), min_rate_bps);
 }
 
 TEST_P(PlannerClaimsTest, AdoptsNothingForAUserThatIsNotAdmitted) {
@@ -133,7 +131,7 @@ TEST_P(PlannerClaimsTest, AdoptsNothingForAUserThatIsNotAdmitted) {
     if (is_reserving) add_user(0, min_rate_bps, 0, UserPhase::reserving);
     run_epoch();
     const BeamPass pass = find_unleased_pass();
-    planner->adopt_claim(pass.access_node, {user, make_floor_lease(pass, min_rate_bps)}, {});
+    planner->adopt_claim(pass.access_node, {user, make_floor_lease(pass, min_rate_bps)});
     run_epoch();
     EXPECT_FALSE(find_nodes(0).contains(pass.access_node));
   }
@@ -145,7 +143,7 @@ TEST_P(PlannerClaimsTest, AdoptsAShareOnlyOfAUserWithDemand) {
     planner->apply_report(make_report(0, demand_bps), epoch + 2, {});
     run_epochs(2);
     const BeamPass pass = find_unleased_pass();
-    planner->adopt_claim(pass.access_node, {user, {pass.beam, 3, 0, 50}}, {});
+    planner->adopt_claim(pass.access_node, {user, {pass.beam, 3, 0, 50}});
     run_epoch();
     EXPECT_EQ(find_nodes(0).contains(pass.access_node), demand_bps > 0);
   }
@@ -160,7 +158,7 @@ TEST_P(PlannerClaimsTest, KeepsAdoptedPartsWhileNoBeamHasRoomForTheWholeFloor) {
     run_epoch();
     const BeamPass pass = find_unleased_pass();
     planner->adopt_claim(pass.access_node,
-                         {user, make_floor_lease(pass, min_rate_bps / 2, max_cqi)}, {});
+                         {user, make_floor_lease(pass, min_rate_bps / 2, max_cqi)});
     nodes.insert(pass.access_node);
   }
   for (int count = 0; count < 40; ++count) {

@@ -315,6 +315,14 @@ TEST_F(Floors, FreedUnitsGoToTheHighestWaitingRankAsAPartialFloor) {
   EXPECT_EQ(claims[0].row.floor.unit_count, 2);
 }
 
+TEST_F(Floors, NodeThatAnswersNothingGetsOneRequestPerEpoch) {
+  admit_user({.min_rate_bps = min_rate_bps});
+  run_until(1s);
+  claim_request_count = 0;
+  run_until(2s);
+  EXPECT_EQ(claim_request_count, node_count * (1s / epoch_duration));
+}
+
 TEST_F(Floors, ClaimsOnlyFromANodeThatHasTheTermOfItsRegion) {
   rooms[0] = BeamRoom{.free_units = units_per_beam, .fenced_regions = {RegionId{1}}};
   rooms[1] = make_room(claimed_floor.unit_count);

@@ -191,10 +191,12 @@ class GroupFixture : public testing::Test {
   std::vector<Transmission<TerminalReport>> reports;
   std::vector<Transmission<AdmissionRequest>> requests;
   std::vector<Transmission<Claim>> claims;
+  int claim_request_count = 0;
   std::vector<wire::MapSegment> map_replies;
 
  private:
   void answer_claims(const DecodedMessage& decoded) {
+    ++claim_request_count;
     std::vector<ClaimResult> results;
     for (const Claim& claim : decoded.claims) {
       if (claim_outcome && !claim.floor.is_empty()) results.push_back({claim.user, *claim_outcome});
