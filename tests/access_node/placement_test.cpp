@@ -371,7 +371,7 @@ void expect_shares_served(const PlacementHarness& harness) {
     ASSERT_TRUE(grant.ranges == harness.links.get_placement().get_grant(user).ranges);
     ASSERT_GE(count_units(grant), grant.floor.unit_count);
     const bool is_full = minimum_sums[lease.beam] > units_per_beam;
-    if (is_full && grant.origin == GrantOrigin::restore) continue;
+    if (is_full && grant.floor.unit_count > 0 && grant.get_floor() != lease.get_floor()) continue;
     ASSERT_EQ(grant.beam, lease.beam);
     ASSERT_LE(count_units(grant), std::max(lease.cap_units, lease.reserve_units));
     if (is_full || lease.cap_units == 0) continue;
