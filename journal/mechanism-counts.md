@@ -1,0 +1,61 @@
+# Counting mechanisms, time constants and size thresholds
+
+A review of a14b530 counted 22 mechanisms, 195 time constants and 15 size thresholds, and the floor redesign aimed to halve
+the first two. The review's method is not recorded, so the script below counts both commits in one way.
+
+| Count | Review | a14b530 | 96786ce |
+|---|---|---|---|
+| Mechanisms | 22 | 22 | 15: 7 kept, 8 added |
+| Time constants in `src` | 195 | 346 | 360 |
+| Of those, in the protocol's modules, without Raft's 18 | | 216 | 224 |
+| Of those, in `core/timing.hpp` | | 0 | 34 |
+| Size thresholds | 15 | 23 | 18 |
+
+Both aims were **missed**. The list of 22 was drawn up knowing the review's total, so the agreement confirms nothing.
+[architecture.md](../docs/architecture.md#mechanisms) names the 15.
+
+190 protocol timings remain outside `core/timing.hpp`, besides those of `raft/limits.hpp`:
+
+| Module | Count | Mainly |
+|---|---|---|
+| `terminal` | 58 | Map timeouts, congestion, pacing of recoveries, uplink repeats, token renewal |
+| `controller` | 54 | Sessions, passes, gateway probes, leadership transfers, advance fences |
+| `access_node` | 32 | Map leads, gateway probes, Hellos |
+| `scheduler` | 19 | Handover leads, reservation timeout |
+| `protocol`, `forecast`, `gateway`, `core` | 13, 7, 5, 2 | Clocks, token lifetime, scans |
+
+`max_drop_detection_time` is a literal. It is not derived from `map_timeout`, `extended_map_timeout` or `min_disconnect_epochs`,
+and no assertion includes `max_recovery_delay` or `sweep_duration`. No structure holds the size thresholds, and only
+`beacon_link_count` can be changed without a rebuild.
+
+## Method
+
+- A *mechanism* has its own state or message, and exists to hold or restore a floor or a first unit.
+- A *time constant* is a `constexpr` variable of type `Duration`, `Epoch` or `Time`, or one named `*_epochs`. Derived values
+  count. Literals, such as the rates of token buckets (15, then 13), do not.
+- A *size threshold* is a count of users, rows, units or nodes beyond which a role changes its algorithm or skips a step.
+  Plain queue bounds and batch sizes do not count.
+
+The two lists are model-labelled, from the docs and the constants of both commits. Each entry is an identifier that marks
+one item, so the count is reproducible, but the choice and granularity of items are a judgement.
+
+```bash
+# Usage: bash count.sh COMMIT
+roles=$(echo src/{access_node,controller,core,forecast,gateway,protocol,scheduler,terminal})
+commit=$1
+count_names() { for name; do git grep -q "$name" "$commit" -- $roles && echo "$name"; done | cat -n; }
+# Mechanisms: in both commits, removed, added.
+count_names reserve_units keep_links_until_confirmed protection_grants send_beacons probe_missed RecoveryQueue find_split \
+  RestoreRequest ProbationGate withdrawal max_hedged_user_count lender compaction_end_ rearrang grace LinkFeedback \
+  shortage_threshold_units MirroredMessage large_floor_units max_inherited_unmet_count shortfall_flag max_promoted_user_count \
+  FloorTable ClaimRequest adopt_claim claim_first_unit contention_epochs demote_floor AdvanceFencer RankReviewer
+# Size thresholds.
+count_names beacon_link_count first_search_probe_count max_duplicated_user_count max_unapplied_entry_count \
+  max_unsettled_user_count max_proposal_count congested_session_count large_session_count dense_sky_satellite_count \
+  max_unsampled_pass_count widespread_node_count max_compared_node_count max_early_repeat_rows get_backoff_factor \
+  stall_recoveries_ prompt_reservation_tokens_ max_inherited_unmet_count large_floor_units max_hedged_user_count \
+  max_robust_units max_promoted_user_count shortage_threshold_units active_token_count contention_threshold_units exact_rank_count
+# Time constants.
+pattern='constexpr ((Duration|Epoch|Time) \w+|\S+ \w+_epochs)( =|\{)'
+for paths in src "$roles" src/core/timing.hpp; do git grep -E "$pattern" "$commit" -- $paths | wc -l; done
+```
