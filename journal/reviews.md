@@ -90,3 +90,35 @@ just under the 1 s from which the checker counts a disk as failed.
 | The output thread | 20 runs of its tests under ThreadSanitizer |
 | Snapshots in steps, lazy propagation, hedges, votes that confirm incarnations, acknowledgements from a read-back lease, floors that are freed before their release commits | Read only |
 | New wire fields | No fuzz target's cluster sent `LinkFeedback` or `MirroredMessage`. Two new ones do, but no unedited message has `recovering_users`. Each affected target ran for 1 to 3 minutes, which is 358 to 1,860 runs |
+
+## Review of the stricter checker
+
+A model that wrote neither the protocol nor `src/checker` compared that checker with the definitions and with `a14b530`,
+after it had implemented the definitions in [`tests/independent`](independent-check.md#the-revised-measures).
+Each tightened rule has a planted test on both sides of its limit.
+
+### Changes by the protocol's author
+
+| Change | Verdict |
+|---|---|
+| The idle exemptions apply unless demand spans the whole 2 s, as in `a14b530`; later, half of it | Tightened. The first form excused 1.9 s of unserved demand. The literal rule, no demand at all, asks for a grant within a burst of one epoch, and ignoring only the last 5 epochs still failed 4 of 1,000 small seeds, on bursts of 1 to 3 epochs. Demand for over 5 epochs in a row now ends the exemption. That is stricter than `a14b530`, and weaker than the definition |
+| `failed_replacement` also if the lost grant started up to 3 epochs after the failure | Tightened. A restore starts in that time, so its withdrawal was excused for a second, also after a fade, which a terminal sees at once. The displacement itself must now be at most 4 epochs after the failure of an access node |
+| `failed_replacement` while a failed node has announced grants | Rejected. A cut node that never stops announcing would be a permanent excuse. The 4 epochs cover a failure that cannot have been detected |
+| No `overcommit` if earlier arrivals alone left no room before the later one's grant | Accepted. The later one then pushed nobody, and the loss is still judged as `displaced_minimum`, the wait as `unserved_minimum`. It had no test |
+
+### Other places that count less
+
+| Rule | Verdict |
+|---|---|
+| `leaked_lease` looked only at the epochs of rows | Fixed. The last renewal of a leak that outlasts the run is for an epoch after its end, so a mutation that leaks the leases of 60 users was counted 17 times, and in another scenario never. A terminal also recorded no last renewal if the node fell silent |
+| Any failed grant was a failed replacement, even one unit | Tightened: the failed and the remaining grants must carry the minimum |
+| A lower rank that enlarges a partial floor passes nobody over | Weaker than the definition, and not fixed. `tests/independent` counts those units, and found no violation in `rain-ramp`, `rain-cell-cut` or `overlapping_faults` |
+| Ranks are those that acknowledgements state | Accepted, since only a leader knows the admission epoch. A leader could excuse a preemption by lowering a rank, so `tests/independent` now requires a move or a release for that |
+| `no_valid_token` excuses a displacement | Accepted: a floor may end with its authority, which takes 15 minutes without a controller |
+| `delayed_map` for `radio_loss` on any node, and for `no_gateway` after a true cut | Accepted. Neither excuses a revocation or a smaller version |
+| `preemption` counts a higher rank's faded floors and dedicated copies | Accepted: they fill the beam. Units that its minimum does not need are still spare for the victim |
+| Partial floors of waiting users are not spare | Accepted: the design gives them the remainder of a beam |
+| The 5 s rule needs whole 5 s without a drop or fade | Accepted: that is the definition |
+| An excused displacement is no `overcommit`, except under `preemption` | Accepted: a late map or a failed replacement caused it |
+| Units for a user whose last answer is `commit_timeout` are no `overcommit`, unlike in `a14b530` | Accepted: that answer no longer decides the request. `leaked_lease` applies once the user stops asking |
+| `leaked_lease` needs a usable access node, and restarts with each request | Accepted: without one the release cannot be sent |

@@ -89,6 +89,8 @@ void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
 /// ones can fall between two messages, or look like the delay or loss of single datagrams.
 constexpr Duration max_undetectable_pause = 2 * epoch_duration;
 constexpr Duration max_undetectable_cut = 3 * epoch_duration;
+/// New demand needs this long for a report, a plan and a map. A shorter burst gets no grant.
+constexpr Epoch new_demand_epochs = 5;
 
 /// Whether `drop` is the start of a short interruption through which the terminal kept the link.
 bool is_undetectable(const UserTimeline& user, const LinkDrop& drop) {
@@ -153,10 +155,8 @@ std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const 
     return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
-  // Demand prompts one too, if it lasts long enough for a report and a plan.
-  const std::optional<Epoch> demand_start =
-      user.active.find_run(clock.start, clock.get_length() / 2);
-  if (demand_start && *demand_start + clock.get_length() / 2 <= clock.end) return std::nullopt;
+  if ((user.active & clock).find_run(clock.start, new_demand_epochs + 1) || user.has_minimum())
+    return std::nullopt;
   if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
   if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
   return std::nullopt;

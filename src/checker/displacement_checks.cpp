@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <mutex>
-#include <ranges>
 
 #include "checker/parallel.hpp"
 #include "checker/spare_capacity.hpp"
@@ -14,8 +13,9 @@ namespace {
 
 /// A fault explains a loss of service for this long: renewals and map timeouts are shorter.
 constexpr Epoch fault_effect_epochs = epochs_per_second;
-/// No node or terminal can know of a failure for this long.
-constexpr Epoch undetected_epochs = 3;
+/// A cut is undetectable for 300 ms. A decision of that time takes effect this many epochs after
+/// the epoch of the cut.
+constexpr Epoch undetected_epochs = 4;
 constexpr std::size_t displacements_per_task = 4096;
 
 struct GrantTotals {
@@ -91,35 +91,37 @@ bool has_failed_unplanned(const UserTimeline& user, const GrantRecord& grant, Ep
          path.get_segment(epoch).tile != path.get_segment(epoch - 1).tile;
 }
 
-/// Whether a grant that could replace `lost` failed shortly before `epoch`, while `lost` worked or
-/// was about to.
+/// Whether grants that could replace `lost` failed shortly before `epoch`: while `lost` worked, or
+/// too late to be detected. A grant that restored the service after a failure has no such excuse.
 bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoch epoch) {
   const EpochSpan recent = user.context.epochs.clip_to({epoch - fault_effect_epochs, epoch + 1});
   const auto is_on_lost_beam = [&](const GrantRecord* grant) {
     return get_beam(*grant) == lost.beam;
   };
-  return std::ranges::any_of(user.records.grants, [&](const GrantRecord& grant) {
+  std::int64_t rate_bps = 0;
+  for (const GrantRecord& grant : user.records.grants) {
     if (grant.units.unit_count == 0 || grant.start_epoch > epoch ||
         grant.end_epoch < recent.start ||
         (grant.access_node == lost.beam.node && grant.version <= lost.version)) {
-      return false;
+      continue;
     }
-    // A node that has failed unnoticed still has announced grants, which the network relies on.
-    if (grant.adopted && grant.end_epoch > epoch && !is_copy(grant) &&
-        !user.context.operating_epochs[to_index(grant.access_node)].contains(epoch)) {
-      return true;
-    }
-    return std::ranges::any_of(user.get_supported_epochs(grant, recent), [&](EpochSpan supported) {
+    const auto ends_in_failure = [&](EpochSpan supported) {
+      // A terminal measures its own channel, so only the failure of a node can be undetected.
+      const bool is_undetected =
+          epoch <= supported.end + undetected_epochs &&
+          !user.context.operating_epochs[to_index(grant.access_node)].contains(supported.end);
       return supported.end <= std::min(epoch, grant.end_epoch) &&
              has_failed_unplanned(user, grant, supported.end) &&
-             std::ranges::any_of(
-                 std::views::iota(supported.end - 1, supported.end + undetected_epochs),
-                 [&](Epoch working_epoch) {
-                   return std::ranges::any_of(user.get_working_grants(working_epoch),
-                                              is_on_lost_beam);
-                 });
-    });
-  });
+             (is_undetected ||
+              std::ranges::any_of(user.get_working_grants(supported.end - 1), is_on_lost_beam));
+    };
+    if (std::ranges::any_of(user.get_supported_epochs(grant, recent), ends_in_failure))
+      rate_bps += grant.rate_bps;
+  }
+  for (const GrantRecord* grant : user.get_working_grants(epoch)) {
+    if (!is_copy(*grant)) rate_bps += grant->rate_bps;
+  }
+  return rate_bps >= user.min_rate_bps;
 }
 
 std::optional<Exemption> find_exemption(const UserTimeline& user,

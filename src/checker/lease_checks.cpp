@@ -27,7 +27,9 @@ void check_leaks(const UserTimeline& user, TimeSpan unentitled, ViolationLog& lo
   const Duration timeout = user.context.scale_deadline(answer_timeout);
   std::vector<AccessNodeId> counted_nodes;
   for (const GrantRecord& grant : user.records.grants) {
-    const TimeSpan granted = {get_epoch_start(grant.start_epoch), get_epoch_start(grant.end_epoch)};
+    // Of a discarded version's renewals only the last has a row, which can be past the run's end.
+    const TimeSpan granted = {grant.adopted ? get_epoch_start(grant.start_epoch) : grant.sent,
+                              get_epoch_start(grant.end_epoch)};
     if (grant.units.unit_count == 0 ||
         granted.clip_to({unentitled.start + timeout, unentitled.end}).is_empty() ||
         std::ranges::count(counted_nodes, grant.access_node) > 0) {

@@ -209,17 +209,27 @@ void export_faults(const ExportJob& job) {
   const auto& [latest, windows] = job.recording;
   for (const FaultRecord& fault :
        windows.empty() ? latest.history.summary.faults : join_faults(windows)) {
-    csv.add_row(fault.start, fault.end, fault.action, fault.node_name, fault.region);
+    std::vector<std::string> peer_names(fault.peers.size());
+    std::ranges::transform(fault.peers, peer_names.begin(),
+                           std::bind_front(get_node_name, std::cref(latest.network)));
+    csv.add_row(fault.start, fault.end, fault.action, fault.node_name, fault.region,
+                fmt::to_string(fmt::join(peer_names, ";")));
   }
   job.write_text(csv.get_text());
 }
 
-void export_coverage(const ExportJob& job, const RunContext& context) {
+void write_channels(const ExportJob& job, const RunContext& context, const auto& format_channel) {
   const auto part_size = static_cast<std::uint32_t>(std::clamp<Epoch>(
       max_user_epochs_per_part / (context.epochs.get_length() + 1), 1, users_per_task));
   tbb::enumerable_thread_specific<Visibility> visibilities([&] { return Visibility(context); });
   job.write_users(context.world, part_size, [&](UserId user, CsvBuffer& csv) {
     const UserChannel channel(context, visibilities.local(), user, context.world.get_user(user));
+    format_channel(user, channel, csv);
+  });
+}
+
+void export_coverage(const ExportJob& job, const RunContext& context) {
+  write_channels(job, context, [&](UserId user, const UserChannel& channel, CsvBuffer& csv) {
     for (const AccessNodeId node : channel.find_candidates()) {
       std::map<std::pair<BeamIndex, Cqi>, EpochSet> coverage;
       channel.visit_coverage(node, context.epochs, max_cqi,
@@ -231,6 +241,15 @@ void export_coverage(const ExportJob& job, const RunContext& context) {
           csv.add_row(user, node, key.first, start, end, get_unit_rate_bps(key.second));
         }
       }
+    }
+  });
+}
+
+void export_tiles(const ExportJob& job, const RunContext& context) {
+  write_channels(job, context, [&](UserId user, const UserChannel& channel, CsvBuffer& csv) {
+    for (const auto& [epochs, tile] : channel.get_path().tile_spans) {
+      csv.add_row(user, tile, context.network.get_tile_region(tile), get_epoch_start(epochs.start),
+                  get_epoch_start(epochs.end));
     }
   });
 }
@@ -283,9 +302,10 @@ constexpr Table tables[] = {
     {"epochs",
      "region,epoch,term,user_count,changed_count,compute_us,missed,deferred_count,settling_epochs",
      export_records<EpochRecord>},
-    {"faults", "start_ms,end_ms,action,node,region", export_faults},
+    {"faults", "start_ms,end_ms,action,node,region,peers", export_faults},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps",
      export_windows<export_coverage>},
+    {"tiles", "user,tile,region,start_ms,end_ms", export_windows<export_tiles>},
     {"outages", "user,start_ms,end_ms,cause", export_windows<export_outages>},
 };
 

@@ -15,22 +15,6 @@ std::vector<NodeAddress> list_all_nodes(const Network& network) {
   return nodes;
 }
 
-std::string get_node_name(const Network& network, NodeAddress address) {
-  switch (address.role) {
-    case Role::controller:
-      return "controller:" + network.controllers[address.index].name;
-    case Role::access_node: {
-      const auto id = to_id<AccessNodeId>(address.index);
-      return (network.is_satellite(id) ? "satellite:" : "cell:") + network.get_access_node_name(id);
-    }
-    case Role::gateway:
-      return "gateway:" + network.gateways[address.index].name;
-    case Role::terminal_host:
-      break;
-  }
-  return "terminal_host:" + std::to_string(address.index);
-}
-
 std::optional<GatewayId> find_site(const Network& network, NodeAddress address) {
   if (address.role == Role::gateway) {
     return to_id<GatewayId>(address.index);

@@ -21,10 +21,6 @@ inline constexpr Duration startup_duration = 2s;
 /// Returns every node of `network`, sorted.
 std::vector<NodeAddress> list_all_nodes(const Network& network);
 
-/// Returns `satellite:NAME`, `cell:NAME`, `gateway:NAME`, `controller:NAME` or
-/// `terminal_host:INDEX`.
-std::string get_node_name(const Network& network, NodeAddress address);
-
 /// Returns the gateway site of a gateway or a controller. Other nodes have none.
 std::optional<GatewayId> find_site(const Network& network, NodeAddress address);
 

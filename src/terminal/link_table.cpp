@@ -225,8 +225,12 @@ void LinkTable::adopt_waiting_link(Terminal& terminal, const MapHeader& map) {
 
 void LinkTable::drop_unusable_links(Terminal& terminal) {
   end_unusable_links(terminal);
-  std::erase_if(terminal.links,
-                [&](const Link& link) { return !nodes_.get_node(link.node).has_session; });
+  const auto is_closed = [&](const Link& link) { return !nodes_.get_node(link.node).has_session; };
+  for (Link& link : terminal.links) {
+    if (is_closed(link))
+      recorder_.record_discarded_renewal(terminal, link, clock_.get_current_epoch());
+  }
+  std::erase_if(terminal.links, is_closed);
 }
 
 void LinkTable::recover_removed_links(NodeState& node) {

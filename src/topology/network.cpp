@@ -42,4 +42,20 @@ std::uint32_t Network::get_subscriber_count(TileId tile) const {
   return entry != subscribers.end() && entry->tile == tile ? entry->subscriber_count : 0;
 }
 
+std::string get_node_name(const Network& network, NodeAddress address) {
+  switch (address.role) {
+    case Role::controller:
+      return "controller:" + network.controllers[address.index].name;
+    case Role::access_node: {
+      const auto id = to_id<AccessNodeId>(address.index);
+      return (network.is_satellite(id) ? "satellite:" : "cell:") + network.get_access_node_name(id);
+    }
+    case Role::gateway:
+      return "gateway:" + network.gateways[address.index].name;
+    case Role::terminal_host:
+      break;
+  }
+  return "terminal_host:" + std::to_string(address.index);
+}
+
 }  // namespace skylease

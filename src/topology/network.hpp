@@ -173,4 +173,8 @@ Network parse_network(std::string_view bytes);
 /// Decodes only what `access_node` needs, so its memory does not grow with the constellation.
 Network parse_network_excerpt(std::string_view bytes, AccessNodeId access_node);
 
+/// Returns `satellite:NAME`, `cell:NAME`, `gateway:NAME`, `controller:NAME` or
+/// `terminal_host:INDEX`.
+std::string get_node_name(const Network& network, NodeAddress address);
+
 }  // namespace skylease

@@ -55,8 +55,14 @@ TEST_F(DeadlineTest, ShortCutOfAStandbyNeedsNoGrantOnlyForAnIdleUser) {
   cut.end = 10'300ms;
   EXPECT_EQ(count_violations(), Counts{});
   EXPECT_EQ(count_exemptions(), (Counts{{"idle_short_interruption", 1}}));
-  demand = {{11s, UserId{0}, 1000}};
+  demand = {{11s, UserId{0}, 1000}, {11'600ms, UserId{0}, 0}};
   EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
+  demand.back().time -= epoch_duration;
+  EXPECT_EQ(count_violations(), Counts{});
+  demand = {{11'500ms, UserId{0}, 1000}};
+  EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
+  demand.front().time += 1ms;
+  EXPECT_EQ(count_exemptions(), (Counts{{"idle_short_interruption", 1}}));
 }
 
 TEST_F(DeadlineTest, PauseThatSkipsAMapAndAnyKillDropTheLink) {

@@ -74,5 +74,14 @@ TEST_F(LeaseTest, ClaimNeedsNoAdoptionWithoutAPathOrAQuorum) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(PlantedHistoryTest, RenewalPastTheEndOfTheRunShowsALeak) {
+  admit_user(0, 0);
+  add_event(0, 10s, AdmissionEvent::released, 2);
+  GrantRecord& renewal = add_grant(0, cell_a, {101, end_epoch + 1});
+  renewal.start_epoch = end_epoch;
+  renewal.adopted = false;
+  EXPECT_EQ(count_violations(), (Counts{{"leaked_lease", 1}}));
+}
+
 }  // namespace
 }  // namespace skylease::checker

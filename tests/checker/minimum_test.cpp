@@ -104,6 +104,34 @@ TEST_F(DisplacementTest, RecentFailureOfTheReplacementIsExcused) {
   EXPECT_EQ(count_violations(), one_displacement);
 }
 
+TEST_F(DisplacementTest, FailedGrantUnderTheMinimumIsNoReplacement) {
+  revoke_grant();
+  add_grant(0, cell_c, {80, 101}, 0, min_rate_units - 1);
+  add_fault("kill", Role::access_node, cell_c, 9850ms);
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
+TEST_F(DisplacementTest, GrantThatFollowedAFailureMayEndOnlyBeforeItsDetection) {
+  revoke_grant();
+  grants.front().start_epoch = 97;
+  add_grant(0, cell_c, {20, 99});
+  FaultRecord& cut = add_fault("cut", Role::access_node, cell_c, 9600ms);
+  EXPECT_EQ(count_exemptions(), (Counts{{"failed_replacement", 1}}));
+  cut.start -= 1ms;
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
+TEST_F(DisplacementTest, LaterArrivalAfterAPreemptionByAnEarlierOneIsNoOvercommit) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_waiting_successor(3s);
+  admit_user(2, units_per_beam * get_unit_rate_bps(granted_cqi), 1s);
+  add_grant(2, cell_a, {100, 103}, 0, units_per_beam - min_rate_units);
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+  add_grant(2, cell_a, {100, 103}, units_per_beam - 1, 1);
+  EXPECT_EQ(count_violations()["overcommit"], 0);
+}
+
 TEST_F(DisplacementTest, PreemptionByAHigherRankNeedsANoticeInTheFirstLostEpoch) {
   revoke_grant();
   add_successor(units_per_beam - min_rate_units + 1, 1s);

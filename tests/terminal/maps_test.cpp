@@ -34,6 +34,15 @@ class Maps : public GroupFixture {
   }
 };
 
+TEST_F(Maps, LastRenewalAfterAReleaseIsRecordedWhenItsNodeFallsSilent) {
+  admit_user();
+  group.release_admission(user);
+  send_map(0, 1, {{make_grant()}});
+  renew_links({0}, 2, 60);
+  run_until(12s);
+  EXPECT_THAT(get_grant_rows(false), testing::Contains(FieldsAre(1, 60, 61, 10)));
+}
+
 TEST_F(Maps, RenewalsExtendOneRow) {
   admit_user();
   send_map(0, 1, {.grants = {make_grant({20, 10}, 3)}, .term = 7});
