@@ -75,3 +75,24 @@ small cluster and failed the next, in which the worker's stack could not be rest
 thread.
 
 [reviews.md](reviews.md) and [promise-checks.md](promise-checks.md) have the later uses of these tools.
+
+## The revised measures
+
+A model that wrote neither the protocol nor `src/checker` added the revised counters, exemptions and availabilities from
+their definitions and `docs/report.md`. It read `src/checker` only afterwards, for the [review](reviews.md), and then
+aligned four rules: the idle exemptions, `failed_replacement`, whole 5 s windows and the last renewal of a leak. The
+comparisons below came after that. `export` gained `tiles` and the `peers` of cuts, without which no table gave the worst
+tile or a node's path to a controller.
+
+| History | `src/checker` | `tests/independent` |
+|---|---|---|
+| `cell-cut-from-controllers` of `a14b530` | 300 `lost_admission`, 60 `unserved_minimum`, 60 `displaced_minimum` | The same |
+| `rain-ramp` of `a14b530` | 234 `unserved_minimum`, 625 `displaced_minimum` | 245, 625 |
+| `full-area-lossy` of `a14b530` | 1,704 `unserved_minimum`, 112,429 `displaced_minimum`, 163 `unadopted_claim` | 5,148, 112,428, 163 |
+| `rain-ramp`, `rain-cell-cut`, `overlapping_faults` | No violation; 466 `preemption`, 8 `failed_replacement` | The same |
+
+All three availabilities were equal in every run. The checkers divide intermittent service into periods differently.
+
+Five mutations, one per new check, share one simulation of 160 users. The first scenarios had no shortage, because admission
+leaves room for the loss of a node, so two mutations survived until all but one satellite failed. The mutation that leaks leases
+exposed a gap in both checkers.

@@ -45,6 +45,9 @@ def make_parser():
         "--replicas", type=int, default=5, help="per region: 5 (default), or 3 with under 5 zones"
     )
     parser.add_argument(
+        "--radio-loss", action="store_true", help="the scenario has radio_loss, which delays maps"
+    )
+    parser.add_argument(
         "--jobs",
         type=parse_job_count,
         default=len(os.sched_getaffinity(0)),
@@ -56,7 +59,12 @@ def make_parser():
 def check_directories(options):
     report = read_report(options.directories[0])
     parameters = Parameters(
-        report["duration_s"], report["warmup_s"], options.max_links, options.replicas
+        report["duration_s"],
+        report["warmup_s"],
+        options.max_links,
+        options.replicas,
+        options.radio_loss,
+        report["simulated"],
     )
     history = export_history(options.program, options.directories, options.jobs)
     print(f"read {len(history.users)} users and {len(history.grants)} grant rows", flush=True)
@@ -64,7 +72,12 @@ def check_directories(options):
     user_ranges = [all_users[users.start:users.stop] for users in options.users or [all_users]]
     coverage = export_coverage(options.program, options.directories, user_ranges, options.jobs)
     result = check_history(history, coverage, parameters, options.jobs)
-    print("service checks:", ", ".join(f"{name} {count}" for name, count in result.counts.items()))
+    for title, values in {
+        "service checks": result.findings.counts,
+        "measures": result.compute_availabilities(),
+        "excused": result.findings.excused,
+    }.items():
+        print(f"{title}:", ", ".join(f"{key} {value}" for key, value in values.items()) or "none")
     print(result.format_violations())
     disagreements = find_disagreements(result, report)
     print("\n".join(disagreements) or "no disagreement with report.json")

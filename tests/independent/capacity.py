@@ -1,46 +1,120 @@
-"""The units of each beam that minimums need."""
+"""The units of each beam that minimums need, and those that are spare for a waiting user."""
 
-from collections import defaultdict
+from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
 
+from .ranks import Ranks
 from .safety import select_events
-from .tables import UNITS_PER_BEAM
+from .tables import EPOCH_MS, UNITS_PER_BEAM, sum_windows
+
+# A freed unit must serve a waiting minimum within this time to count as needed.
+TRANSFER_EPOCHS = 5
+
+
+def sum_intervals(row_indexes, grants, values, shape):
+    """Returns a matrix in which each grant adds its value to its epochs of one row."""
+    changes = np.zeros((shape[0], shape[1] + 1), np.int64)
+    for sign, epochs in (1, grants.start_epoch), (-1, grants.end_epoch):
+        np.add.at(changes, (row_indexes, epochs.to_numpy().clip(0, shape[1])), sign * values)
+    return changes.cumsum(axis=1)[:, :-1]
+
+
+@dataclass
+class BeamLoad:
+    """Each matrix has a row for each of `users`, and a column for each epoch."""
+
+    users: np.ndarray
+    units: np.ndarray  # Those that the minimum needs at the granted modulation.
+    is_admitted: np.ndarray
+    is_waiting: np.ndarray  # Admitted, with grants on running nodes for less than the minimum.
+    free_units: np.ndarray  # By epoch.
+
+    def get_own_units(self, user, epochs):
+        return self.units[self.users == user, epochs].sum(axis=0)
 
 
 class BeamLoads:
-    def __init__(self, history, epoch_count):
+    def __init__(self, history, network):
+        self.network = network
+        self.ranks = Ranks(history)
         admissions = select_events(history, "admitted").drop_duplicates("user")
-        admissions = admissions[admissions.min_rate_bps > 0]
-        self.admission_ms = dict(zip(admissions.user, admissions.time_ms))
-        self.min_rates_bps = dict(zip(admissions.user, admissions.min_rate_bps))
-        grants = history.grants[history.grants.user.isin(admissions.user)]
-        grants = grants[(grants.adopted == 1) & (grants.rate_bps > 0)]
-        self.grants = grants[grants.origin != "protection"]
-        self.row_indexes = self.grants.groupby(["access_node", "beam"]).indices
-        self.epoch_count = epoch_count
-        self.get_needed_units = lru_cache(256)(self.compute_needed_units)
+        admissions = admissions[admissions.min_rate_bps > 0].set_index("user")
+        releases_ms = select_events(history, "released").groupby("user").time_ms.min()
+        self.admissions = admissions.assign(release_ms=releases_ms.reindex(admissions.index))
+        grants = history.grants
+        is_held = (grants.adopted == 1) & (grants.rate_bps > 0)
+        is_held &= grants.end_epoch > grants.start_epoch
+        has_minimum = grants.user.isin(admissions.index)
+        self.grants = grants[is_held & has_minimum & (grants.origin != "protection")]
+        self.indexes_by_beam = self.grants.groupby(["access_node", "beam"]).indices
+        self.indexes_by_user = self.grants.groupby("user").indices
+        self.best_effort_claims = grants[is_held & ~has_minimum & (grants.origin == "restore")]
+        self.get_load = lru_cache(64)(self.compute_load)
+        self.get_first_units = lru_cache(64)(self.count_first_units)
 
-    def compute_needed_units(self, beam):
-        """Returns the units per epoch that minimums need in `beam`: by user, and their sum."""
-        units_by_user = defaultdict(lambda: np.zeros(self.epoch_count, np.int32))
-        for grant in self.grants.iloc[self.row_indexes.get(beam, [])].itertuples():
-            limit = -(-self.min_rates_bps[grant.user] * grant.unit_count // grant.rate_bps)
-            units = units_by_user[grant.user][max(grant.start_epoch, 0):grant.end_epoch]
-            np.minimum(units + grant.unit_count, limit, out=units)
-        return dict(units_by_user), sum(units_by_user.values(), np.zeros(self.epoch_count, int))
+    def sum_by_user(self, users, grants, column):
+        shape = len(users), self.network.epoch_count
+        values = grants[column].to_numpy()
+        return sum_intervals(np.searchsorted(users, grants.user), grants, values, shape)
 
-    def get_spare_rate_bps(self, user, beam, unit_rates_bps):
-        """Returns, per epoch, what `user` gets from the units that no other minimum needs."""
-        units_by_user, total_units = self.get_needed_units(beam)
-        return (UNITS_PER_BEAM - total_units + units_by_user.get(user, 0)) * unit_rates_bps
+    def compute_granted_bps(self, users):
+        indexes = [index for user in users for index in self.indexes_by_user[user]]
+        grants = self.grants.iloc[indexes]
+        rates_bps = self.sum_by_user(users, grants, "rate_bps")
+        for node, rows in grants.groupby("access_node"):
+            if self.network.node_faults[node]:
+                has_failed = ~self.network.running_epochs[node]
+                rates_bps -= self.sum_by_user(users, rows, "rate_bps") * has_failed
+        return rates_bps
 
-    def get_new_units(self, beam, admitted_after_ms):
-        """Returns the units per epoch in `beam` of minimums admitted after `admitted_after_ms`."""
-        units_by_user, _ = self.get_needed_units(beam)
-        return sum(
-            units
-            for user, units in units_by_user.items()
-            if self.admission_ms[user] > admitted_after_ms
+    def compute_load(self, beam):
+        grants = self.grants.iloc[self.indexes_by_beam.get(beam, [])]
+        users = np.unique(grants.user)
+        min_rate_bps, admission_ms, release_ms = (
+            self.admissions[column].loc[users].to_numpy()[:, None]
+            for column in ("min_rate_bps", "time_ms", "release_ms")
         )
+        times_ms = np.arange(self.network.epoch_count) * EPOCH_MS
+        is_present = ~(times_ms + EPOCH_MS > release_ms)
+        is_admitted = is_present & (times_ms >= admission_ms)
+        units = self.sum_by_user(users, grants, "unit_count")
+        limits = -(-min_rate_bps * units // self.sum_by_user(users, grants, "rate_bps").clip(1))
+        units = (np.minimum(units, limits) * is_present).astype(np.int16)
+        is_waiting = is_admitted & (self.compute_granted_bps(users) < min_rate_bps)
+        return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0))
+
+    def count_first_units(self, beam):
+        """Returns, per epoch, the number of best-effort users with a claim in `beam`."""
+        claims = self.best_effort_claims
+        claims = claims[(claims.access_node == beam[0]) & (claims.beam == beam[1])]
+        claims = claims.drop_duplicates(["user", "version", "start_epoch"])
+        return sum_intervals(0, claims, 1, (1, self.network.epoch_count))[0]
+
+    def compute_spare_units(self, user, beam, unit_rates_bps, start, end):
+        """Returns the spare units of `beam` in each epoch of a wait of `user`."""
+        load = self.get_load(beam)
+        epochs, previous_epochs = slice(start, end), np.arange(start - 1, end - 1).clip(0)
+        spare_units = load.free_units[epochs] + load.get_own_units(user, epochs)
+        changes = load.units[:, epochs] - load.units[:, previous_epochs]
+        rows = np.flatnonzero(changes.any(axis=1) & (load.users != user))
+        changes, units, others = changes[rows], load.units[rows, epochs], load.users[rows]
+        was_waiting, was_admitted = (
+            mask[np.ix_(rows, previous_epochs)] for mask in (load.is_waiting, load.is_admitted)
+        )
+        is_higher = self.ranks.is_higher(others, user, start)
+        is_higher |= self.ranks.is_higher(others, user, end - 1)
+
+        # What a lower rank acquires, except in a handover without a gap, passes `user` over.
+        gains = changes.clip(0) * (was_waiting | ~was_admitted)
+        spare_units += np.minimum(gains.cumsum(axis=1), units)[~is_higher].sum(axis=0)
+
+        completing_gains = gains * (is_higher[:, None] & ~load.is_waiting[rows, epochs])
+        awaited_gains = sum_windows(completing_gains[:, ::-1], TRANSFER_EPOCHS + 1)[:, ::-1]
+        awaited_units = ((awaited_gains - completing_gains) * was_waiting).sum(axis=0)
+        is_fading = unit_rates_bps[epochs] < unit_rates_bps[previous_epochs]
+        withdrawn_units = ((-changes).clip(0) * load.is_admitted[rows, epochs]).sum(axis=0)
+        withdrawn_units *= sum_windows(is_fading, TRANSFER_EPOCHS) == 0
+        awaited_units -= sum_windows(withdrawn_units, TRANSFER_EPOCHS)
+        return (spare_units - awaited_units.clip(0, load.free_units[epochs].clip(0))).clip(0)

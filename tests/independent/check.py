@@ -1,16 +1,20 @@
 """Runs all checks on an output directory, and compares the result with report.json."""
 
 import json
+import math
 from dataclasses import dataclass
 from pathlib import Path
 
 import pandas as pd
 
+from .faults import Network
+from .leases import check_leases
 from .safety import check_safety
-from .service import ServiceChecker
-from .tables import export_table
+from .service import Findings, ServiceChecker
+from .tables import EPOCH_MS, export_table
 
 USERS_PER_EXPORT = 10_000
+MIN_TILE_EPOCHS = 10_000
 
 
 @dataclass
@@ -21,16 +25,35 @@ class Parameters:
     warmup_s: float = 0
     max_links: int = 3
     replica_count: int = 5
+    has_radio_loss: bool = False
+    is_simulated: bool = True
 
 
 @dataclass
 class Result:
     violations: dict  # A table for each counter.
-    counts: dict  # Of what the service checks examined.
+    findings: Findings  # Of the users that the service checks examined.
     covers_all_users: bool
 
     def count_violations(self):
         return {counter: len(rows) for counter, rows in self.violations.items() if len(rows)}
+
+    def compute_availabilities(self):
+        """Returns the figures under their keys in report.json."""
+        counts = self.findings.counts
+        total, lost = counts["minimum_epochs"], counts["lost_epochs"]
+        uncovered = counts["uncovered_epochs"]
+        availability = 1 - lost / max(total, 1)
+        tile_availabilities = (
+            1 - self.findings.lost_epochs_by_tile[tile] / epoch_count
+            for tile, epoch_count in self.findings.minimum_epochs_by_tile.items()
+            if epoch_count >= MIN_TILE_EPOCHS
+        )
+        return {
+            "min_rate_availability": availability,
+            "worst_tile_availability": min(tile_availabilities, default=availability),
+            "service_availability": 1 - (lost + uncovered) / max(total + uncovered, 1),
+        }
 
     def format_violations(self):
         lines = []
@@ -44,12 +67,17 @@ class Result:
 def check_history(history, coverage_batches, parameters, job_count=1):
     """`coverage_batches` yields disjoint ranges of users, each with its coverage table."""
     violations = check_safety(history, parameters.max_links, job_count)
-    checker = ServiceChecker(history, parameters)
+    epoch_count = round(parameters.duration_s * 1000 / EPOCH_MS)
+    network = Network(history, epoch_count, parameters.replica_count)
+    violations |= check_leases(history, network)
+    checker = ServiceChecker(history, network, parameters)
     for users, coverage in coverage_batches:
         checker.check_users(users, coverage, job_count)
-    for counter, rows in checker.get_violations().items():
-        violations[counter] = pd.concat([violations.get(counter), rows])
-    return Result(violations, checker.counts, checker.counts["users"] == len(history.users))
+    findings = checker.findings
+    for counter, rows in findings.violations.items():
+        table = pd.DataFrame(rows, columns=["user", "start_ms", "end_ms"])
+        violations[counter] = pd.concat([violations.get(counter), table])
+    return Result(violations, findings, findings.counts["users"] == len(history.users))
 
 
 def export_coverage(program, directories, user_ranges, job_count=1):
@@ -68,14 +96,18 @@ def find_disagreements(result, report):
     """Compares verdicts, not counts: the two checkers divide one defect into different rows."""
     disagreements = []
     for counter, reported_count in report["violations"].items():
-        count = len(result.violations[counter])
+        count = len(result.violations.get(counter, []))
         if (count and not reported_count) or (
             reported_count and not count and result.covers_all_users
         ):
             disagreements.append(f"{counter}: found {count}, report.json has {reported_count}")
     if result.covers_all_users:
-        for name, key in ("minimum_epochs", "total"), ("lost_epochs", "lost"):
-            count, reported_count = result.counts[name], report["min_rate_user_epochs"][key]
-            if count != reported_count:
-                disagreements.append(f"{name}: found {count}, report.json has {reported_count}")
+        keys = {"minimum_epochs": "total", "lost_epochs": "lost", "uncovered_epochs": "uncovered"}
+        figures = [
+            (name, result.findings.counts[name], report["min_rate_user_epochs"][key])
+            for name, key in keys.items()
+        ] + [(key, value, report[key]) for key, value in result.compute_availabilities().items()]
+        for name, value, reported_value in figures:
+            if not math.isclose(value, reported_value, rel_tol=1e-12):
+                disagreements.append(f"{name}: found {value}, report.json has {reported_value}")
     return disagreements

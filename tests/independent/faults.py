@@ -1,6 +1,8 @@
 """What the `faults` table implies for each epoch."""
 
+import re
 from collections import defaultdict
+from functools import cache
 
 import numpy as np
 
@@ -10,40 +12,72 @@ ISOLATING_ACTIONS = ["kill", "pause", "cut", "hold"]
 REPLICA_RECOVERY_MS = 2000
 
 
-def mark_faults(faults, epoch_count):
-    """Returns, by `node`, a mask of the epochs that a row of `faults` overlaps."""
-    masks = defaultdict(lambda: np.zeros(epoch_count, bool))
-    for start_ms, end_ms, node in iterate_rows(faults, "start_ms", "end_ms", "node"):
-        masks[node][get_epoch(start_ms):get_next_epoch(end_ms)] = True
-    return masks
+def get_fault_epochs(fault, extension_ms=0):
+    return slice(get_epoch(fault.start_ms), get_next_epoch(fault.end_ms + extension_ms))
 
 
-def select_access_node_faults(history):
-    """Returns the faults that make an access node unusable, with its index in `node`."""
-    nodes = iterate_rows(history.access_nodes, "access_node", "kind", "name")
-    indexes = {f"{kind}:{name}": index for index, kind, name in nodes}
-    faults = history.faults
-    faults = faults[faults.action.isin(ISOLATING_ACTIONS) & faults.node.isin(indexes)]
-    return faults.assign(node=[indexes[name] for name in faults.node])
+def keeps_gateways(fault):
+    return isinstance(fault.peers, str) and "gateway:" not in fault.peers
 
 
-def get_running_epochs(history, epoch_count):
-    """Returns, by access node, a mask of the epochs in which it runs and reaches a gateway."""
-    failed = mark_faults(select_access_node_faults(history), epoch_count)
-    return {node: ~failed[node] for node in history.access_nodes.access_node}
+class Network:
+    """The state of access nodes and regions. Masks have one element per epoch."""
 
+    def __init__(self, history, epoch_count, replica_count):
+        self.epoch_count = epoch_count
+        self.replica_count = replica_count
+        self.accepted_plans = history.plans[history.plans.result == "accepted"]
+        nodes = iterate_rows(history.access_nodes, "access_node", "kind", "name")
+        indexes = {f"{kind}:{name}": index for index, kind, name in nodes}
+        self.node_faults = defaultdict(list)  # Those that make the access node unusable.
+        self.controller_cuts = defaultdict(list)  # By access node.
+        self.running_epochs = defaultdict(self.make_mask)  # It runs and reaches a gateway.
+        self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica can vote.
+        for fault in history.faults.itertuples():
+            node = indexes.get(fault.node)
+            if fault.node.startswith("controller:"):
+                if fault.action in ISOLATING_ACTIONS + ["full_disk"]:
+                    epochs = get_fault_epochs(fault, REPLICA_RECOVERY_MS * (fault.action == "kill"))
+                    self.replica_epochs[fault.node][epochs] = False
+            elif node is not None and keeps_gateways(fault):
+                self.controller_cuts[node].append(fault)
+            elif node is not None and fault.action in ISOLATING_ACTIONS:
+                self.node_faults[node].append(fault)
+                self.running_epochs[node][get_fault_epochs(fault)] = False
+        self.get_quorum_epochs = cache(self.compute_quorum_epochs)
+        self.get_term_epochs = cache(self.compute_term_epochs)
 
-def get_fault_starts_ms(history):
-    """Returns the start times of faults by (access node, epoch)."""
-    faults = iterate_rows(select_access_node_faults(history), "node", "start_ms")
-    return {(node, get_epoch(start_ms)): start_ms for node, start_ms in faults}
+    def make_mask(self):
+        return np.ones(self.epoch_count, bool)
 
+    def compute_quorum_epochs(self, region, node=None):
+        """Returns when a majority of `region` works, without replicas that are cut from `node`."""
+        names = (f"controller:{region}.{rank}" for rank in range(self.replica_count))
+        masks = {name: self.replica_epochs[name].copy() for name in names}
+        for cut in self.controller_cuts.get(node, []):
+            for name in masks.keys() & re.findall(r"controller:\d+\.\d+", cut.peers):
+                masks[name][get_fault_epochs(cut)] = False
+        return sum(masks.values()) > self.replica_count // 2
 
-def get_epochs_without_quorum(history, epoch_count, replica_count):
-    """Returns, by region, a mask of the epochs in which a majority of its replicas has failed."""
-    faults = history.faults[history.faults.action.isin(ISOLATING_ACTIONS + ["full_disk"])]
-    faults = faults.assign(end_ms=faults.end_ms + REPLICA_RECOVERY_MS * (faults.action == "kill"))
-    return {
-        int(region): sum(mark_faults(rows, epoch_count).values()) > replica_count // 2
-        for region, rows in faults.groupby("region")
-    }
+    def get_path_epochs(self, region, node):
+        """Returns when `node` runs and has a path to the quorum of `region`."""
+        return self.running_epochs[node] & self.get_quorum_epochs(region, node)
+
+    def compute_term_epochs(self, region, node):
+        """Returns when the current incarnation of `node` has accepted a term of `region`."""
+        plans = self.accepted_plans
+        times_ms = plans.time_ms[(plans.access_node == node) & (plans.region == region)]
+        kills_ms = [fault.start_ms for fault in self.node_faults[node] if fault.action == "kill"]
+        has_term = self.make_mask()
+        for start_ms in [-np.inf, *kills_ms]:
+            first_plan_ms = times_ms[times_ms > start_ms].min()
+            has_term[get_epoch(max(start_ms, 0)):get_next_epoch(first_plan_ms)] = False
+        return has_term
+
+    def list_faults(self, node, start_ms, end_ms):
+        """Returns the faults that make `node` unusable in part of [`start_ms`, `end_ms`)."""
+        return [
+            fault
+            for fault in self.node_faults[node]
+            if fault.start_ms < end_ms and not fault.end_ms <= start_ms
+        ]

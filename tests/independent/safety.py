@@ -167,6 +167,17 @@ def find_invalid_answers(history):
     return pd.concat([invalid_answers, find_unjustified_voids(history)])
 
 
+def find_unjustified_ranks(history):
+    """Only a move to another tile or a release lets an admitted user's rank change."""
+    answers = select_events(history, "admitted")
+    ranks = answers.drop_duplicates(["user", "priority", "admission_epoch"])
+    changes = ranks[ranks.duplicated("user")]
+    moves_ms = history.tiles.groupby("user").end_ms.min()
+    releases_ms = select_events(history, "released").groupby("user").time_ms.min()
+    earliest_ms = np.fmin(changes.user.map(moves_ms), changes.user.map(releases_ms))
+    return changes[changes.time_ms < earliest_ms]
+
+
 def find_overcommits(history):
     """Finds grants of units that do not exist, and grants to users who were never admitted.
 
@@ -227,7 +238,9 @@ def check_users(history, max_links):
     return {
         "version_regression": find_version_regressions(history),
         "lost_admission": find_lost_admissions(history),
-        "invalid_answer": find_invalid_answers(history),
+        "invalid_answer": pd.concat(
+            [find_invalid_answers(history), find_unjustified_ranks(history)]
+        ),
         "overcommit": find_overcommits(history),
         "link_limit": pd.concat(
             [find_excess_links(history, max_links), find_grants_without_link(history)]

@@ -11,6 +11,8 @@ import pandas as pd
 EPOCH_MS = 100
 UNITS_PER_BEAM = 10_000
 BEAMS_PER_SATELLITE = 16
+RESTORE_EPOCHS = 20
+ANSWER_EPOCHS = 50
 CHUNK_BYTES = 16 << 20
 
 COLUMN_TYPES = {
@@ -19,7 +21,7 @@ COLUMN_TYPES = {
     **dict.fromkeys(["time_ms", "start_ms", "end_ms", "sent_ms", "received_ms"], "float64"),
     **dict.fromkeys(["term", "sequence", "rate_bps", "min_rate_bps", "unit_rate_bps"], "int64"),
     **dict.fromkeys(["event", "origin", "result", "population"], "category"),
-    **dict.fromkeys(["name", "reason", "end_reason"], "str"),
+    **dict.fromkeys(["name", "reason", "end_reason", "peers"], "str"),
     "adopted": "int8",
 }
 
@@ -35,6 +37,8 @@ class History:
     grants: pd.DataFrame
     plans: pd.DataFrame
     faults: pd.DataFrame
+    demand: pd.DataFrame
+    tiles: pd.DataFrame
 
     def select_partition(self, column, index, count):
         """Keeps the rows whose `column` is `index` modulo `count`, and the tables without it."""
@@ -101,3 +105,14 @@ def get_next_epoch(time_ms):
 def find_runs(mask):
     """Returns the half-open intervals in which `mask` is true."""
     return np.flatnonzero(np.diff(mask, prepend=False, append=False)).reshape(-1, 2).tolist()
+
+
+def find_long_runs(mask, max_epochs):
+    return [(start, end) for start, end in find_runs(mask) if end - start > max_epochs]
+
+
+def sum_windows(values, length):
+    """Returns, along the last axis, the sum of the `length` elements that end at each index."""
+    sums = np.cumsum(values, axis=-1)
+    sums[..., length:] -= sums[..., :-length].copy()
+    return sums

@@ -22,7 +22,12 @@ def test_all_promises_hold(program, tmp_path, command):
     report = read_report(directory)
     history = export_history(program, [directory])
     coverage = export_coverage(program, [directory], [range(len(history.users))])
-    parameters = Parameters(report["duration_s"], report["warmup_s"])
+    parameters = Parameters(
+        report["duration_s"],
+        report["warmup_s"],
+        has_radio_loss=True,
+        is_simulated=report["simulated"],
+    )
     result = check_history(history, coverage, parameters, job_count=2)
 
     assert find_disagreements(result, report) == [], result.format_violations()
@@ -38,5 +43,5 @@ def test_all_promises_hold(program, tmp_path, command):
     assert {"admitted", "refused", "released"} <= set(history.admissions.event)
     assert "stale_term" in set(history.plans.result)
     assert history.grants.term.nunique() >= 5
-    assert result.counts["link_drops"] > 1000
-    assert result.counts["minimum_epochs"] > 250_000
+    assert result.findings.counts["link_drops"] > 1000
+    assert result.findings.counts["minimum_epochs"] > 250_000

@@ -1,121 +1,9 @@
 """Shows that every check can fail, and that it passes just inside its limit."""
 
-import io
-
-import pandas as pd
 import pytest
 
-from .check import Parameters, check_history, find_disagreements
-from .tables import History, parse_table
-
-UNIT_RATE_BPS = 1000
-MIN_RATE_BPS = 4000 * UNIT_RATE_BPS
-MINIMUM_USER, BEST_EFFORT_USER, NEW_USER = range(3)
-CELL = 3
-END_EPOCH = 200
-
-
-class PlantedRun:
-    """20 s in which three satellites and a cell cover everyone. Two users are admitted at 0.2 s.
-
-    They hold links to satellites 0 and 1, and adjacent units of satellite 0.
-    """
-
-    def __init__(self):
-        self.admissions, self.links, self.grants, self.plans, self.faults = [], [], [], [], []
-        self.coverage = [
-            dict(
-                user=user,
-                access_node=node,
-                beam=0,
-                start_ms=0,
-                end_ms=END_EPOCH * 100,
-                unit_rate_bps=UNIT_RATE_BPS,
-            )
-            for user in range(3)
-            for node in range(4)
-        ]
-        self.add_plan(0, term=2)
-        self.add_fault("gateway:a", 1000, 2000)
-        for user, min_rate_bps in (MINIMUM_USER, MIN_RATE_BPS), (BEST_EFFORT_USER, 0):
-            self.add_exchange(user, 0, 200, "admitted", min_rate_bps=min_rate_bps)
-            self.add_link(user, 0)
-            self.add_link(user, 1)
-        self.minimum_grant = self.add_grant(MINIMUM_USER, 2, unit_count=4000)
-        self.best_effort_grant = self.add_grant(BEST_EFFORT_USER, 2, first_unit=4000)
-
-    def add_event(self, user, time_ms, event, **values):
-        row = dict(time_ms=time_ms, user=user, sequence=1, event=event, min_rate_bps=0, reason="")
-        self.admissions.append(row | values)
-
-    def add_exchange(self, user, request_ms, answer_ms, answer, **values):
-        self.add_event(user, request_ms, "request", **values)
-        self.add_event(user, answer_ms, answer, **values)
-
-    def add_link(self, user, access_node, start_ms=200):
-        self.links.append(dict(user=user, access_node=access_node, start_ms=start_ms, end_ms=None))
-
-    def add_grant(self, user, start_epoch, unit_count=10, **values):
-        row = dict(user=user, access_node=0, beam=0, first_unit=0, unit_count=unit_count)
-        row |= dict(start_epoch=start_epoch, end_epoch=END_EPOCH, version=start_epoch, region=0)
-        row |= dict(term=2, rate_bps=unit_count * UNIT_RATE_BPS, origin="plan", adopted=1)
-        row |= dict(sent_ms=start_epoch * 100 - 40, received_ms=start_epoch * 100 - 35)
-        self.grants.append(row | values)
-        return self.grants[-1]
-
-    def add_plan(self, time_ms, term, result="accepted", region=0):
-        row = dict(time_ms=time_ms, access_node=0, region=region, term=term, result=result)
-        self.plans.append(row)
-
-    def add_fault(self, node, start_ms, end_ms=None, action="kill"):
-        region = 0 if node.startswith("controller") else None
-        row = dict(start_ms=start_ms, end_ms=end_ms, action=action, node=node, region=region)
-        self.faults.append(row)
-
-    def interrupt_minimum(self, epoch_count, **values):
-        self.minimum_grant["end_epoch"] = 50
-        self.add_grant(MINIMUM_USER, 50 + epoch_count, unit_count=4000, **values)
-
-    def keep_one_satellite(self):
-        self.coverage = [row for row in self.coverage if row["access_node"] == 0]
-
-    def add_second_minimum(self, admission_ms, unit_count, end_epoch):
-        """Gives `NEW_USER` the first `unit_count` units from epoch 50."""
-        self.best_effort_grant["first_unit"] = 9990
-        values = dict(min_rate_bps=unit_count * UNIT_RATE_BPS)
-        self.add_exchange(NEW_USER, admission_ms - 100, admission_ms, "admitted", **values)
-        self.add_link(NEW_USER, 0)
-        self.add_grant(NEW_USER, 50, unit_count, end_epoch=end_epoch)
-
-    def check_promises(self):
-        nodes = [
-            dict(access_node=node, kind="cell" if node == CELL else "satellite", name=node)
-            for node in range(4)
-        ]
-        users = [dict(user=user) for user in range(3)]
-        tables = users, nodes, self.admissions, self.links, self.grants, self.plans, self.faults
-        batches = [(range(3), make_table(self.coverage))]
-        history = History(*map(make_table, tables))
-        return check_history(history, batches, Parameters(END_EPOCH / 10), job_count=2)
-
-    def assert_counters(self, *counters, is_broken=True):
-        result = self.check_promises()
-        expected = set(counters) if is_broken else set()
-        assert set(result.count_violations()) == expected, result.format_violations()
-
-
-def make_table(rows):
-    return parse_table(io.StringIO(pd.DataFrame(rows).to_csv(index=False)))
-
-
-@pytest.fixture
-def run():
-    return PlantedRun()
-
-
-@pytest.fixture(params=[0, 1], ids=["at_limit", "over_limit"])
-def excess(request):
-    return request.param
+from .check import find_disagreements
+from .planted_run import BEST_EFFORT_USER, CELL, END_EPOCH, MIN_RATE_BPS, MINIMUM_USER, NEW_USER
 
 
 def test_shared_unit(run, excess):
@@ -164,6 +52,7 @@ def test_version_order(run, values, is_broken):
 
 
 def test_refusal_before_the_release(run, excess):
+    run.best_effort_grant["end_epoch"] = 55
     run.add_event(BEST_EFFORT_USER, 5000 + excess, "released", sequence=3)
     run.add_exchange(BEST_EFFORT_USER, 4900, 5000, "refused", sequence=2, reason="no_capacity")
     run.assert_counters("lost_admission", is_broken=excess)
@@ -219,14 +108,13 @@ def test_voided_answer(run, first_answer, voided_answer, is_broken):
 def test_gap_in_a_minimum(run, excess):
     run.interrupt_minimum(20 + excess)
     run.assert_counters("unserved_minimum", is_broken=excess)
-    assert run.check_promises().counts["lost_epochs"] == 20 + excess
+    assert run.check_promises().findings.counts["lost_epochs"] == 20 + excess
 
 
-def test_partial_protection_copy_is_counted(run):
+def test_partial_protection_copy_adds_nothing(run, excess):
     run.minimum_grant["rate_bps"] -= 1
-    run.add_grant(MINIMUM_USER, 2, access_node=1, origin="protection")
-    counts = run.check_promises().counts
-    assert (counts["lost_epochs"], counts["partial_copy_epochs"]) == (0, END_EPOCH - 2)
+    run.add_grant(MINIMUM_USER, 2, 4000 - excess, access_node=1, origin="protection")
+    run.assert_counters("unserved_minimum", is_broken=excess)
 
 
 @pytest.mark.parametrize(
@@ -252,7 +140,7 @@ def test_grant_that_does_not_carry_the_minimum(run, values):
 def test_suspension_needs_a_notice_and_a_full_beam(run, has_notice, spare_units, is_broken):
     run.keep_one_satellite()
     run.interrupt_minimum(30)
-    run.add_second_minimum(3800, 10_000 - spare_units, end_epoch=80)
+    run.add_second_minimum(3800, 10_000 - spare_units, end_epoch=80, priority=1)
     run.add_event(NEW_USER, 8000, "released", sequence=2)
     if has_notice:
         run.add_event(MINIMUM_USER, 5500, "suspended")
@@ -264,7 +152,7 @@ def test_only_a_failed_majority_stops_the_clock(run, replica_count, is_broken):
     run.interrupt_minimum(60)
     for rank in range(replica_count):
         run.add_fault(f"controller:0.{rank}", 5000, 9000, "pause")
-    run.assert_counters("unserved_minimum", is_broken=is_broken)
+    run.assert_counters("unserved_minimum", is_broken=is_broken, exemption="no_quorum")
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "cut", "hold"])
@@ -311,14 +199,8 @@ def test_unit_that_does_not_exist(run, excess, column, limit, access_node):
 def test_grant_to_a_refused_user(run):
     run.add_exchange(NEW_USER, 0, 200, "refused", reason="no_capacity")
     run.add_link(NEW_USER, 1)
-    run.add_grant(NEW_USER, 5, access_node=1)
+    run.add_grant(NEW_USER, 5, access_node=1, end_epoch=10)
     run.assert_counters("overcommit")
-
-
-def test_new_admission_displaces_a_minimum(run, excess):
-    run.interrupt_minimum(5 + excess, access_node=1)
-    run.add_second_minimum(4900, 6001, END_EPOCH)
-    run.assert_counters("overcommit", is_broken=excess)
 
 
 def test_fourth_link(run, excess):
@@ -346,10 +228,14 @@ def test_disagreements_are_found_in_both_directions(run):
     run.add_plan(2000, term=1)
     report = {
         "violations": {"stale_term": 0, "double_grant": 2, "link_limit": 0},
-        "min_rate_user_epochs": {"total": 198, "lost": 3},
+        "min_rate_user_epochs": {"total": 198, "lost": 3, "uncovered": 0},
+        "min_rate_availability": 1,
+        "worst_tile_availability": 0.5,
+        "service_availability": 1,
     }
     assert find_disagreements(run.check_promises(), report) == [
         "stale_term: found 1, report.json has 0",
         "double_grant: found 0, report.json has 2",
         "lost_epochs: found 0, report.json has 3",
+        "worst_tile_availability: found 1.0, report.json has 0.5",
     ]

@@ -19,17 +19,31 @@ def group_by_user(table, users):
     return groups
 
 
+def get_first_epoch(grant):
+    return max(grant.start_epoch, get_next_epoch(grant.received_ms))
+
+
+def get_beam(row):
+    return row.access_node, row.beam
+
+
 class Timeline:
     """Arrays with one element per epoch, from the rows of one user."""
 
-    def __init__(self, epoch_count, running_epochs, coverage, admissions, links, grants):
-        self.epoch_count = epoch_count
+    def __init__(self, user, network, coverage, admissions, links, grants, demand, tiles):
+        self.user = user
+        self.epoch_count = network.epoch_count
         self.admissions = sorted(admissions, key=lambda row: row.time_ms)
+        self.demand = sorted(demand, key=lambda row: row.time_ms)
         self.links = links
-        self.grants = [grant for grant in grants if grant.adopted]
-        self.add_coverage(coverage, running_epochs)
+        self.tiles = tiles
+        self.versions = [grant for grant in grants if grant.adopted]
+        self.grants = [grant for grant in self.versions if grant.unit_count > 0]
+        self.add_coverage(coverage, network.running_epochs)
         self.add_admissions()
-        self.add_grants()
+        self.rate_bps = self.compute_rate_bps(self.grants)
+        self.served = self.entitled & (self.rate_bps >= self.min_rate_bps)
+        self.under_minimum = self.entitled & ~self.served
 
     def make_array(self, element_type=bool):
         return np.zeros(self.epoch_count, element_type)
@@ -42,7 +56,7 @@ class Timeline:
         for row in coverage:
             epochs = slice(get_next_epoch(row.start_ms), get_next_epoch(row.end_ms))
             is_running = running_epochs[row.access_node][epochs]
-            self.unit_rates_bps[row.access_node, row.beam][epochs] = row.unit_rate_bps * is_running
+            self.unit_rates_bps[get_beam(row)][epochs] = row.unit_rate_bps * is_running
             self.usable[row.access_node][epochs] |= is_running
         for mask in self.usable.values():
             self.usable_count += mask
@@ -65,28 +79,37 @@ class Timeline:
         self.admitted &= self.present
         self.entitled = self.admitted & (self.usable_count > 0)
 
-    def add_grants(self):
+    def is_supported(self, grant, epochs):
+        """Returns whether the true channel carries `grant` in `epochs`, an array index."""
+        capacity_bps = self.unit_rates_bps[get_beam(grant)][epochs] * grant.unit_count
+        return capacity_bps >= max(grant.rate_bps, 1)
+
+    def compute_rate_bps(self, grants):
+        """A protection copy repeats the bits of the other grants, so the two do not add."""
         primary_bps, protection_bps = self.make_array(np.int64), self.make_array(np.int64)
-        self.working = defaultdict(self.make_array)
-        for grant in self.grants:
-            if grant.unit_count == 0:
-                continue
-            beam = grant.access_node, grant.beam
-            first_epoch = max(grant.start_epoch, get_next_epoch(grant.received_ms))
-            epochs = slice(first_epoch, grant.end_epoch)
-            capacity_bps = self.unit_rates_bps[beam][epochs] * grant.unit_count
-            is_working = capacity_bps >= max(grant.rate_bps, 1)
-            self.working[beam][epochs] |= is_working
+        for grant in grants:
+            epochs = slice(get_first_epoch(grant), grant.end_epoch)
             rate_bps = protection_bps if grant.origin == "protection" else primary_bps
-            rate_bps[epochs] += grant.rate_bps * is_working
-        self.rate_bps = primary_bps + protection_bps
-        self.under_minimum = self.entitled & (self.rate_bps < self.min_rate_bps)
-        # These epochs would be lost too if a protection copy only repeated the other grants.
-        is_partial = np.maximum(primary_bps, protection_bps) < self.min_rate_bps
-        self.needs_partial_copy = self.entitled & is_partial & ~self.under_minimum
+            rate_bps[epochs] += grant.rate_bps * self.is_supported(grant, epochs)
+        return np.maximum(primary_bps, protection_bps)
+
+    def list_working_grants(self, epoch):
+        return [
+            grant
+            for grant in self.grants
+            if grant.start_epoch <= epoch < grant.end_epoch
+            and get_first_epoch(grant) <= epoch
+            and self.is_supported(grant, epoch)
+        ]
 
     def get_linked_epochs(self):
         linked = self.make_array()
         for link in self.links:
             linked[get_epoch(link.start_ms):get_next_epoch(link.end_ms)] = True
         return linked
+
+    def get_demand_epochs(self):
+        has_demand = self.make_array()
+        for row in self.demand:
+            has_demand[get_next_epoch(row.time_ms):] = row.demand_bps > 0
+        return has_demand

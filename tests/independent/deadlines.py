@@ -1,0 +1,118 @@
+"""Checks of the 2 s and 5 s limits."""
+
+from functools import partial
+from itertools import pairwise
+
+import numpy as np
+
+from .exemptions import apply_clock_exemptions, find_idle_exemption
+from .tables import (
+    ANSWER_EPOCHS,
+    EPOCH_MS,
+    RESTORE_EPOCHS,
+    find_long_runs,
+    find_runs,
+    get_next_epoch,
+    sum_windows,
+)
+from .timeline import get_beam
+
+WINDOW_EPOCHS = 50
+
+
+def find_forgotten_periods(timeline, is_clock_running):
+    is_forgotten = timeline.entitled & ~timeline.get_linked_epochs() & ~timeline.suspended
+    return find_long_runs(is_forgotten & is_clock_running, ANSWER_EPOCHS)
+
+
+def find_unanswered_requests(timeline, is_clock_running):
+    can_be_answered = timeline.present & (timeline.usable_count > 0) & is_clock_running
+    request_epochs, waits = {}, []
+    for row in timeline.admissions:
+        if row.event == "request":
+            request_epochs.setdefault(row.sequence, get_next_epoch(row.time_ms))
+        elif row.event in ("admitted", "refused") and row.sequence in request_epochs:
+            waits.append((request_epochs.pop(row.sequence), get_next_epoch(row.time_ms)))
+    waits += [(start, timeline.epoch_count) for start in request_epochs.values()]
+    for start, end in waits:
+        if find_long_runs(can_be_answered[start:end], ANSWER_EPOCHS):
+            yield start, end
+
+
+def find_slow_restore(node, drop_epoch, timeline, is_clock_running):
+    has_alternative = timeline.usable_count > timeline.usable[node]
+    is_waiting = timeline.admitted & is_clock_running & has_alternative
+    is_waiting[:drop_epoch] = False
+    is_waiting[drop_epoch:] &= np.cumsum(timeline.rate_bps[drop_epoch:]) == 0
+    return find_long_runs(is_waiting, RESTORE_EPOCHS)[:1]
+
+
+class DeadlineChecker:
+    def __init__(self, network, loads, max_links):
+        self.network = network
+        self.loads = loads
+        self.max_links = max_links
+
+    def check_deadlines(self, timeline, drops):
+        """Returns, by counter, rows of (start epoch, end epoch, exemption or None)."""
+        checks = {
+            "lost_admission": find_forgotten_periods,
+            "unserved_minimum": partial(self.find_unserved_periods, drops),
+            "unanswered_request": find_unanswered_requests,
+        }
+        return {
+            counter: apply_clock_exemptions(find_intervals, timeline, self.network)
+            for counter, find_intervals in checks.items()
+        } | {"slow_restore": self.find_slow_restores(timeline, drops)}
+
+    def list_drops(self, timeline):
+        """Yields (link, epoch, time in ms) for each drop of a held link."""
+        for link in timeline.links:
+            for _, epoch in find_runs(timeline.usable[link.access_node]):
+                # Coverage ends between two epochs, but a fault can start within one.
+                epoch_ms = epoch * EPOCH_MS
+                faults = self.network.list_faults(link.access_node, epoch_ms, epoch_ms + EPOCH_MS)
+                drop_ms = min((fault.start_ms for fault in faults), default=epoch_ms)
+                is_held = link.start_ms <= drop_ms and not link.end_ms <= drop_ms
+                if is_held and epoch < timeline.epoch_count:
+                    yield link, epoch, drop_ms
+
+    def find_slow_restores(self, timeline, drops):
+        for link, epoch, drop_ms in drops:
+            find_waits = partial(find_slow_restore, link.access_node, epoch)
+            for start, end, reason in apply_clock_exemptions(find_waits, timeline, self.network):
+                reason = reason or find_idle_exemption(timeline, self.network, link, drop_ms)
+                yield start, end, reason
+
+    def find_unserved_periods(self, drops, timeline, is_clock_running):
+        """Only a notice together with a lack of spare capacity excuses an epoch."""
+        is_unserved = timeline.under_minimum & is_clock_running
+        if is_unserved.sum() <= RESTORE_EPOCHS:
+            return []
+        for start, end in find_runs(timeline.under_minimum):
+            if timeline.suspended[start:end].any():
+                is_full = self.compute_spare_rate_bps(timeline, start, end) < timeline.min_rate_bps
+                is_unserved[start:end] &= ~(timeline.suspended[start:end] & is_full)
+        is_overdue = sum_windows(is_unserved, RESTORE_EPOCHS + 1) > RESTORE_EPOCHS
+        event_epochs = {0, timeline.epoch_count, *(epoch for _, epoch, _ in drops)}
+        for grant in timeline.grants:
+            first = max(grant.start_epoch - 1, 0)
+            rates_bps = timeline.unit_rates_bps[get_beam(grant)][first:grant.end_epoch + 1]
+            is_fading = (np.diff(rates_bps) < 0) & (rates_bps[1:] > 0)
+            event_epochs.update(first + 1 + np.flatnonzero(is_fading))
+        for event_epoch, end in pairwise(sorted(event_epochs)):
+            if end - event_epoch > WINDOW_EPOCHS:
+                counts = sum_windows(is_unserved[event_epoch + 1:end], WINDOW_EPOCHS)
+                is_overdue[event_epoch + 1:end] |= counts > RESTORE_EPOCHS
+        return [(start - RESTORE_EPOCHS, end) for start, end in find_runs(is_overdue)]
+
+    def compute_spare_rate_bps(self, timeline, start, end):
+        """Sums the best beam of each of the best `max_links` access nodes."""
+        rates_by_node = {}
+        for beam, unit_rates_bps in timeline.unit_rates_bps.items():
+            if not unit_rates_bps[start:end].any():
+                continue
+            units = self.loads.compute_spare_units(timeline.user, beam, unit_rates_bps, start, end)
+            rates_bps = units * unit_rates_bps[start:end]
+            rates_by_node[beam[0]] = np.maximum(rates_bps, rates_by_node.get(beam[0], 0))
+        return np.sort(list(rates_by_node.values()), axis=0)[-self.max_links:].sum(axis=0)

@@ -1,0 +1,58 @@
+"""The ranks and arrivals of the users with a minimum."""
+
+import numpy as np
+
+from .safety import select_events
+from .tables import EPOCH_MS
+
+EPOCH_BITS = 32
+
+
+class StepFunctions:
+    """For each user, the value of its last row up to an epoch, or else that of its first row."""
+
+    def __init__(self, users, epochs, values):
+        users, epochs, values = (np.asarray(column, np.int64) for column in (users, epochs, values))
+        order = np.lexsort((epochs, users))
+        is_later_row = np.diff(users[order], prepend=-1) == 0
+        self.keys = (users[order] << EPOCH_BITS) + epochs[order].clip(0) * is_later_row
+        self.values = values[order]
+
+    def get_values(self, users, epoch):
+        keys = (np.asarray(users, np.int64) << EPOCH_BITS) + epoch
+        return self.values[np.searchsorted(self.keys, keys, "right") - 1]
+
+
+class Ranks:
+    """Each `is_` method compares the array `others` with `user`."""
+
+    def __init__(self, history):
+        rows = select_events(history, "admitted")
+        rows = rows[rows.min_rate_bps > 0].drop_duplicates(["user", "priority", "admission_epoch"])
+        epochs = rows.time_ms // EPOCH_MS
+        admission_epochs = rows.admission_epoch.where(rows.admission_epoch != 0, epochs)
+        self.priorities = StepFunctions(rows.user, epochs, rows.priority)
+        self.admission_epochs = StepFunctions(rows.user, epochs, admission_epochs)
+        tiles = history.tiles[history.tiles.user.isin(rows.user)]
+        entry_epochs = tiles.start_ms // EPOCH_MS
+        self.tile_entry_epochs = StepFunctions(tiles.user, entry_epochs, entry_epochs)
+
+    def get_priority_leads(self, others, user, epoch):
+        return self.priorities.get_values(others, epoch) - self.priorities.get_values(user, epoch)
+
+    def is_higher(self, others, user, epoch):
+        leads = self.get_priority_leads(others, user, epoch)
+        get_epochs = self.admission_epochs.get_values
+        delays = get_epochs(others, epoch) - get_epochs(user, epoch)
+        return (leads > 0) | (leads == 0) & ((delays < 0) | (delays == 0) & (others < user))
+
+    def get_arrival_epochs(self, users, epoch):
+        """A user arrives with its admission, and again when it enters another tile."""
+        return np.maximum(
+            self.admission_epochs.get_values(users, epoch),
+            self.tile_entry_epochs.get_values(users, epoch),
+        )
+
+    def is_later_arrival(self, others, user, epoch):
+        is_later = self.get_arrival_epochs(others, epoch) > self.get_arrival_epochs(user, epoch)
+        return is_later & (self.get_priority_leads(others, user, epoch) <= 0)

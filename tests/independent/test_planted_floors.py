@@ -1,0 +1,234 @@
+"""Plants violations of the rules for floors, claims and leases, and the cases that excuse them."""
+
+import pytest
+
+from . import check
+from .planted_run import BEST_EFFORT_USER, END_EPOCH, MINIMUM_USER, NEW_USER
+
+
+def revoke_minimum(run, epoch_count):
+    """The user loses satellite 0 in epoch 50, and gets satellite 1 after `epoch_count` epochs."""
+    run.displace_minimum(epoch_count, access_node=1)
+    run.add_grant(MINIMUM_USER, 50, unit_count=0)
+
+
+def test_gap_in_a_handover(run, excess):
+    revoke_minimum(run, excess)
+    run.assert_counters("displaced_minimum", is_broken=excess)
+
+
+@pytest.mark.parametrize(
+    "name, value, exemption",
+    [("has_radio_loss", True, "delayed_map"), ("is_simulated", False, "cpu_late_map")],
+)
+def test_late_map_excuses_no_revocation(run, name, value, exemption):
+    run.displace_minimum(1)
+    run.assert_counters("displaced_minimum")
+    setattr(run.parameters, name, value)
+    run.assert_counters(is_broken=False, exemption=exemption)
+    run.add_grant(MINIMUM_USER, 50, unit_count=0)
+    run.assert_counters("displaced_minimum")
+
+
+def test_map_that_a_pause_delayed(run, excess):
+    run.displace_minimum(1)
+    run.add_fault("satellite:0", 3900, 4001 - excess, "pause")
+    run.assert_counters("displaced_minimum", is_broken=excess, exemption="delayed_map")
+
+
+@pytest.mark.parametrize(
+    "kill_ms, unit_count, start_epoch, is_broken",
+    [
+        (4500, 4000, 2, False),
+        (4500, 3999, 2, True),
+        (3900, 4000, 2, True),
+        (4600, 4000, 47, False),
+        (4500, 4000, 47, True),
+    ],
+    ids=["recent", "too_small", "too_old", "undetected", "lost_restore"],
+)
+def test_failed_replacement(run, kill_ms, unit_count, start_epoch, is_broken):
+    revoke_minimum(run, 1)
+    run.minimum_grant["start_epoch"] = start_epoch
+    run.add_link(MINIMUM_USER, 2)
+    run.add_grant(MINIMUM_USER, 2, unit_count, access_node=2, end_epoch=48)
+    run.add_fault("satellite:2", kill_ms)
+    run.assert_counters("displaced_minimum", is_broken=is_broken, exemption="failed_replacement")
+
+
+@pytest.mark.parametrize(
+    "priority, notice_ms, unit_count, counters",
+    [
+        (1, 5099, 6001, []),
+        (1, 5100, 6001, ["displaced_minimum"]),
+        (1, 5099, 6000, ["displaced_minimum"]),
+        (0, 5099, 6000, ["displaced_minimum"]),
+        (0, 5099, 6001, ["displaced_minimum", "overcommit"]),
+    ],
+)
+def test_preemption_needs_a_notice_and_a_beam_of_higher_ranks(
+    run, priority, notice_ms, unit_count, counters
+):
+    revoke_minimum(run, 1)
+    run.add_event(MINIMUM_USER, notice_ms, "suspended")
+    run.add_second_minimum(4900, unit_count, END_EPOCH, priority=priority)
+    run.assert_counters(*counters, is_broken=bool(counters), exemption="preemption")
+
+
+def test_overcommit_by_a_late_first_grant(run):
+    revoke_minimum(run, 1)
+    run.coverage = [row for row in run.coverage if not row["access_node"] or row["user"] < NEW_USER]
+    run.add_second_minimum(500, 6001, END_EPOCH)
+    run.assert_counters("displaced_minimum", "overcommit")
+
+
+def test_overcommit_by_a_higher_rank_that_moves_in(run, excess):
+    revoke_minimum(run, 1)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(100, 6001, END_EPOCH)
+    run.add_link(NEW_USER, 2)
+    run.add_grant(NEW_USER, 2, 6001, access_node=2, end_epoch=50)
+    if excess:
+        run.tiles.append(run.tiles[NEW_USER] | dict(tile=0, start_ms=4900))
+        run.tiles[NEW_USER]["end_ms"] = 4900
+    run.assert_counters("overcommit", is_broken=excess, exemption="preemption")
+
+
+def test_overcommit_in_a_fade(run, excess):
+    run.keep_one_satellite()
+    run.interrupt_minimum(20 + excess)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(4900, 6001, end_epoch=70)
+    run.add_event(NEW_USER, 7000, "released", sequence=2)
+    run.assert_counters("overcommit", "unserved_minimum", is_broken=excess)
+
+
+@pytest.mark.parametrize(
+    "second_gap, has_new_fade, is_broken",
+    [((95, 101), False, False), ((94, 100), False, True), ((94, 100), True, False)],
+)
+def test_gaps_add_up_within_five_seconds(run, second_gap, has_new_fade, is_broken):
+    run.parameters.has_radio_loss = True
+    run.displace_minimum(15, end_epoch=second_gap[0])
+    run.add_grant(MINIMUM_USER, second_gap[1], 4000)
+    if has_new_fade:
+        run.add_fade(second_gap[0])
+    run.assert_counters("unserved_minimum", is_broken=is_broken, exemption="delayed_map")
+
+
+@pytest.mark.parametrize("priority, is_broken", [(0, True), (1, False)])
+def test_lower_rank_passes_a_waiting_user(run, priority, is_broken):
+    run.keep_one_satellite()
+    run.interrupt_minimum(END_EPOCH)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(5900, 6001, END_EPOCH, start_epoch=60, priority=priority)
+    run.assert_counters("unserved_minimum", is_broken=is_broken)
+
+
+@pytest.mark.parametrize(
+    "admission_ms, start_epoch, is_broken", [(6500, 75, False), (6500, 76, True), (7200, 75, True)]
+)
+def test_free_unit_is_needed_only_shortly_before_a_waiter_gets_it(
+    run, admission_ms, start_epoch, is_broken
+):
+    run.keep_one_satellite()
+    run.parameters.has_radio_loss = True
+    run.minimum_grant["end_epoch"] = 50
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(admission_ms, 6001, END_EPOCH, start_epoch, priority=1)
+    run.assert_counters("unserved_minimum", is_broken=is_broken, exemption="delayed_map")
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_isolated_node_is_exempt_only_without_a_term(run, has_restarted):
+    run.keep_one_satellite()
+    run.interrupt_minimum(30)
+    run.isolate_node(0, 3000)
+    if has_restarted:
+        run.add_fault("satellite:0", 4000, 4100)
+    run.assert_counters("unserved_minimum", is_broken=not has_restarted, exemption="no_term")
+
+
+@pytest.mark.parametrize("user, is_broken", [(NEW_USER, False), (BEST_EFFORT_USER, True)])
+def test_request_at_an_isolated_node_is_exempt_only_without_a_token(run, user, is_broken):
+    run.keep_one_satellite()
+    run.isolate_node(0, 3000)
+    run.add_event(user, 4000, "request")
+    run.assert_counters("unanswered_request", is_broken=is_broken, exemption="no_valid_token")
+
+
+@pytest.fixture
+def idle_run(run):
+    """The best-effort user has no grant after 1 s, and no demand before 6.5 s."""
+    run.best_effort_grant["end_epoch"] = 10
+    run.demand[0]["time_ms"] = 6501
+    return run
+
+
+@pytest.mark.parametrize("action, limit_ms", [("pause", 200), ("cut", 300)])
+def test_short_interruption_of_an_idle_user(idle_run, excess, action, limit_ms):
+    idle_run.add_fault("satellite:1", 5000, 5000 + limit_ms + excess, action)
+    idle_run.assert_counters("slow_restore", is_broken=excess, exemption="idle_short_interruption")
+
+
+def test_user_with_demand_is_not_idle(idle_run):
+    idle_run.add_fault("satellite:1", 5000, 5200, "pause")
+    idle_run.demand[0]["time_ms"] = 6499
+    idle_run.assert_counters("slow_restore")
+
+
+def test_removed_link_of_an_idle_user(idle_run, excess):
+    idle_run.add_fault("satellite:1", 5000)
+    idle_run.links[2 * BEST_EFFORT_USER + 1].update(end_ms=5300 + excess, end_reason="removed")
+    idle_run.assert_counters("slow_restore", is_broken=excess, exemption="idle_link_removed")
+
+
+@pytest.fixture(params=["released", "refused"])
+def leaking_run(run, request):
+    """A user is released or refused at 5 s. Its last grant is announced until the end."""
+    run.add_exchange(NEW_USER, 4000, 5000, request.param, reason="commit_timeout")
+    run.add_grant(NEW_USER, 90, access_node=1, adopted=0)
+    return run
+
+
+def test_leaked_lease(leaking_run, excess):
+    leaking_run.grants[-1]["end_epoch"] = 100 + excess
+    leaking_run.assert_counters("leaked_lease", is_broken=excess)
+
+
+def test_renewal_past_the_end_of_the_run_shows_a_leak(leaking_run):
+    leaking_run.grants[-1].update(start_epoch=END_EPOCH, end_epoch=END_EPOCH + 1)
+    leaking_run.assert_counters("leaked_lease")
+
+
+def test_lease_leaks_only_with_a_path_to_the_quorum(leaking_run, excess):
+    leaking_run.isolate_node(1, 4000, 15_000 - 100 * excess)
+    leaking_run.assert_counters("leaked_lease", is_broken=excess)
+
+
+def test_grant_after_a_new_request_is_no_leak(leaking_run):
+    leaking_run.add_exchange(NEW_USER, 8000, 8200, "admitted", sequence=2)
+    leaking_run.add_link(NEW_USER, 1)
+    leaking_run.assert_counters()
+
+
+def test_claim_that_no_plan_adopts(run, excess):
+    for start_epoch, end_epoch in (50, 60), (60, 70 + excess):
+        values = dict(access_node=1, end_epoch=end_epoch, origin="restore")
+        run.add_grant(BEST_EFFORT_USER, start_epoch, **values)
+    run.assert_counters("unadopted_claim", is_broken=excess)
+    run.isolate_node(1, 4000, 5100)
+    run.assert_counters()
+
+
+def test_availabilities(run, monkeypatch):
+    monkeypatch.setattr(check, "MIN_TILE_EPOCHS", 100)
+    run.add_second_minimum(5000, 10, END_EPOCH)
+    for row in run.coverage[4 * NEW_USER:]:
+        row["end_ms"] = 15_000
+    run.interrupt_minimum(10)
+    assert run.check_promises().compute_availabilities() == {
+        "min_rate_availability": 1 - 10 / 298,
+        "worst_tile_availability": 1 - 10 / 198,
+        "service_availability": 1 - 60 / 348,
+    }

@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+
+skylease_add_test(mutation nlohmann_json::nlohmann_json skylease_checker skylease_simulator)
