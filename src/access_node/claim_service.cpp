@@ -18,7 +18,7 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
                                                   const NodeStatus& status) const {
   if (claim.kind == ClaimKind::release) return Rank{};
   if (std::ranges::count(status.fenced_regions, claim.region) == 0) return std::nullopt;
-  if (claim.kind == ClaimKind::share) {
+  if (claim.is_share()) {
     const Lease* lease = links_.get_leases().find_lease(claim.region, claim.user);
     if (lease && !lease->tentative) return Rank{};
   }
@@ -26,7 +26,7 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
   if (token == tokens.end() || !is_token_valid(token_key_, *token, status.next_map_epoch)) {
     return std::nullopt;
   }
-  const bool is_minimum = claim.kind == ClaimKind::minimum;
+  const bool is_minimum = claim.is_minimum();
   const std::uint32_t max_units =
       is_minimum ? get_required_units(token->min_rate_bps, claim.floor.cqi) : 1;
   if (claim.floor.unit_count > max_units) return std::nullopt;
@@ -53,12 +53,11 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
   unsigned beam_mask = request.beam_mask();
   for (const Claim& claim : decoded->claims) {
     const std::optional<Rank> rank = authorize_claim(claim, decoded->tokens, status);
-    ClaimOutcome outcome = rank ? ClaimOutcome::granted : ClaimOutcome::unauthorized;
-    if (rank && !links_.apply_claim(claim, *rank, get_last_mapped_epoch(sent))) {
-      outcome = ClaimOutcome::full;
-      beam_mask |= 1U << claim.floor.beam;
-    }
-    ++(outcome == ClaimOutcome::granted ? granted_count_ : refused_count_);
+    const ClaimOutcome outcome = rank
+                                     ? links_.apply_claim(claim, *rank, get_last_mapped_epoch(sent))
+                                     : ClaimOutcome::unauthorized;
+    if (outcome == ClaimOutcome::full) beam_mask |= 1U << claim.floor.beam;
+    ++(rank && outcome != ClaimOutcome::full ? granted_count_ : refused_count_);
     // The next map is the result of a granted share or release.
     if (outcome != ClaimOutcome::granted || !claim.floor.is_empty()) {
       results.push_back({claim.user, outcome});

@@ -1,5 +1,6 @@
 #include "access_node/floor_table.hpp"
 
+
 #include <algorithm>
 #include <ranges>
 
@@ -68,11 +69,14 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
   const int missing_units = floor.unit_count - get_entry_units(entry, floor.beam);
   int obtainable_units = get_free_units(floor.beam);
   for (const auto& [other_rank, unit_count] : beams_[floor.beam].units_by_rank) {
-    if (!preemption_epoch || other_rank >= rank || obtainable_units >= missing_units) break;
+    if (!preemption_epoch || other_rank >= rank || obtainable_units >= missing_units ||
+        entries_.at(other_rank.user).is_guaranteed)
+      break;
     obtainable_units += unit_count;
   }
   if (missing_units > std::max(obtainable_units, 0)) return false;
-  write_entry(rank.user, {rank, entry.held, floor, preemption_epoch});
+  write_entry(rank.user, {rank, entry.held, floor, preemption_epoch,
+                          entry.is_guaranteed && missing_units <= 0});
   return true;
 }
 
@@ -180,6 +184,12 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     room->available_units -= added_units;
     write_entry(entry.rank.user, {entry.rank, entry.requested});
   }
+  if (static const char* d = getenv("DBE"); d && atoi(d) == epoch) {
+    auto r = cut_held_floors();
+    for (auto& [u, e] : entries_)
+      spdlog::debug("HELD {} {} {} {} {}", e.held.beam, to_index(u), e.held.unit_count,
+                    to_index(e.rank.kind), e.rank.admission_epoch);
+    return r;
   return cut_held_floors();
 }
 

@@ -28,11 +28,14 @@ class FloorTable {
     Floor requested;
     /// The first epoch in which `requested` may take the units of lower ranks.
     std::optional<Epoch> preemption_epoch;
+    bool is_guaranteed = false;  ///< No later request takes the room of `requested`.
   };
 
   /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps the
   /// link's floors, if the beam is full.
   bool request_floor(const Rank& rank, Floor floor, std::optional<Epoch> preemption_epoch);
+  /// Makes sure that the next map has the requested floor. Its beam is reassignable, and it is due.
+  void guarantee_request(UserId user) { entries_.at(user).is_guaranteed = true; }
   void release_floor(UserId user) { write_entry(user, {}); }
   /// Lowers a confirmed floor to the kind `offered`.
   void demote_floor(UserId user);

@@ -86,14 +86,14 @@ void LinkTable::expire_region(RegionId region) {
   }
 }
 
-bool LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
+ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
   const UserId user = claim.user;
   if (claim.floor.is_empty()) {
     floors_.release_floor(user);
   } else {
     std::optional<Epoch> preemption_epoch;
     if (claim.preemption_delay_epochs) preemption_epoch = epoch + *claim.preemption_delay_epochs;
-    if (!floors_.request_floor(rank, claim.floor, preemption_epoch)) return false;
+    if (!floors_.request_floor(rank, claim.floor, preemption_epoch)) return ClaimOutcome::full;
   }
   updated_users_.push_back(user);
   LinkState& state = states_[user];
@@ -103,12 +103,19 @@ bool LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
       (claim.cap_units == 0 && leases_.find_lease_in_force(user, {}))) {
     state.claimed_share.reset();
     if (state.is_planned_copy) offer_planned_floor(user, state);
-    return true;
+    return ClaimOutcome::granted;
   }
   state.region = claim.region;
   state.cap_units = claim.cap_units;
-  state.claimed_share = claim.kind == ClaimKind::share ? std::optional(claim.floor) : std::nullopt;
-  return true;
+  state.claimed_share = claim.is_share() ? std::optional(claim.floor) : std::nullopt;
+  state.is_recovery = claim.kind == ClaimKind::recovery;
+  if (state.is_recovery) mismatch_epochs_[user] = 0;
+  if (claim.kind != ClaimKind::replacement || claim.preemption_delay_epochs > 1 ||
+      !placement_.is_reassignable(claim.floor.beam)) {
+    return ClaimOutcome::granted;
+  }
+  if (!floors_.get_entry(user).requested.is_empty()) floors_.guarantee_request(user);
+  return ClaimOutcome::guaranteed;
 }
 
 void LinkTable::handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims) {
@@ -196,7 +203,11 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
 
   claimed_regions_.clear();
   for (auto& [user, epoch_count] : mismatch_epochs_) {
-    const LinkState& state = states_.at(user);
+    LinkState& state = states_.at(user);
+    if (state.claimed_share && state.is_recovery && epoch_count + 1 >= recovery_claim_epochs) {
+      const Claim standby{user, state.region, ClaimKind::share};
+      apply_claim(standby, {}, epoch);
+    }
     // A planned floor that only waits for a quarantine is about to match.
     epoch_count +=
         state.planned_floor.is_empty() || floors_.get_entry(user).requested != state.planned_floor;
@@ -210,7 +221,9 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
 std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
   std::vector<UserLease> reports;
   for (const auto& [user, epoch_count] : mismatch_epochs_) {
+    if (epoch_count < floor_report_delay_epochs) continue;
     const LinkState& state = states_.at(user);
+    if (state.claimed_share && state.is_recovery) continue;
     const int overdue_epochs =
         epoch_count - (state.claimed_share ? share_report_delay_epochs : floor_report_delay_epochs);
     if (overdue_epochs < 0 || overdue_epochs % claim_report_interval_epochs != 0) continue;

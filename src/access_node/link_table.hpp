@@ -28,8 +28,8 @@ class LinkTable {
                                                 bool starts_session);
   /// Removes the region's leases. Their floors and shares continue as claims.
   void expire_region(RegionId region);
-  /// Returns false if the beam is full. `claim` is authorized, and was sent in `epoch`.
-  bool apply_claim(const Claim& claim, const Rank& rank, Epoch epoch);
+  /// `claim` is authorized, and was sent in `epoch`.
+  ClaimOutcome apply_claim(const Claim& claim, const Rank& rank, Epoch epoch);
   /// Makes the floors of the users for which `is_silent` holds yield to all confirmed ones.
   /// `ends_claims` also ends what no lease covers.
   void handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims);
@@ -60,6 +60,7 @@ class LinkTable {
     RegionId region{};
     std::uint16_t cap_units = 0;
     std::optional<Floor> claimed_share;  ///< Its beam and modulation.
+    bool is_recovery = false;            ///< `claimed_share` ends by itself.
     /// Of the lease in force after the last plan. Only a change of these makes an offer.
     Floor planned_floor;
     bool is_planned_copy = false;

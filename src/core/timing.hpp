@@ -75,7 +75,10 @@ inline constexpr Duration share_claim_timeout = epoch_duration + claim_result_ti
 inline constexpr Duration max_claim_age = 1s;
 /// A minimum that stays unserved for this long is suspended, whatever its claims' results.
 inline constexpr Duration suspension_timeout = 300ms;
-/// After a lost link and this long without units, a terminal claims a floor of one unit...
+/// An idle terminal's unit lasts this long, so that an unnoticed cut cannot void all of it.
+inline constexpr int recovery_claim_epochs = 6;
+/// After a lost link, a terminal whose claim has had no units for this long claims a floor of one
+/// unit...
 inline constexpr Duration first_unit_delay = 2 * share_claim_timeout;
 /// ...which may preempt after this long.
 inline constexpr Duration first_unit_preemption_delay = first_unit_delay + 2 * epoch_duration;
@@ -91,7 +94,7 @@ inline constexpr int host_silence_epochs = 12;
 /// An access node reports a link that has differed from its lease in this many maps. Most shares
 /// end sooner, because the terminal's own report makes the leader replace them.
 inline constexpr int floor_report_delay_epochs = 2;
-inline constexpr int share_report_delay_epochs = 7;
+inline constexpr int share_report_delay_epochs = 5;
 inline constexpr int claim_report_interval_epochs = 2;
 /// A leader leaves adopted floors alone for this long, so that the adoption reaches a map.
 inline constexpr int adoption_review_epochs = 8;

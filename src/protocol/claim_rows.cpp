@@ -41,12 +41,14 @@ auto RowCodec<Claim>::encode_row(const Claim& row) -> Values {
 std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
   const auto [user, region, kind, floor_value, cap_units, preemption] = values;
   const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
-  if (!floor || region > UINT16_MAX || kind > to_index(ClaimKind::first_unit) ||
-      preemption > UINT8_MAX || floor->is_empty() != (kind < to_index(ClaimKind::minimum))) {
+  if (!floor || region > UINT16_MAX || kind > to_index(ClaimKind::replacement) ||
+      preemption > UINT8_MAX) {
     return std::nullopt;
   }
   Claim claim{to_id<UserId>(user), to_id<RegionId>(region), to_id<ClaimKind>(kind), *floor,
               static_cast<std::uint16_t>(cap_units)};
+  if (floor->is_empty() != (claim.is_share() || claim.kind == ClaimKind::release))
+    return std::nullopt;
   if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
   return claim;
 }
@@ -57,7 +59,7 @@ auto RowCodec<ClaimResult>::encode_row(const ClaimResult& row) -> Values {
 
 std::optional<ClaimResult> RowCodec<ClaimResult>::decode_row(const Values& values) {
   const auto [user, outcome, kept_units, delay_epochs] = values;
-  if (outcome > to_index(ClaimOutcome::preempted) || kept_units > units_per_beam ||
+  if (outcome > to_index(ClaimOutcome::guaranteed) || kept_units > units_per_beam ||
       delay_epochs > UINT8_MAX) {
     return std::nullopt;
   }

@@ -13,6 +13,9 @@ enum class ClaimKind : std::uint8_t {
   share,       ///< Best-effort units up to `cap_units`, or a standby if that is 0.
   minimum,     ///< A floor for the minimum or a part of it.
   first_unit,  ///< A floor of one unit.
+  recovery,    ///< A share that ends by itself after `recovery_claim_epochs`.
+  /// A floor for the minimum that replaces working ones, so it asks for a guarantee.
+  replacement,
 };
 
 /// The whole state that a terminal asks one access node for.
@@ -25,10 +28,18 @@ struct Claim {
   /// If set, the floor may preempt lower ranks, this many epochs after the last mapped one.
   std::optional<std::uint8_t> preemption_delay_epochs;
 
+  bool is_share() const { return kind == ClaimKind::share || kind == ClaimKind::recovery; }
+  bool is_minimum() const { return kind == ClaimKind::minimum || kind == ClaimKind::replacement; }
   bool operator==(const Claim&) const = default;
 };
 
-enum class ClaimOutcome : std::uint8_t { granted, full, unauthorized, preempted };
+enum class ClaimOutcome : std::uint8_t {
+  granted,
+  full,
+  unauthorized,
+  preempted,
+  guaranteed,  ///< Granted, and no other claim can keep it out of the next map.
+};
 
 struct ClaimResult {
   UserId user{};

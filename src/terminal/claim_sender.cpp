@@ -46,7 +46,7 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   const bool has_floor = !claim.floor.is_empty();
   const bool is_leased =
       link && link->grant.origin != GrantOrigin::restore && link->grant.region == claim.region;
-  const bool needs_token = has_floor || (claim.kind == ClaimKind::share && !is_leased);
+  const bool needs_token = has_floor || (claim.is_share() && !is_leased);
   queues_[node].claims.push_back({claim, needs_token ? terminal.get_token() : std::nullopt});
   const bool confirms_plan = has_floor && link && claim.floor == link->grant.floor.planned;
   claim_count_ += claim.kind != ClaimKind::release && !confirms_plan;
@@ -59,7 +59,10 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   if (added_units > 0)
     rooms_.add_claim(node, claim.floor.beam, added_units, get_next_request_time());
 
-  const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_claim_timeout);
+  // Under congestion a missing map is late, and a repeat would make it later.
+  const Duration share_timeout =
+      congestion_.is_congested() ? granted_claim_timeout : share_claim_timeout;
+  const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout);
   auto& claims = states_[terminal.user].claims;
   erase_rows(claims, [&](const PendingClaim& pending) { return pending.node == node; });
   claims.push_back({node, claim, false, get_next_request_time(), expiry});
@@ -130,14 +133,16 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   for (PendingClaim& pending : stored->second.claims) {
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // The node repeats a notice that still holds after the claim.
-    pending.is_granted = result.outcome == ClaimOutcome::granted;
+    const bool is_guaranteed = result.outcome == ClaimOutcome::guaranteed;
+    pending.guaranteed_epoch = is_guaranteed ? std::optional(reply.epoch()) : std::nullopt;
+    pending.is_granted = is_guaranteed || result.outcome == ClaimOutcome::granted;
     if (pending.is_granted) erase_notice();
     // An unauthorized claim stays pending, so that it is not repeated at once.
     pending.is_refused = result.outcome == ClaimOutcome::full;
     pending.expiry =
         clock_.get_time() + (result.outcome == ClaimOutcome::unauthorized ? share_claim_timeout
                                                                           : granted_claim_timeout);
-    if (pending.is_refused) reviews_.request_review(result.user, Priority::urgent);
+    if (pending.is_refused || is_guaranteed) reviews_.request_review(result.user, Priority::urgent);
   }
 }
 

@@ -21,6 +21,7 @@ struct PendingClaim {
   Time request_time{};
   Time expiry{};
   bool is_granted = false;
+  std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
 };
 
 /// The floor on `node` has only `kept_units` from `epoch` on.

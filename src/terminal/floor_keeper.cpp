@@ -26,11 +26,11 @@ FloorSet FloorKeeper::read_floors(const Terminal& terminal, const ClaimState& cl
 }
 
 void FloorKeeper::claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
-                              std::optional<Epoch> preemption_delay_epochs) {
+                              std::optional<Epoch> preemption_delay_epochs, ClaimKind kind) {
   const bool is_whole = get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps;
   const std::uint16_t demand_units = is_whole ? get_beam_units(terminal.demand_bps, floor.cqi) : 0;
   claims_.send_claim(terminal, node,
-                     {.kind = ClaimKind::minimum,
+                     {.kind = kind,
                       .floor = floor,
                       .cap_units = std::max(floor.unit_count, demand_units),
                       .preemption_delay_epochs = preemption_delay_epochs});
@@ -116,7 +116,7 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
     if (part == parts.end()) {
-      if (view.is_pending && view.unpreempted_bps > 0)
+      if (view.is_pending && view.unpreempted_bps > 0 && !view.link->grant.floor.contended)
         continue;  // A plan may be moving the floor there.
       if (clock_.get_time() < trust_time && view.working_bps > 0 &&
           !view.link->grant.floor.contended) {
@@ -233,7 +233,8 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
     if (view && (view->floor == floor || !try_give_up(view->unpreempted_bps - get_rate_bps(floor))))
       continue;
     claim_floor(terminal, node, floor,
-                preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt);
+                preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt,
+                needs_floors && is_simultaneous ? ClaimKind::replacement : ClaimKind::minimum);
   }
   for (const FloorView& view : floors) {
     if (!is_uncertain && !floors.is_served() &&

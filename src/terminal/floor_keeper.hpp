@@ -47,7 +47,8 @@ class FloorKeeper {
 
   FloorSet read_floors(const Terminal& terminal, const ClaimState& claims) const;
   void claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
-                   std::optional<Epoch> preemption_delay_epochs = std::nullopt);
+                   std::optional<Epoch> preemption_delay_epochs = std::nullopt,
+                   ClaimKind kind = ClaimKind::minimum);
   /// Returns true if it sent a claim.
   bool accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors);
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;

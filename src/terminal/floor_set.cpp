@@ -24,7 +24,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     const NodeState& node = nodes.get_node(link.node);
     const Claim* claim = claims.find_claim(link.node);
     if ((kind != FloorKind::offered && kind != FloorKind::confirmed) || node.has_failed(epoch) ||
-        (claim && claim->kind != ClaimKind::minimum)) {
+        (claim && !claim->is_minimum())) {
       continue;
     }
     FloorView view{link.node, &link, link.grant.get_floor()};
@@ -51,7 +51,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
   for (const PendingClaim& pending : claims.claims) {
     const NodeState& node = nodes.get_node(pending.node);
     const bool is_monitored = node.has_session && !node.users.empty();
-    if (pending.is_refused || pending.claim.kind != ClaimKind::minimum ||
+    if (pending.is_refused || !pending.claim.is_minimum() ||
         (is_monitored && node.has_failed(epoch) && epoch > get_epoch(pending.request_time) + 1)) {
       continue;
     }
@@ -66,6 +66,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
       }
     }
     view->is_pending = true;
+    view->is_guaranteed = pending.guaranteed_epoch == epoch + 1;
     view->is_durable = count_epochs(pending.node, view->floor) == claim_lead_epochs;
     view->is_suspected = is_monitored && node.is_serving() && !node.is_healthy();
   }

@@ -22,13 +22,15 @@ struct FloorView {
   /// The same if no preemption happens. A notice can prove void, so it justifies no release.
   std::int64_t unpreempted_bps = 0;
   bool is_pending = false;
+  bool is_guaranteed = false;  ///< The next map is certain to have the pending `floor`.
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
 
   /// True if the terminal can give up other floors for this one.
   bool is_established() const {
-    return is_durable && !is_pending && !is_suspected && working_bps > 0 &&
-           link->grant.floor.kind == FloorKind::confirmed;
+    return is_durable && !is_suspected &&
+           (is_pending ? is_guaranteed
+                       : working_bps > 0 && link->grant.floor.kind == FloorKind::confirmed);
   }
 };
 

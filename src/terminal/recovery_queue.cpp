@@ -19,8 +19,8 @@ void RecoveryQueue::add_users(NodeState& node) {
   for (const UserId user : node.users_with_units) try_recovery(terminals_.get_terminal(user));
 }
 
-/// A leader can help only through a node that runs, so few terminals ask if they know of none.
-bool RecoveryQueue::should_ask_leader(const Terminal& terminal) {
+/// A recovery needs a node that runs, so few terminals search if they know of none.
+bool RecoveryQueue::may_find_other_node(const Terminal& terminal) {
   const int reserved_count = terminal.admission.terms.min_rate_bps > 0 ? 0 : minimum_token_count;
   // If a node has just returned from a silence, the terminal's own nodes are about to.
   const auto is_alternative = [&](AccessNodeId node_id) {
@@ -40,7 +40,10 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
                                 std::ranges::none_of(terminal.links, needs_recovery))) {
     return clear_deferral(terminal.user);
   }
-  if (!has_announcing_link(terminal) && should_ask_leader(terminal)) report_silent_links(terminal);
+  if (!has_announcing_link(terminal)) {
+    if (!may_find_other_node(terminal)) return;
+    report_silent_links(terminal);
+  }
   start_recovery(terminal);
   // The leader need not learn of a link that returned while the recovery waited.
   const auto is_still_lost = [&](const LostNode& lost) {

@@ -54,7 +54,7 @@ class RecoveryQueue {
   void defer_recovery(UserId user, Deferral deferral);
   void clear_deferral(UserId user);
   bool is_unrecovered(const Terminal& terminal, const Link& link) const;
-  bool should_ask_leader(const Terminal& terminal);
+  bool may_find_other_node(const Terminal& terminal);
   /// Makes the next report name the held links whose nodes send no maps as lost, but keeps them.
   void report_silent_links(Terminal& terminal);
   void try_recovery(Terminal& terminal);

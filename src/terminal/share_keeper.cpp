@@ -22,9 +22,10 @@ bool is_managed(const Terminal& terminal, const Link& link) {
   return link.grant.origin == GrantOrigin::restore;
 }
 
-bool has_pending_claim(const ClaimState& claims, ClaimKind lowest_kind) {
+template <typename Predicate>
+bool has_pending_claim(const ClaimState& claims, Predicate predicate) {
   return std::ranges::any_of(claims.claims, [&](const PendingClaim& pending) {
-    return !pending.is_refused && pending.claim.kind >= lowest_kind;
+    return !pending.is_refused && predicate(pending.claim);
   });
 }
 
@@ -76,7 +77,8 @@ void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
   if (needs_units && !terminal.recovery_epoch && !optional_claims_.take_tokens(now, 1)) {
     return reviews_.schedule_review(terminal.user, now + suspension_timeout);
   }
-  Claim claim{.kind = ClaimKind::share};
+  Claim claim{.kind =
+                  needs_units && terminal.demand_bps == 0 ? ClaimKind::recovery : ClaimKind::share};
   if (needs_units) {
     claim.floor = {option->beam, option->cqi};
     claim.cap_units = get_beam_units(std::max(terminal.demand_bps, 1U), option->cqi);
@@ -117,12 +119,15 @@ const Link* ShareKeeper::claim_units(Terminal& terminal, const Assessment& asses
       claimed_link = &link;
     }
   }
-  if (terminal.recovery_epoch && !terminal.had_recovery_grant && assessment.renewed_rate_bps == 0) {
+  // Only a map can show that a beam has no unit to give. A claim that it lacks is late or lost.
+  if (terminal.recovery_epoch && !terminal.had_recovery_grant && assessment.renewed_rate_bps == 0 &&
+      (claimed_link || has_admitted_minimum(terminal))) {
     const Time escalation_time = terminal.first_unit_wait_start + first_unit_delay;
     if (clock_.get_time() < escalation_time) {
       reviews_.schedule_review(terminal.user, escalation_time);
     } else if (terminal.get_token()) {
-      if (!has_pending_claim(claims, ClaimKind::minimum)) claim_first_unit(terminal);
+      if (!has_pending_claim(claims, [](const Claim& claim) { return !claim.floor.is_empty(); }))
+        claim_first_unit(terminal);
       return claimed_link;
     }
   }
@@ -150,7 +155,11 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
   bool needs_standby = terminal.is_admitted() && std::ranges::none_of(terminal.links, remains);
   for (const Link& link : terminal.links) {
     if (&link == kept_link || !is_managed(terminal, link) || claims.find_claim(link.node)) continue;
-    if (!nodes_.get_node(link.node).is_announcing()) {
+    const bool ends_by_itself = terminal.is_admitted() && link.held &&
+                                terminal.claimed_demand_bps == 0 && link.grant.cqi > 0 &&
+                                link.grant.floor.kind == FloorKind::none &&
+                                clock_.get_current_epoch() <= link.version + recovery_claim_epochs;
+    if (ends_by_itself || !nodes_.get_node(link.node).is_announcing()) {
       reviews_.schedule_review(terminal.user, clock_.get_time() + suspension_timeout);
     } else if (!link.held || !std::exchange(needs_standby, false)) {
       claims_.send_claim(terminal, link.node, {.kind = ClaimKind::release});
@@ -168,7 +177,7 @@ void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment
     // A claim that is about to fail still works until its replacement does.
     if (!kept_link && assessment.renewed_rate_bps > 0) return;
   } else if (terminal.is_admitted() && !assessment.has_link && terminal.report.underserved &&
-             !has_pending_claim(claims, ClaimKind::share)) {
+             !has_pending_claim(claims, std::mem_fn(&Claim::is_share))) {
     claim_share(terminal, false);
   }
   if (std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {
