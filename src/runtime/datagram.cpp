@@ -8,7 +8,7 @@
 namespace skylease::runtime {
 namespace {
 
-constexpr std::uint16_t datagram_version = 1;
+constexpr std::uint16_t datagram_version = 2;
 constexpr std::uint16_t no_gateway = 0xffff;
 
 struct Header {

@@ -102,7 +102,8 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   std::int64_t rate_bps = 0;
   FloorParts parts;
   for (const FloorView& view : floors) {
-    if (rate_bps >= min_rate_bps || !view.is_established()) continue;
+    if (rate_bps >= min_rate_bps || parts.size() == terminal.admission.terms.max_links) break;
+    if (!view.is_established()) continue;
     rate_bps += get_rate_bps(view.floor);
     parts.push_back({view.node, view.floor});
   }

@@ -90,7 +90,7 @@ class Peer:
 
     def seal_datagram(self, next_hop, payload, source=None, destination=None, gateway=NO_GATEWAY):
         ends = get_node_key(source or self.name), get_node_key(destination or next_hop)
-        header = HEADER.pack(1, gateway, *ends, next(self.sequences), self.cluster.get_time_us())
+        header = HEADER.pack(2, gateway, *ends, next(self.sequences), self.cluster.get_time_us())
         return header + payload + compute_tag(header + payload, self.get_pair_key(next_hop))
 
     def send_datagram(self, next_hop, datagram):
