@@ -103,7 +103,8 @@ void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> 
 
   // The rooms go first, so that a terminal's reaction to its result can use them.
   const FloorTable& floors = links_.get_floors();
-  for (BeamIndex beam = 0; beam < self_.network.get_beam_count(self_.id); ++beam) {
+  const auto beam_count = static_cast<BeamIndex>(self_.network.get_beam_count(self_.id));
+  for (BeamIndex beam = 0; beam < beam_count; ++beam) {
     if ((beam_mask >> beam & 1) == 0) continue;
     wire::BeamRoom room;
     room.set_beam(beam);

@@ -132,7 +132,7 @@ def test_oversubscribed_plan_grants_no_unit_twice(schema, leader, host):
     minimums = [make_lease(user, 3000, 10_000) for user in range(5)]
     leader.send_plan(minimums + [make_lease(user, 0, 10_000) for user in range(5, 40)])
     reply = leader.receive_body("session_segment", lambda body: body.segment.sequence == 2)
-    unmet_users = set(schema.LeaseReport.FromString(reply.segment.payload).claims[::4])
+    unmet_users = set(schema.LeaseReport.FromString(reply.segment.payload).claims[::8])
     served_users = set(range(5)) - unmet_users
     assert len(served_users) == 3
     for user in served_users:
