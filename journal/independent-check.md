@@ -93,6 +93,6 @@ tile or a node's path to a controller.
 
 All three availabilities were equal in every run. The checkers divide intermittent service into periods differently.
 
-Five mutations, one per new check, share one simulation of 160 users. The first scenarios had no shortage, because admission
+Five mutations, one per new check, share one simulation of 180 users. The first scenarios had no shortage, because admission
 leaves room for the loss of a node, so two mutations survived until all but one satellite failed. The mutation that leaks leases
 exposed a gap in both checkers.

@@ -113,6 +113,7 @@ Each tightened rule has a planted test on both sides of its limit.
 | `leaked_lease` looked only at the epochs of rows | Fixed. The last renewal of a leak that outlasts the run is for an epoch after its end, so a mutation that leaks the leases of 60 users was counted 17 times, and in another scenario never. A terminal also recorded no last renewal if the node fell silent |
 | Any failed grant was a failed replacement, even one unit | Tightened: the failed and the remaining grants must carry the minimum |
 | A lower rank that enlarges a partial floor passes nobody over | Weaker than the definition, and not fixed. `tests/independent` counts those units, and found no violation in `rain-ramp`, `rain-cell-cut` or `overlapping_faults` |
+| An outage that a fade starts is never an `overcommit`, as in `a14b530` | Accepted: no admission caused it, and units that later arrivals then acquire are spare for `unserved_minimum`. `tests/independent` counts it: 115 against 1 in a seed that failed both checkers on three counters |
 | Ranks are those that acknowledgements state | Accepted, since only a leader knows the admission epoch. A leader could excuse a preemption by lowering a rank, so `tests/independent` now requires a move or a release for that |
 | `no_valid_token` excuses a displacement | Accepted: a floor may end with its authority, which takes 15 minutes without a controller |
 | `delayed_map` for `radio_loss` on any node, and for `no_gateway` after a true cut | Accepted. Neither excuses a revocation or a smaller version |

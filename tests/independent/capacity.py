@@ -50,7 +50,8 @@ class BeamLoads:
         self.grants = grants[is_held & has_minimum & (grants.origin != "protection")]
         self.indexes_by_beam = self.grants.groupby(["access_node", "beam"]).indices
         self.indexes_by_user = self.grants.groupby("user").indices
-        self.best_effort_claims = grants[is_held & ~has_minimum & (grants.origin == "restore")]
+        is_first_unit = (grants.origin == "restore") & (~has_minimum | (grants.unit_count == 1))
+        self.first_unit_claims = grants[is_held & is_first_unit]
         self.get_load = lru_cache(64)(self.compute_load)
         self.get_first_units = lru_cache(64)(self.count_first_units)
 
@@ -86,8 +87,8 @@ class BeamLoads:
         return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0))
 
     def count_first_units(self, beam):
-        """Returns, per epoch, the number of best-effort users with a claim in `beam`."""
-        claims = self.best_effort_claims
+        """Returns, per epoch, the number of claims in `beam` of best effort or of one unit."""
+        claims = self.first_unit_claims
         claims = claims[(claims.access_node == beam[0]) & (claims.beam == beam[1])]
         claims = claims.drop_duplicates(["user", "version", "start_epoch"])
         return sum_intervals(0, claims, 1, (1, self.network.epoch_count))[0]

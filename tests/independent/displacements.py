@@ -117,25 +117,33 @@ class DisplacementChecker:
             is_fade = not would_carry_minimum(timeline, grants, start)
             if is_fade and end - start <= RESTORE_EPOCHS:
                 continue
+            # After a fade, later arrivals must still be the obstacle when the 2 s end.
+            first = start + (RESTORE_EPOCHS - DISPLACEMENT_EPOCHS) * is_fade
+            epochs = slice(first, first + DISPLACEMENT_EPOCHS + 1)
             if any(
-                self.is_taken_by_later_arrivals(timeline.user, beam, start)
+                self.has_new_later_arrival(timeline.user, beam, start)
+                and self.fits_but_for_later_arrivals(timeline, beam, epochs)
                 for beam in set(map(get_beam, grants))
                 if timeline.unit_rates_bps[beam][start] > 0
             ):
                 yield start, end, None
 
-    def is_taken_by_later_arrivals(self, user, beam, epoch):
-        """One of them gets its first units, and those of `user` would fit but for all of them."""
-        load, ranks = self.loads.get_load(beam), self.loads.ranks
-        epochs = slice(epoch, epoch + DISPLACEMENT_EPOCHS + 1)
-        is_later = ranks.is_later_arrival(load.users, user, epoch)
-        is_new = is_later & (load.units[:, epoch - 1] == 0) & load.units[:, epochs].any(axis=1)
-        if not any(self.awaits_first_grant(other, epoch) for other in load.users[is_new]):
-            return False
-        lost_units = load.get_own_units(user, epoch - 1) - load.get_own_units(user, epochs)
-        missing_units = lost_units - load.free_units[epochs]
-        later_units = load.units[is_later, epochs].sum(axis=0)
-        return np.any((missing_units > 0) & (missing_units <= later_units))
+    def has_new_later_arrival(self, user, beam, epoch):
+        """Returns whether a later arrival gets its first units in `beam` just after `epoch`."""
+        load = self.loads.get_load(beam)
+        is_new = load.units[:, epoch:epoch + DISPLACEMENT_EPOCHS + 1].any(axis=1)
+        is_new &= load.units[:, epoch - 1] == 0
+        is_new &= self.loads.ranks.is_later_arrival(load.users, user, epoch)
+        return any(self.awaits_first_grant(other, epoch) for other in load.users[is_new])
+
+    def fits_but_for_later_arrivals(self, timeline, beam, epochs):
+        load, user = self.loads.get_load(beam), timeline.user
+        is_later = self.loads.ranks.is_later_arrival(load.users, user, epochs.start)
+        unit_rates_bps = timeline.unit_rates_bps[beam][epochs]
+        spare_bps = (load.free_units[epochs] + load.get_own_units(user, epochs)) * unit_rates_bps
+        missing_bps = timeline.min_rate_bps - spare_bps
+        later_bps = load.units[is_later, epochs].sum(axis=0) * unit_rates_bps
+        return np.any((missing_bps > 0) & (missing_bps <= later_bps))
 
     def awaits_first_grant(self, user, epoch):
         """Returns whether no grant of `user` started between its arrival and `epoch`."""

@@ -43,6 +43,14 @@ constexpr std::string_view scenario_toml = R"(
   min_rate_kbps = 8000
   arrival_s = [0, 2]
   departure_s = [10, 20]
+
+  # A terminal releases its own floor, so only a best-effort lease leaks units.
+  [[populations]]
+  name = "best_effort"
+  count = 20
+  area = { lat_deg = 0, lon_deg = 16, radius_km = 500 }
+  arrival_s = [0, 2]
+  departure_s = [10, 20]
 )";
 
 int count_violations(const std::string& counter) {
