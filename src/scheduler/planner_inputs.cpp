@@ -256,10 +256,9 @@ void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force) {
   PlannedLink* link = find_link(links, node);
   const Floor planned_floor = link ? link->lease.get_floor() : Floor{};
   const Lease& lease = in_force.lease;
-  // A share needs no adoption if it is an idle user's first unit, or a plan is about to end it.
+  // A share needs no adoption if a plan is about to end it.
   if (lease.floor_units == 0 && planned_floor.is_empty() &&
-      (lease.cap_units == 0 || user.get_offered_rate_bps() == 0 ||
-       (link && !get_node(node).is_confirmed(*link)))) {
+      (lease.cap_units == 0 || (link && !get_node(node).is_confirmed(*link)))) {
     return;
   }
   if (!link && links.size() < PlannedLinks::static_capacity) {

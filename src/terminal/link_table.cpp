@@ -132,6 +132,7 @@ void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
     // The leader would otherwise not learn that these units have failed.
     const bool is_lost = evicted.has_units() && nodes_.get_node(evicted.node).map_overdue &&
                          !congestion_.is_congested();
+    nodes_.get_node(evicted.node).removals.emplace_back(clock_.get_time(), terminal.user);
     end_link(terminal, evicted, is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit,
              link.start_epoch);
   }

@@ -50,7 +50,7 @@ class LinkTable {
   void drop_unusable_links(Terminal& terminal);
   /// Registers the links that the terminal could adopt now with their access nodes' next maps.
   void register_waiting_links(Terminal& terminal);
-  /// Starts a recovery for each user whose link `node` may have removed after it lost its gateways.
+  /// Starts a recovery for each user whose link to `node` ended shortly before its failure showed.
   void recover_removed_links(NodeState& node);
   /// Requests an urgent review of the users of `node` that have units on it or recent demand.
   /// If lateness is expected, only minimums and the terminals that have reacted to an alert.

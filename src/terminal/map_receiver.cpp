@@ -201,7 +201,7 @@ void MapReceiver::note_false_alarm(Session& session) {
 void MapReceiver::interrupt_service(NodeState& node, LinkEndReason reason) {
   if (!node.is_serving()) return;
   node.end_reason = reason;
-  if (reason == LinkEndReason::no_gateway) links_.recover_removed_links(node);
+  links_.recover_removed_links(node);
   node.failure_time = clock_.get_time();
   for (const UserId user : node.users_with_units) reviews_.request_review(user, Priority::urgent);
   links_.review_active_users(node);
