@@ -64,8 +64,15 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
       congestion_.is_congested() ? granted_claim_timeout : share_claim_timeout;
   const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout);
   auto& claims = states_[terminal.user].claims;
-  erase_rows(claims, [&](const PendingClaim& pending) { return pending.node == node; });
-  claims.push_back({node, claim, false, get_next_request_time(), expiry});
+  const auto previous = std::ranges::find(claims, node, &PendingClaim::node);
+  Epoch release_epoch = initial_epoch;
+  if (previous != claims.end()) {
+    release_epoch = previous->release_epoch;
+    claims.erase(previous);
+  }
+  if (!has_floor)
+    release_epoch = get_last_mapped_epoch(clock_.get_time()) + is_between_maps(clock_.get_time());
+  claims.push_back({node, claim, false, get_next_request_time(), expiry, false, release_epoch});
   reviews_.schedule_review(terminal.user, expiry);
 }
 
@@ -79,7 +86,8 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
                               !pending.claim.floor.is_empty() &&
                               link->version > get_last_mapped_epoch(pending.request_time);
     return clock_.get_time() >= pending.expiry || is_preempted ||
-           is_shown_by_map(pending.claim, link);
+           (get_last_mapped_epoch(clock_.get_time()) > pending.release_epoch &&
+            is_shown_by_map(pending.claim, link));
   });
   erase_rows(state.notices, [&](const PreemptionNotice& notice) {
     const Link* link = terminal.find_link(notice.node);

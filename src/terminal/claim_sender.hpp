@@ -21,6 +21,8 @@ struct PendingClaim {
   Time request_time{};
   Time expiry{};
   bool is_granted = false;
+  /// Maps up to this epoch can show a floor that an earlier release has ended.
+  Epoch release_epoch = initial_epoch;
   std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
 };
 

@@ -117,7 +117,7 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
     if (part == parts.end()) {
-      if (view.is_pending && view.unpreempted_bps > 0 && !view.link->grant.floor.contended)
+      if (view.is_pending && view.unpreempted_bps > 0 && !view.is_guaranteed)
         continue;  // A plan may be moving the floor there.
       if (clock_.get_time() < trust_time && view.working_bps > 0 &&
           !view.link->grant.floor.contended) {

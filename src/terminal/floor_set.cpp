@@ -23,8 +23,11 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     const FloorKind kind = link.grant.floor.kind;
     const NodeState& node = nodes.get_node(link.node);
     const Claim* claim = claims.find_claim(link.node);
+    const auto follows_release = [&](const PendingClaim& pending) {
+      return pending.node == link.node && pending.release_epoch >= epoch;
+    };
     if ((kind != FloorKind::offered && kind != FloorKind::confirmed) || node.has_failed(epoch) ||
-        (claim && !claim->is_minimum())) {
+        (claim && !claim->is_minimum()) || std::ranges::any_of(claims.claims, follows_release)) {
       continue;
     }
     FloorView view{link.node, &link, link.grant.get_floor()};
