@@ -81,13 +81,17 @@ inline constexpr int recovery_claim_epochs = 6;
 /// unit...
 inline constexpr Duration first_unit_delay = 2 * share_claim_timeout;
 /// ...which may preempt after this long.
-inline constexpr Duration first_unit_preemption_delay = first_unit_delay + 2 * epoch_duration;
+inline constexpr Duration first_unit_preemption_delay = first_unit_delay + epoch_duration;
 /// A relay or radio path counts as lossy for this long after a loss.
 inline constexpr Duration loss_memory = 10s;
 /// A floor that was claimed on a suspicion is kept for this long.
 inline constexpr Duration suspicion_duration = 1s;
-/// The longest that a terminal takes to detect a killed, paused or cut access node.
-inline constexpr Duration max_drop_detection_time = 500ms;
+/// A cut node announces `gateway_overdue` in its third map. A silent one times out sooner.
+inline constexpr Duration max_drop_detection_time = 3 * epoch_duration;
+/// A host spreads the recoveries of idle terminals over the first time after one node fails, and
+/// over the second after many do.
+inline constexpr Duration max_recovery_delay = 380ms;
+inline constexpr Duration recovery_sweep_duration = 1s;
 /// The floors of a host that is silent for this long yield to all others.
 inline constexpr int host_silence_epochs = 12;
 
@@ -105,7 +109,10 @@ inline constexpr int floor_release_epochs = 3;
 // With the default renewal of 3 epochs, a preemption takes effect in the third map after its claim.
 inline constexpr Duration max_claim_latency = 2 * room_query_interval + 4 * epoch_duration;
 inline constexpr Duration restore_deadline = 2s;
-static_assert(max_drop_detection_time + first_unit_preemption_delay + max_claim_latency <=
+static_assert(max_drop_detection_time + recovery_sweep_duration + share_claim_timeout <=
+              restore_deadline * 3 / 4);
+static_assert(max_drop_detection_time + max_recovery_delay + first_unit_preemption_delay +
+                  max_claim_latency <=
               restore_deadline * 3 / 4);
 static_assert(max_drop_detection_time + suspension_timeout <= restore_deadline * 3 / 4);
 static_assert(host_silence_epochs * epoch_duration + 2 * room_query_interval + 2 * epoch_duration <=

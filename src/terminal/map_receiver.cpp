@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr Epoch max_lag_epochs = 3;
 constexpr Duration acknowledgement_interval = 500ms;
 /// How long after a map's usual arrival time the host asks for its retransmission.
 constexpr Duration arrival_tolerance = 14ms;
-/// A restore that is sent this long into an epoch still precedes every map for the next one.
+/// A claim that is sent this long into an epoch still precedes every map for the next one.
 constexpr Duration overdue_offset = 20ms;
 constexpr Duration min_overdue_delay = 40ms;
 constexpr int arrival_smoothing_divisor = 8;
@@ -33,7 +35,6 @@ constexpr Epoch session_timeout_epochs = 30;
 constexpr std::size_t max_lapse_count = 256;
 /// After an interruption, the reviews of the node's terminals are paced.
 constexpr Duration recovery_interval = 40us;
-constexpr Duration max_recovery_delay = 500ms;
 
 bool is_overdue(const NodeState& node) { return node.is_serving() && node.map_overdue; }
 

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 namespace {
 
-/// Of the 2 s for a recovery, detection takes up to 0.6 s and a plan up to 0.5 s.
-constexpr Duration sweep_duration = 800ms;
 /// Best-effort users leave this many loss reports to minimums.
 constexpr int minimum_token_count = 128;
 
@@ -59,7 +59,7 @@ void RecoveryQueue::try_recovery(Terminal& terminal) {
 void RecoveryQueue::start_recoveries() {
   const std::int64_t terminal_count = std::ssize(deferrals_);
   const Duration elapsed = clock_.get_time() - std::min(last_sweep_time_, clock_.get_time());
-  const std::int64_t due_count = elapsed * terminal_count / sweep_duration;
+  const std::int64_t due_count = elapsed * terminal_count / recovery_sweep_duration;
   for (std::int64_t count = 0; count < terminal_count && deferral_count_ > 0; ++count) {
     if (deferrals_[cursor_] != Deferral::none) {
       if (count >= due_count && !early_recoveries_.take_tokens(clock_.get_time(), 1)) break;

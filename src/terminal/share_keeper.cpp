@@ -160,7 +160,7 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
                                 link.grant.floor.kind == FloorKind::none &&
                                 clock_.get_current_epoch() <= link.version + recovery_claim_epochs;
     if (ends_by_itself || !nodes_.get_node(link.node).is_announcing()) {
-      reviews_.schedule_review(terminal.user, clock_.get_time() + suspension_timeout);
+      reviews_.schedule_review(terminal.user, clock_.get_time() + max_claim_age);
     } else if (!link.held || !std::exchange(needs_standby, false)) {
       claims_.send_claim(terminal, link.node, {.kind = ClaimKind::release});
     } else if (link.grant.cqi > 0) {
