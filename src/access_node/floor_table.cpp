@@ -1,6 +1,5 @@
 #include "access_node/floor_table.hpp"
 
-
 #include <algorithm>
 #include <ranges>
 
@@ -184,12 +183,6 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     room->available_units -= added_units;
     write_entry(entry.rank.user, {entry.rank, entry.requested});
   }
-  if (static const char* d = getenv("DBE"); d && atoi(d) == epoch) {
-    auto r = cut_held_floors();
-    for (auto& [u, e] : entries_)
-      spdlog::debug("HELD {} {} {} {} {}", e.held.beam, to_index(u), e.held.unit_count,
-                    to_index(e.rank.kind), e.rank.admission_epoch);
-    return r;
   return cut_held_floors();
 }
 
