@@ -132,7 +132,6 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
   admission.last_transmission = clock_.get_time();
   admission.next_transmission = clock_.get_time() + timing::request_repeat_interval;
   admission.awaits_answer = true;
-  reviews_.schedule_review(terminal.user, admission.next_transmission);
 
   const bool is_release = admission.phase == Phase::released;
   if (!is_release) record_event(terminal, AdmissionEvent::request);

@@ -38,7 +38,7 @@ class AdmissionClient {
   /// Gives the due request its sequence number and region. Returns false if those must be saved
   /// before `transmit_request`.
   bool prepare_request(Terminal& terminal);
-  /// Returns the request that is due, records its transmission and schedules the retransmission.
+  /// Returns the request that is due, records its transmission and sets `next_transmission`.
   AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
   void handle_answer(Terminal& terminal, RegionId sender, const Answer& answer);
   /// Records the rows from which a reader derives the current state without the earlier rows.

@@ -53,7 +53,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   if (is_request) {
     priority = std::max(priority, Priority::routine);
-  } else {
+  } else if (!terminal.admission.awaits_answer) {
     reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   }
   if (priority == Priority::none) return;
@@ -61,7 +61,11 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
       (report.underserved && !terminal.minimum_served)) {
     next_flush_ = std::min(next_flush_, clock_.get_time() + recovery_flush_delay);
   }
-  const RowClass row_class = classify_row(terminal, is_request);
+  enqueue_terminal(terminal, classify_row(terminal, is_request), priority);
+}
+
+void UplinkSender::enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority) {
+  ReportState& report = terminal.report;
   RowQueue& queue = regions_[terminal.admission.region].queues[row_class];
   const bool is_queued = (report.queue_mask >> row_class & 1) != 0;
   if (row_class == idle_report) priority = Priority::routine;
@@ -76,12 +80,25 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   report.queued = std::max(report.queued, priority);
 }
 
+// A repeat has a deadline, so it does not wait for a review. It does wait for the input that
+// preceded it, which can contain the answer.
+void UplinkSender::enqueue_repeats() {
+  for (; !repeats_.empty() && repeats_.front().first <= clock_.get_input_time();
+       repeats_.pop_front()) {
+    Terminal& terminal = terminals_.get_terminal(repeats_.front().second);
+    if (terminal.admission.next_transmission == repeats_.front().first) {
+      enqueue_terminal(terminal, classify_row(terminal, true), Priority::routine);
+    }
+  }
+}
+
 Time UplinkSender::get_next_timer() const {
   return may_have_due_rows_ ? std::max(next_slice_, clock_.get_time()) : infinite_time;
 }
 
 void UplinkSender::handle_timer() {
   expire_batches();
+  enqueue_repeats();
   if (clock_.get_time() >= next_request_flush_ &&
       flush_queues({admitted_request, admission_request})) {
     // A single request leaves at once, and a stream of them with the reports.
@@ -123,6 +140,10 @@ void UplinkSender::send_slice() {
     }
   }
   may_have_due_rows_ = is_slice_full;
+  // Unlike reports, requests keep their rate on a host that is behind its input.
+  if (std::ranges::any_of(regions_ | std::views::values, &RegionQueues::has_due_requests)) {
+    next_slice_ = std::min(next_slice_, clock_.read_precise_time() + slice_interval);
+  }
   for (const Destination& probe : router_.take_probes()) open_batches_[probe].is_urgent = true;
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
   // Access nodes spend their time per datagram, so fuller ones relieve them.
@@ -165,7 +186,10 @@ void UplinkSender::append_terminal(Terminal& terminal) {
 
   const TerminalReport report = reporter_.transmit_report(terminal);
   std::optional<AdmissionRequest> request;
-  if (is_request) request = admissions_.transmit_request(terminal, report);
+  if (is_request) {
+    request = admissions_.transmit_request(terminal, report);
+    repeats_.emplace_back(terminal.admission.next_transmission, terminal.user);
+  }
   ++(is_request ? request_count_ : report_count_);
 
   const Destination destination{*node, terminal.admission.region};

@@ -12,7 +12,7 @@
 
 namespace skylease::terminal {
 
-/// Batches and paces requests and reports, and repeats reports that get no receipt. A row is
+/// Batches and paces requests and reports, and repeats them until an answer or a receipt. A row is
 /// encoded when it is sent, so a terminal is queued once however often its state changes.
 ///
 /// Best-effort reports to a region share a congestion window of rows without a receipt. It halves
@@ -71,6 +71,9 @@ class UplinkSender {
     std::size_t repeated_rows = 0;
 
     std::size_t get_distinct_rows() const { return sent_rows - repeated_rows; }
+    bool has_due_requests() const {
+      return can_send(admitted_request) || can_send(admission_request);
+    }
     bool can_send(RowClass row_class) const {
       return queues[row_class].due_count > 0 &&
              (row_class < active_report || get_distinct_rows() < window_rows);
@@ -102,6 +105,8 @@ class UplinkSender {
   };
 
   static RowClass classify_row(const Terminal& terminal, bool is_request);
+  void enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority);
+  void enqueue_repeats();
   bool flush_queues(std::initializer_list<RowClass> row_classes);
   void send_slice();
   int append_row_group(RegionQueues& region, RowClass row_class);
@@ -125,6 +130,8 @@ class UplinkSender {
   /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
   TokenBucket partial_batches_{96, 40ms};
   std::map<RegionId, RegionQueues> regions_;
+  /// When each transmitted request is due again, in ascending order.
+  std::deque<std::pair<Time, UserId>> repeats_;
   bool may_have_due_rows_ = false;
   Time next_request_flush_ = initial_time;
   Time next_flush_ = initial_time;

@@ -176,6 +176,15 @@ class Flood : public GroupFixture {
   Flood() : GroupFixture({}, user_count) {}
 };
 
+TEST_F(Flood, IsRepeatedInTimeByAHostThatIsBehindItsInput) {
+  for (std::uint32_t id = 0; id < user_count; ++id) group.request_admission(UserId{id}, {});
+  run_until(0s);
+  requests.clear();
+  context.input_delay = 50ms;
+  run_until(1s);
+  EXPECT_GE(requests.size(), 2 * user_count);
+}
+
 TEST_F(Flood, IsPacedAndSendsNoReportsBesideTheRepeatedRequests) {
   for (std::uint32_t id = 0; id < user_count; ++id) group.request_admission(UserId{id}, {});
   run_until(0s);
