@@ -98,7 +98,7 @@ struct ReportState {
   std::uint8_t underserved_count = 0;
   bool underserved = false;
   bool term_changed = false;
-  bool repeats_on_other_node = false;  ///< The next transmission avoids the preferred access node.
+  bool repeats_on_other_node = false;  ///< The next report avoids the preferred access node.
 };
 
 /// The state of one user. It is contiguous, so that a review costs few cache misses.

@@ -15,7 +15,6 @@ constexpr Duration receipt_lifetime = 2s;
 constexpr Duration probe_interval = 280ms;
 /// Probes of nodes that seem to work leave this many tokens to terminals without a path.
 constexpr int reserved_probe_count = 16;
-constexpr std::size_t max_compared_node_count = 64;
 /// Answers return through the node that carried the request. A power of two.
 constexpr Epoch answer_epochs = 8;
 
@@ -55,57 +54,52 @@ void UplinkRouter::request_probe(Path path, int reserved_token_count) {
   probes_.push_back(path);
 }
 
-/// Keeps the most promising access nodes that `user` has a signal from. That bounds
-/// signal evaluations and probes.
-void UplinkRouter::limit_candidates(std::vector<AccessNodeId>& nodes, UserId user,
-                                    RegionId region) {
-  if (nodes.size() <= max_compared_node_count) return;
-  has_dense_sky_ = true;
-  std::vector<std::tuple<Health, bool, std::uint64_t, AccessNodeId>> ranks;
+/// Returns the candidate nodes of the tile of `user`, best first, whatever its own signal.
+std::vector<AccessNodeId> UplinkRouter::rank_nodes(UserId user, RegionId region) {
+  std::vector<AccessNodeId> nodes = radio_.find_candidate_nodes(user);
+  std::vector<std::tuple<Health, bool, Time, bool, std::uint64_t, AccessNodeId>> ranks;
   ranks.reserve(nodes.size());
   for (const AccessNodeId node : nodes) {
-    ranks.emplace_back(get_health({node, region}), !network_.is_satellite(node),
-                       mix_bits(salt_ + to_index(node)), node);
+    const Health health = get_health({node, region});
+    ranks.emplace_back(health, !nodes_.get_node(node).is_announcing(),
+                       health == Health::failed ? get_failure_time({node, region}) : initial_time,
+                       !network_.is_satellite(node), mix_bits(salt_ + to_index(node)), node);
   }
-  nodes.clear();
-  std::ranges::make_heap(ranks, std::greater());
-  for (; !ranks.empty() && nodes.size() < max_compared_node_count / 2; ranks.pop_back()) {
-    std::ranges::pop_heap(ranks, std::greater());
-    const auto node = std::get<AccessNodeId>(ranks.back());
-    if (radio_.has_signal(user, node, clock_.get_current_epoch())) nodes.push_back(node);
-  }
+  std::ranges::sort(ranks);
+  std::ranges::transform(ranks, nodes.begin(),
+                         [](const auto& rank) { return std::get<AccessNodeId>(rank); });
+  return nodes;
 }
 
-std::optional<AccessNodeId> UplinkRouter::find_best_node(
-    UserId user, RegionId region, std::optional<AccessNodeId> best_satellite) {
-  std::vector<AccessNodeId> nodes = radio_.find_candidate_nodes(user);
-  if (!best_satellite) limit_candidates(nodes, user, region);
-  std::erase_if(nodes, [&](AccessNodeId node) {
-    return (network_.is_satellite(node) && node != best_satellite.value_or(node)) ||
-           !radio_.has_signal(user, node, clock_.get_current_epoch());
-  });
-  const auto compute_rank = [&](AccessNodeId node) {
-    const Health health = get_health({node, region});
-    return std::tuple(health == Health::failed, !keeps_signal(user, node), health,
-                      !nodes_.get_node(node).is_announcing(),
-                      health == Health::failed ? get_failure_time({node, region}) : initial_time,
-                      !network_.is_satellite(node), mix_bits(salt_ + to_index(node)), node);
+/// Returns the first of `ranking` that `user` hears. It skips those that are about to set, unless
+/// that leads to a failed path.
+std::optional<AccessNodeId> UplinkRouter::find_best_node(UserId user, RegionId region,
+                                                         std::span<const AccessNodeId> ranking) {
+  const auto has_failed = [&](AccessNodeId node) {
+    return get_health({node, region}) == Health::failed;
   };
-  std::optional<decltype(compute_rank({}))> best_rank;
-  bool has_failure = false;
+  std::optional<AccessNodeId> setting_node;
+  for (const AccessNodeId node : ranking) {
+    if (setting_node && has_failed(node) != has_failed(*setting_node)) break;
+    if (!radio_.has_signal(user, node, clock_.get_current_epoch())) continue;
+    if (keeps_signal(user, node)) return node;
+    if (!setting_node) setting_node = node;
+  }
+  return setting_node;
+}
+
+void UplinkRouter::probe_alternatives(UserId user, Path selected, std::vector<AccessNodeId> nodes) {
+  std::erase_if(nodes, [&](AccessNodeId node) {
+    return !radio_.has_signal(user, node, clock_.get_current_epoch());
+  });
+  if (std::ranges::none_of(nodes, [&](AccessNodeId node) {
+        return get_health({node, selected.second}) == Health::failed;
+      })) {
+    return;
+  }
   for (const AccessNodeId node : nodes) {
-    const auto rank = compute_rank(node);
-    has_failure |= std::get<Health>(rank) == Health::failed;
-    if (!best_rank || rank < *best_rank) best_rank = rank;
+    if (node != selected.first) request_probe({node, selected.second});
   }
-  if (!best_rank) return std::nullopt;
-  const auto best_node = std::get<AccessNodeId>(*best_rank);
-  if (has_failure && std::get<Health>(*best_rank) != Health::working) {
-    for (const AccessNodeId node : nodes) {
-      if (node != best_node) request_probe({node, region});
-    }
-  }
-  return best_node;
 }
 
 /// A restarted node has no leases, so only an uplink makes it search for a leader that it cannot
@@ -154,25 +148,25 @@ std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) 
                               ? network_.get_tile_region(tile)
                               : terminal.admission.region;
   const std::pair key(get_tile_group(tile), region);
-  std::optional<AccessNodeId> best_satellite;
-  if (const auto entry = routes_.find(key);
-      entry != routes_.end() &&
-      radio_.has_signal(user, entry->second.node, clock_.get_current_epoch())) {
-    const Route& route = entry->second;
-    if (nodes_.get_node(route.node).is_announcing() &&
-        get_health({route.node, region}) == Health::working && keeps_signal(user, route.node)) {
-      return route.node;
-    }
-    // One comparison of a tile's satellites serves all rows of a time slice.
-    if (route.selection_time == clock_.get_time() && has_dense_sky_) return route.node;
-    if (route.selection_time == clock_.get_time() && route.tile == tile &&
-        network_.is_satellite(route.node)) {
-      best_satellite = route.node;
+  if (const auto route = routes_.find(key); route != routes_.end()) {
+    const AccessNodeId node = route->second;
+    if (radio_.has_signal(user, node, clock_.get_current_epoch()) &&
+        nodes_.get_node(node).is_announcing() && get_health({node, region}) == Health::working &&
+        keeps_signal(user, node)) {
+      return node;
     }
   }
-  const std::optional<AccessNodeId> node = find_best_node(user, region, best_satellite);
-  if (node) routes_[key] = {*node, tile, clock_.get_time()};
-  return node;
+  if (std::exchange(ranking_time_, clock_.get_time()) != clock_.get_time()) rankings_.clear();
+  std::vector<AccessNodeId>& ranking = rankings_[{tile, region}];
+  if (const auto node = find_best_node(user, region, ranking)) return routes_[key] = *node;
+
+  ranking = rank_nodes(user, region);
+  const std::optional<AccessNodeId> node = find_best_node(user, region, ranking);
+  if (!node) return std::nullopt;
+  if (get_health({*node, region}) != Health::working) {
+    probe_alternatives(user, {*node, region}, ranking);
+  }
+  return routes_[key] = *node;
 }
 
 }  // namespace skylease::terminal

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -53,19 +54,13 @@ class UplinkRouter {
     Time previous_turn_time = initial_time;
   };
 
-  struct Route {
-    AccessNodeId node{};
-    TileId tile{};
-    Time selection_time{};
-  };
-
   Time get_failure_time(Path path);
   Health get_health(Path path);
   bool keeps_signal(UserId user, AccessNodeId node) const;
-  /// Skips the satellites other than `best_satellite`, if that is known.
+  std::vector<AccessNodeId> rank_nodes(UserId user, RegionId region);
   std::optional<AccessNodeId> find_best_node(UserId user, RegionId region,
-                                             std::optional<AccessNodeId> best_satellite);
-  void limit_candidates(std::vector<AccessNodeId>& nodes, UserId user, RegionId region);
+                                             std::span<const AccessNodeId> ranking);
+  void probe_alternatives(UserId user, Path selected, std::vector<AccessNodeId> nodes);
   void request_probe(Path path, int reserved_token_count = 0);
 
   const Network& network_;
@@ -76,11 +71,12 @@ class UplinkRouter {
   /// Makes hosts rank equivalent nodes differently.
   std::uint64_t salt_;
   /// By tile group and region.
-  boost::unordered_flat_map<std::pair<std::uint32_t, RegionId>, Route> routes_;
+  boost::unordered_flat_map<std::pair<std::uint32_t, RegionId>, AccessNodeId> routes_;
+  /// The results of `rank_nodes` at `ranking_time_`, so one serves all rows of a time slice.
+  boost::unordered_flat_map<std::pair<TileId, RegionId>, std::vector<AccessNodeId>> rankings_;
+  Time ranking_time_ = initial_time;
   boost::unordered_flat_map<Path, PathState> paths_;
   std::vector<Path> probes_;
-  /// A search has had more access nodes in view than it compared.
-  bool has_dense_sky_ = false;
   TokenBucket node_searches_{10, 20ms};
   TokenBucket probe_tokens_{32, 10ms};
 };

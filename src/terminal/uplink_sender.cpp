@@ -182,7 +182,9 @@ void UplinkSender::append_terminal(Terminal& terminal) {
     return reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
   if (is_request && !admissions_.prepare_request(terminal)) return;
 
-  if (terminal.report.repeats_on_other_node) node = router_.select_other_node(terminal, *node);
+  if (!is_request && terminal.report.repeats_on_other_node) {
+    node = router_.select_other_node(terminal, *node);
+  }
 
   const TerminalReport report = reporter_.transmit_report(terminal);
   std::optional<AdmissionRequest> request;
