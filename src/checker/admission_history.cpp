@@ -87,11 +87,12 @@ class AdmissionReplay {
     }
   }
 
-  /// A rank applies from the epoch of its row. The first also applies to earlier grants.
+  /// A rank applies from the epoch of its row, and a lowered one `rank_delay_epochs` later. The
+  /// first also applies to earlier grants.
   void update_rank(const AdmissionRecord& row) {
     std::vector<RankSpan>& ranks = history_.ranks;
     if (is_admitted() && row.admission_epoch <= ranks.back().rank.admission_epoch) return;
-    const Epoch epoch = get_epoch(row.time);
+    const Epoch epoch = get_epoch(row.time) + (is_admitted() ? rank_delay_epochs : 0);
     const Rank rank{row.admission_epoch == 0 ? epoch : row.admission_epoch, row.user, row.priority};
     const Epoch last_epoch = get_epoch(infinite_time);
     if (ranks.empty()) {

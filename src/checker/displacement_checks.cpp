@@ -46,7 +46,9 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
 
   Displacement displacement{
       .epochs = unserved,
-      .rank = find_overlapping(user.admission.ranks, unserved).front().rank,
+      .rank = find_overlapping(user.admission.ranks, EpochSpan{epoch, epoch + rank_delay_epochs})
+                  .back()
+                  .rank,
       .min_rate_bps = user.min_rate_bps,
       .has_notice = user.admission.suspended_times.overlaps_span(
           {get_epoch_start(epoch), get_epoch_start(epoch + 1)}),
@@ -156,7 +158,8 @@ class DisplacementCheck {
   void check_preemption(const Displacement& displacement, ViolationLog& log) {
     std::vector<std::string> parts;
     for (const LostBeam& lost : displacement.lost_beams) {
-      const Occupancy occupancy = find_occupancy(displacement, lost.beam);
+      const Occupancy occupancy =
+          find_occupancy(displacement, lost.beam, get_reuse_epochs(displacement));
       if (displacement.has_notice && occupancy.unit_count + lost.unit_count > units_per_beam) {
         return log.add_exemption(Exemption::preemption);
       }
@@ -221,15 +224,17 @@ class DisplacementCheck {
     return std::ranges::equal_range(held_by_window_[key], beam, {}, &HeldUnits::beam);
   }
 
-  Occupancy find_occupancy(const Displacement& displacement, BeamId beam) {
-    const EpochSpan epochs = get_reuse_epochs(displacement);
+  /// `excluded_users` is sorted.
+  Occupancy find_occupancy(const Displacement& displacement, BeamId beam, EpochSpan epochs,
+                           std::span<const UserId> excluded_users = {}) {
     EpochVector<int> counts(epochs);
     for (Epoch epoch = epochs.start; epoch < epochs.end; epoch = get_window(epoch).end) {
       const EpochSpan part = epochs.clip_to(get_window(epoch));
       for (const HeldUnits& row : load_held_units(beam, epoch)) {
         const EpochSpan overlap = row.epochs.clip_to(part);
         if (!overlap.is_empty() && row.rank.user != displacement.rank.user &&
-            row.rank.is_higher_than(displacement.rank)) {
+            row.rank.is_higher_than(displacement.rank) &&
+            !std::ranges::binary_search(excluded_users, row.rank.user)) {
           counts.add_value(overlap, row.unit_count);
         }
       }
@@ -254,12 +259,20 @@ class DisplacementCheck {
     EpochVector<int> earlier_counts(epochs);
     EpochVector<int> later_counts(epochs);
     std::vector<const NeededUnits*> first_grants;
+    std::vector<UserId> later_users;
     for (const NeededUnits& row : usage.get_rows()) {
-      if (row.epochs.clip_to(epochs).is_empty() || row.rank.user == rank.user) continue;
       const bool is_later = row.arrival_epoch > arrival_epoch && row.rank.priority <= rank.priority;
+      if (is_later && row.epochs.end > epoch) later_users.push_back(row.rank.user);
+      if (row.epochs.clip_to(epochs).is_empty() || row.rank.user == rank.user) continue;
       (is_later ? later_counts : earlier_counts).add_value(row.epochs, row.unit_count);
       if (is_later && row.is_first_grant && epochs.contains(row.epochs.start))
         first_grants.push_back(&row);
+    }
+    // Earlier arrivals also leave no room with floors that they hold ahead of a handover.
+    if (find_occupancy(displacement, lost.beam, {epoch, epoch + 1}, later_users).unit_count +
+            lost.unit_count >
+        units_per_beam) {
+      return std::nullopt;
     }
     for (const NeededUnits* row : first_grants) {
       // If earlier arrivals alone left no room meanwhile, the later one displaced nobody.

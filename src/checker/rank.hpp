@@ -9,6 +9,9 @@
 
 namespace skylease::checker {
 
+/// When a terminal learns a lower rank, the maps of that epoch and of the next can have been sent.
+inline constexpr Epoch rank_delay_epochs = 2;
+
 /// The order in which minimums are served in a shortage.
 struct Rank {
   Epoch admission_epoch = 0;

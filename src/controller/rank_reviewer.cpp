@@ -1,16 +1,12 @@
 #include "controller/rank_reviewer.hpp"
 
+#include "core/timing.hpp"
+
 namespace skylease::controller {
 namespace {
 
 TileId get_destination_tile(const TerminalReport& report) {
   return report.next_tile.value_or(report.tile);
-}
-
-/// Adjacent tiles share nearly all beams, so a move between them adds no load to those.
-bool is_in_admission_area(const LedgerEntry& entry, TileId tile) {
-  return tile == entry.admission_tile ||
-         std::ranges::count(get_tile_neighbours(entry.admission_tile), tile) > 0;
 }
 
 }  // namespace
@@ -35,11 +31,13 @@ UserId RankReviewer::review_next_user(Epoch epoch) {
   if (!committed || committed->state != LedgerState::admitted || proposals_.contains(user))
     return user;
   loads_.update_user(user, tile, report.satellite_loss_db);
-  if (is_in_admission_area(*committed, tile) || loads_.is_admissible(user, epoch)) return user;
+  if (tile == committed->admission_tile || loads_.is_admissible(user, epoch)) return user;
   LedgerEntry entry = *committed;
   entry.reason = AdmissionReason::no_capacity;
+  // The new rank is below that of every user who is in `tile` when this one enters it.
+  const Epoch entry_epoch = epoch + (report.next_tile ? next_tile_epochs : 0);
   // Terminals keep the latest admission epoch, and the clocks of leaders differ.
-  entry.set_admission(std::max<Epoch>(epoch, entry.admission_epoch + 1), tile);
+  entry.set_admission(std::max<Epoch>(entry_epoch, entry.admission_epoch + 1), tile);
   proposals_.submit_proposal({entry, std::nullopt, report});
   ++environment_.counters.lowered_ranks;
   return user;

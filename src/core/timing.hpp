@@ -59,6 +59,8 @@ constexpr bool is_between_maps(Time time) {
 inline constexpr Epoch claim_lead_epochs = 6;
 /// Claims prefer a beam and modulation that work for this long.
 inline constexpr Epoch preferred_claim_epochs = 20;
+/// A moving terminal reports its next tile this long before it enters it.
+inline constexpr Epoch next_tile_epochs = 20;
 /// A beam's grants last one epoch until it has not been contended for this long.
 inline constexpr Epoch contention_epochs = 20;
 /// Exceeds a radio round trip, so it is also the timeout of a first answer.

@@ -36,8 +36,10 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   AdmissionState& admission = terminal.admission;
   if (get_version(token) < get_version(admission.token)) return false;
   // A report starts no transfer while a lowered rank is being committed, so it is repeated.
-  if (admission.get_token() && token.admission_epoch > admission.token.admission_epoch)
+  if (admission.get_token() && token.admission_epoch > admission.token.admission_epoch) {
     terminal.mark_changed(Priority::routine);
+    terminal.has_new_rank = true;
+  }
   admission.token = token;
   if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
   return true;

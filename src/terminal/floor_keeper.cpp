@@ -19,6 +19,15 @@ std::size_t hash_search(TileId tile, const FloorNeed& need, std::span<const Beam
   return hash;
 }
 
+/// Returns the largest floor of the terminal that the units of `grant` cover.
+Floor get_covered_floor(const Terminal& terminal, const Grant& grant) {
+  if (grant.cqi == 0) return {};
+  const auto rate_bps =
+      std::min<std::int64_t>(get_rate_bps(grant), terminal.admission.terms.min_rate_bps);
+  return {grant.beam, grant.cqi,
+          static_cast<std::uint16_t>(get_required_units(rate_bps, grant.cqi))};
+}
+
 }  // namespace
 
 FloorSet FloorKeeper::read_floors(const Terminal& terminal, const ClaimState& claims) const {
@@ -58,6 +67,7 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
   const bool has_new_demand =
       std::exchange(terminal.claimed_demand_bps, terminal.demand_bps) != terminal.demand_bps &&
       std::ranges::none_of(floors, is_planned);
+  const bool has_new_rank = std::exchange(terminal.has_new_rank, false);
   bool has_claimed = false;
   for (const FloorView& view : floors) {
     // A fade can end before the smaller floor that was claimed for it begins.
@@ -66,20 +76,26 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
         !floors.is_secured(true)) {
       claim_floor(terminal, view.node, view.link->grant.get_floor());
       has_claimed = true;
+    } else if (claim && has_new_rank) {
+      claims_.send_claim(terminal, view.node, *claim);
     }
     // A refused claim counts, so that it is not repeated before the plan can have changed.
-    if (std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0 || !view.link->held) {
-      continue;
-    }
+    const bool has_claim = std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0;
+    if (claim || (has_claim && !has_new_rank) || !view.link || !view.link->held) continue;
     const Grant& grant = view.link->grant;
     const bool is_outdated = grant.origin == GrantOrigin::restore &&
                              (has_new_demand || grant.region != terminal.admission.region);
     const bool has_notice = view.floor != grant.get_floor();
     if (!has_notice && is_acceptable(terminal, view, grant.floor.planned)) {
       claim_floor(terminal, view.node, grant.floor.planned);
-    } else if (view.unpreempted_bps > 0 &&
-               (grant.floor.kind == FloorKind::offered || (is_outdated && !has_notice))) {
+    } else if (view.unpreempted_bps > 0 && (grant.floor.kind == FloorKind::offered ||
+                                            has_new_rank || (is_outdated && !has_notice))) {
       claim_floor(terminal, view.node, grant.get_floor());
+    } else if (const Floor floor = get_covered_floor(terminal, grant);
+               &view == &*floors.begin() && view.is_established() && !has_notice &&
+               floor.unit_count > view.floor.unit_count) {
+      // The largest part takes over its link's best-effort units, which frees those of other parts.
+      claim_floor(terminal, view.node, floor);
     } else {
       continue;
     }

@@ -123,6 +123,7 @@ struct Terminal {
   Time recovery_time = initial_time;          ///< When its last recovery started.
   Time first_unit_wait_start = initial_time;  ///< When the first unfinished recovery started.
   std::uint32_t claimed_demand_bps = 0;       ///< The demand that the caps of its claims are for.
+  bool has_new_rank = false;  ///< Its floors were claimed with a token of higher rank.
   bool had_recovery_grant = false;
   bool minimum_served = false;
   ServiceStatus service;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "core/timing.hpp"
 #include "topology/tiles.hpp"
 
 namespace skylease::terminal_host {
@@ -11,7 +12,6 @@ namespace {
 
 /// Longer than any run, and small enough to convert to a time.
 constexpr Epoch unlimited_epochs = Epoch{1} << 40;
-constexpr Epoch next_tile_epochs = 20;
 constexpr Epoch tile_search_epochs = 6 * next_tile_epochs;
 /// A vehicle this close to a cell's edge, or inside it, is observed after each `cell_step_km`.
 constexpr double cell_margin_km = 2;

@@ -137,7 +137,7 @@ TEST_P(PlannerClaimsTest, AdoptsNothingForAUserThatIsNotAdmitted) {
   }
 }
 
-TEST_P(PlannerClaimsTest, AdoptsAShareOnlyOfAUserWithDemand) {
+TEST_P(PlannerClaimsTest, AdoptsAShareWhateverDemandWasReported) {
   add_user(0, 0);
   for (const std::uint32_t demand_bps : {0, 1'000'000}) {
     planner->apply_report(make_report(0, demand_bps), epoch + 2, {});
@@ -145,7 +145,7 @@ TEST_P(PlannerClaimsTest, AdoptsAShareOnlyOfAUserWithDemand) {
     const BeamPass pass = find_unleased_pass();
     planner->adopt_claim(pass.access_node, {user, {pass.beam, 3, 0, 50}});
     run_epoch();
-    EXPECT_EQ(find_nodes(0).contains(pass.access_node), demand_bps > 0);
+    EXPECT_TRUE(find_nodes(0).contains(pass.access_node));
   }
 }
 

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "core/timing.hpp"
 #include "terminal/group_fixture.hpp"
 
 namespace skylease::terminal {
@@ -48,7 +49,7 @@ TEST_F(RecoveryQueueTest, ReportsFewLossesWhileMapsAreMissing) {
 }
 
 TEST_F(RecoveryQueueTest, StartsAllRecoveriesOnceMapsAreOnTime) {
-  renew_links(all_nodes, 7, 12);
+  renew_links(all_nodes, 7, 4 + get_epoch(recovery_sweep_duration));
   EXPECT_EQ(count_recovering_users(), idle_user_count);
   EXPECT_THAT(context.links, testing::IsEmpty());
 }

@@ -30,7 +30,9 @@ TEST_F(Shares, ObsoleteRestoreIsUndoneWhileItWaitsForATurn) {
   send_map(0, 1, {{{.user = user, .cqi = granted_cqi, .origin = GrantOrigin::restore}}});
   send_map(0, 2, {{make_standby()}});
   renew_links({0}, 3, 5);
-  ASSERT_EQ(claims.size(), 1);
+  EXPECT_TRUE(claims.empty());  // The claim of an idle terminal normally ends by itself.
+  renew_links({0}, 6, 12);
+  ASSERT_FALSE(claims.empty());
   EXPECT_EQ(claims[0].row.cap_units, 0);
 }
 
@@ -119,12 +121,12 @@ TEST_F(Shares, IdleTerminalTakesOneUnitAfterALostLink) {
   for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
   renew_links({1}, 2, 3);
   run_until(320ms);
-  EXPECT_EQ(claims.at(0).row, (Claim{user, {}, share, {0, 10}, 1}));
+  EXPECT_EQ(claims.at(0).row, (Claim{user, {}, ClaimKind::recovery, {0, 10}, 1}));
   send_map(1, 4, {{make_claimed_grant(claims[0].row)}});
-  renew_links({1}, 5, 8);
+  renew_links({1}, 5, 9);
+  send_map(1, 10, {{make_standby()}});
+  renew_links({1}, 11, 20);
   EXPECT_EQ(claims.size(), 1);
-  run_until(810ms);
-  EXPECT_EQ(claims.at(1).row.cap_units, 0);
 }
 
 class SharesOfALargeHost : public GroupFixture {
