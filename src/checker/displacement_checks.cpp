@@ -262,7 +262,10 @@ class DisplacementCheck {
     std::vector<UserId> later_users;
     for (const NeededUnits& row : usage.get_rows()) {
       const bool is_later = row.arrival_epoch > arrival_epoch && row.rank.priority <= rank.priority;
-      if (is_later && row.epochs.end > epoch) later_users.push_back(row.rank.user);
+      if (is_later && row.rank.is_higher_than(rank) &&
+          !row.epochs.clip_to({epoch, epoch + restore_timeout_epochs}).is_empty()) {
+        later_users.push_back(row.rank.user);
+      }
       if (row.epochs.clip_to(epochs).is_empty() || row.rank.user == rank.user) continue;
       (is_later ? later_counts : earlier_counts).add_value(row.epochs, row.unit_count);
       if (is_later && row.is_first_grant && epochs.contains(row.epochs.start))

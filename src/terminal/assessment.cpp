@@ -21,13 +21,13 @@ std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi) {
 }
 
 Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor floor, Epoch epoch) {
-  const auto works_after = [&](Epoch epoch_count) {
-    return radio.get_cqi(user, node, to_beam_mask(floor.beam), epoch + epoch_count) >= floor.cqi;
+  const auto works_for = [&](Epoch epoch_count) {
+    return radio.get_lowest_cqi(user, node, floor.beam, epoch + 1, epoch + epoch_count) >=
+           floor.cqi;
   };
-  if (!works_after(1)) return 0;
-  if (works_after(claim_lead_epochs)) return claim_lead_epochs;
-  Epoch epoch_count = 1;
-  while (works_after(epoch_count + 1)) ++epoch_count;
+  if (works_for(claim_lead_epochs)) return claim_lead_epochs;
+  Epoch epoch_count = 0;
+  while (works_for(epoch_count + 1)) ++epoch_count;
   return epoch_count;
 }
 

@@ -61,9 +61,9 @@ std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoc
       option.free_units = units_per_beam;
     }
     option.free_units -= rooms_.get_claimed_units(option.node, option.beam);
-    option.cqi = std::min(option.cqi,
-                          radio_.get_cqi(terminal.user, option.node, to_beam_mask(option.beam),
-                                         get_last_mapped_epoch(clock_.get_time()) + epoch_count));
+    const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+    option.cqi = radio_.get_lowest_cqi(terminal.user, option.node, option.beam, epoch + 1,
+                                       epoch + epoch_count);
     if (option.cqi > 0) options_.push_back(option);
   }
   return options_;

@@ -104,6 +104,20 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
   return has_claimed;
 }
 
+// A plan or any floor can end a copy, so a minimum that has come to depend on one confirms it.
+bool FloorKeeper::confirm_copy(const Terminal& terminal, const ClaimState& claims) {
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+  const auto copy = std::ranges::find_if(terminal.links, [&](const Link& link) {
+    return link.held && link.grant.floor.kind == FloorKind::copy && !claims.find_claim(link.node) &&
+           !nodes_.get_node(link.node).has_failed(epoch) &&
+           count_working_epochs(radio_, terminal.user, link.node, link.grant.get_floor(), epoch) >
+               1;
+  });
+  if (copy == terminal.links.end()) return false;
+  claim_floor(terminal, copy->node, copy->grant.get_floor());
+  return true;
+}
+
 // A planned floor is the leader's to remove, unless other minimums may need its units.
 void FloorKeeper::release_floor(const Terminal& terminal, const FloorView& view) {
   if (view.is_suspected) return;
@@ -174,6 +188,10 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   const ClaimState claims = claims_.update_state(terminal);
   FloorSet floors = read_floors(terminal, claims);
   if (terminal.get_token() && accept_plans(terminal, claims, floors)) {
+    floors = read_floors(terminal, claims_.update_state(terminal));
+  }
+  if (terminal.get_token() && !floors.is_served() &&
+      confirm_copy(terminal, claims_.update_state(terminal))) {
     floors = read_floors(terminal, claims_.update_state(terminal));
   }
   release_surplus(terminal, floors);
@@ -281,6 +299,13 @@ void FloorKeeper::continue_search(Terminal& terminal, const Rank& rank, Search& 
   }
   if (std::ranges::count(floors, 0, &FloorView::working_epochs) > 0 && !is_between_maps(now))
     release_failing_floors(terminal);
+  // No map will show the preemption of a floor that the terminal released on its notice.
+  const ClaimState claims = claims_.update_state(terminal);
+  for (const PreemptionNotice& notice : claims.notices) {
+    const Claim* claim = claims.find_claim(notice.node);
+    if (claim && claim->kind == ClaimKind::release && !floors.is_served())
+      set_suspended(terminal, true);
+  }
 }
 
 std::optional<FloorParts> FloorKeeper::choose_parts(Terminal& terminal, const Rank& rank,

@@ -52,6 +52,7 @@ class FloorKeeper {
   /// Returns true if it sent a claim.
   bool accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors);
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
+  bool confirm_copy(const Terminal& terminal, const ClaimState& claims);
   void release_floor(const Terminal& terminal, const FloorView& view);
   void release_surplus(const Terminal& terminal, const FloorSet& floors);
   void update_search(const Terminal& terminal, bool needs_search);

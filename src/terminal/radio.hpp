@@ -1,6 +1,7 @@
 // What terminals measure. A simulated world or a modem driver implements it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -52,6 +53,18 @@ class Radio {
   virtual Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) = 0;
   /// Returns a superset of the access nodes that the terminal hears in the current epoch.
   virtual std::vector<AccessNodeId> find_candidate_nodes(UserId user) = 0;
+
+  /// Returns the lowest CQI of `beam` in the epochs [first_epoch, last_epoch]. Within one tile the
+  /// signal of a pass has one maximum, so the ends of the interval suffice.
+  Cqi get_lowest_cqi(UserId user, AccessNodeId node, BeamIndex beam, Epoch first_epoch,
+                     Epoch last_epoch) {
+    const Epoch step = get_observation(user).next_tile ? 1 : last_epoch - first_epoch;
+    Cqi cqi = get_cqi(user, node, to_beam_mask(beam), last_epoch);
+    for (Epoch epoch = first_epoch; epoch < last_epoch; epoch += step) {
+      cqi = std::min(cqi, get_cqi(user, node, to_beam_mask(beam), epoch));
+    }
+    return cqi;
+  }
 
   bool has_signal(UserId user, AccessNodeId node, Epoch epoch) {
     return get_cqi(user, node, all_beams, epoch) > 0;
