@@ -79,6 +79,11 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
   return true;
 }
 
+void FloorTable::grant_request(UserId user) {
+  const Entry entry = get_entry(user);
+  if (!entry.requested.is_empty()) write_entry(user, {entry.rank, entry.requested});
+}
+
 void FloorTable::demote_floor(UserId user) {
   Entry entry = get_entry(user);
   if (entry.rank.kind <= FloorKind::offered) return;
@@ -181,7 +186,7 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
     const bool may_preempt = room->is_reassignable && epoch >= entry.preemption_epoch;
     if (added_units > std::max(room->available_units, 0) && !may_preempt) continue;
     room->available_units -= added_units;
-    write_entry(entry.rank.user, {entry.rank, entry.requested});
+    grant_request(entry.rank.user);
   }
   return cut_held_floors();
 }

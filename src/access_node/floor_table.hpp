@@ -36,6 +36,8 @@ class FloorTable {
   bool request_floor(const Rank& rank, Floor floor, std::optional<Epoch> preemption_epoch);
   /// Makes sure that the next map has the requested floor. Its beam is reassignable, and it is due.
   void guarantee_request(UserId user) { entries_.at(user).is_guaranteed = true; }
+  /// Makes the requested floor held now. The link has its units, and its beam has room.
+  void grant_request(UserId user);
   void release_floor(UserId user) { write_entry(user, {}); }
   /// Lowers a confirmed floor to the kind `offered`.
   void demote_floor(UserId user);

@@ -94,6 +94,12 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
     std::optional<Epoch> preemption_epoch;
     if (claim.preemption_delay_epochs) preemption_epoch = epoch + *claim.preemption_delay_epochs;
     if (!floors_.request_floor(rank, claim.floor, preemption_epoch)) return ClaimOutcome::full;
+    // The units of a floor that was released since the last map then need no quarantine.
+    if (floors_.get_entry(user).held.is_empty() && floors_.get_free_units(claim.floor.beam) >= 0 &&
+        placement_.count_added_units(user, claim.floor) <= 0 &&
+        placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count) {
+      floors_.grant_request(user);
+    }
   }
   updated_users_.push_back(user);
   LinkState& state = states_[user];

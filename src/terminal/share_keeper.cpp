@@ -16,9 +16,8 @@ bool has_admitted_minimum(const Terminal& terminal) {
 /// True if `link` has a claim or a floor that `FloorKeeper` does not manage.
 bool is_managed(const Terminal& terminal, const Link& link) {
   const FloorKind kind = link.grant.floor.kind;
-  if (kind == FloorKind::offered && terminal.admission.phase == Phase::requesting) return false;
   if (kind == FloorKind::offered || kind == FloorKind::confirmed)
-    return !has_admitted_minimum(terminal);
+    return terminal.admission.phase != Phase::requesting && !has_admitted_minimum(terminal);
   return link.grant.origin == GrantOrigin::restore;
 }
 
