@@ -58,7 +58,9 @@ class RegionSession {
   /// Sends the retransmissions and the acknowledgement that are due once per epoch.
   void handle_epoch();
   Time get_hello_time() const { return route_.get_hello_time(needs_leader()); }
-  void send_hello() { route_.send_hello(term_, stream_ ? session_ : 0, shared_.links.has_claims(region_)); }
+  void send_hello() {
+    route_.send_hello(term_, stream_ ? session_ : 0, shared_.links.has_claims(region_));
+  }
 
   Term get_term() const { return term_; }
   /// True if the session needs no calls of `handle_epoch`.

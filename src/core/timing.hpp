@@ -93,7 +93,7 @@ inline constexpr Duration max_drop_detection_time = 3 * epoch_duration;
 /// A host spreads the recoveries of idle terminals over the first time after one node fails, and
 /// over the second after many do.
 inline constexpr Duration max_recovery_delay = 380ms;
-inline constexpr Duration recovery_sweep_duration = 1s;
+inline constexpr Duration recovery_sweep_duration = 800ms;
 /// The floors of a host that is silent for this long yield to all others.
 inline constexpr int host_silence_epochs = 12;
 

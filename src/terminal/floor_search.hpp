@@ -18,7 +18,7 @@ struct BeamOption {
   int free_units = 0;
   std::span<const RankedUnits> lowest_ranks;
   bool has_link = false;
-  bool has_units = false;  ///< Units on this beam already serve the terminal.
+  bool has_units = false;        ///< Units on this beam already serve the terminal.
   bool has_reservation = false;  ///< The link's lease names this beam for its failure headroom.
   bool is_draining = false;
   bool is_reassignable = false;  ///< Any claim is served by the next map.

@@ -51,7 +51,8 @@ TEST_F(TokenTest, TransferToATileWithoutRoomLowersTheRankOnceAndDurably) {
   report.moving = true;
   report.satellite_loss_db = 60;
   report.tile = TileId{0};
-  while (network.get_tile_region(report.tile) != other_region) report.tile = TileId{to_index(report.tile) + 1};
+  while (network.get_tile_region(report.tile) != other_region)
+    report.tile = TileId{to_index(report.tile) + 1};
   ASSERT_EQ(exchange_report(report).at(0).kind, AnswerKind::redirected);
 
   report.needs_token = true;
@@ -62,7 +63,8 @@ TEST_F(TokenTest, TransferToATileWithoutRoomLowersTheRankOnceAndDurably) {
 
   apply_operation(FaultCommand::Operation::kill, find_leader(other_region));
   run_for(3s);
-  EXPECT_EQ(exchange_report(report, other_region).at(0).token.value().admission_epoch, notice.token.value().admission_epoch);
+  EXPECT_EQ(exchange_report(report, other_region).at(0).token.value().admission_epoch,
+            notice.token.value().admission_epoch);
 }
 
 TEST_F(TokenTest, OnlyAnAdmittedUserThatAsksGetsANewToken) {
