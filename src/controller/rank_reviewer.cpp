@@ -9,6 +9,14 @@ TileId get_destination_tile(const TerminalReport& report) {
   return report.next_tile.value_or(report.tile);
 }
 
+/// Adjacent tiles share nearly all beams, so a move between them adds no load to those. A user
+/// whose rank was lowered has no reservation on these beams.
+bool is_in_admission_area(const LedgerEntry& entry, TileId tile) {
+  return tile == entry.admission_tile ||
+         (entry.reason != AdmissionReason::no_capacity &&
+          std::ranges::count(get_tile_neighbours(entry.admission_tile), tile) > 0);
+}
+
 }  // namespace
 
 void RankReviewer::handle_report(const TerminalReport& report) {
@@ -31,7 +39,7 @@ UserId RankReviewer::review_next_user(Epoch epoch) {
   if (!committed || committed->state != LedgerState::admitted || proposals_.contains(user))
     return user;
   loads_.update_user(user, tile, report.satellite_loss_db);
-  if (tile == committed->admission_tile || loads_.is_admissible(user, epoch)) return user;
+  if (is_in_admission_area(*committed, tile) || loads_.is_admissible(user, epoch)) return user;
   LedgerEntry entry = *committed;
   entry.reason = AdmissionReason::no_capacity;
   // The new rank is below that of every user who is in `tile` when this one enters it.

@@ -44,6 +44,15 @@ void LinkRecorder::record_discarded_renewal(const Terminal& terminal, Link& link
   if (epoch > link.version) record_version(link, epoch, epoch + 1, false);
 }
 
+/// Records a floor that a map has renewed for `epoch`, in which the terminal no longer holds
+/// `link`. It still fills its beam.
+void LinkRecorder::record_unused_floor(Link& link, Epoch epoch) const {
+  if (link.grant.floor.unit_count > 0 && link.version < epoch &&
+      nodes_.get_node(link.node).renewed_epoch >= epoch) {
+    record_version(link, epoch, epoch + 1, false);
+  }
+}
+
 void LinkRecorder::close_rows(Link& link, Epoch end_epoch) const {
   if (link.start_epoch < end_epoch) {
     record_version(link, link.start_epoch, end_epoch, true);

@@ -18,6 +18,7 @@ class LinkRecorder {
   /// does not hold, so that the history shows a lease that outlives the admission.
   void record_discarded_renewal(const Terminal& terminal, Link& link, Epoch limit_epoch) const;
   void close_grant(Link& link, Epoch limit_epoch) const;
+  void record_unused_floor(Link& link, Epoch epoch) const;
   /// Ends a grant row at each lapse that interrupted a right of the terminal.
   void record_lapses(Terminal& terminal) const;
   /// Records the rows that are open when recording stops.

@@ -8,8 +8,6 @@
 namespace skylease::scheduler {
 namespace {
 
-using testing::ElementsAre;
-
 /// About 200 satellites are in view of the only town.
 class DenseSkyTest : public testing::Test {
  protected:

@@ -28,8 +28,7 @@ class Shares : public GroupFixture {
 TEST_F(Shares, ObsoleteRestoreIsUndoneWhileItWaitsForATurn) {
   admit_user();
   send_map(0, 1, {{{.user = user, .cqi = granted_cqi, .origin = GrantOrigin::restore}}});
-  send_map(0, 2, {{make_standby()}});
-  renew_links({0}, 3, 5);
+  renew_links({0}, 2, 5);
   EXPECT_TRUE(claims.empty());  // The claim of an idle terminal normally ends by itself.
   renew_links({0}, 6, 12);
   ASSERT_FALSE(claims.empty());
