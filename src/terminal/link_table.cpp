@@ -38,7 +38,6 @@ void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time 
 /// Ends a held link, whose units are usable until `end_epoch`.
 void LinkTable::end_link(Terminal& terminal, Link& link, LinkEndReason reason, Epoch end_epoch) {
   recorder_.close_grant(link, end_epoch);
-  if (reason == LinkEndReason::link_limit) recorder_.record_unused_floor(link, end_epoch);
   Time end = clock_.get_time();
   if (reason == LinkEndReason::no_signal) {
     end = get_epoch_start(end_epoch);
