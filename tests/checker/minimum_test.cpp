@@ -35,6 +35,13 @@ class DisplacementTest : public PlantedHistoryTest {
     return admission;
   }
 
+  /// Repeats `admission` at `time`, with the epoch of `time` as its admission epoch.
+  AdmissionRecord& lower_rank(AdmissionRecord admission, Time time) {
+    admission.time = time;
+    admission.admission_epoch = get_epoch(time);
+    return admissions.emplace_back(admission);
+  }
+
   const Counts one_displacement = {{"displaced_minimum", 1}};
 };
 
@@ -156,6 +163,42 @@ TEST_F(DisplacementTest, RankIsPriorityThenLatestAdmissionEpoch) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(DisplacementTest, PreemptorKeepsItsRankForTwoEpochs) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  AdmissionRecord& lowered = lower_rank(add_successor(units_per_beam, 1s), 10'200ms);
+  EXPECT_EQ(count_violations(), Counts{});
+  lowered.time -= 1ms;
+  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}, {"overcommit", 1}}));
+}
+
+TEST_F(DisplacementTest, DisplacedUserHasTheLastRankBeforeItsFirstLostEpoch) {
+  revoke_grant();
+  AdmissionRecord& lowered = lower_rank(admissions.back(), 9999ms);
+  add_event(0, 10s, suspended);
+  add_successor(units_per_beam, 3s);
+  EXPECT_EQ(count_violations(), Counts{});
+  lowered.time += 1ms;
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
+TEST_F(DisplacementTest, HandoverOfAnEarlierArrivalMustFillTheBeamInTheFirstLostEpoch) {
+  constexpr int unit_count = units_per_beam - min_rate_units + 1;
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_waiting_successor(3s);
+  admit_user(2, unit_count * get_unit_rate_bps(granted_cqi), 1s);
+  add_grant(2, cell_c, {10, end_epoch}, 0, unit_count);
+  add_grant(2, cell_a, {100, 103}, 0, unit_count);
+  EXPECT_EQ(count_violations()["overcommit"], 0);
+  grants.pop_back();
+  add_grant(2, cell_a, {100, 103}, 0, unit_count - 1);
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+  grants.pop_back();
+  add_grant(2, cell_a, {101, 103}, 0, unit_count);
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+}
+
 TEST_F(DisplacementTest, OnlyTheUnitOfAUserThatLostALinkFillsTheBeam) {
   revoke_grant();
   add_event(0, 10s, suspended);
@@ -177,27 +220,6 @@ TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHa
   EXPECT_EQ(count_violations()["overcommit"], 0);
 }
 
-TEST_F(DisplacementTest, HigherRankThatMovesInIsAnOvercommit) {
-  scenario.populations.front().count = 1;
-  PopulationSpec& trains = scenario.populations.emplace_back(scenario.populations.front());
-  trains.name = "trains";
-  trains.kind = UserKind::train;
-  trains.count = 3;
-  trains.speed_kmh = 500;
-  trains.routes = {{{44.9, 5}, {45.1, 5}}};
-  revoke_grant();
-  add_event(0, 10s, suspended);
-  add_successor(units_per_beam, 1s);
-  summary.end = 11s;
-  for (GroundCell& cell : scenario.ground_cells) cell.radius_km = 100;
-  EXPECT_EQ(count_violations(), Counts{});
-  // Cell A and user 0 are moved ahead of user 1, which then enters that cell at about 9 s.
-  const Vec3 position = record_run().world.get_position(UserId{1}, 162);
-  scenario.ground_cells.front() = {"a", position, 1};
-  scenario.populations.front().area.centre = to_lat_lon(position);
-  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
-}
-
 TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
   revoke_grant();
   add_waiting_successor(3s);
@@ -206,6 +228,45 @@ TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
   EXPECT_EQ(count_violations()["overcommit"], 0);
   ++grants[1].start_epoch;
   EXPECT_EQ(count_violations()["overcommit"], 1);
+}
+
+/// User 1, a train of a higher rank, preempts user 0. It starts to use cell A in epoch 103.
+class MovingSuccessorTest : public DisplacementTest {
+ protected:
+  MovingSuccessorTest() {
+    scenario.populations.front().count = 1;
+    PopulationSpec& trains = scenario.populations.emplace_back(scenario.populations.front());
+    trains.name = "trains";
+    trains.kind = UserKind::train;
+    trains.count = 3;
+    trains.speed_kmh = 500;
+    trains.routes = {{{44.9, 5}, {45.1, 5}}};
+    revoke_grant();
+    add_event(0, 10s, suspended);
+    add_successor(units_per_beam, 1s);
+    summary.end = 11s;
+    for (GroundCell& cell : scenario.ground_cells) cell.radius_km = 100;
+  }
+
+  /// Moves cell A and user 0 ahead of user 1, which then enters that cell at about 9 s.
+  void move_cell_ahead() {
+    const Vec3 position = record_run().world.get_position(UserId{1}, 162);
+    scenario.ground_cells.front() = {"a", position, 1};
+    scenario.populations.front().area.centre = to_lat_lon(position);
+  }
+};
+
+TEST_F(MovingSuccessorTest, HigherRankThatMovesInIsAnOvercommit) {
+  EXPECT_EQ(count_violations(), Counts{});
+  move_cell_ahead();
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+}
+
+TEST_F(MovingSuccessorTest, HandoverOfALaterArrivalExcusesNoOvercommit) {
+  move_cell_ahead();
+  grants.pop_back();
+  add_grant(1, cell_a, {100, end_epoch}, 0, units_per_beam);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
 }
 
 /// Only cell A exists. User 3 needs all of it but one minimum's units, for which users 0 to 2

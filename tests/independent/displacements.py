@@ -95,8 +95,9 @@ class DisplacementChecker:
             if not self.parameters.is_simulated:
                 return "cpu_late_map"
         if timeline.suspended[epoch] and any(
-            self.is_filled_by_higher_ranks(timeline.user, beam, epoch)
+            self.is_filled_by_higher_ranks(timeline.user, beam, epoch, offset)
             for beam in set(map(get_beam, lost_grants))
+            for offset in range(DISPLACEMENT_EPOCHS + 1)
         ):
             return "preemption"
         if any(has_failed_replacement(timeline, self.network, grant) for grant in lost_grants):
@@ -106,11 +107,16 @@ class DisplacementChecker:
             return "no_valid_token"
         return None
 
-    def is_filled_by_higher_ranks(self, user, beam, epoch):
-        load, epochs = self.loads.get_load(beam), slice(epoch, epoch + DISPLACEMENT_EPOCHS + 1)
-        is_higher = self.loads.ranks.is_higher(load.users, user, epoch)
-        units = load.units[is_higher, epochs].sum(axis=0) + self.loads.get_first_units(beam)[epochs]
-        return units.max() + load.get_own_units(user, epoch - 1) > UNITS_PER_BEAM
+    def is_filled_by_higher_ranks(self, user, beam, epoch, offset=0, is_included=True):
+        """Tests `epoch + offset` after a loss in `epoch`. `is_included` masks the beam's users."""
+        load, epochs = self.loads.get_load(beam), slice(epoch + offset, epoch + offset + 1)
+        is_higher = self.loads.ranks.is_higher(load.users, user, epoch, offset) & is_included
+        units = load.units[is_higher, epochs].sum() + self.loads.get_first_units(beam)[epochs].sum()
+        return units + load.get_own_units(user, epoch - 1) > UNITS_PER_BEAM
+
+    def is_filled_by_earlier_arrivals(self, user, beam, epoch):
+        is_later = self.loads.ranks.is_later_arrival(self.loads.get_load(beam).users, user, epoch)
+        return self.is_filled_by_higher_ranks(user, beam, epoch, is_included=~is_later)
 
     def find_overcommits(self, timeline):
         for start, end, grants in list_outages(timeline):
@@ -123,6 +129,7 @@ class DisplacementChecker:
             if any(
                 self.has_new_later_arrival(timeline.user, beam, start)
                 and self.fits_but_for_later_arrivals(timeline, beam, epochs)
+                and (is_fade or not self.is_filled_by_earlier_arrivals(timeline.user, beam, start))
                 for beam in set(map(get_beam, grants))
                 if timeline.unit_rates_bps[beam][start] > 0
             ):

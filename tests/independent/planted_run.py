@@ -91,6 +91,14 @@ class PlantedRun:
         row = dict(start_ms=epoch * 100, end_ms=epoch * 100 + 100, unit_rate_bps=UNIT_RATE_BPS - 1)
         self.coverage.append(self.coverage[0] | row)
 
+    def move_user(self, user, time_ms):
+        self.tiles.append(self.tiles[user] | dict(tile=(user + 1) % 3, start_ms=time_ms))
+        self.tiles[user]["end_ms"] = time_ms
+
+    def lower_rank(self, user, time_ms):
+        rows = (row for row in self.admissions if (row["user"], row["event"]) == (user, "admitted"))
+        self.admissions.append(next(rows) | dict(time_ms=time_ms, admission_epoch=time_ms // 100))
+
     def isolate_node(self, access_node, start_ms, end_ms=None):
         peers = ";".join(f"controller:0.{rank}" for rank in range(5))
         self.add_fault(f"satellite:{access_node}", start_ms, end_ms, "cut", peers)

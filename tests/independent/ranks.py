@@ -6,6 +6,8 @@ from .safety import select_events
 from .tables import EPOCH_MS
 
 EPOCH_BITS = 32
+# A map that preempts under a user's old rank can be for the epoch of the new rank, or the next.
+RANK_DELAY_EPOCHS = 2
 
 
 class StepFunctions:
@@ -19,7 +21,7 @@ class StepFunctions:
         self.values = values[order]
 
     def get_values(self, users, epoch):
-        keys = (np.asarray(users, np.int64) << EPOCH_BITS) + epoch
+        keys = (np.asarray(users, np.int64) << EPOCH_BITS) + np.maximum(epoch, 0)
         return self.values[np.searchsorted(self.keys, keys, "right") - 1]
 
 
@@ -40,10 +42,12 @@ class Ranks:
     def get_priority_leads(self, others, user, epoch):
         return self.priorities.get_values(others, epoch) - self.priorities.get_values(user, epoch)
 
-    def is_higher(self, others, user, epoch):
+    def is_higher(self, others, user, epoch, offset=0):
+        """Compares `others` in `epoch + offset` with the last rank of `user` before `epoch`."""
         leads = self.get_priority_leads(others, user, epoch)
         get_epochs = self.admission_epochs.get_values
-        delays = get_epochs(others, epoch) - get_epochs(user, epoch)
+        other_epochs = get_epochs(others, epoch + offset - RANK_DELAY_EPOCHS)
+        delays = other_epochs - get_epochs(user, epoch - 1)
         return (leads > 0) | (leads == 0) & ((delays < 0) | (delays == 0) & (others < user))
 
     def get_arrival_epochs(self, users, epoch):

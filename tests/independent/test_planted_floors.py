@@ -3,7 +3,7 @@
 import pytest
 
 from . import check
-from .planted_run import BEST_EFFORT_USER, END_EPOCH, MINIMUM_USER, NEW_USER
+from .planted_run import BEST_EFFORT_USER, END_EPOCH, MINIMUM_USER, NEW_USER, UNIT_RATE_BPS
 
 
 def revoke_minimum(run, epoch_count):
@@ -82,16 +82,56 @@ def test_overcommit_by_a_late_first_grant(run):
     run.assert_counters("displaced_minimum", "overcommit")
 
 
-def test_overcommit_by_a_higher_rank_that_moves_in(run, excess):
+def preempt_by_handover(run, admission_ms, start_epoch=50):
+    """`NEW_USER` changes from satellite 2 to the revoked units in `start_epoch`."""
     revoke_minimum(run, 1)
     run.add_event(MINIMUM_USER, 5000, "suspended")
-    run.add_second_minimum(100, 6001, END_EPOCH)
+    run.add_second_minimum(admission_ms, 6001, END_EPOCH, start_epoch)
     run.add_link(NEW_USER, 2)
-    run.add_grant(NEW_USER, 2, 6001, access_node=2, end_epoch=50)
+    run.add_grant(NEW_USER, 2, 6001, access_node=2, end_epoch=start_epoch)
+
+
+def test_overcommit_by_a_higher_rank_that_moves_in(run, excess):
+    preempt_by_handover(run, 100)
     if excess:
-        run.tiles.append(run.tiles[NEW_USER] | dict(tile=0, start_ms=4900))
-        run.tiles[NEW_USER]["end_ms"] = 4900
+        run.move_user(NEW_USER, 4900)
     run.assert_counters("overcommit", is_broken=excess, exemption="preemption")
+
+
+@pytest.mark.parametrize("start_epoch", [50, 53])
+def test_preemptor_keeps_its_rank_for_two_epochs(run, excess, start_epoch):
+    preempt_by_handover(run, 100, start_epoch)
+    run.move_user(NEW_USER, 4800)
+    run.lower_rank(NEW_USER, (start_epoch - 1) * 100 - excess)
+    run.assert_counters("overcommit", *["displaced_minimum"] * excess)
+
+
+def test_displaced_user_has_the_last_rank_before_its_first_lost_epoch(run, excess):
+    preempt_by_handover(run, 200)
+    run.move_user(MINIMUM_USER, 4800)
+    run.lower_rank(MINIMUM_USER, 4999 + excess)
+    run.assert_counters("displaced_minimum", is_broken=excess, exemption="preemption")
+
+
+@pytest.mark.parametrize(
+    "start_epoch, unit_count, counters",
+    [(50, 6001, []), (51, 6001, ["overcommit"]), (50, 6000, ["overcommit", "displaced_minimum"])],
+)
+def test_earlier_arrival_must_fill_the_beam_in_the_first_lost_epoch(
+    run, start_epoch, unit_count, counters
+):
+    revoke_minimum(run, 1)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(4900, 6001, END_EPOCH, start_epoch=53)
+    earlier_user = BEST_EFFORT_USER
+    for row in run.admissions:
+        if row["user"] == earlier_user:
+            row.update(min_rate_bps=unit_count * UNIT_RATE_BPS, admission_epoch=1)
+    run.grants.remove(run.best_effort_grant)
+    run.add_link(earlier_user, 2)
+    run.add_grant(earlier_user, 2, unit_count, access_node=2)
+    run.add_grant(earlier_user, start_epoch, unit_count, end_epoch=53)
+    run.assert_counters(*counters, is_broken=bool(counters), exemption="preemption")
 
 
 def test_overcommit_in_a_fade(run, excess):
