@@ -96,3 +96,23 @@ All three availabilities were equal in every run. The checkers divide intermitte
 Five mutations, one per new check, share one simulation of 180 users. The first scenarios had no shortage, because admission
 leaves room for the loss of a node, so two mutations survived until all but one satellite failed. The mutation that leaks leases
 exposed a gap in both checkers.
+
+## Repetition after the redesign of floors
+
+Another model that wrote none of the product checked simulations of `58211c5` with the new seed 918273, for all rows and users.
+
+| Case | Users | Grant rows | `src/checker` | `tests/independent` |
+|---|---|---|---|---|
+| `full-area-lossy` | 40,000 | 900,847 | No violation; 0 of 2,264,578 user-epochs lost | The same |
+| `rain-satellite-pause` | 10,424 | 126,047 | No violation; 375 of 547,060 lost | The same |
+| `cruise`, `fleet` | 60, 400 | 4,520, 47,512 | No violation | The same |
+| `convoy` | 4,200 | 1,753,838 | 1 `displaced_minimum`, 1 `overcommit` | No `displaced_minimum`, 73 `overcommit`, 4 `unserved_minimum` |
+
+All three availabilities were equal in every run. In `convoy`, the second checker also counted 1,200 `invalid_answer`. That was its
+own error, now fixed: an acknowledgement that lowers a rank has another reason than the first.
+
+The other disagreements in `convoy` are unresolved. The second checker counts every change of tile as an arrival, and no protection
+copy as needed, which can explain some. But in 43 of the 73 cases, a later arrival of a higher rank got its first units on a beam
+where the user lost units, which matches the definition. The [stricter rule for later arrivals](reviews.md) leaves `src/checker` at 1.
+
+`zanthe-faults.toml` on real processes was not checked: no history of the final protocol existed in time.

@@ -97,7 +97,8 @@ class PlantedRun:
 
     def lower_rank(self, user, time_ms):
         rows = (row for row in self.admissions if (row["user"], row["event"]) == (user, "admitted"))
-        self.admissions.append(next(rows) | dict(time_ms=time_ms, admission_epoch=time_ms // 100))
+        values = dict(time_ms=time_ms, admission_epoch=time_ms // 100, reason="no_capacity")
+        self.admissions.append(next(rows) | values)
 
     def isolate_node(self, access_node, start_ms, end_ms=None):
         peers = ";".join(f"controller:0.{rank}" for rank in range(5))

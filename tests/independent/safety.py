@@ -156,6 +156,10 @@ def find_invalid_answers(history):
     )
     is_timeout = answers.reason.isin(["commit_timeout"])
     is_decision = ~is_timeout & ~answers.duplicated(request + ["event", "min_rate_bps", "reason"])
+    # A repeated acknowledgement that lowers the rank has the reason `no_capacity`.
+    epochs = answers.admission_epoch.where(answers.event == "admitted")
+    first_epochs = epochs.groupby([answers.user, answers.sequence]).transform("first")
+    is_decision &= ~((epochs > first_epochs) & answers.reason.isin(["no_capacity"]))
     decision_count = is_decision.groupby([answers.user, answers.sequence]).cumsum()
     invalid_answers = answers[
         (is_decision & (decision_count > 1))

@@ -106,6 +106,14 @@ def test_preemptor_keeps_its_rank_for_two_epochs(run, excess, start_epoch):
     run.assert_counters("overcommit", *["displaced_minimum"] * excess)
 
 
+def test_second_acknowledgement_with_no_capacity_must_lower_the_rank(run, excess):
+    run.add_second_minimum(4900, 10, END_EPOCH, admission_epoch=49 + excess)
+    run.grants[-1]["first_unit"] = 4000
+    run.move_user(NEW_USER, 5000)
+    run.lower_rank(NEW_USER, 5000)
+    run.assert_counters("invalid_answer", is_broken=excess)
+
+
 def test_displaced_user_has_the_last_rank_before_its_first_lost_epoch(run, excess):
     preempt_by_handover(run, 200)
     run.move_user(MINIMUM_USER, 4800)
