@@ -33,4 +33,4 @@ build a satellite mesh for a reply; that cost was not separated from other traff
 The forecast refuses everyone in an overfull tile, so a test at every tile change would lower the ranks of all ships that drift
 in a full harbour. The ledger therefore stores the tile of the last decision, and that tile and its neighbours are exempt. A
 convoy of 1,200 ships at 2,000 km/h lost its rank 702 to 986 s into its 1,800 s approach; none of the town's 1,271 minimums did.
-A vehicle that crosses a full area is ranked again at about every second tile, at the cost of one commit each time.
+A vehicle that crosses a full area is [ranked again in every tile](floor-table.md), at the cost of one commit each time.
