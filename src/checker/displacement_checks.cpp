@@ -262,7 +262,7 @@ class DisplacementCheck {
     std::vector<UserId> later_users;
     for (const NeededUnits& row : usage.get_rows()) {
       const bool is_later = row.arrival_epoch > arrival_epoch && row.rank.priority <= rank.priority;
-      if (is_later && row.rank.is_higher_than(rank) &&
+      if (is_later && (row.arrival_epoch <= epoch || row.rank.is_higher_than(rank)) &&
           !row.epochs.clip_to({epoch, epoch + restore_timeout_epochs}).is_empty()) {
         later_users.push_back(row.rank.user);
       }

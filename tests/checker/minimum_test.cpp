@@ -267,6 +267,8 @@ TEST_F(MovingSuccessorTest, HandoverOfALaterArrivalExcusesNoOvercommit) {
   grants.pop_back();
   add_grant(1, cell_a, {100, end_epoch}, 0, units_per_beam);
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+  lower_rank(admissions.back(), 9900ms);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
 }
 
 /// Only cell A exists. User 3 needs all of it but one minimum's units, for which users 0 to 2
