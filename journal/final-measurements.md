@@ -67,3 +67,17 @@ Some figures are worse than at `248639c` and `de97f41`. The seeds differ, and no
 
 The largest storms of `zanthe-faults` had no late user. Over all its storms, the run at `bcfdd5b` had 2,939 after failures and
 472 at settings.
+
+## Floor tables
+
+`skylease run SCENARIO --seed N` on one 32-core AMD EPYC virtual machine. [docs/performance.md](../docs/performance.md) has seed 52
+at `94bcef7`. Old and new alternated only once, so the difference in availability (99.9965% and 99.9960%) is not established.
+A niced job of up to three processes ran beside `overload` and `double-grant`, and possibly the next runs. Earlier runs:
+
+| Scenario | Seed | Code | Result |
+|---|---|---|---|
+| `zanthe-faults` | 1 | Earlier | Invalid on a busy machine; 0 violations, 99.9952% |
+| `zanthe-faults` | 51 | Sweep of 1 s | 0 violations, 99.9960%, 415.5 Gbit/s, 9.0 cores, failover 623 ms, planning p99 6.8 ms |
+| `plane-failure` | 1 | Earlier | 0 violations, 99.9946% |
+| `correlated-failures` | 3, 4, 4 | Sweep of 1 s | Invalid by lag; 581, 3,928 and 1,017 `slow_restore` |
+| `correlated-failures` | 4 | `a14b530` | Valid; 258 `slow_restore`, 257 `displaced_minimum`, 14,788 `unadopted_claim`; 99.84% |

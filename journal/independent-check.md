@@ -115,4 +115,5 @@ The other disagreements in `convoy` are unresolved. The second checker counts ev
 copy as needed, which can explain some. But in 43 of the 73 cases, a later arrival of a higher rank got its first units on a beam
 where the user lost units, which matches the definition. The [stricter rule for later arrivals](reviews.md) leaves `src/checker` at 1.
 
-`zanthe-faults.toml` on real processes was not checked: no history of the final protocol existed in time.
+The protocol's author then ran this checker, unchanged from `94bcef7`, on `zanthe-faults.toml` on real processes (`94bcef7`, seed 52).
+It read 2 million users and 32,390,531 grant rows, and checked the service of 30,000 users: no violation and no disagreement.

@@ -133,6 +133,6 @@ The first two had no test. Both checkers now have the same rules, with planted t
 |---|---|
 | A lowered rank applies 2 epochs after its row, but at once to a displaced user | Accepted. The maps of those epochs can precede the row. The row must now precede the first lost epoch, so no rank that falls after a loss excuses it. Entry into the beam still dates an arrival |
 | No `overcommit` if higher ranks that arrived earlier fill the beam in the first lost epoch | Accepted as a rule: the later arrival pushed nobody, and the loss still needs a notice |
-| Its implementation in `d8393f3`: only rows of a higher rank mark a later arrival | Rejected. A train enters the beam, preempts with a floor ahead of its handover, and first uses it after its rank has fallen. It then counts as an earlier arrival and excuses itself: a planted history gave no violation. A row whose arrival is no later than the loss must mark its user too. That stricter rule found no `overcommit` in 1,000 small seeds, 138 stored scenarios, `convoy`, `cruise` or `fleet` |
+| Its implementation in `d8393f3`: only rows of a higher rank mark a later arrival | Rejected. A train enters the beam, preempts with a floor ahead of its handover, and first uses it after its rank has fallen. It then counts as an earlier arrival and excuses itself: a planted history gave no violation. A row whose arrival is no later than the loss must mark its user too. That stricter rule is now in the checker. It found no further `overcommit` in 1,000 small seeds, 138 stored scenarios, `convoy`, `cruise` or `fleet` |
 | `commit_timeout` can precede the committed answer, and leaves its request undecided | Accepted. It is an explicit answer, and a refusal after an acknowledgement is still a `lost_admission`. No counter limits how long a user gets only timeouts, with or without units, so read `refused_by_reason` beside the violations |
 | A voided acknowledgement is a violation | Accepted: stricter in both checkers |
