@@ -61,3 +61,8 @@ These ran on changing code, and fixes saw them. [docs/simulator.md](../docs/simu
 | | 41 to 140 | 7, 5, 10 |
 | | 200 to 299, two classes | 7, 13 |
 | | 300 to 499, three times | 8, 13, 18; 8, 17, 35; 9, 9, 19 |
+
+The final search found `lost_admission` in 7 of 600 seeds with several faults. A host crashed before it saved an acknowledgement,
+asked again without a leader, and got `commit_timeout`. The missing invariant: a terminal that may have been acknowledged takes only
+committed answers. Discarding such timeouts made 29 seeds fail the checker; the terminal now does not mark its request as overdue.
+All 7 then have no `lost_admission`, and one still has `displaced_minimum`. Those requests wait for a commit again, also on slow disks.

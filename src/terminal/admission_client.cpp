@@ -60,6 +60,7 @@ bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
   const unsigned bit = 1U << age;
   if (answer.reason == AdmissionReason::commit_timeout)
     return (admission.committed_mask & bit) == 0;
+  if (age == 0) admission.may_be_admitted = false;
   admission.committed_mask |= bit;
   return true;
 }
@@ -147,6 +148,7 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
   } else {
     const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
     admission.sequence = std::max(admission.sequence + 1, epoch + sequence_gap);
+    admission.may_be_admitted = !changes_.has_write_ahead(terminal.user) || terminal.is_admitted();
     admission.last_answer_refused = admission.phase == Phase::refused;
     // A request after the saved refusal can have been admitted, so the refusal is not restored.
     if (admission.last_answer_refused) admission.phase = Phase::requesting;
@@ -184,7 +186,8 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
 }
 
 bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
-  return terminal.is_active() &&
+  // A `commit_timeout` could contradict an acknowledgement from before a restart.
+  return terminal.is_active() && !terminal.admission.may_be_admitted &&
          clock_.get_time() >= terminal.admission.first_transmission + timing::overdue_request_age;
 }
 

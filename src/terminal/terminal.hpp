@@ -62,6 +62,8 @@ struct AdmissionState {
   bool awaits_answer = false;                      ///< The current request has been transmitted.
   /// The current request has had a `commit_timeout`, and no committed answer yet.
   bool has_timed_out = false;
+  /// A restart can have lost an acknowledgement, and no committed answer has arrived since.
+  bool may_be_admitted = false;
   bool last_answer_refused = false;
   bool suspended = false;
   /// `region`, or one that it redirects to, can hold the user, so all rows go there. This ends with

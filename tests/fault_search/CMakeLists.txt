@@ -36,6 +36,7 @@ endforeach()
 foreach(name IN ITEMS controllers-down-long cruise fleet full-area-lossy monsoon zone-flood)
   add_replay_tests(cases/${name}.toml --reseeds 1)
 endforeach()
+add_replay_tests(cases/host-crash-in-election.toml)
 # Seed 1 of the class `single` is in known_failures.
 foreach(class IN ITEMS no-fault single several)
   add_test(NAME fault_search.quick_seeds.${class}
