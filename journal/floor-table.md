@@ -27,10 +27,16 @@ that ordinary beams still survive two lost maps.
 | `convoy`: 230 `overcommit`, then 44 | A lowered rank is that of the entry into the tile, so order of rank is order of arrival |
 | A dedicated user depended on its copy in a fade, and the copy was preempted first | Units that a minimum depends on are confirmed |
 | A beam failed for 2 epochs between two that were tested | Across a tile change, the ends of an interval prove nothing |
+| A best-effort unit made one part of a split floor unneeded, beside a waiter | The largest part takes over its link's best-effort units |
+| A floor was released and claimed again between two maps, and waited for a quarantine | A link's own units need no quarantine |
+| A floor was released on its notice, so no map showed the preemption | Such a release records the suspension |
 | A restarted host released working floors while its requests were open | Only a refusal or release ends the entitlement |
 
 The last 44 `overcommit` of `convoy` fell to between 0 and 2 through two corrections of the checker's attribution, which had a
 [review](reviews.md), and not through a change of behaviour.
+
+Terminals also record the last two renewals of a confirmed floor whose link they have evicted, because it still fills its beam.
+The checker therefore excuses more preemptions: 3 in `probationary_minimum_is_displaced`. This has had no independent review.
 
 ## What failed
 
