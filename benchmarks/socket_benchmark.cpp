@@ -4,7 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
-#include "runtime/udp_socket.hpp"
+#include "runtime/network/udp_socket.hpp"
 
 namespace skylease::runtime {
 namespace {

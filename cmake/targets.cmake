@@ -16,7 +16,7 @@ add_custom_target(generated_sources)
 # Defines skylease_<name> from the .cpp and .proto files of the current directory.
 # Further arguments are the libraries that it links.
 function(skylease_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   foreach(schema IN LISTS schemas)
     cmake_path(GET schema STEM stem)

@@ -7,7 +7,7 @@
 #include "api/routes.hpp"
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
-#include "runtime/progress_printer.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 
 namespace skylease::api {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <string>
 
-#include "runtime/launcher.hpp"
+#include "runtime/launcher/launcher.hpp"
 
 namespace skylease::api {
 

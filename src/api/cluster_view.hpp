@@ -4,7 +4,7 @@
 
 #include "api/cached_value.hpp"
 #include "deployment/deployment.hpp"
-#include "runtime/cluster_control.hpp"
+#include "runtime/launcher/cluster_control.hpp"
 #include "terminal/service_meter.hpp"
 
 namespace skylease::api {

@@ -7,7 +7,7 @@
 
 #include "api/assets.hpp"
 #include "core/errors.hpp"
-#include "runtime/cluster_control.hpp"
+#include "runtime/launcher/cluster_control.hpp"
 
 namespace skylease::api {
 namespace {

@@ -7,8 +7,8 @@
 #include <boost/algorithm/string.hpp>
 
 #include "core/errors.hpp"
-#include "runtime/keys.hpp"
-#include "runtime/posix.hpp"
+#include "runtime/network/keys.hpp"
+#include "runtime/system/posix.hpp"
 
 namespace skylease::api {
 namespace {

@@ -4,9 +4,9 @@
 #include <fmt/format.h>
 
 #include "checker/check_directories.hpp"
-#include "checker/html_report.hpp"
-#include "checker/recorded_run.hpp"
-#include "checker/report_digest.hpp"
+#include "checker/records/recorded_run.hpp"
+#include "checker/reports/html_report.hpp"
+#include "checker/reports/report_digest.hpp"
 #include "history/file_io.hpp"
 #include "history/output_directory.hpp"
 

@@ -4,14 +4,14 @@
 #include <mutex>
 #include <set>
 
-#include "checker/deadline_checks.hpp"
-#include "checker/displacement_checks.hpp"
-#include "checker/double_grants.hpp"
-#include "checker/grant_checks.hpp"
-#include "checker/lease_checks.hpp"
-#include "checker/ledger_audit.hpp"
-#include "checker/minimum_checks.hpp"
 #include "checker/parallel.hpp"
+#include "checker/promises/deadline_checks.hpp"
+#include "checker/promises/displacement_checks.hpp"
+#include "checker/promises/double_grants.hpp"
+#include "checker/promises/grant_checks.hpp"
+#include "checker/promises/lease_checks.hpp"
+#include "checker/promises/ledger_audit.hpp"
+#include "checker/promises/minimum_checks.hpp"
 
 namespace skylease::checker {
 namespace {

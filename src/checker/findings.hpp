@@ -3,10 +3,10 @@
 #include <vector>
 
 #include "checker/checker.hpp"
-#include "checker/control_plane.hpp"
-#include "checker/run_bounds.hpp"
-#include "checker/service_measures.hpp"
-#include "checker/violations.hpp"
+#include "checker/measures/run_bounds.hpp"
+#include "checker/measures/service_measures.hpp"
+#include "checker/promises/control_plane.hpp"
+#include "checker/promises/violations.hpp"
 
 namespace skylease::checker {
 

@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "checker/checker.hpp"
-#include "checker/host_records.hpp"
-#include "checker/visibility.hpp"
+#include "checker/ground_truth/visibility.hpp"
+#include "checker/records/host_records.hpp"
 
 namespace skylease::checker {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "checker/host_records.hpp"
-#include "checker/quorum.hpp"
+#include "checker/ground_truth/quorum.hpp"
+#include "checker/records/host_records.hpp"
 
 namespace skylease::checker {
 

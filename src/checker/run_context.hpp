@@ -3,10 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "checker/connectivity.hpp"
-#include "checker/controller_paths.hpp"
-#include "checker/ephemeris.hpp"
-#include "checker/interval_set.hpp"
+#include "checker/containers/interval_set.hpp"
+#include "checker/ground_truth/connectivity.hpp"
+#include "checker/ground_truth/controller_paths.hpp"
+#include "checker/ground_truth/ephemeris.hpp"
 #include "history/run_history.hpp"
 #include "scenario/scenario.hpp"
 

@@ -2,7 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
-#include "runtime/cluster_directory.hpp"
+#include "runtime/directories/cluster_directory.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/utc_time.hpp"
 

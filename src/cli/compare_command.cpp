@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
-#include "checker/comparison.hpp"
+#include "checker/reports/comparison.hpp"
 #include "cli/commands.hpp"
 
 namespace skylease {

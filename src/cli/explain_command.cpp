@@ -2,8 +2,8 @@
 #include <iostream>
 #include <memory>
 
-#include "checker/explanation.hpp"
-#include "checker/recorded_run.hpp"
+#include "checker/records/recorded_run.hpp"
+#include "checker/reports/explanation.hpp"
 #include "cli/commands.hpp"
 #include "operations/cluster_client.hpp"
 

@@ -4,8 +4,8 @@
 #include <iostream>
 #include <memory>
 
-#include "checker/recorded_run.hpp"
-#include "checker/table_export.hpp"
+#include "checker/records/recorded_run.hpp"
+#include "checker/reports/table_export.hpp"
 #include "cli/commands.hpp"
 #include "operations/cluster_client.hpp"
 

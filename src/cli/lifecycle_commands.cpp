@@ -6,8 +6,8 @@
 #include "cli/operator_options.hpp"
 #include "history/segments.hpp"
 #include "operations/status.hpp"
-#include "runtime/daemon.hpp"
-#include "runtime/state_directory.hpp"
+#include "runtime/directories/state_directory.hpp"
+#include "runtime/system/daemon.hpp"
 
 namespace skylease {
 namespace {

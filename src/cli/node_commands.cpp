@@ -5,8 +5,8 @@
 
 #include "cli/commands.hpp"
 #include "cli/time_option.hpp"
+#include "runtime/node/node_process.hpp"
 #include "runtime/node_key.hpp"
-#include "runtime/node_process.hpp"
 
 namespace skylease {
 namespace {

@@ -3,7 +3,7 @@
 #include <cstdio>
 #include <memory>
 
-#include "checker/csv_buffer.hpp"
+#include "checker/reports/csv_buffer.hpp"
 #include "cli/commands.hpp"
 #include "cli/time_option.hpp"
 #include "scenario/element_selection.hpp"

@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "core/errors.hpp"
+#include "runtime/directories/state_directory.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node_key.hpp"
-#include "runtime/operator_socket.hpp"
-#include "runtime/progress_printer.hpp"
-#include "runtime/state_directory.hpp"
+#include "runtime/service/operator_socket.hpp"
 
 namespace skylease::operations {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/node.hpp"
-#include "runtime/posix.hpp"
+#include "runtime/system/posix.hpp"
 #include "scenario/scenario.hpp"
 
 namespace skylease::operations {

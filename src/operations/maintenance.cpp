@@ -7,7 +7,7 @@
 
 #include "operations/replicas.hpp"
 #include "operations/restart_batches.hpp"
-#include "runtime/cluster_directory.hpp"
+#include "runtime/directories/cluster_directory.hpp"
 
 namespace skylease::operations {
 namespace {

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "checker/checker.hpp"
-#include "checker/recorded_run.hpp"
+#include "checker/records/recorded_run.hpp"
 #include "simulator/simulator.hpp"
 #include "terminal_host/terminal_host.hpp"
 

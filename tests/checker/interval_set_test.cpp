@@ -1,4 +1,4 @@
-#include "checker/interval_set.hpp"
+#include "checker/containers/interval_set.hpp"
 
 #include <gtest/gtest.h>
 

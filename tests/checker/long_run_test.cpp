@@ -5,12 +5,12 @@
 #include <cstdlib>
 #include <numeric>
 
-#include "checker/duration_histogram.hpp"
-#include "checker/ephemeris.hpp"
+#include "checker/containers/duration_histogram.hpp"
+#include "checker/containers/spill_store.hpp"
+#include "checker/ground_truth/ephemeris.hpp"
+#include "checker/ground_truth/visibility.hpp"
 #include "checker/parallel.hpp"
 #include "checker/planted_history.hpp"
-#include "checker/spill_store.hpp"
-#include "checker/visibility.hpp"
 
 namespace skylease::checker {
 namespace {

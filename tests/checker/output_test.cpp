@@ -1,10 +1,10 @@
 // Exported tables, explanations and the HTML report.
 #include <sstream>
 
-#include "checker/explanation.hpp"
-#include "checker/html_report.hpp"
 #include "checker/planted_history.hpp"
-#include "checker/table_export.hpp"
+#include "checker/reports/explanation.hpp"
+#include "checker/reports/html_report.hpp"
+#include "checker/reports/table_export.hpp"
 
 namespace skylease::checker {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "checker/checker.hpp"
-#include "checker/recorded_run.hpp"
+#include "checker/records/recorded_run.hpp"
 #include "core/records.hpp"
 #include "radio/link_budget.hpp"
 

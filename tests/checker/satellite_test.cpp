@@ -1,5 +1,5 @@
+#include "checker/ground_truth/user_channel.hpp"
 #include "checker/planted_history.hpp"
-#include "checker/user_channel.hpp"
 
 namespace skylease::checker {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/timer_gate.hpp"
+#include "runtime/node/timer_gate.hpp"
 
 namespace skylease::controller {
 namespace {

@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 
 #include "history/file_io.hpp"
-#include "runtime/disk_writer.hpp"
+#include "runtime/node/disk_writer.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace skylease::runtime {

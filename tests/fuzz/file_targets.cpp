@@ -3,7 +3,7 @@
 #include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
 #include "raft/log_file.hpp"
-#include "runtime/authenticator.hpp"
+#include "runtime/network/authenticator.hpp"
 #include "scenario/element_file.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/site_file.hpp"

@@ -5,8 +5,8 @@
 #include "history/file_io.hpp"
 #include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
-#include "runtime/cluster_directory.hpp"
-#include "runtime/retention.hpp"
+#include "runtime/directories/cluster_directory.hpp"
+#include "runtime/service/retention.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace skylease::runtime {

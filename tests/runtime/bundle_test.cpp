@@ -1,10 +1,10 @@
-#include "runtime/bundle.hpp"
+#include "runtime/network/bundle.hpp"
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <poll.h>
 
-#include "runtime/bundle_forwarder.hpp"
+#include "runtime/network/bundle_forwarder.hpp"
 
 namespace skylease::runtime {
 namespace {

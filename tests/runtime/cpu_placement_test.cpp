@@ -1,4 +1,4 @@
-#include "runtime/cpu_placement.hpp"
+#include "runtime/system/cpu_placement.hpp"
 
 #include <gmock/gmock.h>
 

@@ -2,9 +2,9 @@
 #include <poll.h>
 
 #include "history/file_io.hpp"
-#include "runtime/data_directory.hpp"
-#include "runtime/disk_writer.hpp"
-#include "runtime/launcher_journal.hpp"
+#include "runtime/directories/data_directory.hpp"
+#include "runtime/launcher/launcher_journal.hpp"
+#include "runtime/node/disk_writer.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace skylease::runtime {

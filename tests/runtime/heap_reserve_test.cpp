@@ -1,4 +1,4 @@
-#include "runtime/heap_reserve.hpp"
+#include "runtime/node/heap_reserve.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

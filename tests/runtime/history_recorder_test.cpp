@@ -1,4 +1,4 @@
-#include "runtime/history_recorder.hpp"
+#include "runtime/node/history_recorder.hpp"
 
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ostream_sink.h>
@@ -8,7 +8,7 @@
 #include <sstream>
 
 #include "history/history_reader.hpp"
-#include "runtime/background_logging.hpp"
+#include "runtime/node/background_logging.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace skylease::runtime {

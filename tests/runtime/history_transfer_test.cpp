@@ -1,4 +1,4 @@
-#include "runtime/history_transfer.hpp"
+#include "runtime/hosts/history_transfer.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "runtime/host_bundling.hpp"
+#include "runtime/hosts/host_bundling.hpp"
 
 #include <gmock/gmock.h>
 #include <poll.h>
 #include <unistd.h>
 
-#include "runtime/host_channel.hpp"
+#include "runtime/hosts/host_channel.hpp"
 
 namespace skylease::runtime {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/replay_filter.hpp"
+#include "runtime/network/replay_filter.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/scenario_edits.hpp"
+#include "runtime/service/scenario_edits.hpp"
 
 #include <gmock/gmock.h>
 

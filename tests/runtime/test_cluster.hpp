@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "runtime/authenticator.hpp"
+#include "runtime/network/authenticator.hpp"
 
 namespace skylease::runtime {
 

@@ -1,4 +1,4 @@
-#include "runtime/timer_gate.hpp"
+#include "runtime/node/timer_gate.hpp"
 
 #include <gtest/gtest.h>
 

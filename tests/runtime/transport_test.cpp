@@ -1,11 +1,11 @@
-#include "runtime/transport.hpp"
+#include "runtime/network/transport.hpp"
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <poll.h>
 
 #include "deployment/time_window.hpp"
-#include "runtime/cluster_directory.hpp"
+#include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/test_cluster.hpp"
 #include "support/temporary_directory.hpp"

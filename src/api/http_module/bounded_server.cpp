@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "api/http_module/bounded_stream.hpp"
-#include "runtime/posix.hpp"
+#include "runtime/system/posix.hpp"
 
 namespace skylease::api {
 namespace {

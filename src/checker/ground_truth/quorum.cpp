@@ -1,0 +1,167 @@
+#include "checker/ground_truth/quorum.hpp"
+
+#include <set>
+
+#include "history/history_reader.hpp"
+
+namespace skylease::checker {
+namespace {
+
+constexpr Epoch planning_lead_epochs = 2;
+
+struct Replica {
+  NodeAddress address;
+  TimeSet gateway_times;
+  std::vector<TimeSet> peer_times;  ///< By rank: when both can replicate to each other.
+  std::set<Time> restarts;
+  std::set<Time> voting_times;  ///< Of its `VotingRecord`s.
+  bool votes = true;
+  std::optional<Time> catch_up_start;
+};
+
+std::vector<Replica> make_replicas(const RunSummary& summary, const Connectivity& connectivity,
+                                   const Region& region) {
+  std::vector<Replica> replicas;
+  for (const ControllerId id : region.replicas) {
+    Replica& replica = replicas.emplace_back();
+    replica.address = to_address(id);
+    replica.gateway_times = connectivity.get_gateway_reach_times(replica.address);
+    for (const ControllerId peer : region.replicas) {
+      replica.peer_times.push_back(
+          connectivity.get_connected_times(replica.address, to_address(peer)) -
+          connectivity.get_disk_failure_times(replica.address) -
+          connectivity.get_disk_failure_times(to_address(peer)));
+    }
+    for (const TimeSpan dead : connectivity.get_fault_times(replica.address, "kill")) {
+      replica.restarts.insert(dead.end);
+    }
+    for (const VotingRecord& record : summary.voting_replicas) {
+      if (record.replica == replica.address) replica.voting_times.insert(record.time);
+    }
+  }
+  return replicas;
+}
+
+bool can_lead(const Replica& candidate, std::span<const Replica> replicas, Time time) {
+  // Only the most up-to-date log can win a comparison of all logs, and any replica can have it.
+  const bool is_fully_connected = std::ranges::all_of(replicas, [&](const Replica& replica) {
+    return std::ranges::all_of(replica.peer_times,
+                               [&](const TimeSet& times) { return times.contains(time); });
+  });
+  std::size_t vote_count = 0;
+  for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
+    if (!candidate.peer_times[rank].contains(time)) continue;
+    vote_count += replicas[rank].votes;
+  }
+  return candidate.gateway_times.contains(time) &&
+         (is_fully_connected || (candidate.votes && 2 * vote_count > replicas.size()));
+}
+
+/// Applies the events at `time` and returns whether the group has a quorum from then on.
+bool advance_group(std::span<Replica> replicas, Time time) {
+  for (Replica& replica : replicas) {
+    if (replica.catch_up_start && time - *replica.catch_up_start >= replica_catch_up_time) {
+      replica.votes = true;
+    }
+    if (replica.restarts.contains(time)) replica.votes = false;
+    if (replica.voting_times.contains(time)) replica.votes = true;
+  }
+  std::vector<std::size_t> leader_ranks;
+  for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
+    if (can_lead(replicas[rank], replicas, time)) leader_ranks.push_back(rank);
+  }
+  for (Replica& replica : replicas) {
+    const bool reaches_leader = std::ranges::any_of(
+        leader_ranks, [&](std::size_t rank) { return replica.peer_times[rank].contains(time); });
+    if (!reaches_leader) {
+      replica.catch_up_start.reset();
+    } else if (!replica.catch_up_start) {
+      replica.catch_up_start = time;
+    }
+  }
+  return !leader_ranks.empty();
+}
+
+bool has_several_failures(const Network& network, const Connectivity& connectivity,
+                          std::span<const Replica> replicas, Time time) {
+  const auto has_failed = [&](NodeAddress node) {
+    return connectivity.get_disk_failure_times(node).contains(time) ||
+           std::ranges::any_of(connectivity.get_faults(node), [&](const FaultRecord* fault) {
+             return is_failure(*fault) && TimeSpan{fault->start, fault->end}.contains(time);
+           });
+  };
+  std::vector<ZoneId> zones;
+  for (const Replica& replica : replicas) {
+    if (!replica.votes || has_failed(replica.address)) {
+      zones.push_back(network.controllers[replica.address.index].zone);
+    }
+  }
+  for (std::uint32_t index = 0; index < network.gateways.size(); ++index) {
+    if (has_failed({Role::gateway, index})) zones.push_back(network.gateways[index].zone);
+  }
+  if (network.zones.size() < 3) return zones.size() > 1;
+  return std::set(zones.begin(), zones.end()).size() > 1;
+}
+
+}  // namespace
+
+QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
+                            const Connectivity& connectivity, const Region& region) {
+  std::set<Time> event_times = {summary.end};
+  for (const FaultRecord& fault : summary.faults) {
+    for (const Time time : {fault.start, std::min(fault.end, summary.end) + fault.sync_duration}) {
+      if (time < summary.end) event_times.insert({time, time + replica_catch_up_time});
+    }
+  }
+  for (const VotingRecord& record : summary.voting_replicas) event_times.insert(record.time);
+  std::vector<Replica> replicas = make_replicas(summary, connectivity, region);
+  QuorumHistory quorum{.eligible_times = std::vector<TimeSet>(replicas.size())};
+  for (Time time{}; time < summary.end;) {
+    const Time next_time = *event_times.upper_bound(time);
+    if (!advance_group(replicas, time) &&
+        has_several_failures(network, connectivity, replicas, time)) {
+      quorum.excused_times.add_span({time, next_time});
+    }
+    for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
+      if (can_lead(replicas[rank], replicas, time)) {
+        quorum.eligible_times[rank].add_span({time, next_time});
+      }
+    }
+    time = next_time;
+  }
+  return quorum;
+}
+
+TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,
+                               const Region& region) {
+  RunSummary summary = history.summary;
+  const auto is_slow_disk = [](const FaultRecord& fault) { return fault.action == "slow_disk"; };
+  if (std::erase_if(summary.faults, is_slow_disk) == 0) return {};
+  TimeSet leading_times;
+  for (const RecordFile& file : history.files) {
+    if (file.node.role != Role::controller ||
+        std::ranges::count(region.replicas, to_id<ControllerId>(file.node.index)) == 0) {
+      continue;
+    }
+    HistoryReader(file).visit_rows<EpochRecord>([&](const EpochRecord& pass) {
+      const Time start = get_epoch_start(pass.epoch - planning_lead_epochs);
+      leading_times.add_span({start, start + epoch_duration});
+    });
+  }
+  return leading_times -
+         replay_quorum(network, summary, Connectivity(network, summary), region).excused_times;
+}
+
+TimeSet find_isolated_times(const Connectivity& connectivity, const Region& region,
+                            const QuorumHistory& quorum, NodeAddress access_node) {
+  TimeSet quorum_times;
+  TimeSet reached_times;
+  for (std::size_t rank = 0; rank < region.replicas.size(); ++rank) {
+    quorum_times |= quorum.eligible_times[rank];
+    reached_times |= quorum.eligible_times[rank] &
+                     connectivity.get_relay_times(access_node, to_address(region.replicas[rank]));
+  }
+  return quorum_times - reached_times;
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "checker/containers/interval_set.hpp"
+#include "checker/ground_truth/connectivity.hpp"
+#include "history/run_history.hpp"
+
+namespace skylease::checker {
+
+/// A restarted replica votes again after this long in contact with a quorum, or from an earlier
+/// `VotingRecord` on.
+inline constexpr Duration replica_catch_up_time = 2s;
+
+struct QuorumHistory {
+  /// When several failures at once leave the region without a quorum.
+  TimeSet excused_times;
+  /// By rank: when that replica has a quorum.
+  std::vector<TimeSet> eligible_times;
+};
+
+/// A region has a quorum while a replica reaches a gateway and either a majority of voting replicas
+/// or all replicas. No time is excused in which the failures are those of one node or, in a network
+/// with three or more zones, of one zone.
+QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
+                            const Connectivity& connectivity, const Region& region);
+
+/// Returns when `region` has a quorum, but `access_node` has no path to any replica that has one.
+TimeSet find_isolated_times(const Connectivity& connectivity, const Region& region,
+                            const QuorumHistory& quorum, NodeAddress access_node);
+
+/// Returns when a leader plans for `region` and lacks a quorum at most because of slow disks. Those
+/// delay an election, but no plan.
+TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,
+                               const Region& region);
+
+}  // namespace skylease::checker

@@ -1,0 +1,76 @@
+#include "checker/ground_truth/user_channel.hpp"
+
+#include <algorithm>
+
+namespace skylease::checker {
+namespace {
+
+constexpr Cqi lowest_cqi = 1;
+
+}  // namespace
+
+UserChannel::UserChannel(const RunContext& context, Visibility& visibility, UserId user,
+                         const UserProfile& profile)
+    : context_(context),
+      visibility_(visibility),
+      path_(visibility.get_path(user, profile)),
+      shadowing_db_(profile.shadowing_db) {}
+
+std::vector<AccessNodeId> UserChannel::find_candidates() const {
+  std::vector<AccessNodeId> nodes;
+  for (const TileSpan& span : path_.tile_spans) {
+    std::ranges::copy(visibility_.get_candidates(span.tile), std::back_inserter(nodes));
+  }
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  return nodes;
+}
+
+double UserChannel::compute_snr_db(BeamId beam, TileId tile, Epoch epoch) const {
+  const auto frame = compute_satellite_frame(context_.network, beam.node, get_epoch_start(epoch));
+  return get_clear_sky_snr_db(frame.value(), get_tile_centre(tile), beam.index);
+}
+
+BeamMask UserChannel::get_covering_beams(AccessNodeId node, Epoch epoch) const {
+  BeamMask beams = 0;
+  visit_coverage(node, {epoch, epoch + 1}, 0,
+                 [&](BeamIndex beam, EpochSpan, Cqi) { beams |= 1U << beam; });
+  return beams;
+}
+
+EpochSet UserChannel::get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const {
+  EpochSet supported;
+  visit_coverage(beam.node, range, cqi, [&](BeamIndex index, EpochSpan epochs, Cqi true_cqi) {
+    if (index == beam.index && true_cqi >= cqi) supported.add_span(epochs);
+  });
+  return supported;
+}
+
+EpochSet UserChannel::get_signal_epochs(AccessNodeId node) const {
+  EpochSet signal;
+  visit_coverage(node, context_.epochs, lowest_cqi, [&](BeamIndex, EpochSpan epochs, Cqi cqi) {
+    if (cqi >= lowest_cqi) signal.add_span(epochs);
+  });
+  return signal;
+}
+
+EpochSet UserChannel::get_usable_epochs(AccessNodeId node) const {
+  return get_signal_epochs(node) & context_.operating_epochs[to_index(node)];
+}
+
+Isolation UserChannel::get_isolation(AccessNodeId node) const {
+  Isolation total;
+  if (!context_.has_isolations()) return total;
+  for (const auto& [epochs, tile] : path_.tile_spans) {
+    const RegionId region = context_.network.get_tile_region(tile);
+    const Isolation& isolation =
+        context_.controller_paths[to_index(region)].isolations[to_index(node)];
+    // The region that a vehicle has left serves it until it has committed the transfer.
+    const EpochSpan responsible = {epochs.start, epochs.end + answer_timeout / epoch_duration};
+    total.epochs |= isolation.epochs & responsible;
+    total.epochs_without_term |= isolation.epochs_without_term & responsible;
+  }
+  return total;
+}
+
+}  // namespace skylease::checker

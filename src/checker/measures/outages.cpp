@@ -1,0 +1,129 @@
+#include "checker/measures/outages.hpp"
+
+#include <fmt/format.h>
+
+namespace skylease::checker {
+namespace {
+
+/// Returns a row of the newest version that the link of `grant` had adopted by `epoch`.
+const GrantRecord& find_current_grant(const UserTimeline& user, const GrantRecord& grant,
+                                      Epoch epoch) {
+  const GrantRecord* current = &grant;
+  for (const GrantRecord& other : user.records.grants) {
+    if (other.adopted && other.access_node == grant.access_node && other.start_epoch <= epoch &&
+        other.received <= get_epoch_start(epoch) && other.version > current->version) {
+      current = &other;
+    }
+  }
+  return *current;
+}
+
+/// Returns why `grant`, whose beam works, has ended by `epoch` without a newer version.
+OutageCause find_expiry_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
+  for (const LinkRecord& link : user.records.links) {
+    if (link.access_node != grant.access_node || link.end < grant.received ||
+        link.end > get_epoch_start(epoch))
+      continue;
+    if (link.end_reason == LinkEndReason::removed || link.end_reason == LinkEndReason::link_limit) {
+      return OutageCause::grant_withdrawn;
+    }
+    if (link.end_reason == LinkEndReason::no_gateway) {
+      const EpochSpan recent = user.context.epochs.clip_to({epoch - epochs_per_second, epoch});
+      return user.context.operating_epochs[to_index(grant.access_node)].contains_span(recent)
+                 ? OutageCause::false_gateway_loss
+                 : OutageCause::gateway_loss;
+    }
+  }
+  return OutageCause::missed_grant_map;
+}
+
+}  // namespace
+
+std::optional<OutageCause> find_physical_cause(const UserTimeline& user, BeamId beam, Epoch epoch) {
+  const RunContext& context = user.context;
+  if (!context.operating_epochs[to_index(beam.node)].contains(epoch)) {
+    const TimeSet running = context.connectivity.get_running_times(to_address(beam.node));
+    return get_contained_epochs(running).contains(epoch) ? OutageCause::gateway_loss
+                                                         : OutageCause::access_node_failure;
+  }
+  const VehiclePath& path = user.channel.get_path();
+  if (path.get_segment(epoch).fade.blocked) return OutageCause::blockage;
+  const BeamMask beams = user.channel.get_covering_beams(beam.node, epoch);
+  if (beam.index < beams_per_satellite && (beams >> beam.index & 1) != 0) {
+    if (user.channel.get_signal_epochs(beam.node).contains(epoch)) return std::nullopt;
+    return OutageCause::fade;
+  }
+  if (!context.network.is_satellite(beam.node)) return OutageCause::cell_exit;
+  if (path.get_segment(epoch).tile != path.get_segment(epoch - 1).tile) {
+    return OutageCause::tile_change;
+  }
+  return beams == 0 ? OutageCause::setting : OutageCause::beam_change;
+}
+
+OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
+  if (const auto cause = find_physical_cause(user, get_beam(grant), epoch)) return *cause;
+  const GrantRecord& current = find_current_grant(user, grant, epoch);
+  if (current.units.unit_count == 0) return OutageCause::grant_withdrawn;
+  if (current.end_epoch <= epoch) return find_expiry_cause(user, current, epoch);
+  if (const auto cause = find_physical_cause(user, get_beam(current), epoch)) return *cause;
+  if (std::ranges::count(user.get_working_grants(epoch), &current) > 0) {
+    return OutageCause::grant_reduced;
+  }
+  return user.channel.get_path().get_segment(epoch).fade.rain_loss_db > 0
+             ? OutageCause::fade
+             : OutageCause::modulation_too_high;
+}
+
+EpochSet get_lost_epochs(const UserTimeline& user) {
+  return (user.active & user.usable) - user.served;
+}
+
+Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {
+  const Epoch previous_epoch = epochs.start - 1;
+  if (!user.active.contains(previous_epoch)) return {epochs, OutageCause::first_grant};
+  if (!user.usable.contains(previous_epoch)) {
+    const bool was_blocked = user.channel.get_path().get_segment(previous_epoch).fade.blocked;
+    return {epochs, was_blocked ? OutageCause::blockage_exit : OutageCause::coverage_return};
+  }
+  Outage outage{epochs};
+  const auto remaining_grants = user.get_working_grants(epochs.start);
+  for (const GrantRecord* grant : user.get_working_grants(previous_epoch)) {
+    if (std::ranges::count(remaining_grants, grant) > 0) continue;
+    const OutageCause cause = find_grant_loss_cause(user, *grant, epochs.start);
+    if (cause < outage.cause) outage = {epochs, cause, grant};
+  }
+  return outage;
+}
+
+std::vector<Outage> find_outages(const UserTimeline& user) {
+  std::vector<Outage> outages;
+  const auto add_outages = [&](const EpochSet& epochs, OutageCause cause, const Outage& whole) {
+    for (const EpochSpan span : epochs) outages.push_back({span, cause, whole.lost_grant});
+  };
+  for (const EpochSpan lost : get_lost_epochs(user)) {
+    const Outage whole = attribute_outage(user, lost);
+    const EpochSet without_notice = EpochSet(lost) - user.suspended;
+    add_outages(user.suspended & lost, OutageCause::suspended, whole);
+    const EpochSet with_quorum =
+        without_notice & get_contained_epochs(user.exemptions.quorum_times);
+    add_outages(without_notice - with_quorum, OutageCause::no_quorum, whole);
+    add_outages(with_quorum - user.connected, OutageCause::no_controller_path, whole);
+    add_outages(with_quorum & user.connected, whole.cause, whole);
+  }
+  std::ranges::sort(outages, {}, [](const Outage& outage) { return outage.epochs.start; });
+  return outages;
+}
+
+std::string describe_outage(const UserTimeline& user, const Outage& outage) {
+  return describe_cause(user.context, outage.cause, outage.get_lost_beam());
+}
+
+std::string describe_cause(const RunContext& context, OutageCause cause,
+                           std::optional<BeamId> lost_beam) {
+  const auto [name, description] = outage_cause_texts[to_index(cause)];
+  if (!lost_beam) return fmt::format("{}: {}", name, description);
+  return fmt::format("{}: {}; last served by {}, beam {}", name, description,
+                     context.describe_access_node(lost_beam->node), lost_beam->index);
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,335 @@
+#include "checker/promises/displacement_checks.hpp"
+
+#include <fmt/format.h>
+
+#include <mutex>
+
+#include "checker/parallel.hpp"
+#include "checker/promises/spare_capacity.hpp"
+#include "history/enum_names.hpp"
+
+namespace skylease::checker {
+namespace {
+
+/// A fault explains a loss of service for this long: renewals and map timeouts are shorter.
+constexpr Epoch fault_effect_epochs = epochs_per_second;
+/// A cut is undetectable for 300 ms. A decision of that time takes effect this many epochs after
+/// the epoch of the cut.
+constexpr Epoch undetected_epochs = 4;
+constexpr std::size_t displacements_per_task = 4096;
+
+struct GrantTotals {
+  std::int64_t rate_bps = 0;
+  int unit_count = 0;
+};
+
+/// Sums the grants that have the beam of `example` and, like it, are or are not copies.
+GrantTotals sum_grants(const auto& grants, const GrantRecord& example) {
+  GrantTotals totals;
+  for (const GrantRecord* grant : grants) {
+    if (get_beam(*grant) != get_beam(example) || is_copy(*grant) != is_copy(example)) continue;
+    totals.rate_bps += grant->rate_bps;
+    totals.unit_count += grant->units.unit_count;
+  }
+  return totals;
+}
+
+/// `unserved` follows a served epoch.
+std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpan unserved) {
+  const Epoch epoch = unserved.start;
+  ServiceSpan same_grants;
+  for (const GrantRecord* grant : user.get_working_grants(epoch - 1)) {
+    if (user.is_supported(*grant, epoch)) same_grants.grants.push_back(grant);
+  }
+  same_grants.compute_rate(user.min_rate_bps);
+  if (same_grants.rate_bps < user.min_rate_bps) return std::nullopt;
+
+  Displacement displacement{
+      .epochs = unserved,
+      .rank = find_overlapping(user.admission.ranks, EpochSpan{epoch, epoch + rank_delay_epochs})
+                  .back()
+                  .rank,
+      .min_rate_bps = user.min_rate_bps,
+      .has_notice = user.admission.suspended_times.overlaps_span(
+          {get_epoch_start(epoch), get_epoch_start(epoch + 1)}),
+      .is_in_fade = user.channel.get_path().get_segment(epoch).fade != Fade{}};
+  for (const GrantRecord* grant : same_grants.grants) {
+    const GrantTotals previous = sum_grants(same_grants.grants, *grant);
+    if (std::ranges::count(displacement.lost_beams, get_beam(*grant), &LostBeam::beam) > 0 ||
+        sum_grants(user.get_working_grants(epoch), *grant).rate_bps >= previous.rate_bps) {
+      continue;
+    }
+    displacement.lost_beams.push_back(
+        {get_beam(*grant),
+         std::min(previous.unit_count, count_units_for_rate(*grant, user.min_rate_bps)),
+         grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch)});
+  }
+  return displacement;
+}
+
+/// Whether radio loss or a fault can have delayed the maps of `node` for `epoch`.
+bool has_map_fault(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
+  const RunContext& context = user.context;
+  const TimeSpan recent = {get_epoch_start(std::max<Epoch>(0, epoch - fault_effect_epochs)),
+                           get_epoch_start(epoch)};
+  const auto is_recent = [&](Time start, Time end) {
+    return start < recent.end && end > recent.start;
+  };
+  const NodeAddress host{Role::terminal_host, to_index(user.id) / context.network.users_per_host};
+  return !context.operating_times[to_index(node)].contains_span(recent) ||
+         !context.connectivity.get_running_times(host).contains_span(recent) ||
+         std::ranges::any_of(context.scenario.relay, [&](const RelaySpec& relay) {
+           return relay.radio_loss > 0 && is_recent(relay.start, relay.end);
+         });
+}
+
+/// Whether `grant` could not work in `epoch` for a reason that the network cannot predict.
+bool has_failed_unplanned(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
+  const std::optional<OutageCause> cause = find_physical_cause(user, get_beam(grant), epoch);
+  if (cause) return *cause != OutageCause::setting && *cause != OutageCause::beam_change;
+  const VehiclePath& path = user.channel.get_path();
+  return path.get_segment(epoch).fade.rain_loss_db >
+             path.get_segment(epoch - 1).fade.rain_loss_db ||
+         path.get_segment(epoch).tile != path.get_segment(epoch - 1).tile;
+}
+
+/// Whether grants that could replace `lost` failed shortly before `epoch`: while `lost` worked, or
+/// too late to be detected. A grant that restored the service after a failure has no such excuse.
+bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoch epoch) {
+  const EpochSpan recent = user.context.epochs.clip_to({epoch - fault_effect_epochs, epoch + 1});
+  const auto is_on_lost_beam = [&](const GrantRecord* grant) {
+    return get_beam(*grant) == lost.beam;
+  };
+  std::int64_t rate_bps = 0;
+  for (const GrantRecord& grant : user.records.grants) {
+    if (grant.units.unit_count == 0 || grant.start_epoch > epoch ||
+        grant.end_epoch < recent.start ||
+        (grant.access_node == lost.beam.node && grant.version <= lost.version)) {
+      continue;
+    }
+    const auto ends_in_failure = [&](EpochSpan supported) {
+      // A terminal measures its own channel, so only the failure of a node can be undetected.
+      const bool is_undetected =
+          epoch <= supported.end + undetected_epochs &&
+          !user.context.operating_epochs[to_index(grant.access_node)].contains(supported.end);
+      return supported.end <= std::min(epoch, grant.end_epoch) &&
+             has_failed_unplanned(user, grant, supported.end) &&
+             (is_undetected ||
+              std::ranges::any_of(user.get_working_grants(supported.end - 1), is_on_lost_beam));
+    };
+    if (std::ranges::any_of(user.get_supported_epochs(grant, recent), ends_in_failure))
+      rate_bps += grant.rate_bps;
+  }
+  for (const GrantRecord* grant : user.get_working_grants(epoch)) {
+    if (!is_copy(*grant)) rate_bps += grant->rate_bps;
+  }
+  return rate_bps >= user.min_rate_bps;
+}
+
+std::optional<Exemption> find_exemption(const UserTimeline& user,
+                                        const Displacement& displacement) {
+  const Epoch epoch = displacement.epochs.start;
+  if (!user.exemptions.token_epochs.contains(epoch)) return Exemption::no_valid_token;
+  const RunSummary& summary = user.context.history.summary;
+  for (const LostBeam& lost : displacement.lost_beams) {
+    const bool is_map_late = lost.cause == OutageCause::missed_grant_map;
+    if (is_map_late && has_map_fault(user, lost.beam.node, epoch)) return Exemption::delayed_map;
+    // A node that has just lost its gateways sends `no_gateway` instead of a renewal.
+    if (lost.cause == OutageCause::gateway_loss) return Exemption::delayed_map;
+    if (has_replacement_failed(user, lost, epoch)) return Exemption::failed_replacement;
+    if (is_map_late && (!summary.simulated || summary.models_cpu_time))
+      return Exemption::cpu_late_map;
+  }
+  return std::nullopt;
+}
+
+/// The most units that higher ranks and first units hold at once.
+struct Occupancy {
+  int unit_count = 0;
+  Epoch epoch = 0;
+};
+
+class DisplacementCheck {
+ public:
+  DisplacementCheck(const RunContext& context, const NeededUnitStore& needed_units,
+                    const HeldUnitStore& held_units)
+      : context_(context), spare_(needed_units), held_units_(held_units) {}
+
+  void check_preemption(const Displacement& displacement, ViolationLog& log) {
+    std::vector<std::string> parts;
+    for (const LostBeam& lost : displacement.lost_beams) {
+      const Occupancy occupancy =
+          find_occupancy(displacement, lost.beam, get_reuse_epochs(displacement));
+      if (displacement.has_notice && occupancy.unit_count + lost.unit_count > units_per_beam) {
+        return log.add_exemption(Exemption::preemption);
+      }
+      parts.push_back(fmt::format(
+          "{}, with {} units of version {} (origin {}), where higher ranks and first units held {} "
+          "of {} units in epoch {}",
+          describe_cause(context_, lost.cause, lost.beam), lost.unit_count, lost.version,
+          history::get_name(lost.origin), occupancy.unit_count, units_per_beam, occupancy.epoch));
+    }
+    log.add_violation(
+        ViolationKind::displaced_minimum,
+        make_violation(
+            displacement, displacement.lost_beams.front(),
+            fmt::format("{} a notice, although its grants would still have worked. {}",
+                        displacement.has_notice ? "with" : "without", fmt::join(parts, ". "))));
+  }
+
+  void check_overcommit(const Displacement& displacement, ViolationLog& log) {
+    if (displacement.is_in_fade && displacement.epochs.get_length() * epoch_duration <=
+                                       context_.scale_deadline(restore_timeout)) {
+      return;
+    }
+    for (const LostBeam& lost : displacement.lost_beams) {
+      const std::optional<NeededUnits> successor = find_later_arrival(displacement, lost);
+      if (!successor) continue;
+      const bool has_moved_in = successor->arrival_epoch > successor->rank.admission_epoch;
+      return log.add_violation(
+          ViolationKind::overcommit,
+          make_violation(displacement, lost,
+                         fmt::format("when it lost {} units of full beam {}. User {} ({}{}) got {} "
+                                     "units there in epoch {}",
+                                     lost.unit_count, lost.beam.index,
+                                     to_index(successor->rank.user), describe_rank(successor->rank),
+                                     has_moved_in ? fmt::format(", moved in at epoch {}",
+                                                                successor->arrival_epoch)
+                                                  : "",
+                                     successor->added_count, successor->epochs.start)));
+    }
+  }
+
+ private:
+  /// The units of a displaced user can be granted again in these epochs.
+  static EpochSpan get_reuse_epochs(const Displacement& displacement) {
+    return {displacement.epochs.start, displacement.epochs.start + reuse_epochs + 1};
+  }
+
+  static Violation make_violation(const Displacement& displacement, const LostBeam& lost,
+                                  std::string_view reason) {
+    const auto [start, end] = displacement.epochs;
+    return {get_epoch_start(start), displacement.rank.user, lost.beam.node,
+            fmt::format("fell under its minimum of {} bit/s ({}) for epochs [{}, {}) {}",
+                        displacement.min_rate_bps, describe_rank(displacement.rank), start, end,
+                        reason)};
+  }
+
+  std::span<const HeldUnits> load_held_units(BeamId beam, Epoch epoch) {
+    const PartitionKey key = get_window_key(beam.node, epoch);
+    if (!held_by_window_.contains(key)) {
+      if (held_by_window_.size() == max_cached_window_count) held_by_window_.clear();
+      std::ranges::sort(held_by_window_[key] = held_units_.read_rows(key), {}, &HeldUnits::beam);
+    }
+    return std::ranges::equal_range(held_by_window_[key], beam, {}, &HeldUnits::beam);
+  }
+
+  /// `excluded_users` is sorted.
+  Occupancy find_occupancy(const Displacement& displacement, BeamId beam, EpochSpan epochs,
+                           std::span<const UserId> excluded_users = {}) {
+    EpochVector<int> counts(epochs);
+    for (Epoch epoch = epochs.start; epoch < epochs.end; epoch = get_window(epoch).end) {
+      const EpochSpan part = epochs.clip_to(get_window(epoch));
+      for (const HeldUnits& row : load_held_units(beam, epoch)) {
+        const EpochSpan overlap = row.epochs.clip_to(part);
+        if (!overlap.is_empty() && row.rank.user != displacement.rank.user &&
+            row.rank.is_higher_than(displacement.rank) &&
+            !std::ranges::binary_search(excluded_users, row.rank.user)) {
+          counts.add_value(overlap, row.unit_count);
+        }
+      }
+    }
+    const auto peak = std::ranges::max_element(counts);
+    return {*peak, epochs.start + (peak - counts.begin())};
+  }
+
+  /// Returns the first grant of a later arrival without which, and others like it, `lost` would
+  /// fit.
+  std::optional<NeededUnits> find_later_arrival(const Displacement& displacement,
+                                                const LostBeam& lost) {
+    const Rank& rank = displacement.rank;
+    const Epoch epoch = displacement.epochs.start;
+    const BeamUsage& usage = spare_.load_usage(lost.beam, epoch);
+    Epoch arrival_epoch = rank.admission_epoch;
+    for (const NeededUnits& row : usage.get_rows(rank.user)) {
+      if (row.epochs.contains(epoch - 1))
+        arrival_epoch = std::max(arrival_epoch, row.arrival_epoch);
+    }
+    const EpochSpan epochs = get_reuse_epochs(displacement);
+    EpochVector<int> earlier_counts(epochs);
+    EpochVector<int> later_counts(epochs);
+    std::vector<const NeededUnits*> first_grants;
+    std::vector<UserId> later_users;
+    for (const NeededUnits& row : usage.get_rows()) {
+      const bool is_later = row.arrival_epoch > arrival_epoch && row.rank.priority <= rank.priority;
+      if (is_later && (row.arrival_epoch <= epoch || row.rank.is_higher_than(rank)) &&
+          !row.epochs.clip_to({epoch, epoch + restore_timeout_epochs}).is_empty()) {
+        later_users.push_back(row.rank.user);
+      }
+      if (row.epochs.clip_to(epochs).is_empty() || row.rank.user == rank.user) continue;
+      (is_later ? later_counts : earlier_counts).add_value(row.epochs, row.unit_count);
+      if (is_later && row.is_first_grant && epochs.contains(row.epochs.start))
+        first_grants.push_back(&row);
+    }
+    // Earlier arrivals also leave no room with floors that they hold ahead of a handover.
+    if (find_occupancy(displacement, lost.beam, {epoch, epoch + 1}, later_users).unit_count +
+            lost.unit_count >
+        units_per_beam) {
+      return std::nullopt;
+    }
+    for (const NeededUnits* row : first_grants) {
+      // If earlier arrivals alone left no room meanwhile, the later one displaced nobody.
+      const int earlier_count = *std::max_element(
+          earlier_counts.begin(), earlier_counts.begin() + (row->epochs.start - epochs.start) + 1);
+      const int remaining_count = units_per_beam - earlier_count - lost.unit_count;
+      if (remaining_count >= 0 && remaining_count < later_counts[row->epochs.start]) return *row;
+    }
+    return std::nullopt;
+  }
+
+  const RunContext& context_;
+  SpareCapacity spare_;
+  const HeldUnitStore& held_units_;
+  std::map<PartitionKey, std::vector<HeldUnits>> held_by_window_;
+};
+
+}  // namespace
+
+void collect_displacements(const UserTimeline& user, std::vector<Displacement>& displacements,
+                           ViolationLog& log) {
+  if (!user.has_minimum()) return;
+  for (const EpochSpan unserved : user.admitted - user.served) {
+    if (!user.served.contains(unserved.start - 1) || !user.admitted.contains(unserved.start - 1))
+      continue;
+    std::optional<Displacement> displacement = find_displacement(user, unserved);
+    if (!displacement) continue;
+    if (const std::optional<Exemption> exemption = find_exemption(user, *displacement)) {
+      log.add_exemption(*exemption);
+    } else {
+      displacements.push_back(std::move(*displacement));
+    }
+  }
+}
+
+void check_displacements(const RunContext& context, const NeededUnitStore& needed_units,
+                         const HeldUnitStore& held_units, std::vector<Displacement> displacements,
+                         Threading threading, ViolationLog& log) {
+  std::ranges::sort(displacements, {}, [](const Displacement& displacement) {
+    return get_window_key(displacement.lost_beams.front().beam.node, displacement.epochs.start);
+  });
+  std::mutex mutex;
+  run_batches(displacements.size(), displacements_per_task, threading,
+              [&](std::size_t start, std::size_t end) {
+                DisplacementCheck check(context, needed_units, held_units);
+                ViolationLog task_log;
+                for (const Displacement& displacement :
+                     std::span(displacements).first(end).subspan(start)) {
+                  check.check_preemption(displacement, task_log);
+                  check.check_overcommit(displacement, task_log);
+                }
+                const std::scoped_lock lock(mutex);
+                log.merge_log(task_log);
+              });
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "checker/promises/control_plane.hpp"
+#include "checker/promises/violations.hpp"
+#include "checker/records/user_timeline.hpp"
+
+namespace skylease::checker {
+
+/// Checks the safety of one user's grants and links: their terms, their versions, the existence of
+/// their units, the user's admission and its link limit.
+void check_grants(const UserTimeline& user, const AcceptedTerms& terms, ViolationLog& log);
+
+}  // namespace skylease::checker

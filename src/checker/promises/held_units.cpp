@@ -1,0 +1,103 @@
+#include "checker/promises/held_units.hpp"
+
+#include <boost/container/flat_map.hpp>
+
+#include "checker/promises/needed_units.hpp"
+
+namespace skylease::checker {
+namespace {
+
+EpochSpan get_announced_epochs(const RunContext& context, const GrantRecord& grant) {
+  if (grant.units.unit_count == 0 || grant.rate_bps == 0) return {};
+  return context.epochs.clip_to({grant.start_epoch, grant.end_epoch});
+}
+
+/// Returns the epochs from each loss of a link, true or perceived, to 2 s after the next working
+/// grant.
+EpochSet find_recovery_epochs(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
+  EpochSet epochs;
+  const auto add_loss = [&](Time time) {
+    const Epoch epoch = get_epoch(time);
+    const Epoch working_epoch =
+        std::max(epoch, user.working.find_next_span(epoch).value_or(EpochSpan{}).start);
+    epochs.add_span({epoch, working_epoch + restore_timeout_epochs});
+  };
+  for (const LinkDrop& drop : drops) add_loss(drop.time);
+  for (const LinkRecord& link : user.records.links) {
+    using enum LinkEndReason;
+    if (link.end_reason == no_signal || link.end_reason == map_timeout ||
+        link.end_reason == no_gateway) {
+      add_loss(link.end);
+    }
+  }
+  return epochs;
+}
+
+void add_first_units(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                     HeldUnitStore::Writer& writer) {
+  const EpochSet recovery = find_recovery_epochs(user, drops);
+  if (recovery.is_empty()) return;
+  boost::container::flat_map<BeamId, EpochSet> epochs_by_beam;
+  for (const GrantRecord& grant : user.records.grants) {
+    const EpochSet epochs = EpochSet(get_announced_epochs(user.context, grant)) & recovery;
+    if (!epochs.is_empty()) epochs_by_beam[get_beam(grant)] |= epochs;
+  }
+  const Rank rank{.user = user.id, .priority = first_unit_priority};
+  for (const auto& [beam, epochs] : epochs_by_beam) {
+    for (const EpochSpan span : epochs) {
+      add_to_windows(writer, beam.node, span, HeldUnits{span, rank, beam, 1});
+    }
+  }
+}
+
+/// Returns one row for each version, with the units of its ranges up to the minimum. The rows are
+/// ascending by beam, then by epoch, and have no rank.
+std::vector<HeldUnits> sum_ranges(const UserTimeline& user) {
+  std::vector<const GrantRecord*> grants;
+  for (const GrantRecord& grant : user.records.grants) {
+    const bool is_shared_copy = grant.origin == GrantOrigin::protection &&
+                                user.profile.terms.protection == Protection::shared;
+    if (!is_shared_copy && !get_announced_epochs(user.context, grant).is_empty())
+      grants.push_back(&grant);
+  }
+  std::ranges::sort(grants, {}, [](const GrantRecord* grant) {
+    return std::tuple(get_beam(*grant), grant->start_epoch, grant->end_epoch);
+  });
+  std::vector<HeldUnits> rows;
+  for (const GrantRecord* grant : grants) {
+    const EpochSpan epochs = get_announced_epochs(user.context, *grant);
+    if (rows.empty() || rows.back().beam != get_beam(*grant) || rows.back().epochs != epochs) {
+      rows.push_back({.epochs = epochs, .beam = get_beam(*grant)});
+    }
+    rows.back().unit_count = std::min(rows.back().unit_count + grant->units.unit_count,
+                                      count_units_for_rate(*grant, user.min_rate_bps));
+  }
+  return rows;
+}
+
+void add_minimum_units(const UserTimeline& user, HeldUnitStore::Writer& writer) {
+  std::vector<HeldUnits> rows = sum_ranges(user);
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    if (const auto next = std::next(row);
+        next != rows.end() && next->beam == row->beam && next->epochs.start <= row->epochs.end) {
+      if (next->unit_count == row->unit_count) next->epochs.start = row->epochs.start;
+      row->epochs.end = next->epochs.start;
+    }
+    if (row->epochs.is_empty()) continue;
+    for (const RankSpan& ranked : find_overlapping(user.admission.ranks, row->epochs)) {
+      const EpochSpan epochs = row->epochs.clip_to(ranked.epochs);
+      add_to_windows(writer, row->beam.node, epochs,
+                     HeldUnits{epochs, ranked.rank, row->beam, row->unit_count});
+    }
+  }
+}
+
+}  // namespace
+
+void add_held_units(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                    HeldUnitStore::Writer& writer) {
+  add_first_units(user, drops, writer);
+  if (user.has_minimum()) add_minimum_units(user, writer);
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,26 @@
+// The units that can justify a preemption: those granted for minimums, whether or not they work,
+// and the first units of users that lost a link.
+#pragma once
+
+#include "checker/containers/node_windows.hpp"
+#include "checker/records/link_events.hpp"
+
+namespace skylease::checker {
+
+/// A first unit ranks above every minimum.
+inline constexpr int first_unit_priority = 256;
+
+struct HeldUnits {
+  EpochSpan epochs;
+  Rank rank;
+  BeamId beam;
+  int unit_count = 0;
+};
+
+/// By access node and window. A row is in every window that it overlaps.
+using HeldUnitStore = SpilledRows<HeldUnits>;
+
+void add_held_units(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                    HeldUnitStore::Writer& writer);
+
+}  // namespace skylease::checker

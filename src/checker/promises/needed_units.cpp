@@ -1,0 +1,145 @@
+#include "checker/promises/needed_units.hpp"
+
+#include <boost/container/flat_map.hpp>
+
+namespace skylease::checker {
+namespace {
+
+using UnitCounts = boost::container::small_flat_map<BeamId, int, max_links_per_user>;
+
+/// Where several beams could carry the minimum, those of `previous_counts` continue to.
+UnitCounts count_needed_units(const ServiceSpan& span, std::int64_t min_rate_bps,
+                              const UnitCounts& previous_counts) {
+  UnitCounts counts;
+  std::int64_t remaining_bps = min_rate_bps;
+  for (const bool is_previous_beam : {true, false}) {
+    for (const GrantRecord* grant : span.grants) {
+      if (remaining_bps == 0 || !span.carries_traffic(*grant) ||
+          previous_counts.contains(get_beam(*grant)) != is_previous_beam) {
+        continue;
+      }
+      const std::int64_t rate_bps = std::min<std::int64_t>(remaining_bps, grant->rate_bps);
+      counts[get_beam(*grant)] += count_units_for_rate(*grant, rate_bps);
+      remaining_bps -= rate_bps;
+    }
+  }
+  return counts;
+}
+
+/// Returns when the user moved into `beam`, if that was within `range`, in whose last epoch the
+/// beam covers it.
+std::optional<Epoch> find_entry_epoch(const UserTimeline& user, BeamId beam, EpochSpan range) {
+  const VehiclePath& path = user.channel.get_path();
+  if (path.is_fixed()) return std::nullopt;
+  const Epoch epoch = std::prev(user.channel.get_supported_epochs(beam, 0, range).end())->start;
+  if (epoch == range.start) return std::nullopt;
+  const bool has_beam_moved = user.context.network.is_satellite(beam.node) &&
+                              path.get_segment(epoch).tile == path.get_segment(epoch - 1).tile;
+  return has_beam_moved ? std::nullopt : std::optional(epoch);
+}
+
+/// Builds the rows of one user from its unit counts, which come in order of time.
+class RowBuilder {
+ public:
+  explicit RowBuilder(const UserTimeline& user)
+      : user_(user),
+        unserved_(EpochSet(user.context.epochs) - user.served),
+        waiting_(user.admitted - user.served) {}
+
+  void add_units(EpochSpan epochs, const Rank& rank, BeamId beam, int unit_count) {
+    NeededUnits row{.epochs = epochs,
+                    .rank = rank,
+                    .arrival_epoch = rank.admission_epoch,
+                    .reuse_epoch = epochs.start,
+                    .beam = beam,
+                    .unit_count = unit_count,
+                    .added_count = unit_count};
+    if (NeededUnits* previous = find_recent_row(beam, epochs.start)) {
+      const bool is_adjacent = previous->epochs.end == epochs.start;
+      if (is_adjacent && previous->unit_count == unit_count && previous->rank == rank) {
+        previous->epochs.end = epochs.end;
+        return;
+      }
+      if (is_adjacent) row.added_count = std::max(0, unit_count - previous->unit_count);
+      row.arrival_epoch = std::max(row.arrival_epoch, previous->arrival_epoch);
+      row.acquisition_epoch = previous->acquisition_epoch;
+    } else if (unserved_.contains(epochs.start - 1)) {
+      row.acquisition_epoch = epochs.start;
+    }
+    if (row.added_count > 0) classify_increase(row);
+    last_indexes_[beam] = rows_.size();
+    rows_.push_back(row);
+  }
+
+  std::vector<NeededUnits> take_rows() { return std::move(rows_); }
+
+ private:
+  /// A user that returns to a beam within 2 s has not acquired another user's units.
+  NeededUnits* find_recent_row(BeamId beam, Epoch epoch) {
+    const auto entry = last_indexes_.find(beam);
+    if (entry == last_indexes_.end()) return nullptr;
+    NeededUnits& row = rows_[entry->second];
+    return epoch - row.epochs.end <= restore_timeout_epochs ? &row : nullptr;
+  }
+
+  void classify_increase(NeededUnits& row) const {
+    const Epoch epoch = row.epochs.start;
+    if (const auto wait = waiting_.find_span(epoch - 1); wait && user_.served.contains(wait->end)) {
+      row.reuse_epoch = std::max(wait->start, wait->end - reuse_epochs);
+    }
+    const std::optional<EpochSpan> unserved = unserved_.find_span(epoch - 1);
+    const EpochSpan recent = user_.context.epochs.clip_to(
+        {(unserved ? unserved->start : epoch) - restore_timeout_epochs, epoch + 1});
+    if (const auto entry_epoch = find_entry_epoch(user_, row.beam, recent)) {
+      row.arrival_epoch = std::max(row.arrival_epoch, *entry_epoch);
+    }
+    // A user that lost a link is owed one unit, even at the cost of another's minimum.
+    const bool is_first_unit = row.unit_count == 1 && !user_.served.contains(epoch);
+    row.is_first_grant = row.arrival_epoch >= recent.start && !is_first_unit;
+  }
+
+  const UserTimeline& user_;
+  EpochSet unserved_;
+  EpochSet waiting_;
+  std::vector<NeededUnits> rows_;
+  boost::container::flat_map<BeamId, std::size_t> last_indexes_;
+};
+
+bool is_ended_by_channel(const UserTimeline& user, const NeededUnits& row) {
+  const Epoch epoch = row.epochs.end;
+  return epoch < user.context.epochs.end &&
+         std::ranges::none_of(user.get_working_grants(epoch - 1), [&](const GrantRecord* grant) {
+           return get_beam(*grant) == row.beam && user.is_supported(*grant, epoch);
+         });
+}
+
+}  // namespace
+
+int count_units_for_rate(const GrantRecord& grant, std::int64_t rate_bps) {
+  const std::int64_t unit_count = (rate_bps * grant.units.unit_count - 1) / grant.rate_bps + 1;
+  return static_cast<int>(std::min<std::int64_t>(unit_count, units_per_beam));
+}
+
+void add_needed_units(const UserTimeline& user, NeededUnitStore::Writer& writer) {
+  if (!user.has_minimum()) return;
+  const EpochSet released = get_started_epochs(user.admission.unentitled_times);
+  RowBuilder builder(user);
+  UnitCounts counts;
+  for (const ServiceSpan& span : user.service) {
+    counts = count_needed_units(span, user.min_rate_bps, counts);
+    for (const EpochSpan epochs : EpochSet(span.epochs) - released) {
+      for (const RankSpan& ranked : find_overlapping(user.admission.ranks, epochs)) {
+        for (const auto& [beam, unit_count] : counts) {
+          builder.add_units(epochs.clip_to(ranked.epochs), ranked.rank, beam, unit_count);
+        }
+      }
+    }
+  }
+  for (NeededUnits& row : builder.take_rows()) {
+    row.is_freed_at_end = released.contains(row.epochs.end) || is_ended_by_channel(user, row);
+    add_to_windows(writer, row.beam.node,
+                   {row.epochs.start - reuse_epochs, row.epochs.end + reuse_epochs}, row);
+  }
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,157 @@
+#include "checker/records/admission_history.hpp"
+
+#include <utility>
+
+namespace skylease::checker {
+namespace {
+
+class AdmissionReplay {
+ public:
+  void apply_row(const AdmissionRecord& row) {
+    if (row.event == AdmissionEvent::request) {
+      apply_request(row);
+    } else if (row.event == AdmissionEvent::released) {
+      if (Exchange* exchange = find_pending_exchange()) exchange->pending.end = row.time;
+      end_admission(row.time);
+      unentitled_since_ = std::min(unentitled_since_, row.time);
+      lowest_current_sequence_ = std::max(row.sequence, highest_requested_sequence_ + 1);
+    } else if (row.event != AdmissionEvent::voided) {
+      apply_answer(row);
+    }
+  }
+
+  AdmissionHistory take_history() {
+    end_admission(infinite_time);
+    start_entitlement(infinite_time);
+    return std::move(history_);
+  }
+
+ private:
+  bool is_admitted() const { return admitted_since_ != infinite_time; }
+
+  Exchange* find_pending_exchange() {
+    std::vector<Exchange>& exchanges = history_.exchanges;
+    if (exchanges.empty() || exchanges.back().pending.end != infinite_time) return nullptr;
+    return &exchanges.back();
+  }
+
+  void apply_request(const AdmissionRecord& row) {
+    start_entitlement(row.time);
+    if (find_pending_exchange() == nullptr) {
+      history_.exchanges.push_back({.pending = {row.time, infinite_time},
+                                    .sequence = row.sequence,
+                                    .min_rate_bps = row.min_rate_bps,
+                                    .repeated = is_admitted()});
+    }
+    ++history_.exchanges.back().transmission_count;
+    highest_requested_sequence_ = std::max(highest_requested_sequence_, row.sequence);
+  }
+
+  void apply_answer(const AdmissionRecord& row) {
+    if (row.event == AdmissionEvent::admitted && !history_.acknowledgement) {
+      history_.acknowledgement = row;
+      update_rank(row);
+    }
+    if (row.sequence < lowest_current_sequence_) return;
+    if (Exchange* exchange = find_pending_exchange();
+        exchange != nullptr && row.sequence >= exchange->sequence) {
+      exchange->pending.end = row.time;
+      exchange->answered = true;
+    }
+    if (row.event == AdmissionEvent::admitted) {
+      check_acknowledged_rate(row);
+      update_rank(row);
+      start_entitlement(row.time);
+      admitted_since_ = std::min(admitted_since_, row.time);
+      lowest_current_sequence_ = row.sequence;
+    } else if (row.event == AdmissionEvent::refused) {
+      if (is_admitted()) history_.revoking_answers.push_back(row);
+      if (!is_admitted() && find_pending_exchange() == nullptr) {
+        unentitled_since_ = std::min(unentitled_since_, row.time);
+      }
+      history_.last_refusal = row;
+    } else if (row.event == AdmissionEvent::suspended) {
+      suspended_since_ = std::min(suspended_since_, row.time);
+    } else {
+      end_suspension(row.time);
+    }
+  }
+
+  void check_acknowledged_rate(const AdmissionRecord& row) {
+    const std::vector<Exchange>& exchanges = history_.exchanges;
+    if (row.min_rate_bps < history_.get_min_rate_bps()) {
+      history_.revoking_answers.push_back(row);
+    } else if (!is_admitted() && !exchanges.empty() && row.sequence == exchanges.back().sequence &&
+               row.min_rate_bps < exchanges.back().min_rate_bps) {
+      history_.partial_answers.emplace_back(row, exchanges.back().min_rate_bps);
+    }
+  }
+
+  /// A rank applies from the epoch of its row, and a lowered one `rank_delay_epochs` later. The
+  /// first also applies to earlier grants.
+  void update_rank(const AdmissionRecord& row) {
+    std::vector<RankSpan>& ranks = history_.ranks;
+    if (is_admitted() && row.admission_epoch <= ranks.back().rank.admission_epoch) return;
+    const Epoch epoch = get_epoch(row.time) + (is_admitted() ? rank_delay_epochs : 0);
+    const Rank rank{row.admission_epoch == 0 ? epoch : row.admission_epoch, row.user, row.priority};
+    const Epoch last_epoch = get_epoch(infinite_time);
+    if (ranks.empty()) {
+      ranks.push_back({{-last_epoch, last_epoch}, rank});
+    } else if (ranks.back().rank == rank || epoch <= ranks.back().epochs.start) {
+      ranks.back().rank = rank;
+    } else {
+      ranks.back().epochs.end = epoch;
+      ranks.push_back({{epoch, last_epoch}, rank});
+    }
+  }
+
+  void start_entitlement(Time time) {
+    history_.unentitled_times.add_span({std::exchange(unentitled_since_, infinite_time), time});
+  }
+
+  void end_suspension(Time time) {
+    history_.suspended_times.add_span({std::exchange(suspended_since_, infinite_time), time});
+  }
+
+  void end_admission(Time time) {
+    history_.admitted_times.add_span({std::exchange(admitted_since_, infinite_time), time});
+    end_suspension(time);
+  }
+
+  AdmissionHistory history_;
+  Time admitted_since_ = infinite_time;
+  Time suspended_since_ = infinite_time;
+  Time unentitled_since_ = infinite_time;
+  /// An answer with a lower sequence number is a late duplicate.
+  std::uint32_t lowest_current_sequence_ = 0;
+  std::uint32_t highest_requested_sequence_ = 0;
+};
+
+/// Whether `voided` is a `commit_timeout` whose request has an earlier, committed answer.
+bool is_void_justified(const AdmissionRecord& voided,
+                       std::span<const AdmissionRecord> earlier_rows) {
+  const auto is_committed_answer = [&](const AdmissionRecord& row) {
+    return row.sequence == voided.sequence && row.reason != AdmissionReason::commit_timeout &&
+           (row.event == AdmissionEvent::admitted || row.event == AdmissionEvent::refused);
+  };
+  return voided.reason == AdmissionReason::commit_timeout &&
+         std::ranges::any_of(earlier_rows, is_committed_answer);
+}
+
+}  // namespace
+
+AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows) {
+  AdmissionReplay replay;
+  for (const AdmissionRecord& row : rows) replay.apply_row(row);
+  AdmissionHistory history = replay.take_history();
+  history.starts_with_release = !rows.empty() && rows.front().event == AdmissionEvent::released;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const AdmissionRecord& row = rows[index];
+    if (row.event == AdmissionEvent::voided && !is_void_justified(row, rows.first(index))) {
+      history.unjustified_voids.push_back(row);
+    }
+  }
+  return history;
+}
+
+}  // namespace skylease::checker

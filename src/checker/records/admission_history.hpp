@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "checker/containers/interval_set.hpp"
+#include "checker/records/rank.hpp"
+#include "core/records.hpp"
+
+namespace skylease::checker {
+
+/// A request with its retransmissions.
+struct Exchange {
+  TimeSpan pending;  ///< Until the answer, the user's release, or `infinite_time`.
+  std::uint32_t sequence = 0;
+  std::uint32_t min_rate_bps = 0;
+  std::uint32_t transmission_count = 0;
+  bool answered = false;
+  bool repeated = false;  ///< The user was already admitted when it asked.
+};
+
+/// One user's admission state over time, as its terminal saw it.
+struct AdmissionHistory {
+  TimeSet admitted_times;  ///< From each acknowledgement to the user's own release.
+  TimeSet suspended_times;
+  /// From each release, or refusal of a user who is not admitted, to the next request or admission.
+  TimeSet unentitled_times;
+  /// Empty without an acknowledgement. Otherwise the spans are adjacent and cover all epochs.
+  std::vector<RankSpan> ranks;
+  std::vector<Exchange> exchanges;
+  /// The first acknowledgement, even if it arrived after a release.
+  std::optional<AdmissionRecord> acknowledgement;
+  std::optional<AdmissionRecord> last_refusal;
+  /// The rows start with a release, so the admission precedes the recording.
+  bool starts_with_release = false;
+  /// Answers that refused an acknowledged user or lowered its minimum.
+  std::vector<AdmissionRecord> revoking_answers;
+  /// Other acknowledgements of less than the request's minimum, each with that minimum in bit/s.
+  std::vector<std::pair<AdmissionRecord, std::uint32_t>> partial_answers;
+  /// `voided` rows other than a `commit_timeout` that a committed answer has overtaken.
+  std::vector<AdmissionRecord> unjustified_voids;
+
+  std::uint32_t get_min_rate_bps() const {
+    return acknowledgement ? acknowledgement->min_rate_bps : 0;
+  }
+};
+
+/// `rows` are one user's, in the order of recording.
+AdmissionHistory replay_admissions(std::span<const AdmissionRecord> rows);
+
+}  // namespace skylease::checker

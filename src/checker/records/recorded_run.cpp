@@ -1,0 +1,163 @@
+#include "checker/records/recorded_run.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/errors.hpp"
+#include "history/history_reader.hpp"
+#include "history/output_directory.hpp"
+#include "scenario/utc_time.hpp"
+
+namespace skylease::checker {
+namespace {
+
+/// Returns false if a machine's session ends between the two windows.
+bool are_contiguous(const history::Window& previous, const history::Window& next) {
+  return std::ranges::equal(
+      previous.segments, next.segments, [](const auto& earlier, const auto& later) {
+        return earlier.empty() || later.empty() ||
+               earlier.back().summary.session == later.front().summary.session;
+      });
+}
+
+Scenario parse_stored_scenario(const OutputDirectory& directory, std::string_view text) {
+  try {
+    return deserialize_scenario(text);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", directory.get_scenario_path().string(), error.what()));
+  }
+}
+
+RecordedRun make_recorded_run(Scenario scenario, RunHistory history) {
+  World world = make_world(scenario);
+  Network network = make_network(scenario, world);
+  add_external_users(history, network, world);
+  return {std::move(scenario), std::move(world), std::move(network), std::move(history)};
+}
+
+const history::Window& find_window(std::span<const history::Window> windows, UtcTime start,
+                                   const std::string& at) {
+  const std::optional<Time> time = parse_relative_time(at, start);
+  std::vector<std::string> spans;
+  for (const history::Window& window : windows) {
+    if (time && window.start <= *time && *time < window.end) return window;
+    spans.push_back(
+        fmt::format("[{:.1f}, {:.1f})", to_seconds(window.start), to_seconds(window.end)));
+  }
+  throw InputError(
+      fmt::format("--at {}: expected a time in the retained history, which covers {} s from {}", at,
+                  fmt::join(spans, ", "), format_utc_time(start)));
+}
+
+}  // namespace
+
+void add_external_users(const RunHistory& history, const Network& network, World& world) {
+  const auto is_external = [&](UserId user) {
+    return to_index(user) < world.get_user_count() &&
+           world.get_populations()[world.get_population_index(user)].spec.external;
+  };
+  for (const RecordFile& file : history.files) {
+    const auto is_external_on_host = [&](const Population& population) {
+      return population.spec.external && file.node.role == Role::terminal_host &&
+             population.first_user / network.users_per_host <= file.node.index &&
+             file.node.index <= (population.get_end_user() - 1) / network.users_per_host;
+    };
+    if (std::ranges::none_of(world.get_populations(), is_external_on_host)) continue;
+    const HistoryReader reader(file);
+    reader.visit_rows<ExternalRecord>([&](const ExternalRecord& row) {
+      if (!is_external(row.user)) {
+        reader.throw_input_error(fmt::format("user {} is not external", to_index(row.user)));
+      }
+      world.get_external_users().add_record(row);
+    });
+  }
+}
+
+RecordedRun load_recorded_run(const std::vector<std::filesystem::path>& directories,
+                              const std::optional<std::string>& at) {
+  SKYLEASE_ASSERT(!directories.empty());
+  const OutputDirectory first(directories.front());
+  const std::string scenario_text = first.read_serialized_scenario();
+  if (history::is_state_directory(first.get_root())) {
+    const std::vector<history::Window> windows = list_recorded_windows(directories);
+    const UtcTime start = parse_stored_scenario(first, scenario_text).run.start;
+    return load_recorded_window(at ? find_window(windows, start, *at) : windows.back());
+  }
+  RunHistory history;
+  history.summary = first.read_summary();
+  history.files = first.list_record_files();
+  std::vector<std::filesystem::path> other_paths(directories.begin() + 1, directories.end());
+  if (other_paths.empty()) other_paths = first.list_collected_directories();
+  for (const std::filesystem::path& path : other_paths) {
+    const OutputDirectory other(path);
+    if (other.read_serialized_scenario() != scenario_text) {
+      throw InputError(fmt::format("{} and {} hold different scenarios or seeds",
+                                   first.get_root().string(), path.string()));
+    }
+    merge_run_summary(other.read_summary(), history.summary);
+    std::ranges::move(other.list_record_files(), std::back_inserter(history.files));
+  }
+  return make_recorded_run(parse_stored_scenario(first, scenario_text), std::move(history));
+}
+
+RecordedRun load_recorded_window(const history::Window& window) {
+  const OutputDirectory& last = window.segments.front().back().directory;
+  return make_recorded_run(parse_stored_scenario(last, last.read_serialized_scenario()),
+                           history::load_window(window));
+}
+
+std::vector<history::Window> list_recorded_windows(
+    const std::vector<std::filesystem::path>& directories) {
+  std::vector<history::Window> windows = history::list_windows(directories);
+  if (windows.empty()) {
+    throw InputError(
+        fmt::format("{} has no complete history segment with terminal hosts; pass the state "
+                    "directories of all machines",
+                    directories.front().string()));
+  }
+  return windows;
+}
+
+std::string describe_periods(std::span<const history::Window> windows, UtcTime start) {
+  std::vector<TimeSpan> periods;
+  for (std::size_t index = 0; index < windows.size(); ++index) {
+    const history::Window& window = windows[index];
+    if (index == 0 || !are_contiguous(windows[index - 1], window)) {
+      periods.push_back({window.start, window.end});
+    }
+    periods.back().end = window.end;
+  }
+  std::vector<std::string> texts;
+  texts.reserve(periods.size());
+  for (const TimeSpan period : periods) {
+    texts.push_back(
+        fmt::format("{:.1f} to {:.1f} s", to_seconds(period.start), to_seconds(period.end)));
+  }
+  return fmt::format("{} after {}", fmt::join(texts, ", "), format_utc_time(start));
+}
+
+void Recording::visit_contexts(const std::function<void(const RunContext&)>& visit) const {
+  for (std::size_t index = 0; index + 1 < windows.size(); ++index) {
+    visit(load_recorded_window(windows[index]).make_context());
+  }
+  visit(latest.make_context());
+}
+
+std::string Recording::describe_coverage() const {
+  const history::Window only{latest.history.summary.start, latest.history.summary.end};
+  return describe_periods(windows.empty() ? std::span(&only, 1) : std::span(windows),
+                          latest.scenario.run.start);
+}
+
+Recording load_recording(const std::vector<std::filesystem::path>& directories,
+                         const std::optional<std::string>& at) {
+  if (at || !history::is_state_directory(directories.front())) {
+    return {load_recorded_run(directories, at)};
+  }
+  std::vector<history::Window> windows = list_recorded_windows(directories);
+  RecordedRun latest = load_recorded_window(windows.back());
+  return {std::move(latest), std::move(windows)};
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,182 @@
+#include "checker/records/user_timeline.hpp"
+
+#include <tuple>
+
+#include "radio/link_budget.hpp"
+
+namespace skylease::checker {
+namespace {
+
+struct GrantSpan {
+  const GrantRecord* grant = nullptr;
+  EpochSpan epochs;
+};
+
+/// Returns the lowest CQI at which the units of `grant` carry its rate.
+std::optional<Cqi> find_modulation(const GrantRecord& grant) {
+  for (Cqi cqi = 1; cqi <= max_cqi; ++cqi) {
+    if (std::uint64_t{get_unit_rate_bps(cqi)} * grant.units.unit_count >= grant.rate_bps) {
+      return cqi;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Returns the epochs of each non-empty adopted grant between its receipt and its replacement.
+std::vector<GrantSpan> find_held_grants(std::span<const GrantRecord> grants) {
+  std::vector<GrantSpan> held;
+  for (const GrantRecord& grant : grants) {
+    if (!grant.adopted) continue;
+    held.push_back(
+        {&grant,
+         {std::max(grant.start_epoch, round_up_to_epoch(grant.received)), grant.end_epoch}});
+  }
+  const auto get_version = [](const GrantSpan& span) {
+    return std::pair(span.grant->access_node, span.grant->version);
+  };
+  std::ranges::sort(held, {}, [&](const GrantSpan& span) {
+    return std::tuple(get_version(span), span.epochs.start, span.grant->units.first_unit);
+  });
+  for (GrantSpan& span : held) {
+    const auto successor = std::ranges::upper_bound(held, get_version(span), {}, get_version);
+    if (successor != held.end() && successor->grant->access_node == span.grant->access_node) {
+      span.epochs.end = std::min(span.epochs.end, successor->epochs.start);
+    }
+  }
+  std::erase_if(held, [](const GrantSpan& span) {
+    return span.grant->units.unit_count == 0 || span.grant->rate_bps == 0;
+  });
+  return held;
+}
+
+std::vector<GrantSpan> find_working_grants(const UserTimeline& user) {
+  std::vector<GrantSpan> working;
+  for (const auto& [grant, held_epochs] : find_held_grants(user.records.grants)) {
+    for (const EpochSpan epochs : user.get_supported_epochs(*grant, held_epochs)) {
+      working.push_back({grant, epochs});
+    }
+  }
+  return working;
+}
+
+std::vector<ServiceSpan> split_into_service_spans(const std::vector<GrantSpan>& working) {
+  std::vector<Epoch> boundaries;
+  for (const GrantSpan& span : working) {
+    boundaries.insert(boundaries.end(), {span.epochs.start, span.epochs.end});
+  }
+  std::ranges::sort(boundaries);
+  boundaries.erase(std::unique(boundaries.begin(), boundaries.end()), boundaries.end());
+
+  std::vector<ServiceSpan> service(boundaries.size());
+  for (const auto& [grant, epochs] : working) {
+    auto index = std::ranges::lower_bound(boundaries, epochs.start) - boundaries.begin();
+    for (; boundaries[index] < epochs.end; ++index) {
+      ServiceSpan& span = service[index];
+      span.epochs = {boundaries[index], boundaries[index + 1]};
+      span.grants.push_back(grant);
+    }
+  }
+  std::erase_if(service, [](const ServiceSpan& span) { return span.grants.empty(); });
+  return service;
+}
+
+std::vector<DemandSpan> sample_demand(std::span<const DemandRecord> rows, EpochSpan run_epochs) {
+  std::vector<DemandSpan> demand;
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    const Time end = index + 1 < rows.size() ? rows[index + 1].time : infinite_time;
+    const EpochSpan epochs =
+        run_epochs.clip_to({round_up_to_epoch(rows[index].time), round_up_to_epoch(end)});
+    if (rows[index].demand_bps > 0 && !epochs.is_empty()) {
+      demand.push_back({epochs, rows[index].demand_bps});
+    }
+  }
+  return demand;
+}
+
+EpochSet find_usable_epochs(const UserTimeline& user) {
+  // The linked nodes are needed anyway and usually cover the run, which saves searching the sky.
+  EpochSet remaining = user.context.epochs;
+  for (const LinkRecord& link : user.records.links) {
+    if (remaining.is_empty()) break;
+    remaining = remaining - user.channel.get_usable_epochs(link.access_node);
+  }
+  return EpochSet(user.context.epochs) -
+         user.channel.find_unusable_epochs(remaining, [](AccessNodeId) { return EpochSet(); });
+}
+
+/// Returns those of `usable` in which some usable node is not in `get_isolated_epochs(node)`.
+EpochSet remove_isolated_epochs(const UserTimeline& user, const EpochSet& usable,
+                                const auto& get_isolated_epochs) {
+  if (!user.context.has_isolations()) return usable;
+  return usable - user.channel.find_unusable_epochs(usable, get_isolated_epochs);
+}
+
+}  // namespace
+
+void ServiceSpan::compute_rate(std::uint32_t min_rate_bps) {
+  const auto sum_rates = [&](std::optional<AccessNodeId> copy_node) {
+    std::int64_t sum_bps = 0;
+    for (const GrantRecord* grant : grants) {
+      if (is_copy(*grant) ? copy_node == grant->access_node : !copy_node)
+        sum_bps += grant->rate_bps;
+    }
+    return sum_bps;
+  };
+  rate_bps = sum_rates(std::nullopt);
+  const bool needs_copy = rate_bps < std::max(min_rate_bps, 1U);
+  for (const GrantRecord* grant : grants) {
+    const std::int64_t copy_rate_bps = is_copy(*grant) ? sum_rates(grant->access_node) : 0;
+    if (copy_rate_bps <= rate_bps) continue;
+    rate_bps = copy_rate_bps;
+    if (needs_copy) serving_copy = grant->access_node;
+  }
+}
+
+UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, UserId id,
+                           UserRecords records)
+    : context(context),
+      id(id),
+      profile(context.world.get_user(id)),
+      records(records),
+      channel(context, visibility, id, profile),
+      admission(replay_admissions(records.admissions)),
+      min_rate_bps(admission.get_min_rate_bps()),
+      demand(sample_demand(records.demand, context.epochs)),
+      admitted(get_contained_epochs(admission.admitted_times) & context.epochs),
+      suspended(get_started_epochs(admission.suspended_times) & admitted) {
+  EpochSet demanded;
+  for (const DemandSpan& span : demand) demanded.add_span(span.epochs);
+  active = has_minimum() ? admitted : admitted & demanded;
+
+  service = split_into_service_spans(find_working_grants(*this));
+  for (ServiceSpan& span : service) {
+    span.compute_rate(min_rate_bps);
+    working.add_span(span.epochs);
+    if (span.rate_bps >= min_rate_bps) served.add_span(span.epochs);
+  }
+  usable = find_usable_epochs(*this);
+  connected = remove_isolated_epochs(
+      *this, usable, [&](AccessNodeId node) { return channel.get_isolation(node).epochs; });
+  exemptions = find_exemptions(context, channel.get_path(), admitted, connected);
+  enforced = remove_isolated_epochs(*this, usable - connected, [&](AccessNodeId node) {
+    return exemptions.get_exempt_epochs(channel, node);
+  });
+  enforced |= connected;
+  enforced = enforced & get_contained_epochs(exemptions.quorum_times);
+}
+
+EpochSet UserTimeline::get_supported_epochs(const GrantRecord& grant, EpochSpan range) const {
+  const std::optional<Cqi> cqi = find_modulation(grant);
+  if (!cqi) return {};
+  return channel.get_supported_epochs(get_beam(grant), *cqi, range) &
+         context.operating_epochs[to_index(grant.access_node)];
+}
+
+std::span<const GrantRecord* const> UserTimeline::get_working_grants(Epoch epoch) const {
+  const auto span = std::ranges::upper_bound(
+      service, epoch, {}, [](const ServiceSpan& candidate) { return candidate.epochs.end; });
+  if (span == service.end() || !span->epochs.contains(epoch)) return {};
+  return {span->grants.data(), span->grants.size()};
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,267 @@
+#include "checker/reports/explanation.hpp"
+
+#include <fmt/format.h>
+
+#include "checker/measures/outages.hpp"
+#include "checker/records/link_events.hpp"
+#include "core/errors.hpp"
+#include "history/enum_names.hpp"
+#include "scenario/utc_time.hpp"
+
+namespace skylease::checker {
+namespace {
+
+using history::get_name;
+using Json = nlohmann::ordered_json;
+
+constexpr Duration context_window = 5s;
+
+struct Event {
+  TimeSpan times;  ///< `end` equals `start` for an instant.
+  std::string_view kind;
+  std::string description;
+};
+
+TimeSpan to_time_span(EpochSpan epochs) {
+  return {get_epoch_start(epochs.start), get_epoch_start(epochs.end)};
+}
+
+std::string format_rate(std::int64_t rate_bps) {
+  return fmt::format("{:.1f} kbit/s", static_cast<double>(rate_bps) / 1000);
+}
+
+std::string format_reason(std::string_view reason) {
+  return reason.empty() ? "" : fmt::format(": {}", reason);
+}
+
+std::string describe_grant(const RunContext& context, const GrantRecord& grant) {
+  const std::string content = grant.units.unit_count == 0
+                                  ? "no units"
+                                  : fmt::format("units [{}, {}), {}", grant.units.first_unit,
+                                                grant.units.first_unit + grant.units.unit_count,
+                                                format_rate(grant.rate_bps));
+  return fmt::format("{}, beam {}, {}; {}, version {}, region {}, term {}{}",
+                     context.describe_access_node(grant.access_node), grant.beam, content,
+                     get_name(grant.origin), grant.version, to_index(grant.region), grant.term,
+                     grant.adopted ? "" : "; discarded");
+}
+
+void add_recorded_events(const UserTimeline& user, std::vector<Event>& events) {
+  for (const AdmissionRecord& row : user.records.admissions) {
+    events.push_back({{row.time, row.time},
+                      "admission",
+                      fmt::format("{}, sequence {}{}", get_name(row.event), row.sequence,
+                                  format_reason(get_name(row.reason)))});
+  }
+  for (const DemandRecord& row : user.records.demand) {
+    events.push_back({{row.time, row.time}, "demand", format_rate(row.demand_bps)});
+  }
+  for (const LinkRecord& link : user.records.links) {
+    events.push_back({{link.start, link.end},
+                      "link",
+                      user.context.describe_access_node(link.access_node) +
+                          format_reason(get_name(link.end_reason))});
+  }
+  for (const GrantRecord& grant : user.records.grants) {
+    events.push_back({to_time_span({grant.start_epoch, grant.end_epoch}), "grant",
+                      describe_grant(user.context, grant)});
+  }
+}
+
+bool concerns_user(const UserTimeline& user, const FaultRecord& fault) {
+  const auto is_target = [&](const LinkRecord& link) {
+    return fault.node == to_address(link.access_node);
+  };
+  const auto is_in_region = [&](const PathSegment& segment) {
+    return fault.region == user.context.network.get_tile_region(segment.tile);
+  };
+  return std::ranges::any_of(user.records.links, is_target) ||
+         std::ranges::any_of(user.channel.get_path().segments, is_in_region);
+}
+
+void add_derived_events(const UserTimeline& user, std::vector<Event>& events) {
+  for (const FaultRecord& fault : user.context.history.summary.faults) {
+    if (!concerns_user(user, fault)) continue;
+    events.push_back({{fault.start, fault.end}, "fault", fault.action + " " + fault.node_name});
+  }
+  for (const LinkDrop& drop : find_link_drops(user)) {
+    events.push_back({{drop.time, drop.time},
+                      "drop",
+                      user.context.describe_access_node(drop.access_node) +
+                          (drop.planned ? " set" : " stopped being usable")});
+  }
+  std::vector<Outage> outages = find_outages(user);
+  for (const EpochSpan epochs : user.active - user.usable) {
+    const bool blocked = user.channel.get_path().get_segment(epochs.start).fade.blocked;
+    outages.push_back(
+        {epochs, blocked ? OutageCause::blockage : OutageCause::no_usable_access_node});
+  }
+  for (const Outage& outage : outages) {
+    events.push_back({to_time_span(outage.epochs), "outage", describe_outage(user, outage)});
+  }
+}
+
+std::string describe_service(const UserTimeline& user, Time time) {
+  if (!user.admission.admitted_times.contains(time)) return "not admitted";
+  const Epoch epoch = get_epoch(time);
+  // Service is judged only in epochs that lie wholly between the admission and the release.
+  if (!user.admitted.contains(epoch)) return "admitted";
+  return user.active.contains(epoch) ? "served" : "idle";
+}
+
+Json describe_state(const UserTimeline& user, const std::vector<Event>& events, Time time) {
+  const Epoch epoch = get_epoch(time);
+  std::string status = describe_service(user, time);
+  for (const Event& event : events) {
+    if (event.kind == "outage" && event.times.contains(time))
+      status = "outage, " + event.description;
+  }
+  std::int64_t rate_bps = 0;
+  for (const GrantRecord* grant : user.get_working_grants(epoch)) rate_bps += grant->rate_bps;
+  std::vector<AccessNodeId> usable_nodes = user.channel.find_candidates();
+  std::erase_if(usable_nodes, [&](AccessNodeId node) {
+    return !user.channel.get_usable_epochs(node).contains(epoch);
+  });
+  return {{"time_s", to_seconds(time)},
+          {"status", status},
+          {"working_rate_bps", rate_bps},
+          {"usable_access_nodes", usable_nodes}};
+}
+
+Json describe_user(const UserTimeline& user, Epoch epoch) {
+  const RunContext& context = user.context;
+  const Vec3 position = context.world.get_position(user.id, epoch);
+  const TileId tile = get_tile(position);
+  return {{"user", user.id},
+          {"name", context.world.get_user_name(user.id)},
+          {"population", context.world.get_populations()[user.profile.population_index].spec.name},
+          {"kind", user_kind_names[to_index(user.profile.kind)]},
+          {"vehicle", user.profile.vehicle},
+          {"min_rate_bps", user.profile.terms.min_rate_bps},
+          {"lat_deg", to_lat_lon(position).lat_deg},
+          {"lon_deg", to_lat_lon(position).lon_deg},
+          {"tile", tile},
+          {"region", context.network.get_tile_region(tile)}};
+}
+
+Json describe_event(const Event& event) {
+  const auto [start, end] = event.times;
+  return {{"start_s", to_seconds(start)},
+          {"end_s", end == infinite_time ? Json() : Json(to_seconds(end))},
+          {"kind", event.kind},
+          {"description", event.description}};
+}
+
+std::string render_event(const Json& event) {
+  const Json& end_s = event["end_s"];
+  std::string end;
+  if (end_s != event["start_s"]) {
+    end = end_s.is_null() ? "open" : fmt::format("{:.3f}", end_s.get<double>());
+  }
+  return fmt::format("{:9.3f} {:>9}  {:<9}  {}\n", event["start_s"].get<double>(), end,
+                     event["kind"].get<std::string>(), event["description"].get<std::string>());
+}
+
+Time parse_run_time(const RunContext& context, std::string_view text) {
+  const UtcTime start = context.scenario.run.start;
+  const Time run_start = get_epoch_start(context.epochs.start);
+  const Time run_end = get_epoch_start(context.epochs.end);
+  const std::optional<Time> time = parse_relative_time(text, start);
+  if (time && *time >= run_start && *time < run_end) return *time;
+  throw InputError(
+      fmt::format("--at {}: expected an RFC 3339 time in [{}, {}), or seconds in [{}, {})", text,
+                  format_utc_time(start + run_start), format_utc_time(start + run_end),
+                  to_seconds(run_start), to_seconds(run_end)));
+}
+
+Json explain_window(const RunContext& context, UserId id, std::optional<Time> at) {
+  const Network& network = context.network;
+  const HostRecords host(*context.host_files[to_index(network.get_terminal_host(id))], network,
+                         {to_index(id), to_index(id) + 1});
+  UserCursor cursor(host);
+  Visibility visibility(context);
+  const UserTimeline user(context, visibility, id, cursor.read_user_records(id));
+  std::vector<Event> events;
+  add_recorded_events(user, events);
+  add_derived_events(user, events);
+  std::ranges::stable_sort(events, {}, [](const Event& event) { return event.times.start; });
+
+  Json explanation = describe_user(user, at ? get_epoch(*at) : context.epochs.start);
+  if (at) explanation["at"] = describe_state(user, events, *at);
+  explanation["events"] = Json::array();
+  for (const Event& event : events) {
+    if (at && (event.times.end < *at - context_window || event.times.start > *at + context_window))
+      continue;
+    explanation["events"].push_back(describe_event(event));
+  }
+  return explanation;
+}
+
+/// Appends the events of one of several windows. An event that spans windows is cut at their
+/// boundaries, because each of them lists it.
+void append_window_events(const RunSummary& window, Json window_events, TimeSpan limits,
+                          Json& events) {
+  events.push_back(describe_event({{window.start, window.end}, "window", "recorded period"}));
+  for (Json& event : window_events) {
+    event["start_s"] = std::max(event["start_s"].get<double>(), to_seconds(limits.start));
+    if (event["end_s"].is_null() && limits.end != infinite_time)
+      event["end_s"] = to_seconds(limits.end);
+    if (!event["end_s"].is_null()) event["end_s"] = std::max(event["start_s"], event["end_s"]);
+    events.push_back(std::move(event));
+  }
+}
+
+}  // namespace
+
+Json explain_user(const Recording& recording, UserId id, const std::optional<std::string>& at) {
+  if (const std::uint32_t user_count = recording.latest.network.user_count;
+      to_index(id) >= user_count) {
+    throw InputError(
+        fmt::format("--user {}: expected a user from 0 to {}", to_index(id), user_count - 1));
+  }
+  Json explanation;
+  Json events = Json::array();
+  Time previous_end = Time::min();
+  recording.visit_contexts([&](const RunContext& context) {
+    explanation = explain_window(context, id,
+                                 at ? std::optional(parse_run_time(context, *at)) : std::nullopt);
+    if (recording.windows.size() < 2) return;
+    const RunSummary& window = context.history.summary;
+    const bool is_last = window.end == recording.windows.back().end;
+    append_window_events(window, std::move(explanation["events"]),
+                         {previous_end, is_last ? infinite_time : window.end}, events);
+    previous_end = window.end;
+  });
+  std::ranges::stable_sort(events.get_ref<Json::array_t&>(), {},
+                           [](const Json& event) { return event["start_s"].get<double>(); });
+  if (!events.empty()) explanation["events"] = std::move(events);
+  explanation["period"] = recording.describe_coverage();
+  return explanation;
+}
+
+std::string render_explanation(const Json& explanation) {
+  const std::int64_t min_rate_bps = explanation["min_rate_bps"];
+  const std::string name = explanation["name"];
+  std::string text = fmt::format(
+      "User {} of population {} ({}, vehicle {}), {}\nPosition {:.4f}, {:.4f}; tile {}, region "
+      "{}\n",
+      explanation["user"].dump() + (name.empty() ? "" : fmt::format(" ({})", name)),
+      explanation["population"].get<std::string>(), explanation["kind"].get<std::string>(),
+      explanation["vehicle"].dump(),
+      min_rate_bps > 0 ? "minimum " + format_rate(min_rate_bps) : "best effort",
+      explanation["lat_deg"].get<double>(), explanation["lon_deg"].get<double>(),
+      explanation["tile"].dump(), explanation["region"].dump());
+  text += fmt::format("History read: {}\n", explanation["period"].get<std::string>());
+  if (explanation.contains("at")) {
+    const Json& state = explanation["at"];
+    text +=
+        fmt::format("At {:.3f} s: {}\nWorking grants carry {}; usable access nodes: {}\n",
+                    state["time_s"].get<double>(), state["status"].get<std::string>(),
+                    format_rate(state["working_rate_bps"]), state["usable_access_nodes"].dump());
+  }
+  text += "\n  start_s     end_s\n";
+  for (const Json& event : explanation["events"]) text += render_event(event);
+  return text;
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,181 @@
+#include "runtime/directories/state_directory.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "core/errors.hpp"
+#include "deployment/deployment.hpp"
+#include "history/file_io.hpp"
+#include "history/segments.hpp"
+#include "runtime/network/keys.hpp"
+#include "runtime/service/scenario_edits.hpp"
+#include "scenario/utc_time.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// In version 1, terminal hosts had other files, which they convert when they start.
+constexpr std::uint32_t state_version = 2;
+constexpr const char* state_name = "state.bin";
+
+fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
+
+wire::ServiceState read_state(const fs::path& path) {
+  wire::ServiceState state;
+  if (!state.ParseFromString(history::read_file(path)) || state.version() < 1 ||
+      state.version() > state_version || !state.has_start_time_us()) {
+    throw InputError(
+        fmt::format("{}: not a state file of version 1 to {}", path.string(), state_version));
+  }
+  state.set_version(state_version);
+  return state;
+}
+
+/// Removes what a first start left that failed before any node ran.
+void discard_failed_start(const ClusterDirectory& directory) {
+  if (!history::is_state_directory(directory.get_root())) return;
+  for (const auto& entry : fs::recursive_directory_iterator(directory.get_root() / "data")) {
+    if (!entry.is_regular_file()) continue;
+    throw InputError(fmt::format("{} is missing, but {} exists; a first start would discard it",
+                                 (directory.get_cluster_path() / state_name).string(),
+                                 entry.path().string()));
+  }
+  for (const char* name : {"cluster", "history", "data", "logs", "scenario.bin", "segments"}) {
+    fs::remove_all(directory.get_root() / name);
+  }
+}
+
+}  // namespace
+
+bool is_launcher_running(const fs::path& root) { return is_file_locked(get_lock_path(root)); }
+
+StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_path)
+    : directory_(root) {
+  const fs::path state_path = directory_.get_cluster_path() / state_name;
+  std::error_code error;
+  if (scenario_path.empty() && !fs::exists(state_path, error)) {
+    throw InputError(fmt::format("--state {} holds no cluster; a first start needs a scenario file",
+                                 root.string()));
+  }
+  if (fs::create_directories(root, error); error) {
+    throw InputError(fmt::format("--state {}: {}", root.string(), error.message()));
+  }
+  lock_ = try_lock_file(get_lock_path(root));
+  if (lock_.get() < 0) {
+    throw InputError(fmt::format("--state {}: the cluster is already running", root.string()));
+  }
+  if (fs::exists(state_path)) {
+    state_ = read_state(state_path);
+    if (!scenario_path.empty()) check_scenario_file(scenario_path);
+    directory_.remove_temporary_files();
+    directory_.create_temporary_directories();
+  } else {
+    Scenario scenario = load_scenario(scenario_path);
+    print_input_notices(scenario);
+    scenario.run.duration = unlimited_duration;
+    const std::string text = serialize_scenario(scenario);
+    state_.set_scenario_digest(fmt::format("{:02x}", fmt::join(derive_key({}, text), "")));
+    for (const std::string& key : list_changed_tunables(scenario.tunables))
+      state_.add_changed_tunables(key);
+    discard_failed_start(directory_);
+    directory_.create_exclusively(text);
+    fs::create_directory(history::get_segments_path(root));
+    sync_path(directory_.get_scenario_path());
+    sync_path(root);
+  }
+  writer_.emplace(directory_.get_cluster_path());
+}
+
+void StateDirectory::check_scenario_file(const fs::path& path) const {
+  const std::string root = directory_.get_root();
+  try {
+    Scenario stored = read_scenario();
+    if (stored.name != path.stem()) {
+      throw InputError(fmt::format("--state {} holds scenario {}, not {}", root, stored.name,
+                                   path.stem().string()));
+    }
+    const auto& keys = state_.changed_tunables();
+    if (const auto edit = find_scenario_edit(path, std::move(stored), {keys.begin(), keys.end()})) {
+      throw InputError(
+          fmt::format("{} or its input files differ from the scenario in --state {}: {}\n"
+                      "`skylease apply` adds element sets and gateways; other changes need a new "
+                      "state directory",
+                      path.string(), root, *edit));
+    }
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}\n`skylease up --state {}` resumes the stored scenario",
+                                 error.what(), root));
+  }
+}
+
+Scenario StateDirectory::read_scenario() const {
+  return deserialize_scenario(directory_.read_serialized_scenario());
+}
+
+void StateDirectory::store_scenario(const Scenario& scenario) const {
+  DiskWriter writer(directory_.get_root());
+  writer.submit_write({.operation = DiskWrite::Operation::replace,
+                       .file_name = directory_.get_scenario_path().filename(),
+                       .data = serialize_scenario(scenario)});
+  writer.wait_until_idle();
+}
+
+Key StateDirectory::load_or_store_token_key(const Key& new_key) const {
+  const fs::path path = directory_.get_cluster_path() / "token.key";
+  if (!fs::exists(path)) {
+    const fs::path temporary_path = path.string() + ".new";
+    write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_SYNC, 0600),
+              std::string(new_key.begin(), new_key.end()));
+    fs::rename(temporary_path, path);
+    sync_path(path.parent_path());
+  }
+  return parse_key(history::read_file(path), path.string());
+}
+
+bool StateDirectory::is_first_start(const std::optional<HostOptions>& host) const {
+  return !has_started() && (!host || opening_time_ < host->start_time);
+}
+
+void StateDirectory::check_restart(const std::string& host_name, UtcTime start_time) const {
+  const std::string root = directory_.get_root();
+  if (host_name != state_.host_name()) {
+    throw InputError(fmt::format("--state {} was first started with --host '{}', not '{}'", root,
+                                 state_.host_name(), host_name));
+  }
+  if (start_time != get_start_time()) {
+    throw InputError(fmt::format("--state {} was first started with --start-time {}", root,
+                                 format_utc_time(get_start_time())));
+  }
+  const UtcTime last_instant = start_time + Time(state_.last_time_us());
+  if (state_.last_time_us() > 0 && std::chrono::system_clock::now() < last_instant - 1s) {
+    throw InputError(
+        fmt::format("--state {} last ran at {}, which is later than the wall clock; grant versions "
+                    "would decrease. Correct the clock",
+                    root, format_utc_time(last_instant)));
+  }
+}
+
+void StateDirectory::record_start(const std::string& host_name, UtcTime start_time) {
+  state_.set_version(state_version);
+  state_.set_host_name(host_name);
+  state_.set_start_time_us(start_time.time_since_epoch().count());
+  sync_path(directory_.get_root() / "data");
+  write_state();
+  wait_until_synced();
+}
+
+void StateDirectory::record_time(Time time) {
+  state_.set_last_time_us(time.count());
+  writer_->take_results();  // The writer logs failures, which only weaken `check_restart`.
+  if (writer_->is_idle()) write_state();
+}
+
+void StateDirectory::write_state() {
+  writer_->submit_write({.operation = DiskWrite::Operation::replace,
+                         .file_name = state_name,
+                         .data = state_.SerializeAsString()});
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,60 @@
+// The directory of a cluster that keeps running. See docs/operations.md.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "runtime/directories/cluster_directory.hpp"
+#include "runtime/launcher/launcher.hpp"
+#include "runtime/network/keys.hpp"
+#include "runtime/node/disk_writer.hpp"
+
+namespace skylease::runtime {
+
+/// Whether a launcher is using the state directory `root`.
+bool is_launcher_running(const std::filesystem::path& root);
+
+/// A launcher's exclusive use of a state directory.
+class StateDirectory {
+ public:
+  /// Creates the directory if needed. Only a first start needs `scenario_path`. Throws InputError
+  /// if the directory is in use, or holds anything but the state of that scenario.
+  StateDirectory(const std::filesystem::path& root, const std::filesystem::path& scenario_path);
+
+  /// Includes the changes that `store_scenario` has made, and has an unlimited duration.
+  Scenario read_scenario() const;
+  /// Returns once the scenario is durable.
+  void store_scenario(const Scenario& scenario) const;
+  /// Identifies the scenario of the first start.
+  const std::string& get_scenario_digest() const { return state_.scenario_digest(); }
+
+  /// Returns the stored key of admission tokens. If there is none, it first stores `new_key`.
+  Key load_or_store_token_key(const Key& new_key) const;
+
+  /// False until the first call of `record_start` in this directory.
+  bool has_started() const { return state_.has_start_time_us(); }
+  /// False also for a host that joins after time 0: the others have created the Raft groups.
+  bool is_first_start(const std::optional<HostOptions>& host) const;
+  /// Returns the wall-clock instant of time 0.
+  UtcTime get_start_time() const { return UtcTime(Duration(state_.start_time_us())); }
+  /// Throws InputError if a restart as `host_name` with `start_time` would not continue the state.
+  void check_restart(const std::string& host_name, UtcTime start_time) const;
+  /// Returns once the record is durable.
+  void record_start(const std::string& host_name, UtcTime start_time);
+  /// Records in the background that the cluster has reached `time`.
+  void record_time(Time time);
+  void wait_until_synced() { writer_->wait_until_idle(); }
+
+ private:
+  void check_scenario_file(const std::filesystem::path& path) const;
+  void write_state();
+
+  ClusterDirectory directory_;
+  std::chrono::system_clock::time_point opening_time_ = std::chrono::system_clock::now();
+  FileDescriptor lock_;
+  wire::ServiceState state_;
+  std::optional<DiskWriter> writer_;
+};
+
+}  // namespace skylease::runtime

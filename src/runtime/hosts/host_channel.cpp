@@ -1,0 +1,156 @@
+#include "runtime/hosts/host_channel.hpp"
+
+#include <fcntl.h>
+
+namespace skylease::runtime {
+namespace {
+
+constexpr std::uint32_t message_version = 1;
+constexpr std::size_t max_udp_payload_bytes = 65'507;
+constexpr Duration probe_interval = 100ms;
+constexpr Duration max_round_trip = 2s;
+
+}  // namespace
+
+HostChannel::HostChannel(asio::io_context& io, const RunClock& clock, const FileDescriptor& socket,
+                         std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key,
+                         HostBundling* bundling)
+    : clock_(clock),
+      socket_(io, asio::ip::udp::v4(),
+              check_system_call(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0), "fcntl")),
+      endpoints_(std::move(endpoints)),
+      own_index_(own_index),
+      key_(derive_key(run_key, "launchers")),
+      bundling_(bundling),
+      receive_buffer_(max_udp_payload_bytes),
+      clock_samples_(endpoints_.size()),
+      heartbeats_(endpoints_.size()),
+      probe_timer_(io, clock, [this] { return send_clock_probes(); }) {
+  socket_.non_blocking(true);
+  receive_messages();
+  probe_timer_.schedule_call(clock_.get_time());
+}
+
+void HostChannel::send_observation(std::size_t host_index, const wire::Observation& observation) {
+  wire::HostMessage message;
+  *message.mutable_observation() = observation;
+  send_message(host_index, std::move(message));
+}
+
+std::string HostChannel::seal_message(wire::HostMessage message) const {
+  message.set_version(message_version);
+  message.set_sender_host_index(own_index_);
+  std::string bytes = message.SerializeAsString();
+  append_tag(key_, bytes);
+  return bytes;
+}
+
+void HostChannel::send_message(std::size_t host_index, wire::HostMessage message) {
+  send_packet({endpoints_[host_index], seal_message(std::move(message))});
+}
+
+void HostChannel::send_packet(const OutgoingDatagram& packet) {
+  const auto [ipv4_address, port] = packet.destination;
+  std::error_code error;  // An error is a loss; senders retry.
+  socket_.send_to(asio::buffer(packet.bytes), {asio::ip::address_v4(ipv4_address), port}, 0, error);
+}
+
+void HostChannel::receive_messages() {
+  socket_.async_receive(asio::buffer(receive_buffer_),
+                        [this](std::error_code error, std::size_t size) {
+                          if (error == asio::error::operation_aborted) return;
+                          // The forwarder bundles probes that arrive together.
+                          visit_datagrams({receive_buffer_.data(), size},
+                                          std::bind_front(&HostChannel::handle_datagram, this));
+                          receive_messages();
+                        });
+}
+
+void HostChannel::handle_datagram(std::string_view bytes) {
+  const std::optional<std::string_view> body = verify_tag(key_, bytes);
+  wire::HostMessage message;
+  if (!body || !message.ParseFromArray(body->data(), body->size()) ||
+      message.version() != message_version || message.sender_host_index() >= endpoints_.size()) {
+    return;
+  }
+  const std::size_t sender = message.sender_host_index();
+  const Time now = clock_.get_time();
+  if (message.has_observation()) {
+    handler_(sender, message.observation());
+  } else if (!message.clock_probe().has_response_us()) {
+    message.mutable_clock_probe()->set_response_us(now.count());
+    message.mutable_clock_probe()->set_accepts_bundles(bundling_ != nullptr);
+    merge_heartbeat(sender, message.clock_probe());
+    if (const std::optional<Time> time = heartbeats_[sender])
+      message.mutable_clock_probe()->set_heartbeat_us(time->count());
+    send_message(sender, std::move(message));
+  } else {
+    merge_heartbeat(own_index_, message.clock_probe());
+    add_clock_sample(sender, message.clock_probe());
+    if (bundling_) update_bundle_size(sender, message.clock_probe());
+  }
+}
+
+void HostChannel::merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe) {
+  if (probe.has_heartbeat_us() && heartbeats_[host_index] < Time(probe.heartbeat_us()))
+    heartbeats_[host_index] = Time(probe.heartbeat_us());
+}
+
+void HostChannel::update_bundle_size(std::size_t host_index, const wire::ClockProbe& response) {
+  const Endpoint launcher = endpoints_[host_index];
+  if (!response.accepts_bundles()) return bundling_->reset_size(launcher.ipv4_address);
+  if (response.bundle_bytes() > 0) {
+    return bundling_->confirm_size(launcher.ipv4_address, response.bundle_bytes());
+  }
+  for (const std::size_t size : bundling_->list_probe_sizes(launcher.ipv4_address)) {
+    wire::HostMessage message = make_clock_probe();
+    message.mutable_clock_probe()->set_bundle_bytes(size);
+    send_packet(bundling_->make_probe({launcher, seal_message(std::move(message))}, size));
+  }
+}
+
+std::size_t HostChannel::get_bundle_bytes(std::size_t host_index) const {
+  return bundling_ ? bundling_->get_confirmed_size(endpoints_[host_index].ipv4_address) : 0;
+}
+
+wire::HostMessage HostChannel::make_clock_probe() const {
+  wire::HostMessage message;
+  message.mutable_clock_probe()->set_request_us(
+      clock_.to_instant(clock_.get_time()).time_since_epoch().count());
+  if (const std::optional<Time> time = get_last_heartbeat())
+    message.mutable_clock_probe()->set_heartbeat_us(time->count());
+  return message;
+}
+
+/// Keeps the sample with the shortest round trip until a later one contradicts it.
+void HostChannel::add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe) {
+  const RunClock::Instant now = clock_.to_instant(clock_.get_time());
+  const Duration round_trip = now.time_since_epoch() - Duration(probe.request_us());
+  if (round_trip < Duration::zero() || round_trip > max_round_trip) return;
+  const ClockSample sample{now - round_trip / 2 - Time(probe.response_us()), round_trip};
+  std::optional<ClockSample>& best = clock_samples_[host_index];
+  if (!best || round_trip < best->round_trip ||
+      2 * std::chrono::abs(sample.origin - best->origin) > round_trip + best->round_trip) {
+    best = sample;
+  }
+}
+
+std::optional<ClockEstimate> HostChannel::get_clock_estimate(std::size_t host_index) const {
+  if (host_index == own_index_) return ClockEstimate{};
+  const std::optional<ClockSample>& sample = clock_samples_[host_index];
+  if (!sample) return std::nullopt;
+  return ClockEstimate{clock_.to_instant(Time::zero()) - sample->origin, sample->round_trip};
+}
+
+/// Probes the first host, those that have not answered yet, and one other in turn.
+Time HostChannel::send_clock_probes() {
+  probed_index_ = (probed_index_ + 1) % endpoints_.size();
+  for (std::size_t host_index = 0; host_index < endpoints_.size(); ++host_index) {
+    const bool is_due =
+        host_index == 0 || host_index == probed_index_ || !clock_samples_[host_index];
+    if (host_index != own_index_ && is_due) send_message(host_index, make_clock_probe());
+  }
+  return clock_.get_time() + probe_interval;
+}
+
+}  // namespace skylease::runtime

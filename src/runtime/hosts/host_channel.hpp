@@ -1,0 +1,78 @@
+#pragma once
+
+#include <asio/ip/udp.hpp>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "runtime/hosts/host_bundling.hpp"
+#include "runtime/launcher.pb.h"
+#include "runtime/network/keys.hpp"
+#include "runtime/network/udp_socket.hpp"
+#include "runtime/system/event_sources.hpp"
+
+namespace skylease::runtime {
+
+/// Another machine's clock minus this one's. The error is at most half of `round_trip`.
+struct ClockEstimate {
+  Duration offset{};
+  Duration round_trip{};
+};
+
+/// Authenticated datagrams between the launchers of a run. All messages are idempotent, so the
+/// channel needs no replay filter.
+class HostChannel {
+ public:
+  using ObservationHandler = std::function<void(std::size_t host_index, const wire::Observation&)>;
+
+  /// `endpoints` has one entry per host. `socket` is bound to the entry `own_index`. The channel
+  /// probes the bundle sizes for `bundling`, unless that is null.
+  HostChannel(asio::io_context& io, const RunClock& clock, const FileDescriptor& socket,
+              std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key,
+              HostBundling* bundling);
+
+  void set_observation_handler(ObservationHandler handler) { handler_ = std::move(handler); }
+  void send_observation(std::size_t host_index, const wire::Observation& observation);
+
+  /// Probes tell the other hosts that this host's nodes were running at `time`.
+  void set_heartbeat(Time time) { heartbeats_[own_index_] = time; }
+  /// Includes the heartbeats of earlier launchers of this host, as returned by the other hosts.
+  std::optional<Time> get_last_heartbeat() const { return heartbeats_[own_index_]; }
+
+  /// Returns nothing if the host never answered.
+  std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
+  /// Returns 0 if the datagrams to that host are not bundled.
+  std::size_t get_bundle_bytes(std::size_t host_index) const;
+
+ private:
+  struct ClockSample {
+    RunClock::Instant origin;  ///< The other machine's time 0, on this one's monotonic clock.
+    Duration round_trip{};
+  };
+
+  void merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe);
+  void add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe);
+  void update_bundle_size(std::size_t host_index, const wire::ClockProbe& response);
+  wire::HostMessage make_clock_probe() const;
+  std::string seal_message(wire::HostMessage message) const;
+  void send_message(std::size_t host_index, wire::HostMessage message);
+  void send_packet(const OutgoingDatagram& packet);
+  void receive_messages();
+  void handle_datagram(std::string_view bytes);
+  Time send_clock_probes();
+
+  const RunClock& clock_;
+  asio::ip::udp::socket socket_;
+  std::vector<Endpoint> endpoints_;
+  std::size_t own_index_;
+  Key key_;
+  HostBundling* bundling_;
+  ObservationHandler handler_;
+  std::vector<char> receive_buffer_;
+  std::vector<std::optional<ClockSample>> clock_samples_;
+  std::vector<std::optional<Time>> heartbeats_;
+  std::size_t probed_index_ = 0;
+  RepeatingTimer probe_timer_;
+};
+
+}  // namespace skylease::runtime

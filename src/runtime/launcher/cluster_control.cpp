@@ -1,0 +1,115 @@
+#include "runtime/launcher/cluster_control.hpp"
+
+#include <asio/post.hpp>
+#include <condition_variable>
+
+#include "runtime/launcher/fault_executor.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+/// Scheduled fault steps can run between two batches of queries.
+constexpr std::size_t query_batch_size = 64;
+constexpr const char* stopped_message = "the cluster has stopped";
+
+/// Shared with the answer handlers, which can run after the caller's timeout.
+class AnswerCollector {
+ public:
+  explicit AnswerCollector(std::size_t count) : answers_(count), missing_count_(count) {}
+
+  void store_answer(std::size_t index, wire::NodeAnswer&& answer) {
+    const std::lock_guard lock(mutex_);
+    if (index < answers_.size()) answers_[index] = std::move(answer);
+    if (--missing_count_ == 0) completed_.notify_one();
+  }
+
+  std::vector<wire::NodeAnswer> take_answers(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    completed_.wait_for(lock, timeout, [this] { return missing_count_ == 0; });
+    return std::exchange(answers_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable completed_;
+  std::vector<wire::NodeAnswer> answers_;
+  std::size_t missing_count_;
+};
+
+}  // namespace
+
+std::shared_ptr<const DeploymentSnapshot> ClusterControl::get_snapshot() const {
+  const std::lock_guard lock(mutex_);
+  return snapshot_;
+}
+
+void ClusterControl::publish_deployment(const Deployment& deployment) {
+  const std::lock_guard lock(mutex_);
+  snapshot_ = std::make_shared<const DeploymentSnapshot>(
+      DeploymentSnapshot{deployment, supervisor_.list_nodes()});
+}
+
+void ClusterControl::run_task(std::function<void()> task) {
+  std::future<void> completion;
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_closed_) throw UnavailableError(stopped_message);
+    completion = tasks_.emplace_back(std::move(task)).get_future();
+    asio::post(io_, [] {});  // Ends the launcher's wait.
+  }
+  try {
+    completion.get();
+  } catch (const std::future_error&) {
+    throw UnavailableError(stopped_message);
+  }
+}
+
+std::vector<wire::NodeAnswer> ClusterControl::query_nodes(std::span<const NodeAddress> nodes,
+                                                          const wire::NodeQuery& query,
+                                                          Duration timeout) {
+  const auto collector = std::make_shared<AnswerCollector>(nodes.size());
+  for (std::size_t index = 0; index < nodes.size();) {
+    run_task([&, end = std::min(index + query_batch_size, nodes.size())] {
+      for (; index < end; ++index) {
+        supervisor_.query_node(nodes[index], query,
+                               std::bind_front(&AnswerCollector::store_answer, collector, index));
+      }
+    });
+  }
+  return collector->take_answers(timeout);
+}
+
+NodeSet ClusterControl::inject_fault(const FaultSpec& fault) {
+  NodeSet targets;
+  run_task([&] { targets = executor_.inject_fault(fault); });
+  return targets;
+}
+
+std::vector<FaultRecord> ClusterControl::list_faults(Time min_end) {
+  std::vector<FaultRecord> records;
+  run_task([&] {
+    std::ranges::copy_if(executor_.get_records(), std::back_inserter(records),
+                         [&](const FaultRecord& record) { return record.end >= min_end; });
+  });
+  return records;
+}
+
+bool ClusterControl::has_tasks() const {
+  const std::lock_guard lock(mutex_);
+  return !tasks_.empty();
+}
+
+void ClusterControl::run_pending_tasks() {
+  std::unique_lock lock(mutex_);
+  auto tasks = std::exchange(tasks_, {});
+  lock.unlock();
+  for (auto& task : tasks) task();
+}
+
+void ClusterControl::close() {
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  tasks_.clear();
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,91 @@
+// Thread-safe access to a running launcher.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <future>
+#include <mutex>
+#include <span>
+#include <stdexcept>
+#include <vector>
+
+#include "deployment/deployment.hpp"
+#include "deployment/node_set.hpp"
+#include "history/run_summary.hpp"
+#include "runtime/launcher.pb.h"
+#include "runtime/system/run_clock.hpp"
+
+namespace asio {
+class io_context;
+}
+
+namespace skylease::runtime {
+
+class FaultExecutor;
+class Supervisor;
+
+/// The launcher has stopped, or a node that the caller depends on did not answer.
+class UnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// An immutable copy, which other threads can read while the launcher changes its own.
+struct DeploymentSnapshot {
+  Deployment deployment;
+  std::vector<NodeAddress> local_nodes;  ///< Those of this machine, sorted.
+};
+
+/// Passes work from other threads to the launcher's thread. It can outlive the launcher; after
+/// `close`, calls that need the launcher throw UnavailableError.
+class ClusterControl {
+ public:
+  ClusterControl(asio::io_context& io, const RunClock& clock, Supervisor& supervisor,
+                 FaultExecutor& executor, bool knows_all_terminals)
+      : io_(io),
+        clock_(clock),
+        supervisor_(supervisor),
+        executor_(executor),
+        knows_all_terminals_(knows_all_terminals) {}
+
+  Time get_time() const { return clock_.get_time(); }
+  std::shared_ptr<const DeploymentSnapshot> get_snapshot() const;
+  /// False after a restart, until `recover_external_terminals` has succeeded for all local hosts.
+  bool knows_all_terminals() const { return knows_all_terminals_; }
+
+  // These block. Any thread except the launcher's may call them.
+
+  /// Runs `task` on the launcher's thread, outside of any Asio handler, and rethrows its exception.
+  void run_task(std::function<void()> task);
+  /// Returns one answer per node. It is empty if the node is dead, paused, on another machine, or
+  /// silent for `timeout`.
+  std::vector<wire::NodeAnswer> query_nodes(std::span<const NodeAddress> nodes,
+                                            const wire::NodeQuery& query, Duration timeout = 1s);
+  /// See `FaultSchedule::inject_fault`; `parse_fault` makes `fault`.
+  NodeSet inject_fault(const FaultSpec& fault);
+  /// Returns the faults that have not ended before `min_end`.
+  std::vector<FaultRecord> list_faults(Time min_end = Time::min());
+
+  // Only the launcher's thread calls these.
+
+  /// Call before any other thread has this object, and after each change of `deployment`.
+  void publish_deployment(const Deployment& deployment);
+  void confirm_terminal_recovery() { knows_all_terminals_ = true; }
+  bool has_tasks() const;
+  void run_pending_tasks();
+  void close();
+
+ private:
+  asio::io_context& io_;
+  const RunClock clock_;
+  Supervisor& supervisor_;
+  FaultExecutor& executor_;
+  std::atomic<bool> knows_all_terminals_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const DeploymentSnapshot> snapshot_;
+  std::deque<std::packaged_task<void()>> tasks_;
+  bool is_closed_ = false;
+};
+
+}  // namespace skylease::runtime

@@ -1,0 +1,118 @@
+#include "runtime/launcher/launcher_base.hpp"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "deployment/nodes.hpp"
+#include "runtime/node/node_process.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+constexpr Duration load_timeout = 120s;
+constexpr Duration clock_sampling_duration = 350ms;
+
+}  // namespace
+
+CpuCores get_cpu_cores(const PerRole<Duration>& first, const PerRole<Duration>& last,
+                       Duration elapsed) {
+  const auto get_cores = [&](Role role) {
+    return to_seconds(last[to_index(role)] - first[to_index(role)]) /
+           to_seconds(std::max(elapsed, epoch_duration));
+  };
+  return {get_cores(Role::controller), get_cores(Role::access_node), get_cores(Role::gateway),
+          get_cores(Role::terminal_host)};
+}
+
+LauncherBase::LauncherBase(const Deployment& deployment, const LaunchOptions& options, Time end)
+    : deployment_(deployment),
+      directory_(options.output_directory),
+      end_(end),
+      setup_(set_up_machine(deployment, options)),
+      journal_(setup_.host ? setup_.host->journal.get() : nullptr),
+      clock_(options.host ? RunClock::from_start_time(options.host->start_time)
+                          : RunClock::from_current_time(-load_timeout)),
+      supervisor_(io_, deployment.network, directory_, std::move(setup_.sockets),
+                  options.cpu_group_size),
+      host_channel_(setup_.host ? std::make_unique<HostChannel>(
+                                      io_, clock_, setup_.host->launcher_socket,
+                                      setup_.host->launcher_endpoints, setup_.host->host_index,
+                                      setup_.run_key, setup_.host->bundling.get())
+                                : nullptr),
+      observer_(io_, clock_, deployment, supervisor_, host_channel_.get(), journal_),
+      schedule_(deployment, observer_),
+      executor_(clock_, schedule_, observer_, supervisor_, directory_, journal_),
+      held_datagrams_(io_, clock_, setup_.ipv4_address),
+      progress_(clock_, supervisor_, end_),
+      start_handler_(options.start_handler) {
+  supervisor_.set_held_datagram_handler(
+      std::bind_front(&HeldDatagramSender::add_datagram, &held_datagrams_));
+}
+
+LauncherBase::~LauncherBase() {
+  if (control_) control_->close();
+}
+
+void LauncherBase::wait_until(Time time) {
+  run_until(io_, time - clock_.get_time(), [this] { return should_abort(); });
+}
+
+/// Adopts the first host's time, because wall clocks can differ by more than a grant map's lead.
+void LauncherBase::align_clock() {
+  wait_until(clock_.get_time() + clock_sampling_duration);
+  const std::optional<ClockEstimate> estimate = host_channel_->get_clock_estimate(0);
+  if (!estimate) return print_line("warning: the first host did not answer; using the wall clock");
+  clock_ = RunClock(clock_.to_instant(-estimate->offset));
+  print_line(fmt::format("corrected the clock by {:+.2f} ms; the error is at most {:.2f} ms",
+                         estimate->offset / 1.0ms, estimate->round_trip / 2.0ms));
+}
+
+double LauncherBase::get_clock_error_ms() const {
+  const auto estimate = host_channel_ ? host_channel_->get_clock_estimate(0) : std::nullopt;
+  return estimate ? (std::chrono::abs(estimate->offset) + estimate->round_trip / 2) / 1.0ms : 0;
+}
+
+void LauncherBase::load_nodes(bool first_start) {
+  if (!first_start) std::this_thread::sleep_for(upgrade_delay);
+  const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
+  const Time spawn_time = clock_.get_time();
+  for (const NodeAddress node : nodes) supervisor_.spawn_node(node, first_start);
+  if (!run_until(io_, load_timeout, [this] { return supervisor_.are_all_loaded(); })) {
+    throw std::runtime_error(
+        fmt::format("the nodes did not load within {} s", to_seconds(load_timeout)));
+  }
+  print_line(fmt::format("started {} processes in {:.1f} s", nodes.size(),
+                         to_seconds(clock_.get_time() - spawn_time)));
+}
+
+void LauncherBase::wait_for_start_time() {
+  if (setup_.host) {
+    print_line(fmt::format("time 0 is in {:.1f} s", -to_seconds(clock_.get_time())));
+    wait_until(-startup_duration - clock_sampling_duration);
+    align_clock();
+  } else {
+    clock_ = RunClock::from_current_time(-startup_duration);
+  }
+}
+
+void LauncherBase::open_control(bool knows_all_terminals) {
+  control_ =
+      std::make_shared<ClusterControl>(io_, clock_, supervisor_, executor_, knows_all_terminals);
+  control_->publish_deployment(deployment_);
+  if (start_handler_ && !should_abort()) start_handler_(control_);
+}
+
+void LauncherBase::run_due_work(Time time) {
+  executor_.execute_steps(time);
+  control_->run_pending_tasks();
+  io_.poll();  // A steady supply of tasks must not starve the handlers.
+  progress_.print_fault_changes(schedule_.get_records());
+}
+
+bool LauncherBase::is_local_fault(const FaultRecord& fault) const {
+  if (!setup_.host) return true;
+  return fault.node ? supervisor_.is_local(*fault.node) : setup_.host->host_index == 0;
+}
+
+}  // namespace skylease::runtime

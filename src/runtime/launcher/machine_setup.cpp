@@ -1,0 +1,241 @@
+#include "runtime/launcher/machine_setup.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <asio/ip/udp.hpp>
+#include <fstream>
+
+#include "core/errors.hpp"
+#include "runtime/directories/state_directory.hpp"
+#include "runtime/launcher/progress_printer.hpp"
+#include "runtime/system/child_process.hpp"
+#include "scenario/utc_time.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+std::size_t find_host_index(const Scenario& scenario, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const HostSpec& host : scenario.hosts) {
+    if (host.name == name) return names.size();
+    names.emplace_back(host.name);
+  }
+  throw InputError(fmt::format("--host {}: the [[hosts]] of scenario {} are [{}]", name,
+                               scenario.name, fmt::join(names, ", ")));
+}
+
+std::uint32_t resolve_address(const HostSpec& host) {
+  asio::io_context io;
+  std::error_code error;
+  const auto results =
+      asio::ip::udp::resolver(io).resolve(asio::ip::udp::v4(), host.address, "0", error);
+  if (error) {
+    throw InputError(fmt::format("host {}: address = \"{}\" has no IPv4 address: {}", host.name,
+                                 host.address, error.message()));
+  }
+  return results.begin()->endpoint().address().to_v4().to_uint();
+}
+
+/// Gives out consecutive ports per address: to the launchers, then to the nodes in order.
+EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_port,
+                             std::vector<Endpoint>& launcher_endpoints) {
+  std::map<std::uint32_t, std::uint32_t> port_counts;
+  const auto take_endpoint = [&](std::uint32_t address) {
+    const std::uint32_t port = base_port + port_counts[address]++;
+    if (port > 65'535) {
+      throw InputError(fmt::format("--base-port {}: the ports exceed 65535", base_port));
+    }
+    return Endpoint{address, static_cast<std::uint16_t>(port)};
+  };
+  for (const HostSpec& host : deployment.scenario.hosts) {
+    launcher_endpoints.push_back(take_endpoint(resolve_address(host)));
+  }
+  // Gateways that were added to the running cluster come last, so that no other port changes.
+  std::vector<NodeAddress> nodes = deployment.nodes;
+  std::stable_partition(nodes.begin(), nodes.end(), [&](NodeAddress node) {
+    return node.role != Role::gateway || deployment.network.gateways[node.index].first_epoch == 0;
+  });
+  EndpointMap endpoints;
+  for (const NodeAddress node : nodes) {
+    endpoints[node] =
+        take_endpoint(launcher_endpoints[deployment.get_host_index(node)].ipv4_address);
+  }
+  return endpoints;
+}
+
+/// Replaces each port 0 in `endpoints` with the port that the kernel chose.
+SocketMap bind_node_sockets(const std::vector<NodeAddress>& nodes, EndpointMap& endpoints,
+                            MachineSetup& setup) {
+  constexpr std::size_t spare_file_count = 64;
+  setup.local_node_count += nodes.size();
+  require_open_file_limit(2 * setup.local_node_count + spare_file_count);
+  SocketMap sockets;
+  for (const NodeAddress node : nodes) {
+    sockets[node] = bind_udp_socket(endpoints[node]);
+    endpoints[node] = get_local_endpoint(sockets[node]);
+  }
+  return sockets;
+}
+
+void warn_about_socket_buffers(const Network& network) {
+  constexpr std::uint32_t min_affected_user_count = 100'000;
+  constexpr std::uint64_t recommended_bytes = 4 << 20;
+  std::uint64_t limit_bytes = 0;
+  if (std::ifstream("/proc/sys/net/core/rmem_max") >> limit_bytes &&
+      limit_bytes < recommended_bytes && network.user_count >= min_affected_user_count) {
+    print_line(fmt::format("warning: net.core.rmem_max is {}; below {}, bursts are dropped",
+                           limit_bytes, recommended_bytes));
+  }
+}
+
+void warn_about_colocated_replicas(const Deployment& deployment, std::size_t host_index) {
+  const std::vector<Region>& regions = deployment.network.regions;
+  for (std::size_t index = 0; index < regions.size(); ++index) {
+    const std::vector<ControllerId>& replicas = regions[index].replicas;
+    const std::size_t local_count = std::ranges::count_if(replicas, [&](ControllerId replica) {
+      return deployment.get_host_index(to_address(replica)) == host_index;
+    });
+    if (2 * local_count >= replicas.size()) {
+      print_line(fmt::format(
+          "warning: this host runs {} of the {} replicas of region {}; its loss stops the region",
+          local_count, replicas.size(), index));
+    }
+  }
+}
+
+EndpointMap set_up_loopback(const Deployment& deployment, MachineSetup& setup) {
+  setup.ipv4_address = asio::ip::address_v4::loopback().to_uint();
+  setup.run_key = generate_key();
+  EndpointMap endpoints;
+  for (const NodeAddress node : deployment.nodes) endpoints[node] = {setup.ipv4_address, 0};
+  setup.sockets = bind_node_sockets(deployment.nodes, endpoints, setup);
+  return endpoints;
+}
+
+/// A machine without bundling still exchanges datagrams with all others, so no failure is fatal.
+void start_bundling(std::size_t max_bytes, std::size_t node_count, HostSetup& host) {
+  const Endpoint launcher = host.launcher_endpoints[host.host_index];
+  const bool shares_address = std::ranges::count(host.launcher_endpoints, launcher.ipv4_address,
+                                                 &Endpoint::ipv4_address) > 1;
+  if (max_bytes == 0 || shares_address || launcher.port == 1) return;
+  try {
+    host.bundling = std::make_unique<HostBundling>(launcher, host.launcher_endpoints, max_bytes);
+    host.bundling->set_node_count(node_count);
+  } catch (const InputError& error) {
+    print_line(fmt::format("warning: datagrams are not bundled: {}", error.what()));
+  }
+}
+
+EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& options,
+                        const ClusterDirectory& directory, MachineSetup& setup) {
+  HostSetup& host = setup.host.emplace();
+  host.host_index = find_host_index(deployment.scenario, options.host->name);
+  const std::string scenario = options.state ? options.state->get_scenario_digest()
+                                             : serialize_scenario(deployment.scenario);
+  const std::string start_time = format_utc_time(options.host->start_time);
+  // Machines that disagree on any of these values cannot exchange a datagram.
+  setup.run_key = derive_key(read_key_file(options.host->key_file),
+                             fmt::format("run {} {} {} {}", start_time, options.host->base_port,
+                                         options.policy, scenario));
+  const std::string run_identity =
+      fmt::format("1:{:02x}", fmt::join(derive_key(setup.run_key, "identity"), ""));
+
+  std::vector<NodeAddress> nodes = deployment.nodes;
+  std::erase_if(
+      nodes, [&](NodeAddress node) { return deployment.get_host_index(node) != host.host_index; });
+  EndpointMap endpoints =
+      assign_endpoints(deployment, options.host->base_port, host.launcher_endpoints);
+  setup.ipv4_address = host.launcher_endpoints[host.host_index].ipv4_address;
+  // This fails while another launcher of this host is running, before any file has changed.
+  host.launcher_socket = bind_udp_socket(host.launcher_endpoints[host.host_index]);
+  setup.sockets = bind_node_sockets(nodes, endpoints, setup);
+  warn_about_colocated_replicas(deployment, host.host_index);
+  start_bundling(options.host->bundle_bytes, nodes.size(), host);
+  if (options.state) return endpoints;
+
+  host.history = read_launcher_journal(directory.get_cluster_path());
+  const bool is_rejoining = host.history.run_identity == run_identity &&
+                            !std::filesystem::exists(directory.get_metrics_path());
+  setup.is_first_start = !(is_rejoining && host.history.last_heartbeat) &&
+                         std::chrono::system_clock::now() < options.host->start_time;
+  if (!setup.is_first_start && !nodes.empty() && nodes.back().role == Role::terminal_host) {
+    throw InputError(fmt::format(
+        "--start-time {}: the run has begun, and host {} runs terminal hosts, which cannot restart",
+        start_time, options.host->name));
+  }
+  if (!is_rejoining) {
+    directory.create_exclusively(scenario);
+    check_system_call(::syncfs(open_file(directory.get_root(), O_RDONLY).get()), "syncfs");
+  }
+  host.journal =
+      std::make_unique<LauncherJournal>(directory.get_cluster_path(), host.history, run_identity);
+  return endpoints;
+}
+
+}  // namespace
+
+MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options) {
+  const ClusterDirectory directory(options.output_directory);
+  MachineSetup setup;
+  if (const StateDirectory* const state = options.state) {
+    const HostOptions host = options.host.value_or(HostOptions{"", state->get_start_time()});
+    if (state->has_started()) state->check_restart(host.name, host.start_time);
+    setup.is_first_start = state->is_first_start(options.host);
+  }
+  if (options.host) {
+    setup.endpoints = set_up_host(deployment, options, directory, setup);
+  } else {
+    setup.endpoints = set_up_loopback(deployment, setup);
+    if (!options.state) directory.create_exclusively(serialize_scenario(deployment.scenario));
+  }
+  setup.token_key = derive_key(setup.run_key, "admission tokens");
+  // Without a key file, each start has another run key, and stored tokens must stay valid.
+  if (options.state && !options.host)
+    setup.token_key = options.state->load_or_store_token_key(setup.token_key);
+  directory.write_network(deployment.network);
+  directory.write_world(deployment.scenario);
+  std::vector<NodeAddress> local_nodes;
+  for (const auto& [node, socket] : setup.sockets) local_nodes.push_back(node);
+  write_peer_files(deployment, options, setup, local_nodes);
+  warn_about_socket_buffers(deployment.network);
+  return setup;
+}
+
+SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& options,
+                           MachineSetup& setup) {
+  EndpointMap assigned;
+  std::vector<Endpoint> launcher_endpoints;
+  if (options.host)
+    assigned = assign_endpoints(deployment, options.host->base_port, launcher_endpoints);
+  EndpointMap added;
+  std::vector<NodeAddress> local_nodes;
+  for (const NodeAddress node : deployment.nodes) {
+    if (setup.endpoints.contains(node)) continue;
+    added[node] = options.host ? assigned[node] : Endpoint{setup.ipv4_address, 0};
+    if (!setup.host || deployment.get_host_index(node) == setup.host->host_index)
+      local_nodes.push_back(node);
+  }
+  SocketMap sockets = bind_node_sockets(local_nodes, added, setup);
+  setup.endpoints.merge(added);
+  if (setup.host && setup.host->bundling)
+    setup.host->bundling->set_node_count(setup.local_node_count);
+  return sockets;
+}
+
+void write_peer_files(const Deployment& deployment, const LaunchOptions& options,
+                      const MachineSetup& setup, const std::vector<NodeAddress>& local_nodes) {
+  const ClusterDirectory directory(options.output_directory);
+  wire::ClusterConfig config =
+      make_cluster_config(options.policy, deployment.scenario.tunables, setup.endpoints);
+  if (setup.host && setup.host->bundling)
+    config.set_forwarder_port(setup.host->bundling->get_outbound_port());
+  directory.write_config(std::move(config));
+  for (const NodeAddress node : local_nodes) {
+    wire::Credential credential = derive_credential(setup.run_key, node, deployment.nodes);
+    if (holds_token_key(node.role)) credential.set_token_key(setup.token_key.data(), key_bytes);
+    directory.write_credential(node, std::move(credential));
+  }
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,150 @@
+#include "runtime/launcher/process_observer.hpp"
+
+#include <algorithm>
+
+namespace skylease::runtime {
+namespace {
+
+/// A node or machine that is silent for this long counts as not running.
+constexpr Duration answer_timeout = 1s;
+constexpr Duration retry_interval = 50ms;
+
+}  // namespace
+
+ProcessObserver::ProcessObserver(asio::io_context& io, const RunClock& clock,
+                                 const Deployment& deployment, Supervisor& supervisor,
+                                 HostChannel* hosts, LauncherJournal* journal)
+    : io_(io),
+      clock_(clock),
+      deployment_(deployment),
+      supervisor_(supervisor),
+      hosts_(hosts),
+      journal_(journal) {
+  if (hosts_)
+    hosts_->set_observation_handler(std::bind_front(&ProcessObserver::handle_observation, this));
+}
+
+void ProcessObserver::add_observations(const std::vector<wire::Observation>& observations) {
+  for (const wire::Observation& observation : observations) {
+    get_entry(observation).observation = observation;
+  }
+}
+
+void ProcessObserver::discard_observations(Time min_step_time) {
+  entries_.erase(entries_.begin(), entries_.lower_bound({min_step_time.count(), 0, ""}));
+}
+
+std::vector<wire::NodeAnswer> ProcessObserver::query_nodes(const std::vector<NodeAddress>& nodes,
+                                                           const wire::NodeQuery& query) {
+  std::vector<wire::NodeAnswer> answers;
+  for (const Entry* const entry : observe_nodes(nodes, query)) {
+    answers.push_back(entry->observation.answer());
+  }
+  return answers;
+}
+
+Metrics ProcessObserver::read_metrics(NodeAddress address) {
+  // A selector asks for all replicas of a region in turn, so they share one round trip.
+  std::vector<NodeAddress> nodes{address};
+  if (address.role == Role::controller) {
+    const Network& network = deployment_.network;
+    for (const ControllerId replica :
+         network.get_region(network.controllers[address.index].region).replicas) {
+      nodes.push_back(to_address(replica));
+    }
+  }
+  const auto& metrics = observe_nodes(nodes, {}).front()->observation.answer().metrics();
+  return {metrics.begin(), metrics.end()};
+}
+
+std::vector<std::uint32_t> ProcessObserver::count_min_rate_users(std::size_t population_index) {
+  const Population& population = deployment_.world.get_populations()[population_index];
+  const std::uint32_t users_per_host = deployment_.network.users_per_host;
+  std::vector<NodeAddress> terminal_hosts;
+  for (std::uint32_t index = population.first_user / users_per_host;
+       index * users_per_host < population.first_user + population.spec.count; ++index) {
+    terminal_hosts.push_back(to_address(to_id<TerminalHostId>(index)));
+  }
+  wire::NodeQuery query;
+  query.set_population_index(population_index);
+  std::vector<std::uint32_t> totals(deployment_.network.get_access_node_count());
+  for (const Entry* const entry : observe_nodes(terminal_hosts, query)) {
+    for (const auto& [index, count] : entry->observation.answer().user_counts()) {
+      totals.at(index) += count;
+    }
+  }
+  return totals;
+}
+
+std::vector<ProcessObserver::Entry*> ProcessObserver::observe_nodes(
+    const std::vector<NodeAddress>& nodes, const wire::NodeQuery& query) {
+  wire::Observation request;
+  request.set_step_us(step_time_.count());
+  *request.mutable_query() = query;
+  std::vector<Entry*> entries;
+  for (const NodeAddress node : nodes) {
+    request.set_node_key(to_filter_key(node));
+    entries.push_back(&get_entry(request));
+  }
+  const auto are_all_answered = [&] {
+    return std::ranges::all_of(entries,
+                               [](Entry* entry) { return entry->observation.has_answer(); });
+  };
+  const Time deadline = clock_.get_time() + answer_timeout;
+  while (!are_all_answered() && clock_.get_time() < deadline) {
+    for (Entry* const entry : entries) request_answer(*entry);
+    run_until(io_, retry_interval, are_all_answered);
+  }
+  for (Entry* const entry : entries) store_answer(*entry, {});
+  return entries;
+}
+
+ProcessObserver::Entry& ProcessObserver::get_entry(const wire::Observation& observation) {
+  const auto [position, is_new] = entries_.try_emplace(
+      {observation.step_us(), observation.node_key(), observation.query().SerializeAsString()});
+  if (is_new) {
+    position->second.observation = observation;
+    position->second.observation.clear_answer();
+  }
+  return position->second;
+}
+
+void ProcessObserver::request_answer(Entry& entry) {
+  if (entry.observation.has_answer()) return;
+  const NodeAddress node = parse_node_key(entry.observation.node_key()).value();
+  if (!supervisor_.is_local(node)) {
+    hosts_->send_observation(deployment_.get_host_index(node), entry.observation);
+  } else if (!std::exchange(entry.is_local_query_sent, true)) {
+    supervisor_.query_node(node, entry.observation.query(),
+                           [this, request = entry.observation](const auto& answer) {
+                             store_answer(get_entry(request), answer);
+                           });
+  }
+}
+
+void ProcessObserver::store_answer(Entry& entry, const wire::NodeAnswer& answer) {
+  if (entry.observation.has_answer()) return;
+  *entry.observation.mutable_answer() = answer;
+  if (journal_) journal_->record_observation(entry.observation);
+  for (const std::size_t host_index : std::exchange(entry.waiting_hosts, {})) {
+    hosts_->send_observation(host_index, entry.observation);
+  }
+}
+
+void ProcessObserver::handle_observation(std::size_t host_index,
+                                         const wire::Observation& observation) {
+  const std::optional<NodeAddress> node = parse_node_key(observation.node_key());
+  // Requests concern local nodes, and answers remote ones.
+  if (!node || supervisor_.is_local(*node) == observation.has_answer()) return;
+  Entry& entry = get_entry(observation);
+  if (observation.has_answer()) {
+    store_answer(entry, observation.answer());
+  } else if (entry.observation.has_answer()) {
+    hosts_->send_observation(host_index, entry.observation);
+  } else {
+    entry.waiting_hosts.insert(host_index);
+    request_answer(entry);
+  }
+}
+
+}  // namespace skylease::runtime

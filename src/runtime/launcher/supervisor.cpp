@@ -1,0 +1,263 @@
+#include "runtime/launcher/supervisor.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <map>
+
+#include "core/errors.hpp"
+#include "deployment/nodes.hpp"
+#include "runtime/launcher/control_channel.hpp"
+#include "runtime/node/node_process.hpp"
+#include "runtime/system/child_process.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+constexpr Duration stop_timeout = 60s;
+
+Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
+
+}  // namespace
+
+struct Supervisor::Process {
+  Process(asio::io_context& io, NodeAddress address, pid_t id, FileDescriptor socket)
+      : node(address), pid(id), channel(std::move(socket)), watcher(io, channel.get_descriptor()) {}
+
+  NodeAddress node;
+  pid_t pid;
+  ControlChannel channel;
+  DescriptorWatcher watcher;
+  std::map<std::uint64_t, AnswerHandler> answer_handlers;  ///< By `query_id`.
+  std::uint64_t last_query_id = 0;
+  bool is_loaded = false;
+  bool is_started = false;
+  bool is_paused = false;
+  bool is_killed = false;
+  bool is_stopping = false;
+};
+
+Supervisor::Supervisor(asio::io_context& io, const Network& network, ClusterDirectory directory,
+                       SocketMap sockets, std::size_t cpu_group_size)
+    : io_(io),
+      network_(network),
+      directory_(std::move(directory)),
+      sockets_(std::move(sockets)),
+      cpu_placement_(place_nodes(network, list_nodes(), list_allowed_cpus(), cpu_group_size)),
+      child_exit_signal_(io, SIGCHLD) {
+  watch_child_exits();
+}
+
+Supervisor::~Supervisor() {
+  for (const auto& [pid, node] : nodes_by_pid_) ::kill(pid, SIGKILL);
+  for (const auto& [pid, node] : nodes_by_pid_) TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+}
+
+std::vector<NodeAddress> Supervisor::list_nodes() const {
+  std::vector<NodeAddress> nodes;
+  for (const auto& [node, socket] : sockets_) nodes.push_back(node);
+  return nodes;
+}
+
+bool Supervisor::is_running(NodeAddress node) const {
+  const auto found = processes_.find(node);
+  return found != processes_.end() && !found->second->is_killed && !found->second->is_paused;
+}
+
+void Supervisor::clear_failures() {
+  failures_.clear();
+  failed_nodes_.clear();
+}
+
+void Supervisor::spawn_node(NodeAddress node, bool first_start) {
+  wait_for_killed_node(node);
+  std::vector<std::string> arguments{std::string(node_command_names[to_index(node.role)]),
+                                     std::filesystem::absolute(directory_.get_root()), "--index",
+                                     std::to_string(node.index), "--supervised"};
+  if (first_start) arguments.emplace_back("--first-start");
+
+  const FileDescriptor input = open_file("/dev/null", O_RDONLY);
+  const FileDescriptor log =
+      open_file(directory_.get_log_path(node), O_WRONLY | O_APPEND | O_CREAT);
+  auto [launcher_end, node_end] = ControlChannel::create_socket_pair();
+  std::array<int, 5> descriptors{input.get(), log.get(), log.get()};
+  descriptors[inherited_socket_descriptor] = sockets_.at(node).get();
+  descriptors[inherited_channel_descriptor] = node_end.get();
+
+  // These roles access large heaps at random, so transparent huge pages save many TLB misses.
+  std::vector<std::string> variables;
+  if (node.role == Role::controller || node.role == Role::terminal_host) {
+    variables.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
+  }
+  const pid_t pid = spawn_child(std::move(arguments), descriptors, std::move(variables));
+  nodes_by_pid_[pid] = node;
+  if (const auto cpus = cpu_placement_.find(node); cpus != cpu_placement_.end()) {
+    // If this fails, the node still runs, on all allowed CPUs.
+    ::sched_setaffinity(pid, sizeof cpus->second, &cpus->second);
+  }
+  ++loading_count_;
+  watch_events(
+      *(processes_[node] = std::make_unique<Process>(io_, node, pid, std::move(launcher_end))));
+}
+
+void Supervisor::wait_for_killed_node(NodeAddress node) {
+  if (const Process* const process = find_process(node)) {
+    SKYLEASE_ASSERT(process->is_killed);
+    reap_child(process->pid, 0);
+  }
+}
+
+void Supervisor::kill_node(NodeAddress node) {
+  if (Process* const process = find_process(node)) {
+    process->is_killed = true;
+    ::kill(process->pid, SIGKILL);
+  }
+}
+
+void Supervisor::set_paused(NodeAddress node, bool is_paused) {
+  if (Process* const process = find_process(node)) {
+    process->is_paused = is_paused;
+    ::kill(process->pid, is_paused ? SIGSTOP : SIGCONT);
+  }
+}
+
+void Supervisor::send_command(NodeAddress node, const wire::LauncherCommand& command) {
+  if (Process* const process = find_process(node)) {
+    process->is_started |= command.has_start();
+    process->channel.send_message(command);
+    if (process->channel.get_unsent_count() == 1) watch_unsent_commands(*process);
+  }
+}
+
+void Supervisor::query_node(NodeAddress node, const wire::NodeQuery& query, AnswerHandler handler) {
+  Process* const process = find_process(node);
+  // Another host can ask at any time, but a node takes its first command for `start`.
+  if (!process || !process->is_started || process->is_paused) return handler({});
+  wire::LauncherCommand command;
+  command.set_query_id(++process->last_query_id);
+  process->answer_handlers[command.query_id()] = std::move(handler);
+  *command.mutable_query() = query;
+  send_command(node, command);
+}
+
+void Supervisor::stop_nodes() {
+  // Terminals would record the end of any other node as an outage.
+  stop_matching_nodes([](NodeAddress node) { return node.role == Role::terminal_host; });
+  stop_matching_nodes([](NodeAddress) { return true; });
+}
+
+void Supervisor::stop_matching_nodes(const std::function<bool(NodeAddress)>& matches) {
+  std::vector<NodeAddress> nodes;
+  for (const auto& [node, process] : processes_) {
+    if (!matches(node)) continue;
+    nodes.push_back(node);
+    process->is_stopping = true;
+    if (process->is_paused || !process->is_loaded) {
+      kill_node(node);
+    } else {
+      ::kill(process->pid, SIGTERM);
+    }
+  }
+  run_until(io_, stop_timeout, [&] {
+    while (!nodes.empty() && !processes_.contains(nodes.back())) nodes.pop_back();
+    return nodes.empty();
+  });
+  for (const NodeAddress node : nodes) {
+    if (!processes_.contains(node)) continue;
+    report_failure(node, fmt::format("did not stop within {} s", to_seconds(stop_timeout)));
+    kill_node(node);
+  }
+}
+
+PerRole<Duration> Supervisor::read_cpu_times() const {
+  PerRole<Duration> cpu_times = exited_cpu_times_;
+  for (const auto& [pid, node] : nodes_by_pid_) {
+    cpu_times[to_index(node.role)] += read_cpu_time(pid);
+  }
+  return cpu_times;
+}
+
+std::vector<pid_t> Supervisor::list_process_ids() const {
+  std::vector<pid_t> pids;
+  pids.reserve(nodes_by_pid_.size());
+  for (const auto& [pid, node] : nodes_by_pid_) pids.push_back(pid);
+  return pids;
+}
+
+Supervisor::Process* Supervisor::find_process(NodeAddress node) {
+  const auto found = processes_.find(node);
+  return found == processes_.end() ? nullptr : found->second.get();
+}
+
+void Supervisor::watch_child_exits() {
+  child_exit_signal_.async_wait([this](std::error_code error, int /*signal*/) {
+    if (error) return;
+    while (reap_child(-1, WNOHANG)) {
+    }
+    watch_child_exits();
+  });
+}
+
+void Supervisor::watch_events(Process& process) {
+  process.watcher.wait_until_ready(DescriptorWatcher::WaitType::wait_read, [this, &process] {
+    read_events(process);
+    if (!process.channel.is_closed()) watch_events(process);
+  });
+}
+
+void Supervisor::watch_unsent_commands(Process& process) {
+  process.watcher.wait_until_ready(DescriptorWatcher::WaitType::wait_write, [this, &process] {
+    process.channel.flush_messages();
+    if (process.channel.get_unsent_count() > 0) watch_unsent_commands(process);
+  });
+}
+
+void Supervisor::read_events(Process& process) {
+  wire::NodeEvent event;
+  while (process.channel.receive_message(event)) {
+    if (event.loaded()) {
+      process.is_loaded = true;
+      --loading_count_;
+    } else if (event.has_answer()) {
+      process.answer_handlers.at(event.query_id())(std::move(*event.mutable_answer()));
+      process.answer_handlers.erase(event.query_id());
+    } else if (event.has_held_datagram()) {
+      held_datagram_handler_(event.held_datagram());
+    } else {
+      Metrics& sums = final_metrics_[to_index(process.node.role)];
+      sums["node_count"] += 1;
+      for (const auto& [name, value] : event.final_metrics().metrics()) sums[name] += value;
+    }
+  }
+}
+
+bool Supervisor::reap_child(pid_t pid, int wait_options) {
+  int status = 0;
+  rusage usage{};
+  const pid_t reaped_pid = TEMP_FAILURE_RETRY(::wait4(pid, &status, wait_options, &usage));
+  const auto entry = nodes_by_pid_.extract(reaped_pid);
+  if (entry.empty()) return reaped_pid > 0;
+
+  const NodeAddress node = entry.mapped();
+  const std::unique_ptr<Process> process = std::move(processes_.extract(node).mapped());
+  read_events(*process);
+  for (const auto& [query_id, handler] : process->answer_handlers) handler({});
+  if (!process->is_loaded) --loading_count_;
+  exited_cpu_times_[to_index(node.role)] +=
+      to_duration(usage.ru_utime) + to_duration(usage.ru_stime);
+
+  const bool was_killed = process->is_killed && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+  const bool was_stopped = process->is_stopping && status == 0;
+  if (!was_killed && !was_stopped) report_failure(node, describe_wait_status(status));
+  return true;
+}
+
+void Supervisor::report_failure(NodeAddress node, std::string_view description) {
+  failed_nodes_.push_back(node);
+  failures_.push_back(fmt::format("{} {}; see {}", get_node_name(network_, node), description,
+                                  directory_.get_log_path(node).string()));
+}
+
+}  // namespace skylease::runtime

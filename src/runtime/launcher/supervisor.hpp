@@ -1,0 +1,102 @@
+#pragma once
+
+#include <array>
+#include <asio/signal_set.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/node.hpp"
+#include "runtime/directories/cluster_directory.hpp"
+#include "runtime/launcher.pb.h"
+#include "runtime/node_key.hpp"
+#include "runtime/system/cpu_placement.hpp"
+#include "runtime/system/event_sources.hpp"
+
+namespace skylease::runtime {
+
+template <typename Value>
+using PerRole = std::array<Value, role_count>;
+using SocketMap = std::map<NodeAddress, FileDescriptor>;
+using AnswerHandler = std::function<void(wire::NodeAnswer&&)>;
+
+/// Owns the node processes of one machine. Its destructor kills those that still run.
+class Supervisor {
+ public:
+  /// `sockets` has the bound socket of each local node. It stays open while its node is dead, so no
+  /// other program can take the port.
+  Supervisor(asio::io_context& io, const Network& network, ClusterDirectory directory,
+             SocketMap sockets, std::size_t cpu_group_size);
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+  ~Supervisor();
+
+  std::vector<NodeAddress> list_nodes() const;
+  bool is_local(NodeAddress node) const { return sockets_.contains(node); }
+
+  /// Whether `node` has a process that is neither killed nor paused.
+  bool is_running(NodeAddress node) const;
+  void add_nodes(SocketMap sockets) { sockets_.merge(sockets); }
+
+  /// Starts the process, which loads its files and then waits for a `start` command.
+  void spawn_node(NodeAddress node, bool first_start);
+  bool are_all_loaded() const { return loading_count_ == 0; }
+  /// Returns once the process can no longer change its files.
+  void wait_for_killed_node(NodeAddress node);
+
+  // These have no effect on a node without a process.
+  void kill_node(NodeAddress node);
+  void set_paused(NodeAddress node, bool is_paused);
+  void send_command(NodeAddress node, const wire::LauncherCommand& command);
+
+  /// Calls `handler` once, with an empty answer if the node is dead or paused, or exits first.
+  void query_node(NodeAddress node, const wire::NodeQuery& query, AnswerHandler handler);
+  void set_held_datagram_handler(std::function<void(const wire::HeldDatagram&)> handler) {
+    held_datagram_handler_ = std::move(handler);
+  }
+
+  /// Stops the terminal hosts and then all other nodes, and waits for them.
+  void stop_nodes();
+
+  /// Describes each node that exited by itself or did not stop.
+  const std::vector<std::string>& get_failures() const { return failures_; }
+  const std::vector<NodeAddress>& get_failed_nodes() const { return failed_nodes_; }
+  void clear_failures();
+  /// The sums over the nodes that stopped in order.
+  const PerRole<Metrics>& get_final_metrics() const { return final_metrics_; }
+  /// Includes the processes that have exited.
+  PerRole<Duration> read_cpu_times() const;
+  std::vector<pid_t> list_process_ids() const;
+
+ private:
+  struct Process;
+
+  Process* find_process(NodeAddress node);
+  void watch_child_exits();
+  void watch_events(Process& process);
+  void watch_unsent_commands(Process& process);
+  void read_events(Process& process);
+  /// Returns false if no child has exited.
+  bool reap_child(pid_t pid, int wait_options);
+  void report_failure(NodeAddress node, std::string_view description);
+  void stop_matching_nodes(const std::function<bool(NodeAddress)>& matches);
+
+  asio::io_context& io_;
+  const Network& network_;
+  ClusterDirectory directory_;
+  SocketMap sockets_;
+  CpuPlacement cpu_placement_;
+  asio::signal_set child_exit_signal_;
+  std::map<NodeAddress, std::unique_ptr<Process>> processes_;
+  std::map<pid_t, NodeAddress> nodes_by_pid_;
+  std::size_t loading_count_ = 0;
+  std::function<void(const wire::HeldDatagram&)> held_datagram_handler_;
+  std::vector<std::string> failures_;
+  std::vector<NodeAddress> failed_nodes_;
+  PerRole<Metrics> final_metrics_;
+  PerRole<Duration> exited_cpu_times_{};
+};
+
+}  // namespace skylease::runtime

@@ -1,0 +1,56 @@
+#include "runtime/network/authenticator.hpp"
+
+#include "runtime/node_key.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+std::nullopt_t count_rejection(std::uint64_t& counter) {
+  ++counter;
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> Authenticator::seal_datagram(NodeAddress next_hop,
+                                                        const Envelope& envelope, Time arrival,
+                                                        std::string_view payload) {
+  Peer* const peer = find_peer(next_hop);
+  if (!peer) return std::nullopt;
+  std::string bytes = encode_datagram({envelope, peer->next_sequence++, arrival, payload});
+  append_tag(peer->key, bytes);
+  return bytes;
+}
+
+std::optional<Datagram> Authenticator::open_datagram(std::string_view bytes, Time now) {
+  if (bytes.size() < tag_bytes) return count_rejection(counters_.malformed);
+  const auto datagram = decode_datagram(bytes.substr(0, bytes.size() - tag_bytes));
+  if (!datagram) return count_rejection(counters_.malformed);
+
+  const std::optional<NodeAddress> sender = find_previous_hop(datagram->envelope, options_.address);
+  Peer* const peer = sender ? find_peer(*sender) : nullptr;
+  if (!peer || !verify_tag(peer->key, bytes)) return count_rejection(counters_.forged);
+
+  if (datagram->arrival < options_.min_arrival || datagram->arrival > now + max_arrival_lead) {
+    return count_rejection(counters_.out_of_window);
+  }
+  // This test precedes the rate limit so that replays cannot consume the sender's tokens.
+  if (!peer->replay_filter.insert_sequence(datagram->sequence)) {
+    return count_rejection(counters_.replayed);
+  }
+  if (peer->refill_time >= now + max_burst_datagrams * min_datagram_interval) {
+    return count_rejection(counters_.rate_limited);
+  }
+  peer->refill_time = std::max(peer->refill_time, now) + min_datagram_interval;
+  return datagram;
+}
+
+Authenticator::Peer* Authenticator::find_peer(NodeAddress address) {
+  const std::uint32_t node_key = to_filter_key(address);
+  if (const auto found = peers_.find(node_key); found != peers_.end()) return &found->second;
+  const std::optional<Key> key = find_pair_key(options_.credential, address);
+  if (!key) return nullptr;
+  return &peers_.emplace(node_key, Peer{*key, options_.first_sequence}).first->second;
+}
+
+}  // namespace skylease::runtime

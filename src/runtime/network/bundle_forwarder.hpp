@@ -1,0 +1,30 @@
+// Packs the datagrams between two machines into few packets. See docs/scaling.md.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "runtime/network/bundle.hpp"
+
+namespace skylease::runtime {
+
+struct BundleRoute {
+  Endpoint next_hop;
+  std::size_t max_packet_bytes = max_datagram_bytes;  ///< A node accepts no more than the default.
+};
+
+/// A thread that receives bundles and regroups their entries by next hop, once per millisecond. It
+/// holds no keys: datagrams stay authenticated between their nodes.
+class BundleForwarder {
+ public:
+  /// Returns nothing for a destination that the forwarder must not send to.
+  using RouteFunction = std::function<std::optional<BundleRoute>(Endpoint destination)>;
+
+  BundleForwarder(FileDescriptor input, FileDescriptor output, RouteFunction find_route);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace skylease::runtime

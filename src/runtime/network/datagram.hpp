@@ -1,0 +1,33 @@
+// The datagram format: header, payload, tag. See docs/security.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "core/node.hpp"
+#include "runtime/network/keys.hpp"
+
+namespace skylease::runtime {
+
+inline constexpr std::size_t header_bytes = 28;
+inline constexpr std::size_t max_datagram_bytes = header_bytes + max_payload_bytes + tag_bytes;
+static_assert(max_datagram_bytes <= 1500 - 20 - 8, "a datagram must fit the MTU over IPv4");
+
+struct Datagram {
+  Envelope envelope;
+  std::uint64_t sequence = 0;  ///< Unique for one hop's sender and receiver.
+  Time arrival{};              ///< The receiver delivers the payload no earlier.
+  std::string_view payload;
+};
+
+/// Returns the header and the payload, with capacity for the tag.
+std::string encode_datagram(const Datagram& datagram);
+/// The inverse of `encode_datagram`. The result refers to `bytes`.
+std::optional<Datagram> decode_datagram(std::string_view bytes);
+
+/// Returns the only node that may pass `envelope` to `receiver`, or nothing if no node may.
+std::optional<NodeAddress> find_previous_hop(const Envelope& envelope, NodeAddress receiver);
+
+}  // namespace skylease::runtime

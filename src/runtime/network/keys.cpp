@@ -1,0 +1,142 @@
+#include "runtime/network/keys.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "core/errors.hpp"
+#include "history/file_io.hpp"
+#include "runtime/node_key.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+constexpr std::size_t min_key_file_bytes = 32;
+
+/// Selects the implementations for this processor, once.
+void initialize_sodium() {
+  static const int result = sodium_init();
+  SKYLEASE_ASSERT(result >= 0);
+}
+
+const unsigned char* get_bytes(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+/// SipHash-2-4 with 128 bits of output. See journal/process-runtime.md for the alternatives.
+std::array<unsigned char, tag_bytes> compute_tag(const Key& key, std::string_view message) {
+  static_assert(key_bytes == crypto_shorthash_siphashx24_KEYBYTES &&
+                tag_bytes == crypto_shorthash_siphashx24_BYTES);
+  initialize_sodium();
+  std::array<unsigned char, tag_bytes> tag{};
+  crypto_shorthash_siphashx24(tag.data(), get_bytes(message), message.size(), key.data());
+  return tag;
+}
+
+template <typename Value>
+Value generate_random_value() {
+  initialize_sodium();
+  Value value{};
+  randombytes_buf(&value, sizeof value);
+  return value;
+}
+
+bool are_adjacent_roles(Role role, Role peer) {
+  switch (role) {
+    case Role::controller:
+      return peer == Role::controller || peer == Role::gateway;
+    case Role::access_node:
+      return peer == Role::gateway || peer == Role::terminal_host;
+    case Role::gateway:
+      return peer != Role::terminal_host;
+    case Role::terminal_host:
+      return peer == Role::access_node;
+  }
+  return false;
+}
+
+}  // namespace
+
+Key generate_key() { return generate_random_value<Key>(); }
+
+std::uint64_t generate_seed() { return generate_random_value<std::uint64_t>(); }
+
+std::string read_secret_file(const std::filesystem::path& path, std::string_view description) {
+  using std::filesystem::perms;
+  std::string contents = history::read_file(path);
+  const perms mode = std::filesystem::status(path).permissions();
+  if ((mode & (perms::group_all | perms::others_all)) != perms::none) {
+    throw InputError(fmt::format("{} {} has mode {:04o}, expected 0600", description, path.string(),
+                                 static_cast<unsigned>(mode)));
+  }
+  return contents;
+}
+
+Key read_key_file(const std::filesystem::path& path) {
+  const std::string contents = read_secret_file(path, "key file");
+  if (contents.size() < min_key_file_bytes) {
+    throw InputError(fmt::format("key file {} has {} bytes, expected at least {}", path.string(),
+                                 contents.size(), min_key_file_bytes));
+  }
+  return derive_key({}, contents);
+}
+
+Key parse_key(std::string_view bytes, std::string_view description) {
+  if (bytes.size() != key_bytes) {
+    throw InputError(
+        fmt::format("{} has {} bytes, expected {}", description, bytes.size(), key_bytes));
+  }
+  Key key{};
+  std::ranges::copy(bytes, key.begin());
+  return key;
+}
+
+Key derive_key(const Key& parent, std::string_view context) {
+  initialize_sodium();
+  Key key{};
+  crypto_generichash_blake2b(key.data(), key.size(), get_bytes(context), context.size(),
+                             parent.data(), parent.size());
+  return key;
+}
+
+wire::Credential derive_credential(const Key& run_key, NodeAddress node,
+                                   std::span<const NodeAddress> nodes) {
+  wire::Credential credential;
+  for (const NodeAddress peer : nodes) {
+    if (!are_adjacent_roles(node.role, peer.role)) continue;
+    const auto [low, high] = std::minmax(node, peer);
+    const Key key =
+        derive_key(run_key, fmt::format("pair {} {}", to_filter_key(low), to_filter_key(high)));
+    credential.add_peer_node_keys(to_filter_key(peer));
+    credential.mutable_pair_keys()->append(reinterpret_cast<const char*>(key.data()), key.size());
+  }
+  return credential;
+}
+
+std::optional<Key> find_pair_key(const wire::Credential& credential, NodeAddress peer) {
+  const auto& peers = credential.peer_node_keys();
+  const auto found = std::lower_bound(peers.begin(), peers.end(), to_filter_key(peer));
+  if (found == peers.end() || *found != to_filter_key(peer)) return std::nullopt;
+  Key key{};
+  std::copy_n(credential.pair_keys().data() + (found - peers.begin()) * key_bytes, key_bytes,
+              key.begin());
+  return key;
+}
+
+void append_tag(const Key& key, std::string& message) {
+  const auto tag = compute_tag(key, message);
+  message.append(reinterpret_cast<const char*>(tag.data()), tag.size());
+}
+
+std::optional<std::string_view> verify_tag(const Key& key, std::string_view tagged_message) {
+  if (tagged_message.size() < tag_bytes) return std::nullopt;
+  const std::string_view message = tagged_message.substr(0, tagged_message.size() - tag_bytes);
+  const auto expected_tag = compute_tag(key, message);
+  if (crypto_verify_16(expected_tag.data(), get_bytes(tagged_message) + message.size()) != 0) {
+    return std::nullopt;
+  }
+  return message;
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,183 @@
+#include "runtime/network/transport.hpp"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+
+#include "core/errors.hpp"
+#include "deployment/time_window.hpp"
+#include "history/file_io.hpp"
+#include "runtime/directories/cluster_directory.hpp"
+#include "runtime/directories/record_framing.hpp"
+#include "runtime/launcher.pb.h"
+#include "runtime/network/bundle.hpp"
+#include "runtime/node_key.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+/// The launcher keeps a datagram with a longer delay, so that it outlives its receiver too.
+constexpr Duration max_receiver_delay = 500ms;
+constexpr Duration max_gateway_delay = 100ms;
+
+/// Moves the delay of the hop after a gateway to the hop before it. The total is unchanged.
+Duration get_relay_adjustment(const Envelope& envelope, NodeAddress sender) {
+  if (!envelope.gateway) return Duration::zero();
+  return sender == envelope.source ? min_hop_delay : -min_hop_delay;
+}
+
+/// A receiver wakes twice for a datagram that it gets early. Terminal hosts are never killed, and a
+/// killed gateway loses only time responses this way.
+bool waits_at_sender(Role sender, Duration delay) {
+  return sender == Role::terminal_host ||
+         (sender == Role::gateway && delay > 0us && delay <= max_gateway_delay);
+}
+
+}  // namespace
+
+Transport::Transport(const Network& network, UdpSocket socket, Options options)
+    : address_(options.authentication.address),
+      config_(std::move(options.config)),
+      capture_path_(std::move(options.capture_path)),
+      launcher_(options.launcher),
+      socket_(std::move(socket)),
+      initial_drop_count_(socket_.read_drop_count()),
+      authenticator_(std::move(options.authentication), counters_),
+      impairments_(network, address_, generate_seed()) {
+  if (config_.forwarder_port() != 0) {
+    socket_.set_forwarder({INADDR_LOOPBACK, static_cast<std::uint16_t>(config_.forwarder_port())});
+  }
+}
+
+void Transport::send_message(const Envelope& envelope, std::string_view payload, Time now) {
+  SKYLEASE_ASSERT(payload.size() <= max_payload_bytes);
+  const NodeAddress next_hop = get_next_hop(envelope, address_);
+  const std::optional<Endpoint> endpoint = find_endpoint(config_, next_hop);
+  if (!endpoint) {
+    ++counters_.unroutable;
+    return;
+  }
+  const Impairments::ArrivalTimes arrivals = impairments_.draw_arrival_times(envelope, now);
+  if (arrivals.empty()) ++counters_.injected_drops;
+  for (Time arrival : arrivals) {
+    arrival += get_relay_adjustment(envelope, address_);
+    if (auto bytes = authenticator_.seal_datagram(next_hop, envelope, arrival, payload)) {
+      dispatch_datagram({*endpoint, std::move(*bytes)}, arrival, now);
+    } else {
+      ++counters_.unroutable;
+    }
+  }
+}
+
+void Transport::dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now) {
+  ++counters_.sent;
+  counters_.sent_bytes += datagram.bytes.size();
+  const bool is_held = launcher_ && arrival - now > max_receiver_delay;
+  if ((is_held ? launcher_->get_unsent_count() : departures_.size()) >= max_queued_messages) {
+    ++counters_.queue_drops;
+  } else if (is_held) {
+    ++counters_.held;
+    wire::NodeEvent event;
+    wire::HeldDatagram& held = *event.mutable_held_datagram();
+    held.set_arrival_us(arrival.count());
+    held.set_ipv4_address(datagram.destination.ipv4_address);
+    held.set_port(datagram.destination.port);
+    held.set_datagram(std::move(datagram.bytes));
+    launcher_->send_message(event);
+  } else if (waits_at_sender(address_.role, arrival - now)) {
+    departures_.push_item(arrival, std::move(datagram));
+  } else {
+    socket_.queue_datagram(std::move(datagram));
+  }
+}
+
+void Transport::flush_output(Time now) {
+  while (departures_.get_next_time() <= now) socket_.queue_datagram(departures_.pop_item());
+  socket_.flush_datagrams();
+  flush_captures();
+}
+
+bool Transport::drain_socket(Time now) {
+  constexpr int max_batch_count = 32;
+  for (int batch_index = 0; batch_index < max_batch_count; ++batch_index) {
+    const UdpSocket::Batch batch = socket_.receive_batch();
+    for (const std::string_view packet : batch) {
+      visit_datagrams(packet, [&](std::string_view bytes) { receive_datagram(bytes, now); });
+    }
+    if (batch.size() < UdpSocket::batch_size) return true;
+  }
+  return false;
+}
+
+void Transport::receive_datagram(std::string_view bytes, Time now) {
+  ++counters_.received;
+  const std::optional<Datagram> datagram = authenticator_.open_datagram(bytes, now);
+  if (!datagram) return;
+  const std::uint32_t source = to_filter_key(datagram->envelope.source);
+  if (get_arrival_queue(datagram->envelope).size() < max_queued_messages &&
+      queued_counts_by_source_[source] < max_queued_messages_per_source) {
+    queue_arrival(*datagram, datagram->arrival, /*is_replayed=*/false);
+  } else {
+    ++counters_.queue_drops;
+  }
+}
+
+DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Envelope& envelope) {
+  const bool has_priority =
+      address_.role == Role::controller && envelope.source.role != Role::access_node;
+  return has_priority ? priority_arrivals_ : arrivals_;
+}
+
+void Transport::queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed) {
+  ++queued_counts_by_source_[to_filter_key(datagram.envelope.source)];
+  get_arrival_queue(datagram.envelope)
+      .push_item(arrival, {datagram.envelope, std::string(datagram.payload), is_replayed});
+}
+
+std::optional<ReceivedMessage> Transport::take_message(Time now) {
+  while (get_next_arrival() <= now) {
+    ReceivedMessage message =
+        (priority_arrivals_.get_next_time() <= now ? priority_arrivals_ : arrivals_).pop_item();
+    --queued_counts_by_source_[to_filter_key(message.envelope.source)];
+    if (message.is_replayed) return message;
+    if (impairments_.is_cut_on_arrival(message.envelope)) {
+      ++counters_.injected_drops;
+      continue;
+    }
+    if (impairments_.is_capturing(now)) {
+      append_record(encode_datagram({message.envelope, 0, now, message.payload}),
+                    unwritten_captures_);
+    }
+    ++counters_.delivered;
+    return message;
+  }
+  return std::nullopt;
+}
+
+void Transport::flush_captures() {
+  if (unwritten_captures_.empty()) return;
+  write_all(open_file(capture_path_, O_WRONLY | O_APPEND | O_CREAT), unwritten_captures_);
+  unwritten_captures_.clear();
+}
+
+// A replay fault tests the protocol, so it enters above the replay filter and the queue limits.
+void Transport::replay_messages(const wire::TimeWindow& window, Time now) {
+  flush_captures();
+  if (!std::filesystem::exists(capture_path_)) return;
+  const std::string contents = history::read_file(capture_path_);
+  std::string_view input = contents;
+  while (const std::optional<std::string_view> record = consume_record(input)) {
+    const std::optional<Datagram> datagram = decode_datagram(*record);
+    if (datagram && contains_time(window, datagram->arrival)) {
+      queue_arrival(*datagram, now, /*is_replayed=*/true);
+    }
+  }
+}
+
+TransportCounters Transport::get_counters() const {
+  TransportCounters counters = counters_;
+  counters.send_errors = socket_.get_send_error_count();
+  counters.socket_drops = socket_.read_drop_count() - initial_drop_count_;
+  return counters;
+}
+
+}  // namespace skylease::runtime

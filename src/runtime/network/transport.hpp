@@ -1,0 +1,97 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "deployment/impairments.hpp"
+#include "runtime/launcher/control_channel.hpp"
+#include "runtime/network/authenticator.hpp"
+#include "runtime/network/delay_queue.hpp"
+#include "runtime/network/udp_socket.hpp"
+
+namespace skylease::runtime {
+
+struct ReceivedMessage {
+  Envelope envelope;
+  std::string payload;
+  bool is_replayed = false;
+};
+
+/// One node's authenticated datagram service, with injected delay, loss and cuts. All times are
+/// true times.
+///
+/// A datagram is normally sent at once and waits for its arrival time at the receiver, so it
+/// outlives its sender. Access nodes are the exception: they receive only datagrams that are due,
+/// which saves each of them one wake-up per datagram.
+class Transport {
+ public:
+  static constexpr std::size_t max_queued_messages = 65'536;
+  static constexpr std::size_t max_queued_messages_per_source = max_queued_messages / 2;
+
+  struct Options {
+    Authenticator::Options authentication;
+    wire::ClusterConfig config;
+    std::filesystem::path capture_path;
+    /// Receives the datagrams with long delays. Null for a node without a launcher.
+    ControlChannel* launcher = nullptr;
+  };
+
+  Transport(const Network& network, UdpSocket socket, Options options);
+  Transport(const Transport&) = delete;
+  Transport& operator=(const Transport&) = delete;
+
+  int get_descriptor() const { return socket_.get_descriptor(); }
+  void update_peers(wire::ClusterConfig config, wire::Credential credential) {
+    config_ = std::move(config);
+    authenticator_.set_credential(std::move(credential));
+  }
+  void set_conditions(const wire::NodeConditions& conditions) {
+    impairments_.set_conditions(conditions);
+  }
+
+  void send_message(const Envelope& envelope, std::string_view payload, Time now);
+  /// Passes all datagrams whose departure time has come to the kernel.
+  void flush_output(Time now);
+  Time get_next_departure() const { return departures_.get_next_time(); }
+
+  /// Moves a bounded number of datagrams from the socket to the queue. Returns true if the socket
+  /// is empty afterwards.
+  bool drain_socket(Time now);
+  /// Returns the next message whose arrival time is at most `now`. A controller gets those of
+  /// controllers and gateways first. A new leader's lease reports would otherwise delay votes and
+  /// acknowledgements beyond the election timeout.
+  std::optional<ReceivedMessage> take_message(Time now);
+  Time get_next_arrival() const {
+    return std::min(arrivals_.get_next_time(), priority_arrivals_.get_next_time());
+  }
+  /// Queues again the captured messages that were delivered during `window`.
+  void replay_messages(const wire::TimeWindow& window, Time now);
+
+  TransportCounters get_counters() const;
+
+ private:
+  void dispatch_datagram(OutgoingDatagram datagram, Time arrival, Time now);
+  void receive_datagram(std::string_view bytes, Time now);
+  DelayQueue<ReceivedMessage>& get_arrival_queue(const Envelope& envelope);
+  void queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed);
+  void flush_captures();
+
+  NodeAddress address_;
+  wire::ClusterConfig config_;
+  std::filesystem::path capture_path_;
+  ControlChannel* launcher_;
+  UdpSocket socket_;
+  std::uint32_t initial_drop_count_;
+  TransportCounters counters_;
+  Authenticator authenticator_;
+  Impairments impairments_;
+  DelayQueue<OutgoingDatagram> departures_;
+  DelayQueue<ReceivedMessage> arrivals_;
+  DelayQueue<ReceivedMessage> priority_arrivals_;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> queued_counts_by_source_;
+  std::string unwritten_captures_;
+};
+
+}  // namespace skylease::runtime

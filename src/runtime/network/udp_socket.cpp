@@ -1,0 +1,137 @@
+#include "runtime/network/udp_socket.hpp"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <linux/sock_diag.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cstring>
+
+#include "core/errors.hpp"
+#include "runtime/network/bundle.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+/// A limit, not an allocation. The kernel caps it at `net.core.rmem_max` and `wmem_max`.
+constexpr int socket_buffer_bytes = 16 << 20;
+
+sockaddr_in to_socket_address(Endpoint endpoint) {
+  return {AF_INET, htons(endpoint.port), {htonl(endpoint.ipv4_address)}};
+}
+
+}  // namespace
+
+std::string to_string(Endpoint endpoint) {
+  const sockaddr_in address = to_socket_address(endpoint);
+  std::array<char, INET_ADDRSTRLEN> text{};
+  return fmt::format("{}:{}", ::inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size()),
+                     endpoint.port);
+}
+
+FileDescriptor bind_udp_socket(Endpoint endpoint) {
+  FileDescriptor socket(
+      check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
+    check_system_call(::setsockopt(socket.get(), SOL_SOCKET, option, &socket_buffer_bytes,
+                                   sizeof socket_buffer_bytes),
+                      "setsockopt");
+  }
+  const sockaddr_in address = to_socket_address(endpoint);
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
+    const char* const reason = std::strerror(errno);
+    throw InputError(fmt::format("cannot bind UDP endpoint {}: {}", to_string(endpoint), reason));
+  }
+  return socket;
+}
+
+Endpoint get_local_endpoint(const FileDescriptor& socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  check_system_call(::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size),
+                    "getsockname");
+  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
+}
+
+// The buffer is not initialised, so a node without bursts never touches most of its pages.
+UdpSocket::UdpSocket(FileDescriptor socket, std::size_t max_received_bytes)
+    : socket_(std::move(socket)),
+      slot_bytes_(max_received_bytes + 1),
+      receive_buffer_(std::make_unique_for_overwrite<char[]>(batch_size * slot_bytes_)) {}
+
+UdpSocket::Batch UdpSocket::receive_batch() {
+  std::array<iovec, batch_size> slots;
+  std::array<mmsghdr, batch_size> headers;
+  for (std::size_t index = 0; index < batch_size; ++index) {
+    slots[index] = {&receive_buffer_[index * slot_bytes_], slot_bytes_};
+    headers[index] = {.msg_hdr = {.msg_iov = &slots[index], .msg_iovlen = 1}};
+  }
+  const int count = ::recvmmsg(socket_.get(), headers.data(), batch_size, MSG_DONTWAIT, nullptr);
+  if (count < 0 && errno != EAGAIN) check_system_call(count, "recvmmsg");
+  Batch batch;
+  for (int index = 0; index < count; ++index) {
+    batch.emplace_back(&receive_buffer_[index * slot_bytes_], headers[index].msg_len);
+  }
+  return batch;
+}
+
+void UdpSocket::set_forwarder(Endpoint forwarder) {
+  own_ipv4_address_ = get_local_endpoint(socket_).ipv4_address;
+  bundle_.destination = forwarder;
+}
+
+void UdpSocket::queue_datagram(OutgoingDatagram datagram) {
+  if (bundle_.destination.port == 0 || datagram.destination.ipv4_address == own_ipv4_address_) {
+    return queue_packet(std::move(datagram));
+  }
+  const BundleEntry entry{datagram.destination, datagram.bytes};
+  if (!fits_bundle(entry, bundle_.bytes, max_bundle_bytes)) queue_bundle();
+  append_bundle_entry(entry, bundle_.bytes);
+}
+
+void UdpSocket::flush_datagrams() {
+  if (!bundle_.bytes.empty()) queue_bundle();
+  send_packets();
+}
+
+void UdpSocket::queue_bundle() {
+  queue_packet({bundle_.destination, std::exchange(bundle_.bytes, {})});
+}
+
+void UdpSocket::queue_packet(OutgoingDatagram packet) {
+  outgoing_.push_back(std::move(packet));
+  if (outgoing_.size() == batch_size) send_packets();
+}
+
+void UdpSocket::send_packets() {
+  std::array<sockaddr_in, batch_size> addresses;
+  std::array<iovec, batch_size> slots;
+  std::array<mmsghdr, batch_size> headers;
+  for (std::size_t index = 0; index < outgoing_.size(); ++index) {
+    addresses[index] = to_socket_address(outgoing_[index].destination);
+    slots[index] = {outgoing_[index].bytes.data(), outgoing_[index].bytes.size()};
+    headers[index] = {.msg_hdr = {.msg_name = &addresses[index],
+                                  .msg_namelen = sizeof(sockaddr_in),
+                                  .msg_iov = &slots[index],
+                                  .msg_iovlen = 1}};
+  }
+  for (std::size_t index = 0; index < outgoing_.size();) {
+    const int count =
+        ::sendmmsg(socket_.get(), &headers[index], outgoing_.size() - index, MSG_DONTWAIT);
+    // An error, such as a full buffer or a missing route, is the loss of one datagram.
+    if (count <= 0) ++send_error_count_;
+    index += std::max(count, 1);
+  }
+  outgoing_.clear();
+}
+
+std::uint32_t UdpSocket::read_drop_count() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  // Sandboxed kernels lack this option; the count is then 0.
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
+}
+
+}  // namespace skylease::runtime

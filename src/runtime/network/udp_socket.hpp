@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/network/datagram.hpp"
+#include "runtime/system/posix.hpp"
+
+namespace skylease::runtime {
+
+/// Both members are in host byte order.
+struct Endpoint {
+  std::uint32_t ipv4_address = 0;
+  std::uint16_t port = 0;
+};
+
+std::string to_string(Endpoint endpoint);
+/// Port 0 selects a free port. Throws InputError if `endpoint` cannot be bound.
+FileDescriptor bind_udp_socket(Endpoint endpoint);
+Endpoint get_local_endpoint(const FileDescriptor& socket);
+
+struct OutgoingDatagram {
+  Endpoint destination;
+  std::string bytes;
+};
+
+/// Non-blocking batched I/O, which Asio does not offer. The socket is never connected, so the
+/// kernel reports no ICMP errors on it and a dead peer looks like a silent one.
+class UdpSocket {
+ public:
+  static constexpr std::size_t batch_size = 32;
+  using Batch = boost::container::static_vector<std::string_view, batch_size>;
+
+  explicit UdpSocket(FileDescriptor socket, std::size_t max_received_bytes = max_datagram_bytes);
+
+  /// From now on, datagrams to other machines go in bundles to `forwarder`.
+  void set_forwarder(Endpoint forwarder);
+
+  int get_descriptor() const { return socket_.get(); }
+
+  /// The result is valid until the next call. Fewer than `batch_size` datagrams mean that the
+  /// socket is empty. An oversized datagram is truncated to `max_datagram_bytes + 1`.
+  Batch receive_batch();
+  /// Sends when a batch is full.
+  void queue_datagram(OutgoingDatagram datagram);
+  void flush_datagrams();
+
+  std::uint64_t get_send_error_count() const { return send_error_count_; }
+  /// Returns how many datagrams the kernel dropped since the socket was created.
+  std::uint32_t read_drop_count() const;
+
+ private:
+  void queue_packet(OutgoingDatagram packet);
+  void queue_bundle();
+  void send_packets();
+
+  FileDescriptor socket_;
+  std::size_t slot_bytes_;
+  std::uint32_t own_ipv4_address_ = 0;
+  OutgoingDatagram bundle_;  ///< Its port is 0 without a forwarder.
+  std::unique_ptr<char[]> receive_buffer_;
+  std::vector<OutgoingDatagram> outgoing_;
+  std::uint64_t send_error_count_ = 0;
+};
+
+}  // namespace skylease::runtime

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <spdlog/common.h>
+
+#include "runtime/node/output_thread.hpp"
+
+namespace skylease::runtime {
+
+/// While it exists, the default logger writes on `thread`. No other thread may log during its
+/// construction or destruction.
+class BackgroundLogging {
+ public:
+  explicit BackgroundLogging(OutputThread& thread);
+  BackgroundLogging(const BackgroundLogging&) = delete;
+  BackgroundLogging& operator=(const BackgroundLogging&) = delete;
+  ~BackgroundLogging();
+
+ private:
+  spdlog::sink_ptr original_sink_;
+};
+
+}  // namespace skylease::runtime

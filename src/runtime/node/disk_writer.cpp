@@ -1,0 +1,132 @@
+#include "runtime/node/disk_writer.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "runtime/directories/data_directory.hpp"
+#include "storage/backup_files.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+using Operation = DiskWrite::Operation;
+
+/// Removes the longest prefix of `writes` that one sync can commit.
+std::vector<DiskWrite> take_group(std::vector<DiskWrite>& writes) {
+  const auto is_same_append = [&](const DiskWrite& write) {
+    return write.operation == Operation::append && write.file_name == writes.front().file_name;
+  };
+  const auto end = std::max(writes.begin() + 1, std::ranges::find_if_not(writes, is_same_append));
+  std::vector<DiskWrite> group(std::make_move_iterator(writes.begin()),
+                               std::make_move_iterator(end));
+  writes.erase(writes.begin(), end);
+  return group;
+}
+
+}  // namespace
+
+DiskWriter::DiskWriter(fs::path directory, fs::path backup_directory)
+    : directory_(std::move(directory)),
+      backup_directory_(std::move(backup_directory)),
+      result_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
+      thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
+
+void DiskWriter::submit_write(DiskWrite write) {
+  {
+    const std::lock_guard lock(mutex_);
+    writes_.push_back(std::move(write));
+  }
+  ++pending_count_;
+  changed_.notify_one();
+}
+
+std::vector<WriteResult> DiskWriter::take_results() {
+  eventfd_t count = 0;
+  ::eventfd_read(result_event_.get(), &count);
+  const std::lock_guard lock(mutex_);
+  pending_count_ -= results_.size();
+  return std::exchange(results_, {});
+}
+
+void DiskWriter::wait_until_idle() {
+  for (pollfd results{get_descriptor(), POLLIN}; !is_idle();) {
+    ::poll(&results, 1, -1);
+    if (!std::ranges::all_of(take_results(), &WriteResult::succeeded)) {
+      throw std::runtime_error("cannot write to " + directory_.string());
+    }
+  }
+}
+
+void DiskWriter::set_faults(DiskFaults faults) {
+  const std::lock_guard lock(mutex_);
+  faults_ = faults;
+}
+
+fs::path DiskWriter::get_path(const DiskWrite& write) const {
+  return (storage::is_backup_file(write.file_name) ? backup_directory_ : directory_) /
+         write.file_name;
+}
+
+void DiskWriter::run_thread(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [this] { return !writes_.empty(); })) {
+    const std::vector<DiskWrite> group = take_group(writes_);
+    const DiskFaults faults = faults_;
+    // The page cache survives SIGKILL, so the data of a slow sync waits in this process instead.
+    changed_.wait_for(lock, stop, faults.sync_duration, [&] { return faults.sync_duration == 0s; });
+    if (stop.stop_requested()) return;
+
+    lock.unlock();
+    const bool succeeded = commit_group(group, faults.is_full);
+    lock.lock();
+    for (const DiskWrite& write : group) results_.push_back({write.id, succeeded});
+    ::eventfd_write(result_event_.get(), 1);
+  }
+}
+
+bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) const {
+  const DiskWrite& first = group.front();
+  const fs::path path = get_path(first);
+  try {
+    if (first.operation == Operation::remove) {
+      fs::remove(path);
+      sync_path(path.parent_path());
+    } else if (is_full) {
+      return false;
+    } else if (first.operation == Operation::replace) {
+      replace_file(first);
+    } else {
+      append_to_file(group);
+    }
+    return true;
+  } catch (const std::system_error& error) {
+    spdlog::error("cannot write {}: {}", path.string(), error.what());
+    return false;
+  }
+}
+
+void DiskWriter::append_to_file(std::span<const DiskWrite> group) const {
+  const fs::path path = get_path(group.front());
+  const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND | O_CREAT);
+  // The directory entry is synced before the first byte, so any non-empty file has a durable name.
+  if (::lseek(file.get(), 0, SEEK_END) == 0) sync_path(path.parent_path());
+  for (const DiskWrite& write : group) write_all(file, write.data);
+  check_system_call(::fdatasync(file.get()), "fdatasync");
+}
+
+void DiskWriter::replace_file(const DiskWrite& write) const {
+  const fs::path path = get_path(write);
+  const fs::path temporary_path = path.parent_path() / temporary_file_name;
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
+  write_all(file, write.data);
+  check_system_call(::fdatasync(file.get()), "fdatasync");
+  fs::rename(temporary_path, path);
+  sync_path(path.parent_path());
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,328 @@
+#include "runtime/node/node_loop.hpp"
+
+#include <malloc.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <array>
+#include <csignal>
+
+#include "access_node/access_node.hpp"
+#include "controller/controller.hpp"
+#include "core/errors.hpp"
+#include "runtime/node/timer_gate.hpp"
+#include "runtime/service/terminal_recovery.hpp"
+#include "runtime/system/child_process.hpp"
+#include "terminal_host/terminal_host.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+/// The longest time that messages are delivered for before the socket is drained again.
+constexpr Duration delivery_slice = 500us;
+/// After an interruption of this length, the socket can no longer be assumed to be empty.
+constexpr Duration min_stall = 2ms;
+constexpr Duration late_timer_threshold = 20ms;
+/// The load generator must not wait for a burst of maps. A host corrects its timeouts for lateness.
+constexpr Duration host_timer_deferral = 4ms;
+/// Wake-ups are most of an access node's CPU time. One that waits this long for a CPU therefore
+/// reads its socket only twice per epoch, until `shortage_duration` has passed without such a wait.
+constexpr Duration shortage_wake_up_latency = 3ms;
+constexpr Duration shortage_duration = 500ms;
+constexpr Duration shortage_poll_interval = epoch_duration / 2;
+constexpr Duration rotation_poll_interval = 10ms;
+constexpr Duration max_sleep = 1h;
+constexpr Duration trim_interval = 20s;
+
+/// A busy node handles datagrams once per interval instead of waking for each one.
+Duration get_batch_interval(Role role) {
+  return role == Role::gateway || role == Role::terminal_host ? 5ms : 1ms;
+}
+
+Time round_up_time(Time time, Duration interval) {
+  return time == infinite_time ? time : time + (interval - time % interval) % interval;
+}
+
+wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam) {
+  wire::BeamRanges ranges;
+  for (const Grant& grant : inspector.list_grants(beam)) {
+    for (const UnitRange& range : grant.ranges) {
+      ranges.add_users(to_index(grant.user));
+      ranges.add_first_units(range.first_unit);
+      ranges.add_unit_counts(range.unit_count);
+      ranges.add_origins(to_index(grant.origin));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace
+
+NodeLoop::NodeLoop(const Resources& resources, const wire::NodeConditions& conditions)
+    : resources_(resources), clock_offset_(conditions.clock_offset_us()), random_(generate_seed()) {
+  set_conditions(conditions);
+}
+
+void NodeLoop::send_message(const Envelope& envelope, std::string_view payload) {
+  resources_.transport.send_message(envelope, payload, get_record_time());
+}
+
+void NodeLoop::submit_write(DiskWrite write) {
+  SKYLEASE_ASSERT(resources_.disk != nullptr);
+  resources_.disk->submit_write(std::move(write));
+}
+
+void NodeLoop::run_node(Node& node) {
+  Transport& transport = resources_.transport;
+  TimerGate timer_gate(get_record_time(), resources_.role == Role::terminal_host
+                                              ? host_timer_deferral
+                                              : TimerGate::max_deferral);
+  node.set_draining(is_draining_);
+  while (!is_stopping_) {
+    flush_output(node);
+    const Readiness ready = wait_for_events(node);
+    if (ready.signal) handle_signal();
+    if (ready.launcher) handle_commands(node);
+    if (ready.disk) {
+      for (const WriteResult& result : resources_.disk->take_results()) {
+        node.handle_write_result(result.id, result.succeeded);
+      }
+    }
+
+    const Time drain_time = get_record_time();
+    const bool is_socket_empty = !ready.socket || transport.drain_socket(drain_time);
+    if (is_socket_empty) socket_empty_time_ = drain_time;
+    deliver_messages(node, get_record_time());
+
+    const Time now = get_record_time();
+    const bool is_queue_complete = is_socket_empty && now - drain_time < min_stall;
+    const Time oldest_arrival = is_queue_complete ? transport.get_next_arrival() : Time::min();
+    const Time timer = node.get_next_timer();
+    if (timer_gate.should_fire_timer(now, timer <= now + clock_offset_, oldest_arrival)) {
+      if (now > 0s && timer < now + clock_offset_ - late_timer_threshold) ++late_timer_count_;
+      node.handle_timer();
+      if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
+    }
+  }
+  stop_node(node);
+  // A host submits its unsaved state in `handle_stop`.
+  if (resources_.role == Role::terminal_host) resources_.disk->wait_until_idle();
+}
+
+NodeLoop::Readiness NodeLoop::wait_for_events(const Node& node) {
+  const Transport& transport = resources_.transport;
+  const bool is_rotating = resources_.history.is_rotating();
+  const ControlChannel* const launcher = is_rotating ? nullptr : resources_.launcher;
+  const Time now = get_record_time();
+  const Time node_time = now + clock_offset_;
+  const Duration batch_interval = get_batch_interval(resources_.role);
+  const Duration departure_interval = resources_.role == Role::gateway ? batch_interval : 1ms;
+  const Time transport_time =
+      std::min(round_up_time(transport.get_next_arrival(), batch_interval),
+               round_up_time(transport.get_next_departure(), departure_interval));
+  Duration timeout =
+      std::clamp(node.get_next_timer(), node_time, node_time + max_sleep) - node_time;
+  timeout = std::clamp(transport_time, now, now + timeout) - now;
+  if (is_rotating) timeout = std::min(timeout, rotation_poll_interval);
+  const bool polls_socket =
+      resources_.role == Role::access_node && now < cpu_shortage_end_ && timeout <= epoch_duration;
+  if (polls_socket) {
+    if (timeout > shortage_poll_interval) timeout /= 2;
+    ++shortage_poll_count_;
+  } else if (is_receiving_burst_) {
+    timeout = std::min(timeout, batch_interval);
+  }
+
+  const bool watches_socket = !polls_socket && timeout > batch_interval;
+  const short launcher_events =
+      launcher && launcher->get_unsent_count() > 0 ? POLLIN | POLLOUT : POLLIN;
+  std::array<pollfd, 4> descriptors{{
+      {watches_socket ? transport.get_descriptor() : -1, POLLIN},
+      {resources_.signal_descriptor, POLLIN},
+      {resources_.disk ? resources_.disk->get_descriptor() : -1, POLLIN},
+      {launcher ? launcher->get_descriptor() : -1, launcher_events},
+  }};
+  const timespec interval{timeout / 1s, timeout % 1s / 1ns};
+  const int result = ::ppoll(descriptors.data(), descriptors.size(), &interval, nullptr);
+  if (result < 0 && errno != EINTR) check_system_call(result, "ppoll");
+  ++iteration_count_;
+
+  const Duration elapsed = get_record_time() - now;
+  if (elapsed > timeout + shortage_wake_up_latency)
+    cpu_shortage_end_ = now + elapsed + shortage_duration;
+  is_receiving_burst_ = descriptors[0].revents != 0 && elapsed < batch_interval / 4;
+  // After a stall, the result of ppoll can be older than datagrams in the socket.
+  const bool is_outdated = elapsed >= timeout + min_stall;
+  return {.socket = !watches_socket || is_outdated || descriptors[0].revents != 0,
+          .signal = descriptors[1].revents != 0,
+          .disk = descriptors[2].revents != 0,
+          .launcher = descriptors[3].revents != 0};
+}
+
+// An arrival time is from the sender's clock, so it must not move `input_time_` back.
+void NodeLoop::advance_input_time() {
+  input_time_ =
+      std::clamp(resources_.transport.get_next_arrival(), input_time_, socket_empty_time_);
+}
+
+void NodeLoop::deliver_messages(Node& node, Time now) {
+  advance_input_time();
+  while (const std::optional<ReceivedMessage> message = resources_.transport.take_message(now)) {
+    node.handle_message(message->envelope, message->payload);
+    advance_input_time();
+    if (get_record_time() - now >= delivery_slice) return;
+  }
+}
+
+/// A satellite's heap peaks over a city. Without this, it would keep that size for good.
+void NodeLoop::trim_heap_if_due(const Node& node, Time now) {
+  if (now < next_trim_time_ && node.get_next_timer() != infinite_time) return;
+  next_trim_time_ = now + trim_interval;
+  flush_output(node);
+  ::malloc_trim(0);
+}
+
+void NodeLoop::flush_output(const Node& node) {
+  resources_.history.write_due_rows(get_record_time(), node.get_next_timer() != infinite_time);
+  resources_.transport.flush_output(get_record_time());
+}
+
+// SIGCONT only ends the wait: ppoll does not count the time for which a process was stopped.
+void NodeLoop::handle_signal() {
+  signalfd_siginfo signal{};
+  const ssize_t size = ::read(resources_.signal_descriptor, &signal, sizeof signal);
+  if (size > 0 && signal.ssi_signo != SIGCONT) is_stopping_ = true;
+}
+
+void NodeLoop::handle_commands(Node& node) {
+  ControlChannel& launcher = *resources_.launcher;
+  launcher.flush_messages();
+  wire::LauncherCommand command;
+  // The launcher takes the next answer to mean that the previous record file is complete.
+  while (!resources_.history.is_rotating() && launcher.receive_message(command)) {
+    if (command.has_control()) {
+      apply_control(node, command.control());
+    } else if (command.has_next_history_path()) {
+      rotate_history(node, command.next_history_path());
+    } else if (command.reload_network()) {
+      resources_.reload_network();
+    } else if (command.has_force_recovery()) {
+      const wire::ForcedRecovery& recovery = command.force_recovery();
+      force_replica_recovery(node, recovery.min_term(), recovery.is_voting());
+    } else {
+      handle_query(node, command.query(), command.query_id());
+    }
+  }
+  if (launcher.is_closed()) is_stopping_ = true;
+}
+
+void NodeLoop::apply_control(Node& node, const wire::NodeControl& control) {
+  if (control.has_set_conditions()) {
+    set_conditions(control.set_conditions());
+    node.set_draining(is_draining_);
+  } else if (control.has_replay()) {
+    resources_.transport.replay_messages(control.replay(), get_record_time());
+  } else {
+    dynamic_cast<TerminalHost&>(node).repeat_requests(control.repeat_requests());
+  }
+}
+
+void NodeLoop::rotate_history(Node& node, const std::filesystem::path& path) {
+  HistoryWriter& writer = resources_.history.get_writer();
+  auto* const host = dynamic_cast<TerminalHost*>(&node);
+  if (host == nullptr) return resources_.history.rotate_file(path);
+  const Time start = get_record_time();
+  writer.add_marker(history::BlockType::closing_marker);
+  host->record_closing_rows();
+  resources_.history.rotate_file(path);
+  host->record_opening_rows();
+  writer.add_marker(history::BlockType::opening_marker);
+  spdlog::info("rotated the history in {:.1f} ms", (get_record_time() - start) / 1.0ms);
+}
+
+void NodeLoop::set_conditions(const wire::NodeConditions& conditions) {
+  resources_.transport.set_conditions(conditions);
+  is_draining_ = conditions.draining();
+  if (resources_.disk) {
+    resources_.disk->set_faults({Duration(conditions.sync_us()), conditions.disk_full()});
+  }
+}
+
+void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id) {
+  wire::NodeEvent event;
+  event.set_query_id(query_id);
+  if (!query.has_host()) {
+    *event.mutable_answer() = answer_query(node, query);
+    return resources_.launcher->send_message(event);
+  }
+  auto send_answer = [this, event](wire::HostAnswer answer) mutable {
+    *event.mutable_answer()->mutable_host() = std::move(answer);
+    resources_.launcher->send_message(event);
+  };
+  dynamic_cast<TerminalHost&>(node).handle_query(query.host(), std::move(send_answer));
+}
+
+wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
+  wire::NodeAnswer answer;
+  if (query.has_ledger_users()) {
+    if (node.get_metrics().at("ready") > 0)
+      *answer.mutable_ledger_page() = read_ledger_page(node, query.ledger_users());
+    return answer;
+  }
+  if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
+    for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+      answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
+    }
+    if (query.load()) {
+      answer.set_link_count(inspector->get_link_count());
+      return answer;
+    }
+    if (query.has_beam()) {
+      *answer.mutable_beam_ranges() = read_beam_ranges(*inspector, query.beam());
+      return answer;
+    }
+  }
+  if (query.has_population_index()) {
+    const std::vector<std::uint32_t> user_counts =
+        dynamic_cast<const TerminalHost&>(node).count_min_rate_users(query.population_index());
+    for (std::uint32_t index = 0; index < user_counts.size(); ++index) {
+      if (user_counts[index] > 0) (*answer.mutable_user_counts())[index] = user_counts[index];
+    }
+    return answer;
+  }
+  if (resources_.role == Role::controller) answer.set_status(describe_replica_status(node));
+  Metrics metrics = node.get_metrics();
+  metrics.merge(resources_.transport.get_counters().to_metrics());
+  metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));
+  metrics["draining"] = is_draining_;
+  metrics["history_failing"] = resources_.history.is_failing();
+  metrics["loop_iterations_total"] = iteration_count_;
+  metrics["loop_shortage_polls_total"] = shortage_poll_count_;
+  metrics["loop_late_timers_total"] = late_timer_count_;
+  answer.mutable_metrics()->insert(metrics.begin(), metrics.end());
+  return answer;
+}
+
+void NodeLoop::stop_node(Node& node) {
+  wire::NodeEvent event;
+  *event.mutable_final_metrics() = answer_query(node, {});
+  node.handle_stop();
+  resources_.history.close_file();
+
+  const auto& metrics = event.final_metrics().metrics();
+  std::string text;
+  for (const auto& [name, value] : Metrics(metrics.begin(), metrics.end())) {
+    text += fmt::format(" {}={}", name, value);
+  }
+  spdlog::info("stopped at {:.3f} s; final metrics:{}", to_seconds(get_record_time()), text);
+  if (ControlChannel* const launcher = resources_.launcher) {
+    launcher->send_message(event);
+    for (pollfd output{launcher->get_descriptor(), POLLOUT}; launcher->get_unsent_count() > 0;) {
+      ::poll(&output, 1, -1);
+      launcher->flush_messages();
+    }
+  }
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "core/node.hpp"
+#include "core/random.hpp"
+#include "runtime/launcher.pb.h"
+#include "runtime/network/transport.hpp"
+#include "runtime/node/disk_writer.hpp"
+#include "runtime/node/history_recorder.hpp"
+#include "runtime/system/run_clock.hpp"
+
+namespace skylease::runtime {
+
+/// The single-threaded event loop of a node process, and the context of its node.
+class NodeLoop final : public NodeContext {
+ public:
+  struct Resources {
+    Role role;
+    RunClock clock;
+    Transport& transport;
+    HistoryRecorder& history;
+    int signal_descriptor;     ///< A signalfd for SIGINT, SIGTERM and SIGCONT.
+    DiskWriter* disk;          ///< Null except for a controller or terminal host.
+    ControlChannel* launcher;  ///< Null for a node that runs alone.
+    std::function<void()> reload_network;
+  };
+
+  NodeLoop(const Resources& resources, const wire::NodeConditions& conditions);
+
+  /// Runs `node` until SIGINT or SIGTERM, then stops it and reports its final metrics.
+  void run_node(Node& node);
+
+  Time get_time() override { return get_record_time() + clock_offset_; }
+  Time get_record_time() override { return resources_.clock.get_time(); }
+  Duration get_input_delay() override { return get_record_time() - input_time_; }
+  void send_message(const Envelope& envelope, std::string_view payload) override;
+  void submit_write(DiskWrite write) override;
+  std::uint64_t draw_random() override { return random_.draw_bits(); }
+  RecordSink& get_history() override { return resources_.history.get_writer(); }
+
+ private:
+  struct Readiness {
+    bool socket = false;
+    bool signal = false;
+    bool disk = false;
+    bool launcher = false;
+  };
+
+  Readiness wait_for_events(const Node& node);
+  void advance_input_time();
+  void deliver_messages(Node& node, Time now);
+  void trim_heap_if_due(const Node& node, Time now);
+  void flush_output(const Node& node);
+  void handle_signal();
+  void handle_commands(Node& node);
+  void apply_control(Node& node, const wire::NodeControl& control);
+  void rotate_history(Node& node, const std::filesystem::path& path);
+  void set_conditions(const wire::NodeConditions& conditions);
+  void handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id);
+  wire::NodeAnswer answer_query(Node& node, const wire::NodeQuery& query) const;
+  void stop_node(Node& node);
+
+  Resources resources_;
+  Duration clock_offset_;  ///< The node's clock minus true time.
+  Random random_;
+  Time next_trim_time_ =
+      from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
+  Time socket_empty_time_ = get_record_time();
+  Time input_time_ = socket_empty_time_;  ///< All datagrams that arrived earlier are handled.
+  Time cpu_shortage_end_ = Time::min();
+  bool is_stopping_ = false;
+  bool is_draining_ = false;
+  bool is_receiving_burst_ = false;
+  std::uint64_t iteration_count_ = 0;
+  std::uint64_t late_timer_count_ = 0;
+  std::uint64_t shortage_poll_count_ = 0;
+};
+
+}  // namespace skylease::runtime

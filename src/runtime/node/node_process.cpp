@@ -1,0 +1,175 @@
+#include "runtime/node/node_process.hpp"
+
+#include <malloc.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "core/errors.hpp"
+#include "deployment/nodes.hpp"
+#include "runtime/directories/cluster_directory.hpp"
+#include "runtime/directories/data_directory.hpp"
+#include "runtime/node/background_logging.hpp"
+#include "runtime/node/heap_reserve.hpp"
+#include "runtime/node/node_loop.hpp"
+#include "runtime/node_key.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+/// A terminal host with 50,000 users records this much in several minutes.
+constexpr std::size_t max_output_backlog_bytes = std::size_t{64} << 20;
+
+/// Must precede the creation of threads, which inherit the signal mask.
+FileDescriptor create_signal_descriptor() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, SIGCONT}) sigaddset(&signals, signal);
+  check_system_call(::sigprocmask(SIG_BLOCK, &signals, nullptr), "sigprocmask");
+  return FileDescriptor(
+      check_system_call(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+}
+
+FileDescriptor open_node_socket(const NodeProcessOptions& options,
+                                const wire::ClusterConfig& config) {
+  if (options.supervised) return FileDescriptor(inherited_socket_descriptor);
+  const std::optional<Endpoint> endpoint = find_endpoint(config, options.address);
+  if (!endpoint) {
+    throw InputError(fmt::format("--index {}: the cluster in {} has no {}", options.address.index,
+                                 options.output_directory.string(),
+                                 get_file_stem(options.address)));
+  }
+  return bind_udp_socket(*endpoint);
+}
+
+/// Only terminal hosts may know the scenario.
+std::unique_ptr<World> load_world(const ClusterDirectory& directory, Role role) {
+  if (role != Role::terminal_host) return nullptr;
+  return std::make_unique<World>(directory.read_world());
+}
+
+/// Reads the node's files into `options.disk`. Returns null for a role that stores nothing.
+std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOptions& options) {
+  const Role role = options.address.role;
+  const std::filesystem::path data_path = directory.get_data_path(options.address);
+  const std::filesystem::path backup_path = directory.get_backup_path(options.address);
+  std::filesystem::create_directory(data_path);
+  if (role != Role::controller && role != Role::terminal_host) return nullptr;
+  options.disk = read_data_directory(data_path);
+  if (role == Role::terminal_host) {
+    std::filesystem::create_directory(backup_path);
+    options.disk.merge(read_data_directory(backup_path));
+  }
+  return std::make_unique<DiskWriter>(data_path, backup_path);
+}
+
+wire::NodeStart wait_for_start(ControlChannel& launcher) {
+  wire::NodeEvent event;
+  event.set_loaded(true);
+  launcher.send_message(event);
+  wire::LauncherCommand command;
+  for (pollfd input{launcher.get_descriptor(), POLLIN}; !launcher.receive_message(command);) {
+    if (launcher.is_closed()) throw std::runtime_error("the launcher exited before the start");
+    ::poll(&input, 1, -1);
+  }
+  return command.start();
+}
+
+RunClock make_clock(const NodeProcessOptions& options, const wire::NodeStart& start) {
+  if (options.supervised) return RunClock(RunClock::Instant(Duration(start.monotonic_origin_us())));
+  return options.start_time ? RunClock::from_start_time(*options.start_time)
+                            : RunClock::from_current_time(Time::zero());
+}
+
+/// The launcher keeps the socket open while its node is dead, to reserve the port.
+void discard_datagrams(UdpSocket& socket) {
+  constexpr int max_batch_count = 4096;
+  for (int index = 0; index < max_batch_count && !socket.receive_batch().empty(); ++index) {
+  }
+}
+
+/// Leaves the other members alone, because nodes hold references into them.
+void adopt_updates(Network updated, Network& network) {
+  std::ranges::move(updated.satellites, network.satellites.begin());
+  if (network.excerpt)
+    std::ranges::move(updated.excerpt->satellites, network.excerpt->satellites.begin());
+  network.gateways = std::move(updated.gateways);
+  network.zones = std::move(updated.zones);
+}
+
+std::size_t get_reserve_bytes(const Network& network, NodeAddress address) {
+  if (address.role != Role::controller) return 0;
+  const RegionId region = network.controllers.at(address.index).region;
+  return get_replica_reserve_bytes(network.get_region(region).subscriber_count);
+}
+
+/// No node sends a datagram per nanosecond, so this exceeds the numbers of earlier incarnations.
+std::uint64_t get_first_sequence() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ns;
+}
+
+}  // namespace
+
+void run_node_process(const NodeProcessOptions& options) {
+  const NodeAddress address = options.address;
+  const FileDescriptor signals = create_signal_descriptor();
+  ::prctl(PR_SET_NAME,
+          fmt::format("skylease-{}", node_command_names[to_index(address.role)]).c_str());
+
+  OutputThread output_thread(max_output_backlog_bytes);
+  const BackgroundLogging logging(output_thread);
+
+  const ClusterDirectory directory(options.output_directory);
+  wire::ClusterConfig config = directory.read_config();
+  UdpSocket socket(open_node_socket(options, config));
+  wire::Credential credential = directory.read_credential(address);
+  Network network = directory.read_network(address);
+  const std::unique_ptr<World> world = load_world(directory, address.role);
+
+  NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
+  if (holds_token_key(address.role)) {
+    node_options.token_key =
+        parse_key(credential.token_key(), "the token_key that the launcher wrote");
+  }
+  const std::unique_ptr<DiskWriter> disk = open_disk(directory, node_options);
+  HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
+
+  std::unique_ptr<ControlChannel> launcher;
+  wire::NodeStart start;
+  if (options.supervised) {
+    launcher = std::make_unique<ControlChannel>(FileDescriptor(inherited_channel_descriptor));
+    start = wait_for_start(*launcher);
+    if (!options.first_start) discard_datagrams(socket);
+  } else if (!options.first_start && address.role == Role::access_node) {
+    std::this_thread::sleep_for(upgrade_delay);
+  }
+  const RunClock clock = make_clock(options, start);
+  const Time min_arrival = options.first_start ? Time::min() : clock.get_time();
+  Transport transport(network, std::move(socket),
+                      {{address, std::move(credential), get_first_sequence(), min_arrival},
+                       std::move(config),
+                       directory.get_capture_path(address),
+                       launcher.get()});
+  const std::size_t reserve_bytes = get_reserve_bytes(network, address);
+  const auto reload_network = [&] {
+    adopt_updates(directory.read_network(address), network);
+    transport.update_peers(directory.read_config(), directory.read_credential(address));
+    if (reserve_bytes == 0) ::malloc_trim(0);
+  };
+  NodeLoop loop({address.role, clock, transport, history, signals.get(), disk.get(), launcher.get(),
+                 reload_network},
+                start.conditions());
+  const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
+  // Returns the memory that parsing used, which would otherwise stay resident in every process.
+  ::malloc_trim(0);
+  const std::jthread heap_reserver = reserve_heap(reserve_bytes);
+  spdlog::info("{} started at {:.3f} s, first_start={}", get_node_name(network, address),
+               to_seconds(clock.get_time()), options.first_start);
+  loop.run_node(*node);
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,100 @@
+#include "runtime/service/retention.hpp"
+
+#include <fstream>
+
+#include "history/segments.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Most record files have a few bytes, but each occupies a block.
+std::uint64_t measure_directory(const fs::path& path) {
+  constexpr std::uint64_t block_bytes = 4096;
+  std::uint64_t block_count = 0;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
+    block_count += entry.is_regular_file() ? entry.file_size() / block_bytes + 1 : 1;
+  }
+  return block_count * block_bytes;
+}
+
+}  // namespace
+
+SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits)
+    : root_(std::move(state_directory)), limits_(limits) {
+  for (const std::uint64_t number : history::list_segment_numbers(root_.get_root())) {
+    const OutputDirectory segment = get_segment(current_number_ = number);
+    if (const std::optional<RunSummary> summary = history::read_segment_summary(segment)) {
+      retain_segment({number, summary->history_bytes, summary->end});
+    } else {
+      retain_segment({number, measure_directory(segment.get_root()),
+                      entries_.empty() ? Time::zero() : entries_.back().end});
+    }
+  }
+  if (!fs::is_symlink(root_.get_root() / "history")) fs::remove(root_.get_root() / "history");
+  open_segment();
+  session_ = current_number_;
+}
+
+std::uint64_t SegmentStore::open_segment() {
+  const fs::path& root = root_.get_root();
+  const fs::path records = get_segment(current_number_ + 1).get_root() / "history";
+  fs::create_directories(records);
+  fs::remove(root / "history.new");
+  fs::create_directory_symlink(records.lexically_relative(root), root / "history.new");
+  fs::rename(root / "history.new", root / "history");
+  return current_number_++;
+}
+
+void SegmentStore::complete_segment(std::uint64_t number, RunSummary summary) {
+  const OutputDirectory segment = get_segment(number);
+  summary.session = session_;
+  try {
+    fs::copy_file(root_.get_scenario_path(), segment.get_scenario_path());
+    summary.history_bytes = measure_directory(segment.get_root());
+    segment.write_summary(summary);
+  } catch (const std::runtime_error&) {
+    abandon_segment(number, summary.end);  // The retention limits must still delete it.
+    throw;
+  }
+  retain_segment({number, summary.history_bytes, summary.end});
+}
+
+void SegmentStore::abandon_segment(std::uint64_t number, Time end) {
+  retain_segment({number, measure_directory(get_segment(number).get_root()), end});
+  session_ = current_number_;
+}
+
+OutputDirectory SegmentStore::get_segment(std::uint64_t number) const {
+  return history::get_segment_directory(root_.get_root(), number);
+}
+
+void SegmentStore::retain_segment(const Entry& entry) {
+  total_bytes_ += entry.byte_count;
+  while (!entries_.empty() && (total_bytes_ > std::uint64_t{limits_.history_mib} << 20 ||
+                               entries_.front().end < entry.end - limits_.history_s * 1s)) {
+    // A concurrent reader must not find a summary beside an incomplete set of files.
+    const fs::path deleted_path = history::get_segments_path(root_.get_root()) / "deleted";
+    std::error_code error;  // The operator may have removed the segment already.
+    fs::remove_all(deleted_path, error);
+    fs::rename(get_segment(entries_.front().number).get_root(), deleted_path, error);
+    fs::remove_all(deleted_path, error);
+    total_bytes_ -= entries_.front().byte_count;
+    entries_.pop_front();
+  }
+  entries_.push_back(entry);
+}
+
+void rotate_log(const fs::path& path, const RetentionLimits& limits) {
+  const std::uint64_t max_bytes = std::uint64_t{limits.log_kib} << 10;
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(path, error);
+  if (error || size <= max_bytes) return;
+  std::ifstream log(path, std::ios::binary);
+  log.seekg(static_cast<std::streamoff>(size - max_bytes));
+  std::ofstream(path.string() + ".1", std::ios::binary) << log.rdbuf();
+  fs::resize_file(path, 0, error);
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+
+#include "runtime/directories/state_directory.hpp"
+#include "runtime/launcher/launcher_base.hpp"
+#include "runtime/service/operator_socket.hpp"
+#include "runtime/system/memory_monitor.hpp"
+
+namespace skylease::runtime {
+
+/// The launcher of `skylease up`. It restarts nodes that fail, rotates the history, and executes
+/// operators' requests. Each request is one short step; src/operations composes the procedures.
+class Service : private LauncherBase {
+ public:
+  /// Network updates change `deployment`. Both arguments must outlive the service.
+  Service(Deployment& deployment, const LaunchOptions& options);
+
+  /// Runs until a `stop` request, SIGINT or SIGTERM.
+  void run_cluster();
+
+ private:
+  using Json = nlohmann::json;
+
+  struct Backoff {
+    Time last_failure{};
+    Duration delay{};
+  };
+
+  void start_nodes();
+  void stop_nodes();
+  void handle_tick();
+  bool has_service_resumed();
+  void restart_failed_nodes();
+  Duration advance_backoff(NodeAddress node);
+  void rotate_history();
+  void rotate_segment();
+  std::map<NodeAddress, wire::LauncherCommand> create_record_files();
+  void start_memory_sample();
+  RunSummary summarize_segment();
+  void finish_segment(std::uint64_t number, const RunSummary& summary);
+  std::vector<wire::NodeAnswer> wait_for_commands(const std::vector<NodeAddress>& nodes);
+  void sleep_until(Time time);
+  std::vector<NodeAddress> list_terminal_hosts() const;
+  std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes);
+  void record_voting(NodeAddress replica);
+
+  // These are in service_requests.cpp.
+  Json handle_request(const Json& request);
+  Json describe_cluster(const Json& request);
+  Json inject_fault(const Json& request);
+  Json end_faults(const Json& request);
+  Json drain_nodes(const Json& request);
+  Json restart_nodes(const Json& request);
+  Json recover_replicas(const Json& request);
+  Json retire_replicas(const Json& request);
+  Json update_network(const Json& request);
+  NodeSet select_nodes(const Json& request);
+  NodeSet select_local_nodes(const Json& request);
+  void require_local_nodes(const NodeSet& nodes) const;
+  Json list_names(const NodeSet& nodes) const;
+
+  Deployment& current_deployment_;
+  const LaunchOptions& options_;
+  StateDirectory& state_;
+  SegmentStore segments_;
+  OperatorSocket socket_;
+  MemoryMonitor memory_;
+  bool is_stop_requested_ = false;
+  bool is_segment_intact_ = true;  ///< False after an I/O error in the current segment.
+  Time next_tick_{};
+  Time next_rotation_{};
+  /// Absent after a restart of terminal hosts, until their users are served again.
+  std::optional<Time> segment_start_;
+  Time previous_segment_end_{};
+  Time leaders_ready_time_ = infinite_time;
+  PerRole<Duration> segment_cpu_times_{};
+  std::vector<std::string> segment_failures_;
+  std::vector<VotingRecord> segment_voting_replicas_;
+  std::map<NodeAddress, Time> voting_times_;  ///< Of each replica's last `VotingRecord`.
+  std::map<NodeAddress, Backoff> backoffs_;
+  std::map<NodeAddress, Time> host_restart_times_;
+};
+
+}  // namespace skylease::runtime

@@ -1,0 +1,250 @@
+// The requests that `Service` answers. operations/cluster_client.hpp is their client.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/errors.hpp"
+#include "deployment/nodes.hpp"
+#include "runtime/service/service.hpp"
+#include "scenario/network_update.hpp"
+#include "scenario/selector_checker.hpp"
+#include "scenario/utc_time.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+using Json = nlohmann::json;
+
+/// Parsing the network takes each node some milliseconds of CPU.
+constexpr std::size_t reload_batch_size = 8;
+
+/// Exceeds every term of the cluster so far, whichever disks are lost: an election adds at most 10
+/// to the term, and takes more than 10 microseconds.
+Term get_term_bound(Time now) { return (now + startup_duration + 1s).count(); }
+
+}  // namespace
+
+Json Service::handle_request(const Json& request) {
+  static const std::map<std::string, Json (Service::*)(const Json&)> handlers = {
+      {"describe", &Service::describe_cluster}, {"inject_fault", &Service::inject_fault},
+      {"end_faults", &Service::end_faults},     {"drain", &Service::drain_nodes},
+      {"restart", &Service::restart_nodes},     {"recover", &Service::recover_replicas},
+      {"retire", &Service::retire_replicas},    {"update_network", &Service::update_network}};
+  const std::string command = request.at("command");
+  Json result;
+  if (command == "stop") {
+    is_stop_requested_ = true;
+  } else if (command == "rotate_history") {
+    if (segment_start_) rotate_history();
+  } else if (const auto handler = handlers.find(command); handler != handlers.end()) {
+    observer_.set_step_time(clock_.get_time());
+    result = std::invoke(handler->second, this, request);
+    executor_.execute_steps(clock_.get_time());
+  } else {
+    throw InputError(fmt::format("the launcher has no command \"{}\"", command));
+  }
+  return result;
+}
+
+Json Service::describe_cluster(const Json& request) {
+  const Network& network = deployment_.network;
+  const NodeSet selected = select_nodes(request);
+  const std::vector<wire::NodeAnswer> answers = query_nodes({selected.begin(), selected.end()});
+  Json nodes = Json::array();
+  for (auto answer = answers.begin(); const NodeAddress node : selected) {
+    Json& entry = nodes.emplace_back(Json{{"key", to_filter_key(node)},
+                                          {"name", get_node_name(network, node)},
+                                          {"is_local", supervisor_.is_local(node)},
+                                          {"is_running", supervisor_.is_running(node)},
+                                          {"has_answered", !answer->metrics().empty()},
+                                          {"faults", schedule_.list_actions(node)},
+                                          {"status", answer->status()},
+                                          {"metrics", Json::object()}});
+    for (const Json& name : request.at("metrics")) {
+      const auto metric = answer->metrics().find(name.get<std::string>());
+      if (metric != answer->metrics().end()) entry["metrics"][metric->first] = metric->second;
+    }
+    entry["region"] =
+        node.role == Role::controller ? network.controllers[node.index].region : RegionId{};
+    ++answer;
+  }
+  const Time now = clock_.get_time();
+  return {{"scenario", deployment_.scenario.name},
+          {"time_s", to_seconds(now)},
+          {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
+          {"is_resuming", !segment_start_},
+          {"launcher_pid", ::getpid()},
+          {"nodes", std::move(nodes)}};
+}
+
+Json Service::inject_fault(const Json& request) {
+  Scenario& scenario = current_deployment_.scenario;
+  const FaultSpec spec =
+      parse_scheduled_fault(request.at("keys").get<std::string>(), scenario, deployment_.network);
+  const bool selects_nodes = spec.action != FaultAction::rerequest;
+  const bool is_immediate = spec.at == Time::zero() && spec.disk != RestartDisk::old;
+  NodeSet targets;
+  if (selects_nodes) {
+    targets = is_immediate ? schedule_.resolve_targets(spec, clock_.get_time())
+                           : schedule_.find_candidates(spec, clock_.get_time() + spec.at);
+    if (targets.empty()) {
+      throw InputError(fmt::format("target {} matches no node", fmt::join(spec.target, ", ")));
+    }
+    require_local_nodes(targets);
+  }
+  const Time now = clock_.get_time();
+  if (selects_nodes && is_immediate) {
+    if (schedule_.inject_fault(spec, targets, now).empty()) {
+      throw InputError(fmt::format("peer {} matches no node", fmt::join(spec.peer, ", ")));
+    }
+  } else {
+    schedule_.add_fault(spec, now);
+    targets.clear();
+  }
+  // `fault:NAME` selectors look names up in the scenario.
+  if (!spec.name.empty()) scenario.faults.emplace_back(spec).at += now;
+  return {{"time_s", to_seconds(now + spec.at)}, {"targets", list_names(targets)}};
+}
+
+Json Service::end_faults(const Json& request) {
+  const NodeSet nodes = select_local_nodes(request);
+  const bool ends_drains = request.at("ends_drains");
+  return list_names(schedule_.end_faults(
+      nodes, [&](FaultAction action) { return (action == FaultAction::drain) == ends_drains; },
+      clock_.get_time()));
+}
+
+Json Service::drain_nodes(const Json& request) {
+  const NodeSet nodes = select_local_nodes(request);
+  return list_names(
+      schedule_.inject_fault({.action = FaultAction::drain}, nodes, clock_.get_time()));
+}
+
+Json Service::restart_nodes(const Json& request) {
+  const NodeSet nodes = select_local_nodes(request);
+  const RestartDisk disk = request.at("erases_disk") ? RestartDisk::empty : RestartDisk::kept;
+  schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, clock_.get_time());
+  executor_.execute_steps(clock_.get_time());
+  return list_names(schedule_.end_faults(
+      nodes,
+      [](FaultAction action) {
+        return action == FaultAction::kill || action == FaultAction::pause;
+      },
+      clock_.get_time()));
+}
+
+Json Service::recover_replicas(const Json& request) {
+  wire::LauncherCommand command;
+  command.mutable_force_recovery()->set_min_term(get_term_bound(clock_.get_time()));
+  command.mutable_force_recovery()->set_is_voting(request.at("is_voting"));
+  const NodeSet replicas = select_local_nodes(request);
+  if (!replicas.empty() && replicas.rbegin()->role != Role::controller) {
+    throw InputError("only controllers can be recovered");
+  }
+  for (const NodeAddress node : replicas) supervisor_.send_command(node, command);
+  wait_for_commands({replicas.begin(), replicas.end()});
+  return command.force_recovery().min_term();
+}
+
+/// Stops the replicas and sets their disks aside, so that any later start has an empty one.
+Json Service::retire_replicas(const Json& request) {
+  const NodeSet replicas = select_local_nodes(request);
+  const Time now = clock_.get_time();
+  schedule_.inject_fault({.action = FaultAction::kill}, replicas, now);
+  executor_.execute_steps(now);
+  for (const NodeAddress node : replicas) {
+    supervisor_.wait_for_killed_node(node);
+    const std::filesystem::path path = directory_.get_data_path(node);
+    if (!std::filesystem::exists(path)) continue;
+    std::filesystem::rename(path, fmt::format("{}.before-epoch-{}", path.string(), get_epoch(now)));
+    sync_path(path.parent_path());
+  }
+  return list_names(replicas);
+}
+
+Json Service::update_network(const Json& request) {
+  const Scenario updated = deserialize_scenario(request.at("scenario").get<std::string>());
+  check_update_epoch(request.at("epoch"), clock_.get_time());
+  Deployment next(updated);
+  SocketMap sockets = bind_added_nodes(next, options_, setup_);
+  state_.store_scenario(updated);
+
+  current_deployment_.scenario.satellites = updated.satellites;
+  current_deployment_.scenario.gateways = updated.gateways;
+  current_deployment_.network = std::move(next.network);
+  const bool adds_nodes = std::exchange(current_deployment_.nodes, next.nodes) != next.nodes;
+  std::vector<NodeAddress> reloading = supervisor_.list_nodes();
+  std::vector<NodeAddress> added;
+  for (const auto& [node, socket] : sockets) added.push_back(node);
+  supervisor_.add_nodes(std::move(sockets));
+  directory_.write_network(deployment_.network);
+  if (adds_nodes) write_peer_files(deployment_, options_, setup_, supervisor_.list_nodes());
+
+  wire::LauncherCommand command;
+  command.set_reload_network(true);
+  while (!reloading.empty()) {
+    const auto first = reloading.end() - std::min(reloading.size(), reload_batch_size);
+    for (auto node = first; node != reloading.end(); ++node)
+      supervisor_.send_command(*node, command);
+    wait_for_commands({first, reloading.end()});
+    reloading.erase(first, reloading.end());
+  }
+  for (const NodeAddress node : added) executor_.restart_node(node);
+  control_->publish_deployment(deployment_);
+  const Duration lead = get_epoch_start(request.at("epoch")) - clock_.get_time();
+  if (lead < orbit_cache_horizon) {
+    throw std::runtime_error(
+        fmt::format("the update is applied, but the nodes had reloaded only {:.1f} s before its "
+                    "epoch; handovers near it can be late",
+                    to_seconds(lead)));
+  }
+  return list_names({added.begin(), added.end()});
+}
+
+/// A request names nodes by `keys` or by `selectors`. With neither, it names all.
+NodeSet Service::select_nodes(const Json& request) {
+  if (request.contains("selectors")) {
+    const FaultSpec spec{.target = request["selectors"]};
+    input::SelectorChecker checker(deployment_.scenario, deployment_.network);
+    for (const std::string& text : spec.target) {
+      if (const auto problem = checker.find_problem(text)) throw InputError(*problem);
+    }
+    NodeSet nodes = schedule_.resolve_targets(spec, clock_.get_time());
+    if (nodes.empty())
+      throw InputError(fmt::format("{} matches no node", fmt::join(spec.target, ", ")));
+    return nodes;
+  }
+  if (!request.contains("keys")) return {deployment_.nodes.begin(), deployment_.nodes.end()};
+  NodeSet nodes;
+  for (const std::uint32_t key : request["keys"]) {
+    const std::optional<NodeAddress> node = parse_node_key(key);
+    if (!node || !std::ranges::binary_search(deployment_.nodes, *node)) {
+      throw InputError(fmt::format("node key {} does not exist", key));
+    }
+    nodes.insert(*node);
+  }
+  return nodes;
+}
+
+NodeSet Service::select_local_nodes(const Json& request) {
+  NodeSet nodes = select_nodes(request);
+  require_local_nodes(nodes);
+  return nodes;
+}
+
+void Service::require_local_nodes(const NodeSet& nodes) const {
+  for (const NodeAddress node : nodes) {
+    if (supervisor_.is_local(node)) continue;
+    throw InputError(fmt::format(
+        "{} runs on host {}; run the command there", get_node_name(deployment_.network, node),
+        deployment_.scenario.hosts[deployment_.get_host_index(node)].name));
+  }
+}
+
+Json Service::list_names(const NodeSet& nodes) const {
+  Json names = Json::array();
+  for (const NodeAddress node : nodes) names.push_back(get_node_name(deployment_.network, node));
+  return names;
+}
+
+}  // namespace skylease::runtime
