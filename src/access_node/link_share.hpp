@@ -17,6 +17,7 @@ struct LinkShare {
   /// The link gets `cap_units` while its beam has spare units, and otherwise nothing.
   bool is_copy = false;
   FloorStatus floor;
+  std::uint8_t weight = 1;
 };
 
 }  // namespace skylease::access_node

@@ -10,8 +10,11 @@ namespace {
 
 LinkShare make_planned_share(const RegionLease& planned) {
   const auto& [region, lease] = planned;
-  LinkShare share{
-      .region = region, .beam = lease.beam, .cqi = lease.cqi, .cap_units = lease.cap_units};
+  LinkShare share{.region = region,
+                  .beam = lease.beam,
+                  .cqi = lease.cqi,
+                  .cap_units = lease.cap_units,
+                  .weight = lease.weight};
   if (lease.protection && lease.floor_units == 0 && lease.cap_units <= lease.reserve_units) {
     share.origin = GrantOrigin::protection;
     share.cap_units = lease.reserve_units;
@@ -82,7 +85,7 @@ void LinkTable::expire_region(RegionId region) {
     follow_plan(user);
     if (lease.tentative || states_.contains(user) || leases_.find_lease_in_force(user, {}))
       continue;
-    states_[user] = {region, lease.cap_units, Floor{lease.beam, lease.cqi}};
+    states_[user] = {region, lease.cap_units, lease.weight, Floor{lease.beam, lease.cqi}};
   }
 }
 
@@ -113,6 +116,7 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   }
   state.region = claim.region;
   state.cap_units = claim.cap_units;
+  state.weight = claim.weight;
   state.claimed_share = claim.is_share() ? std::optional(claim.floor) : std::nullopt;
   state.is_recovery = claim.kind == ClaimKind::recovery;
   if (state.is_recovery) mismatch_epochs_[user] = 0;
@@ -156,6 +160,7 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
     if (entry.requested.is_empty()) {
       state.region = planned->region;
       state.cap_units = planned->lease.cap_units;
+      state.weight = planned->lease.weight;
     }
   } else {
     mismatch_epochs_.try_emplace(user, 0);
@@ -172,7 +177,8 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
                .cap_units =
                    terms.cqi > 0 ? std::max(state.cap_units, terms.unit_count) : std::uint16_t{0},
                .origin = is_planned ? GrantOrigin::plan : GrantOrigin::restore,
-               .floor = {.planned = proposal}};
+               .floor = {.planned = proposal},
+               .weight = state.weight};
     }
   }
   // Best-effort units would carry a refused minimum by chance, and then end without a notice.
@@ -243,6 +249,7 @@ std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
                              (lease && lease->floor_units > 0 && !lease->tentative);
     if (!is_relevant || entry.rank.kind == FloorKind::first_unit) continue;
     reports.push_back({user, {terms.beam, terms.cqi, terms.unit_count, cap_units}});
+    reports.back().lease.weight = state.weight;
   }
   return reports;
 }

@@ -56,9 +56,10 @@ class LinkTable {
  private:
   /// Exists for a link with a planned floor, a floor or a claim.
   struct LinkState {
-    /// The region and cap that apply while no lease matches the floor or the claimed share.
+    /// The region, cap and weight that apply while no lease matches the floor or the claimed share.
     RegionId region{};
     std::uint16_t cap_units = 0;
+    std::uint8_t weight = 1;
     std::optional<Floor> claimed_share;  ///< Its beam and modulation.
     bool is_recovery = false;            ///< `claimed_share` ends by itself.
     /// Of the lease in force after the last plan. Only a change of these makes an offer.

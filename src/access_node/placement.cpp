@@ -130,8 +130,8 @@ void Placement::update_link(UserId user, const LinkShare& share) {
   if (share.cap_units > 0) {
     BeamAllocator& allocator = modify_beam(share.beam);
     apply_limits(next);
-    const ShareRequest request{share.region, share.floor.unit_count, share.cap_units,
-                               next.renewal_epochs, share.is_copy};
+    const ShareRequest request{share.region,        share.floor.unit_count, share.cap_units,
+                               next.renewal_epochs, share.is_copy,          share.weight};
     if (keeps_share) allocator.update_request(link.share_index, request);
     next.share_index = keeps_share ? link.share_index : allocator.add_request(user, request);
   }

@@ -16,6 +16,10 @@ constexpr float max_level_drift = 0.05F;
 /// A request that takes turns is due after this many epochs without a unit.
 constexpr std::uint16_t turn_wait_epochs = 3;
 
+float scale_level(float level, const ShareRequest& request) {
+  return level * static_cast<float>(request.weight);
+}
+
 int clamp_units(float units, const ShareRequest& request) {
   return std::clamp<int>(static_cast<int>(units), std::max<int>(request.floor_units, 1),
                          request.cap_units);
@@ -67,12 +71,12 @@ void ShareBalancer::count_entry(const Entry& entry, int sign) {
     return;
   }
   cap_sum_ += sign * request.cap_units;
-  copy_level_share_sum_ += sign * clamp_units(copy_level_units_, request);
+  copy_level_share_sum_ += sign * clamp_units(scale_level(copy_level_units_, request), request);
   if (request.floor_units == 0) best_effort_count_ += sign;
   if (sign > 0) {
-    water_level_.add_lease(request.floor_units, request.cap_units);
+    water_level_.add_lease(request.floor_units, request.cap_units, request.weight);
   } else {
-    water_level_.remove_lease(request.floor_units, request.cap_units);
+    water_level_.remove_lease(request.floor_units, request.cap_units, request.weight);
   }
 }
 
@@ -93,7 +97,7 @@ void ShareBalancer::set_target(Entry& entry, int target_units) {
 
 float ShareBalancer::get_share(const Entry& entry) const {
   const ShareRequest& request = entry.request;
-  return std::clamp<float>(levels_.at(request.region).current,
+  return std::clamp<float>(scale_level(levels_.at(request.region).current, request),
                            std::max<int>(request.floor_units, 1), request.cap_units);
 }
 
@@ -270,10 +274,10 @@ void ShareBalancer::update_copies() {
 
 RegionLoads ShareBalancer::compute_loads() const {
   RegionLoads loads;
-  const float level = water_level_.get_level();
   for (const Entry& entry : entries_) {
     if (!entry.shares_level()) continue;
     const ShareRequest& request = entry.request;
+    const float level = scale_level(water_level_.get_level(), request);
     BeamLoad& load = loads[request.region];
     load.floor_units += request.floor_units;
     if (level < request.floor_units) {
@@ -281,7 +285,7 @@ RegionLoads ShareBalancer::compute_loads() const {
     } else if (level > request.cap_units || request.floor_units == request.cap_units) {
       load.fixed_units += request.cap_units;
     } else {
-      ++load.elastic_count;
+      load.elastic_count += request.weight;
     }
   }
   return loads;

@@ -19,6 +19,7 @@ struct ShareRequest {
   std::uint8_t renewal_epochs = 1;
   /// A shared protection copy: it gets `cap_units` if that many are spare, or else nothing.
   bool is_copy = false;
+  std::uint8_t weight = 1;
 
   bool operator==(const ShareRequest&) const = default;
 };

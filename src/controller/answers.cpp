@@ -15,8 +15,8 @@ std::uint32_t draw_retry_after_ms(Random& random) {
 }  // namespace
 
 Answer make_ledger_answer(const LedgerEntry& entry, Random& random) {
-  Answer answer{entry.user, entry.sequence, AnswerKind::admitted, entry.reason,
-                entry.terms.min_rate_bps};
+  Answer answer{entry.user, entry.sequence, AnswerKind::admitted, entry.reason, entry.terms};
+  answer.change_refusal = entry.change_refusal;
   if (entry.state == LedgerState::refused) {
     answer.kind = AnswerKind::refused;
     answer.retry_after_ms = draw_retry_after_ms(random);
@@ -34,8 +34,8 @@ Answer make_leader_answer(const LedgerEntry& entry, const TokenKey& key, Epoch e
   Answer answer = make_ledger_answer(entry, random);
   if (answer.kind != AnswerKind::admitted) return answer;
   const auto expiry_epoch = static_cast<std::uint32_t>(epoch + token_lifetime / epoch_duration);
-  answer.token = sign_token(
-      key, {entry.user, entry.sequence, answer.min_rate_bps, entry.admission_epoch, expiry_epoch});
+  answer.token = sign_token(key, {entry.user, entry.sequence, entry.terms.min_rate_bps,
+                                  entry.admission_epoch, expiry_epoch, entry.terms.priority});
   return answer;
 }
 

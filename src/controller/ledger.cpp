@@ -19,15 +19,17 @@ auto RowCodec<LedgerEntry>::encode_row(const LedgerEntry& row) -> Values {
   return join_values(
       RowCodec<AdmissionRequest>::encode_row({row.make_report(), row.sequence, false, row.terms}),
       std::array{row.transfer_count, to_index(row.state), to_index(row.reason),
-                 to_index(row.destination), row.admission_epoch, to_index(row.admission_tile)});
+                 to_index(row.destination), row.admission_epoch, to_index(row.admission_tile),
+                 to_index(row.change_refusal)});
 }
 
 std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& values) {
-  const auto [head, tail] = split_values<6>(values);
+  const auto [head, tail] = split_values<7>(values);
   const auto request = RowCodec<AdmissionRequest>::decode_row(head);
-  const auto [transfer_count, state, reason, destination, admission_epoch, admission_tile] = tail;
+  const auto [transfer_count, state, reason, destination, admission_epoch, admission_tile,
+              change_refusal] = tail;
   if (!request || admission_tile >= tile_count || state > to_index(LedgerState::transferred) ||
-      reason > to_index(AdmissionReason::commit_timeout)) {
+      std::max(reason, change_refusal) > to_index(AdmissionReason::commit_timeout)) {
     return std::nullopt;
   }
   LedgerEntry entry{request->report.user,
@@ -40,8 +42,29 @@ std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& value
   entry.set_report(request->report);
   entry.admission_epoch = admission_epoch;
   entry.admission_tile = to_id<TileId>(admission_tile);
+  entry.change_refusal = to_id<AdmissionReason>(change_refusal);
   return entry;
 }
+
+/// A row of format version 2, whose terms are `min_rate_bps`, `max_links`, `protection` and
+/// `require_protection`, and which ends before `change_refusal`.
+struct Version2Entry : LedgerEntry {};
+
+template <>
+struct RowCodec<Version2Entry> {
+  using Values = std::array<std::uint32_t, 24>;
+  static std::optional<Version2Entry> decode_row(const Values& values) {
+    const auto [request, outcome] = split_values<6>(values);
+    const auto [head, terms] = split_values<4>(request);
+    if (terms[1] > max_links_per_user || std::max(terms[2], terms[3]) > 1) return std::nullopt;
+    const auto current_terms =
+        RowCodec<ServiceTerms>::encode_row({terms[0], static_cast<std::uint8_t>(terms[1]),
+                                            to_id<Protection>(terms[2]), terms[3] != 0});
+    const auto entry = RowCodec<LedgerEntry>::decode_row(
+        join_values(join_values(head, current_terms), join_values(outcome, std::array{0U})));
+    return entry ? std::optional(Version2Entry{*entry}) : std::nullopt;
+  }
+};
 
 /// A row of format version 1, which ends before `admission_epoch`.
 struct Version1Entry : LedgerEntry {};
@@ -50,7 +73,7 @@ template <>
 struct RowCodec<Version1Entry> {
   using Values = std::array<std::uint32_t, 22>;
   static std::optional<Version1Entry> decode_row(const Values& values) {
-    auto entry = RowCodec<LedgerEntry>::decode_row(join_values(values, std::array{0U, 0U}));
+    auto entry = RowCodec<Version2Entry>::decode_row(join_values(values, std::array{0U, 0U}));
     if (!entry) return std::nullopt;
     entry->set_admission(0, entry->tile);
     return Version1Entry{*entry};
@@ -60,7 +83,7 @@ struct RowCodec<Version1Entry> {
 namespace controller {
 namespace {
 
-constexpr std::uint32_t format_version = 2;
+constexpr std::uint32_t format_version = 3;
 /// Several Raft entries, so that a snapshot overtakes an admission burst. It takes about 70 us.
 constexpr std::size_t entries_per_snapshot_step = 512;
 
@@ -101,6 +124,9 @@ std::vector<LedgerEntry> decode_ledger_batch(std::string_view bytes) {
   const bool is_parsed = batch.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
   if (is_parsed && batch.format_version() == format_version) {
     if (auto entries = decode_rows<LedgerEntry>(batch.entries())) return std::move(*entries);
+  } else if (is_parsed && batch.format_version() == 2) {
+    if (const auto entries = decode_rows<Version2Entry>(batch.entries()))
+      return {entries->begin(), entries->end()};
   } else if (is_parsed && batch.format_version() == 1) {
     if (const auto entries = decode_rows<Version1Entry>(batch.entries()))
       return {entries->begin(), entries->end()};

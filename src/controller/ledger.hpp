@@ -33,6 +33,8 @@ struct LedgerEntry {
   float lon_deg = 0;
   float loss_db = 0;
   bool moving = false;
+  /// Why the request `sequence` did not replace `terms`, or `none`.
+  AdmissionReason change_refusal = AdmissionReason::none;
   /// When a leader admitted the user, or last lowered its rank. In a history, 0 means unknown.
   std::uint32_t admission_epoch = 0;
   TileId admission_tile{};  ///< The tile that this decision was for.

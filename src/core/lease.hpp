@@ -8,8 +8,8 @@
 
 namespace skylease {
 
-/// What a leader gives one link. The link's share is the level of its beam, clamped to
-/// [floor_units, cap_units]. A lease with `cap_units` 0 is a standby.
+/// What a leader gives one link. The link's share is the level of its beam times `weight`,
+/// clamped to [floor_units, cap_units]. A lease with `cap_units` 0 is a standby.
 struct Lease {
   BeamIndex beam = 0;
   Cqi cqi = 0;  ///< 0 only on a standby without `reserve_units`.
@@ -23,6 +23,7 @@ struct Lease {
   /// The link carries a copy of the minimum: its floor if it has one, else `reserve_units` taken
   /// from the units that other leases leave at `Tunables::copy_level_units`.
   bool protection : 1 = false;
+  std::uint8_t weight : 5 = 1;
 
   /// Returns an empty floor on beam 0 if the lease has none.
   Floor get_floor() const { return floor_units > 0 ? Floor{beam, cqi, floor_units} : Floor{}; }
@@ -47,7 +48,7 @@ struct ForeignLoad {
   BeamIndex beam = 0;
   std::uint16_t floor_units = 0;
   std::uint16_t fixed_units = 0;
-  std::uint32_t elastic_count = 0;
+  std::uint32_t elastic_count = 0;  ///< A lease counts as often as its weight.
 
   bool operator==(const ForeignLoad&) const = default;
 };

@@ -1,6 +1,7 @@
 // What a user asks for, and why it can be refused.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "core/resources.hpp"
@@ -9,12 +10,21 @@ namespace skylease {
 
 enum class Protection : std::uint8_t { shared, dedicated };
 
+inline constexpr int max_priority = 3;
+inline constexpr int max_weight = 16;
+
 struct ServiceTerms {
   std::uint32_t min_rate_bps = 0;  ///< 0 for best effort.
   std::uint8_t max_links = max_links_per_user;
   Protection protection = Protection::shared;
   bool require_protection = false;
+  std::uint8_t priority : 2 = 0;   ///< In a shortage, a higher priority keeps its minimum first.
+  std::uint8_t weight : 5 = 1;     ///< Multiplies the user's share of a full beam.
+  std::uint32_t max_rate_bps = 0;  ///< 0 for no limit, otherwise at least `min_rate_bps`.
 
+  std::uint32_t limit_rate(std::uint32_t rate_bps) const {
+    return max_rate_bps > 0 ? std::min(rate_bps, max_rate_bps) : rate_bps;
+  }
   bool operator==(const ServiceTerms&) const = default;
 };
 

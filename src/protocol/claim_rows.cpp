@@ -1,10 +1,13 @@
 #include "protocol/claim_rows.hpp"
 
+#include "core/service.hpp"
+
 namespace skylease {
 namespace {
 
 constexpr std::uint32_t cqi_factor = beams_per_satellite;
 constexpr std::uint32_t unit_factor = cqi_factor * (max_cqi + 1);
+constexpr std::uint32_t weight_factor = 8;
 
 std::uint32_t encode_floor(Floor floor) { return RowCodec<Floor>::encode_row(floor).front(); }
 
@@ -33,16 +36,21 @@ std::optional<Floor> RowCodec<Floor>::decode_row(const Values& values) {
 }
 
 auto RowCodec<Claim>::encode_row(const Claim& row) -> Values {
-  return {to_index(row.user), to_index(row.region),
-          to_index(row.kind), encode_floor(row.floor),
-          row.cap_units,      row.preemption_delay_epochs ? *row.preemption_delay_epochs + 1U : 0U};
+  return {to_index(row.user),
+          to_index(row.region),
+          to_index(row.kind) + (row.weight - 1) * weight_factor,
+          encode_floor(row.floor),
+          row.cap_units,
+          row.preemption_delay_epochs ? *row.preemption_delay_epochs + 1U : 0U};
 }
 
 std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
-  const auto [user, region, kind, floor_value, cap_units, preemption] = values;
+  const auto [user, region, kind_and_weight, floor_value, cap_units, preemption] = values;
+  const std::uint32_t kind = kind_and_weight % weight_factor;
+  const std::uint32_t weight = kind_and_weight / weight_factor + 1;
   const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
   if (!floor || region > UINT16_MAX || kind > to_index(ClaimKind::replacement) ||
-      preemption > UINT8_MAX) {
+      preemption > UINT8_MAX || weight > max_weight) {
     return std::nullopt;
   }
   Claim claim{to_id<UserId>(user), to_id<RegionId>(region), to_id<ClaimKind>(kind), *floor,
@@ -50,6 +58,7 @@ std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
   if (floor->is_empty() != (claim.is_share() || claim.kind == ClaimKind::release))
     return std::nullopt;
   if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
+  claim.weight = weight;
   return claim;
 }
 

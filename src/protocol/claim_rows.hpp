@@ -27,6 +27,7 @@ struct Claim {
   std::uint16_t cap_units = 0;
   /// If set, the floor may preempt lower ranks, this many epochs after the last mapped one.
   std::optional<std::uint8_t> preemption_delay_epochs;
+  std::uint8_t weight = 1;
 
   bool is_share() const { return kind == ClaimKind::share || kind == ClaimKind::recovery; }
   bool is_minimum() const { return kind == ClaimKind::minimum || kind == ClaimKind::replacement; }

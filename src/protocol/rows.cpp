@@ -13,6 +13,7 @@ constexpr std::uint32_t tile_id_limit = 12U << 14;
 constexpr std::uint32_t max_short_id = std::numeric_limits<std::uint16_t>::max();
 constexpr double steps_per_degree = 1e4;
 constexpr std::uint32_t floor_kind_factor = 8;
+constexpr std::uint32_t lease_weight_factor = 4;
 constexpr float max_loss_db = 60;
 
 std::uint32_t encode_angle(double angle_deg, double offset_deg) {
@@ -82,24 +83,44 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
   return report;
 }
 
+auto RowCodec<ServiceTerms>::encode_row(const ServiceTerms& row) -> Values {
+  const std::uint32_t options =
+      row.max_links |
+      encode_flags(row.protection == Protection::dedicated, row.require_protection) << 2 |
+      row.priority << 4 | (row.weight - 1) << 6;
+  return {row.min_rate_bps, row.max_rate_bps, options};
+}
+
+std::optional<ServiceTerms> RowCodec<ServiceTerms>::decode_row(const Values& values) {
+  static_assert(max_links_per_user == 3 && max_priority == 3);
+  const auto [min_rate_bps, max_rate_bps, options] = values;
+  const ServiceTerms terms{.min_rate_bps = min_rate_bps,
+                           .max_links = static_cast<std::uint8_t>(options & 3),
+                           .protection = to_id<Protection>(options >> 2 & 1),
+                           .require_protection = (options & 8) != 0,
+                           .priority = static_cast<std::uint8_t>(options >> 4 & 3),
+                           .weight = static_cast<std::uint8_t>((options >> 6) + 1),
+                           .max_rate_bps = max_rate_bps};
+  if (terms.max_links == 0 || options >> 6 >= max_weight ||
+      terms.limit_rate(min_rate_bps) < min_rate_bps) {
+    return std::nullopt;
+  }
+  return terms;
+}
+
 auto RowCodec<AdmissionRequest>::encode_row(const AdmissionRequest& row) -> Values {
   return join_values(RowCodec<TerminalReport>::encode_row(row.report),
-                     std::array<std::uint32_t, 6>{
-                         row.sequence, row.release, row.terms.min_rate_bps, row.terms.max_links,
-                         to_index(row.terms.protection), row.terms.require_protection});
+                     join_values(std::array<std::uint32_t, 2>{row.sequence, row.release},
+                                 RowCodec<ServiceTerms>::encode_row(row.terms)));
 }
 
 std::optional<AdmissionRequest> RowCodec<AdmissionRequest>::decode_row(const Values& values) {
-  const auto [head, tail] = split_values<6>(values);
-  const auto [sequence, release, min_rate_bps, max_links, protection, require_protection] = tail;
+  const auto [head, tail] = split_values<5>(values);
+  const auto [sequence, release, min_rate_bps, max_rate_bps, options] = tail;
   const auto report = RowCodec<TerminalReport>::decode_row(head);
-  if (!report || sequence == 0 || max_links < 1 || max_links > max_links_per_user ||
-      std::max({release, protection, require_protection}) > 1) {
-    return std::nullopt;
-  }
-  return AdmissionRequest{*report, sequence, release != 0,
-                          ServiceTerms{min_rate_bps, static_cast<std::uint8_t>(max_links),
-                                       to_id<Protection>(protection), require_protection != 0}};
+  const auto terms = RowCodec<ServiceTerms>::decode_row({min_rate_bps, max_rate_bps, options});
+  if (!report || !terms || sequence == 0 || release > 1) return std::nullopt;
+  return AdmissionRequest{*report, sequence, release != 0, *terms};
 }
 
 auto RowCodec<OverdueRequest>::encode_row(const OverdueRequest& row) -> Values {
@@ -112,19 +133,28 @@ std::optional<OverdueRequest> RowCodec<OverdueRequest>::decode_row(const Values&
 }
 
 auto RowCodec<Answer>::encode_row(const Answer& row) -> Values {
-  return {to_index(row.user), row.sequence,       to_index(row.kind),  to_index(row.reason),
-          row.min_rate_bps,   row.retry_after_ms, to_index(row.region)};
+  return join_values(
+      std::array{to_index(row.user), row.sequence, to_index(row.kind), to_index(row.reason),
+                 to_index(row.change_refusal), row.retry_after_ms, to_index(row.region)},
+      RowCodec<ServiceTerms>::encode_row(row.terms));
 }
 
 std::optional<Answer> RowCodec<Answer>::decode_row(const Values& values) {
-  const auto [user, sequence, kind, reason, min_rate_bps, retry_after_ms, region] = values;
-  if (kind > to_index(AnswerKind::redirected) ||
-      reason > to_index(AdmissionReason::commit_timeout) || region > max_short_id) {
+  const auto [head, tail] = split_values<3>(values);
+  const auto [user, sequence, kind, reason, change_refusal, retry_after_ms, region] = head;
+  const auto terms = RowCodec<ServiceTerms>::decode_row(tail);
+  if (!terms || kind > to_index(AnswerKind::redirected) || region > max_short_id ||
+      std::max(reason, change_refusal) > to_index(AdmissionReason::commit_timeout)) {
     return std::nullopt;
   }
-  return Answer{
-      to_id<UserId>(user), sequence,       to_id<AnswerKind>(kind), to_id<AdmissionReason>(reason),
-      min_rate_bps,        retry_after_ms, to_id<RegionId>(region)};
+  return Answer{.user = to_id<UserId>(user),
+                .sequence = sequence,
+                .kind = to_id<AnswerKind>(kind),
+                .reason = to_id<AdmissionReason>(reason),
+                .terms = *terms,
+                .retry_after_ms = retry_after_ms,
+                .region = to_id<RegionId>(region),
+                .change_refusal = to_id<AdmissionReason>(change_refusal)};
 }
 
 auto RowCodec<UserId>::encode_row(const UserId& row) -> Values { return {to_index(row)}; }
@@ -135,14 +165,15 @@ std::optional<UserId> RowCodec<UserId>::decode_row(const Values& values) {
 
 auto RowCodec<UserLease>::encode_row(const UserLease& row) -> Values {
   const Lease& lease = row.lease;
-  return {to_index(row.user),
-          lease.beam,
-          lease.cqi,
-          lease.floor_units,
-          lease.cap_units,
-          lease.reserve_units,
-          to_index(lease.protected_node),
-          encode_flags(lease.tentative, lease.protection)};
+  return {
+      to_index(row.user),
+      lease.beam,
+      lease.cqi,
+      lease.floor_units,
+      lease.cap_units,
+      lease.reserve_units,
+      to_index(lease.protected_node),
+      encode_flags(lease.tentative, lease.protection) + (lease.weight - 1) * lease_weight_factor};
 }
 
 std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
@@ -150,7 +181,7 @@ std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
       values;
   if (!is_valid_share(beam, cqi, floor_units, cap_units) ||
       !is_valid_share(beam, cqi, 0, reserve_units) || protected_node > max_short_id ||
-      flags > encode_flags(true, true)) {
+      flags >= max_weight * lease_weight_factor) {
     return std::nullopt;
   }
   return UserLease{
@@ -158,7 +189,8 @@ std::optional<UserLease> RowCodec<UserLease>::decode_row(const Values& values) {
       Lease{static_cast<BeamIndex>(beam), static_cast<Cqi>(cqi),
             static_cast<std::uint16_t>(floor_units), static_cast<std::uint16_t>(cap_units),
             static_cast<std::uint16_t>(reserve_units), to_id<AccessNodeId>(protected_node),
-            (flags & 1) != 0, (flags & 2) != 0}};
+            (flags & 1) != 0, (flags & 2) != 0,
+            static_cast<std::uint8_t>(flags / lease_weight_factor + 1)}};
 }
 
 auto RowCodec<BeamLevel>::encode_row(const BeamLevel& row) -> Values {

@@ -32,16 +32,19 @@ struct Answer {
   std::uint32_t sequence = 0;
   AnswerKind kind = AnswerKind::admitted;
   AdmissionReason reason = AdmissionReason::none;
-  std::uint32_t min_rate_bps = 0;
+  ServiceTerms terms;                   ///< With `admitted`: the terms in force.
   std::uint32_t retry_after_ms = 0;     ///< With `refused`.
   RegionId region{};                    ///< With `redirected`: the region to address from now on.
   std::optional<AdmissionToken> token;  ///< With `admitted`. It has a row of its own.
+  /// With `admitted`: why the request for other terms was refused, or `none`.
+  AdmissionReason change_refusal = AdmissionReason::none;
 };
 
+SKYLEASE_DECLARE_ROW_CODEC(ServiceTerms, 3);
 SKYLEASE_DECLARE_ROW_CODEC(TerminalReport, 12);
-SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 18);
+SKYLEASE_DECLARE_ROW_CODEC(AdmissionRequest, 17);
 SKYLEASE_DECLARE_ROW_CODEC(OverdueRequest, 3);
-SKYLEASE_DECLARE_ROW_CODEC(Answer, 7);
+SKYLEASE_DECLARE_ROW_CODEC(Answer, 10);
 SKYLEASE_DECLARE_ROW_CODEC(UserId, 1);
 SKYLEASE_DECLARE_ROW_CODEC(UserLease, 8);
 SKYLEASE_DECLARE_ROW_CODEC(BeamLevel, 2);

@@ -121,12 +121,19 @@ class Allocator {
           std::min(result_.validity.valid_epochs, candidate.valid_epochs);
   }
 
+  float get_share_units(const Candidate& candidate) const {
+    return std::min(candidate.share_units * static_cast<float>(user_.terms.weight),
+                    float{units_per_beam});
+  }
+
   void add_traffic_link(const Candidate& candidate, Cqi cqi, int floor_units, int cap_units) {
-    const Lease lease{candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(cap_units)};
+    Lease lease{candidate.beam, cqi, clamp_to_beam(floor_units), clamp_to_beam(cap_units)};
+    lease.weight = user_.terms.weight;
+    cap_rate_bps_ += lease.cap_units * get_unit_rate_bps(cqi);
     add_link(candidate, lease);
     result_.uncontended &= candidate.idle_units >= cap_units;
     expected_rate_bps_ +=
-        std::clamp<double>(candidate.share_units, lease.floor_units, lease.cap_units) *
+        std::clamp<double>(get_share_units(candidate), lease.floor_units, lease.cap_units) *
         get_unit_rate_bps(cqi);
   }
 
@@ -240,9 +247,11 @@ class Allocator {
   /// units, or what raises the user's total to the level of that beam.
   double get_split_rate_bps(const Candidate& candidate) const {
     const double unit_rate_bps = get_unit_rate_bps(candidate.cqi);
-    return std::min(user_.get_offered_rate_bps() - expected_rate_bps_,
-                    std::max(candidate.idle_units * unit_rate_bps,
-                             candidate.share_units * unit_rate_bps - expected_rate_bps_));
+    // A share can grow to its cap, so the caps together must stay within `max_rate_bps`.
+    const double unused_rate_bps = user_.terms.limit_rate(UINT32_MAX) - cap_rate_bps_;
+    return std::min({user_.get_offered_rate_bps() - expected_rate_bps_, unused_rate_bps,
+                     std::max(candidate.idle_units * unit_rate_bps,
+                              get_share_units(candidate) * unit_rate_bps - expected_rate_bps_)});
   }
 
   /// Returns by how much a split onto `candidate` exceeds the least gain that justifies it.
@@ -353,6 +362,7 @@ class Allocator {
   bool tentative_;
   bool has_scarce_floors_ = false;  ///< No beam has room, so further demand gets no link.
   double expected_rate_bps_ = 0;
+  double cap_rate_bps_ = 0;
   Allocation result_;
 };
 

@@ -208,9 +208,9 @@ class FastPath::Attempt {
       serving_ = score > best_score ? &option : serving_;
       best_score = std::max(best_score, score);
     }
-    const float min_score =
-        get_break_even_rate_bps(best_score, static_cast<float>(user_.demand_bps),
-                                get_link_preference(user_, path_.tunables_));
+    const float min_score = get_break_even_rate_bps(
+        best_score, static_cast<float>(user_.demand_bps) / static_cast<float>(user_.terms.weight),
+        get_link_preference(user_, path_.tunables_));
     if (const Candidate* best = std::isinf(min_score) ? nullptr : find_new_link(min_score)) {
       serving_ = find_option(best->node);
       if (!serving_) serving_ = &choose_option_slot();
@@ -245,7 +245,8 @@ class FastPath::Attempt {
     const bool is_serving = &option == serving_;
     const Lease lease = is_serving ? Lease{.beam = option.beam,
                                            .cqi = option.cqi,
-                                           .cap_units = clamp_to_beam(get_demand_units(option.cqi))}
+                                           .cap_units = clamp_to_beam(get_demand_units(option.cqi)),
+                                           .weight = user_.terms.weight}
                                    : Lease{};
     NodeLoad& node = get_node(option.node);
     PlannedLink* link = option.link;

@@ -92,7 +92,7 @@ class NodeLoad {
 
   void count_lease(const Lease& lease, int sign) {
     if (lease.cap_units > 0)
-      beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, sign);
+      beams_[lease.beam].water.change_lease(lease.floor_units, lease.cap_units, lease.weight, sign);
     if (lease.protection) beams_[lease.beam].copy_units += sign * lease.reserve_units;
     lease_count_ += sign;
     if (lease.floor_units > 0 && !lease.protection) minimum_count_ += sign;

@@ -49,6 +49,8 @@ class Planner {
                 AccessNodeId uplink_node, const ServiceTerms& terms, UserPhase phase);
   /// Turns the tentative leases of a reserved user into real ones.
   void admit_user(UserId id);
+  /// The admitted user keeps its leases until the next pass plans it with `terms`.
+  void change_terms(UserId id, const ServiceTerms& terms);
   void remove_user(UserId id);
   /// Has no effect if the user is absent or a report with a higher version has been applied.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId uplink_node);

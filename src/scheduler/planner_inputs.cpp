@@ -82,6 +82,13 @@ void Planner::admit_user(UserId id) {
   queue_user(index, Priority::handover);
 }
 
+void Planner::change_terms(UserId id, const ServiceTerms& terms) {
+  const UserIndex index = indexes_.find_index(id).value();
+  users_[index].terms = terms;
+  users_[index].demand_bps = terms.limit_rate(users_[index].demand_bps);
+  queue_user(index, Priority::handover);
+}
+
 void Planner::remove_user(UserId id) {
   const auto found = indexes_.find_index(id);
   if (!found) return;
@@ -117,7 +124,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.lon_deg = report.lon_deg;
   user.report_version = version;
   user.uplink_node = uplink_node;
-  user.demand_bps = report.demand_bps;
+  user.demand_bps = user.terms.limit_rate(report.demand_bps);
   user.next_tile = report.next_tile.value_or(report.tile);
   user.satellite_loss_db = report.satellite_loss_db;
   user.cell_loss_db = report.cell_loss_db;
@@ -188,7 +195,8 @@ void Planner::assign_lease(AccessNodeId id, const UserLease& row) {
   }
   user->links.push_back({id, lease});
   if (user->report_version == 0 && lease.cap_units > lease.floor_units) {
-    user->demand_bps = std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi));
+    user->demand_bps = user->terms.limit_rate(
+        std::max(user->demand_bps, lease.cap_units * get_unit_rate_bps(lease.cqi)));
   }
   queue_user(*found, lease.floor_units > 0 ? Priority::handover
                      : lease.cap_units > 0 ? Priority::changed

@@ -18,7 +18,7 @@ using PassNumber = std::uint32_t;
 
 struct PlannedLink {
   AccessNodeId node{};
-  Lease lease;
+  [[no_unique_address]] Lease lease;  ///< `unconfirmed` takes its padding.
   /// The access node has yet to acknowledge `pass`, in which the link got its units.
   bool unconfirmed = false;
   std::uint16_t pass = 0;  ///< Modulo 2^16.
@@ -64,7 +64,7 @@ struct alignas(64) UserState {
   /// The access node that delivered the last report, through which notices are sent.
   AccessNodeId uplink_node{};
 
-  std::uint32_t demand_bps = 0;
+  std::uint32_t demand_bps = 0;  ///< Limited by `terms`.
   TileId tile{};
   TileId next_tile{};  ///< Equal to `tile` unless the user is about to leave it.
   float lat_deg = 0;

@@ -33,16 +33,16 @@ constexpr int max_small_cap_units = units_per_beam / 8;
 
 }  // namespace
 
-void WaterLevel::change_lease(int floor_units, int cap_units, int sign) {
+void WaterLevel::change_lease(int floor_units, int cap_units, int weight, int sign) {
   if (cap_units == 0) return;
   floor_units_ += sign * floor_units;
   if (cap_units > max_small_cap_units) large_lease_count_ += sign;
   if (floor_units == 0) {
-    below_.count += sign;  // No level is below step 0, so its bucket is never read.
+    below_.count += sign * weight;  // No level is below step 0, so its bucket is never read.
   } else {
-    add_breakpoint(floor_units, sign);
+    add_breakpoint(floor_units, weight, sign);
   }
-  add_breakpoint(cap_units, -sign);
+  add_breakpoint(cap_units, weight, -sign);
   const std::int64_t free_units = units_per_beam - get_use(step_count - 1, below_);
   if (step_ + 1 < step_count || large_lease_count_ > 0 || free_units < max_small_cap_units) {
     return update_level();
@@ -58,20 +58,22 @@ void WaterLevel::set_external_load(int fixed_units, std::uint32_t elastic_count)
   update_level();
 }
 
-inline void WaterLevel::add_breakpoint(int units, int sign) {
+inline void WaterLevel::add_breakpoint(int units, int weight, int sign) {
   if (pending_breakpoints_.size() == pending_breakpoints_.capacity()) flush_breakpoints();
-  pending_breakpoints_.push_back(static_cast<std::int16_t>(sign * units));
-  if (units <= step_levels[step_]) {
-    below_.count += sign;
+  pending_breakpoints_.push_back(
+      {static_cast<std::int16_t>(sign * units), static_cast<std::int16_t>(sign * weight)});
+  if (units <= weight * step_levels[step_]) {
+    below_.count += sign * weight;
     below_.sum += sign * units;
   }
 }
 
 void WaterLevel::flush_breakpoints() {
-  for (const int signed_units : pending_breakpoints_) {
-    Bucket& bucket = buckets_[steps_by_units[std::abs(signed_units)]];
-    bucket.count += signed_units > 0 ? 1 : -1;
-    bucket.sum += signed_units;
+  for (const auto [units, weight] : pending_breakpoints_) {
+    const int level = (std::abs(units) + std::abs(weight) - 1) / std::abs(weight);
+    Bucket& bucket = buckets_[steps_by_units[level]];
+    bucket.count += weight;
+    bucket.sum += units;
   }
   pending_breakpoints_.clear();
 }

@@ -10,19 +10,23 @@ namespace skylease {
 
 /// Incremental water-filling of one beam.
 ///
-/// The sum of log rates is greatest when every lease gets clamp(level, floor, cap) units, at the
-/// level where the beam is full. Floors and caps are summed in buckets between fixed levels, so a
-/// change costs O(1) amortized. Use is exact at those levels, which are every integer up to 16 and
-/// then 15% apart, and interpolated between them.
+/// The weighted sum of log rates is greatest when every lease gets clamp(weight * level, floor,
+/// cap) units, at the level where the beam is full. Floors and caps are summed in buckets between
+/// fixed levels, so a change costs O(1) amortized. Use is exact at those levels, which are every
+/// integer up to 16 and then 15% apart, and interpolated between them.
 class WaterLevel {
  public:
   static constexpr int step_count = 64;
 
-  /// Requires `0 <= floor_units <= cap_units <= units_per_beam`.
-  void add_lease(int floor_units, int cap_units) { change_lease(floor_units, cap_units, 1); }
-  void remove_lease(int floor_units, int cap_units) { change_lease(floor_units, cap_units, -1); }
+  /// Requires `0 <= floor_units <= cap_units <= units_per_beam` and `weight >= 1`.
+  void add_lease(int floor_units, int cap_units, int weight = 1) {
+    change_lease(floor_units, cap_units, weight, 1);
+  }
+  void remove_lease(int floor_units, int cap_units, int weight = 1) {
+    change_lease(floor_units, cap_units, weight, -1);
+  }
   /// Adds a lease if `sign` is 1, and removes one if it is -1.
-  void change_lease(int floor_units, int cap_units, int sign);
+  void change_lease(int floor_units, int cap_units, int weight, int sign);
 
   /// Sets load that is known only in aggregate: it takes `fixed_units + elastic_count * level`.
   void set_external_load(int fixed_units, std::uint32_t elastic_count);
@@ -31,7 +35,7 @@ class WaterLevel {
   /// fit. Below 1, leases without a floor must take turns.
   float get_level() const { return level_; }
 
-  /// Returns the units that one more lease without a cap would get.
+  /// Returns the units that one more lease of weight 1 without a cap would get.
   float get_newcomer_share() const { return newcomer_share_; }
 
   /// Returns the units that no lease can use.
@@ -40,14 +44,20 @@ class WaterLevel {
   std::int64_t get_floor_units() const { return floor_units_; }
 
  private:
-  /// Floors count positively and caps negatively: above `level`, a bucket adds
-  /// `count * level - sum` units.
+  /// The weights of floors count positively and those of caps negatively: above `level`, a bucket
+  /// adds `count * level - sum` units.
   struct Bucket {
     std::int32_t count = 0;
     std::int64_t sum = 0;
   };
 
-  void add_breakpoint(int units, int sign);
+  /// Both members are negative for a cap, or for the removal of a floor.
+  struct Breakpoint {
+    std::int16_t units = 0;
+    std::int16_t weight = 0;
+  };
+
+  void add_breakpoint(int units, int weight, int sign);
   std::int64_t get_use(int step, const Bucket& below) const;
   void flush_breakpoints();
   void update_level();
@@ -64,9 +74,9 @@ class WaterLevel {
   Bucket below_;
   /// Out of line, so that the levels of an access node's beams share few cache lines and pages.
   std::unique_ptr<Bucket[]> buckets_ = std::make_unique<Bucket[]>(step_count);
-  /// Signed breakpoints that `below_` has and `buckets_` lacks. A beam with many idle units does
+  /// Breakpoints that `below_` has and `buckets_` lacks. A beam with many idle units does
   /// not read its buckets, so it updates them in batches, whose cache misses overlap.
-  scheduler::InlineVector<std::int16_t, 15> pending_breakpoints_;
+  scheduler::InlineVector<Breakpoint, 15> pending_breakpoints_;
 };
 
 }  // namespace skylease

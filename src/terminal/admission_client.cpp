@@ -82,8 +82,8 @@ void AdmissionClient::record_event(const Terminal& terminal, AdmissionEvent even
 }
 
 void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) {
-  AdmissionRecord record{clock_.get_time(),   answer.user, answer.sequence,
-                         answer.min_rate_bps, event,       answer.reason};
+  AdmissionRecord record{clock_.get_time(),         answer.user, answer.sequence,
+                         answer.terms.min_rate_bps, event,       answer.reason};
   if (event == AdmissionEvent::admitted && answer.token) {
     record.priority = answer.token->priority;
     record.admission_epoch = answer.token->admission_epoch;
@@ -260,7 +260,7 @@ void AdmissionClient::set_suspended(Terminal& terminal, bool is_suspended) {
   record_answer({.user = terminal.user,
                  .sequence = terminal.admission.sequence,
                  .reason = is_suspended ? AdmissionReason::no_capacity : AdmissionReason::none,
-                 .min_rate_bps = terminal.admission.terms.min_rate_bps},
+                 .terms = terminal.admission.terms},
                 is_suspended ? AdmissionEvent::suspended : AdmissionEvent::resumed);
 }
 
@@ -269,7 +269,7 @@ void AdmissionClient::record_admission_state(const Terminal& terminal) {
   Answer answer{.user = terminal.user,
                 .sequence = admission.sequence,
                 .reason = admission.reason,
-                .min_rate_bps = admission.terms.min_rate_bps,
+                .terms = admission.terms,
                 .token = admission.get_token()};
   if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
   if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);

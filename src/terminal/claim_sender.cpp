@@ -38,6 +38,7 @@ const Claim* ClaimState::find_claim(AccessNodeId node) const {
 void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim claim) {
   claim.user = terminal.user;
   claim.region = terminal.admission.region;
+  claim.weight = terminal.admission.terms.weight;
   spdlog::debug("user {} claims on node {}: kind {}, beam {}, CQI {}, floor {}, cap {}, delay {}",
                 to_index(claim.user), to_index(node), to_index(claim.kind), claim.floor.beam,
                 claim.floor.cqi, claim.floor.unit_count, claim.cap_units,

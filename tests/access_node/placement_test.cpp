@@ -432,5 +432,22 @@ TEST(PlacementPropertyTest, NeverOverlapsAndServesAllFloorsThatFit) {
   }
 }
 
+TEST_F(PlacementTest, DividesAFullBeamInProportionToWeights) {
+  constexpr int users_per_weight = 20;
+  for (const int weight : {1, 2, 4}) {
+    RegionLease share = make_share(0, units_per_beam);
+    share.lease.weight = weight;
+    set_shares(weight * users_per_weight, users_per_weight, share);
+    run_epochs(5);
+  }
+  for (const int weight : {1, 2, 4}) {
+    int unit_count = 0;
+    for (int index = 0; index < users_per_weight; ++index)
+      unit_count += get_units(weight * users_per_weight + index);
+    const double expected_units = weight * units_per_beam / 7.0;
+    EXPECT_NEAR(unit_count, expected_units, 0.03 * expected_units);
+  }
+}
+
 }  // namespace
 }  // namespace skylease::access_node

@@ -67,7 +67,7 @@ TEST_F(ControllerTest, ReplayedReleaseDoesNotEraseALaterAdmission) {
     send_requests({make_release(0, 2)});
     run_for(1s);
     EXPECT_EQ(get_metric(find_leader(), "served_users"), 1);
-    EXPECT_EQ(request_answer(make_request(0, 3)).min_rate_bps, min_rate_bps);
+    EXPECT_EQ(request_answer(make_request(0, 3)).terms.min_rate_bps, min_rate_bps);
   };
   replay_release();
   apply_operation(Operation::kill, find_leader());
@@ -162,7 +162,7 @@ TEST_F(ControllerTest, LeaderBlockedInASyncRevokesNothingAfterItWasDeposed) {
     ASSERT_EQ(sum_cell_metric("leases"), 2) << "step " << step;
   }
   EXPECT_TRUE(host->take_answers().empty());
-  EXPECT_EQ(request_answer(make_request(0, 1)).min_rate_bps, min_rate_bps);
+  EXPECT_EQ(request_answer(make_request(0, 1)).terms.min_rate_bps, min_rate_bps);
 }
 
 TEST_F(ControllerTest, HostCannotSendRowsForTheUserOfAnotherHost) {
@@ -257,7 +257,7 @@ TEST_P(TransferTest, CompletesWhenALeaderIsKilled) {
   EXPECT_TRUE(redirected);
   EXPECT_EQ(get_metric(find_leader(home_region), "served_users"), 0);
   EXPECT_EQ(get_metric(find_leader(other_region), "served_users"), 1);
-  EXPECT_EQ(request_answer(make_request(0, 1), other_region).min_rate_bps, min_rate_bps);
+  EXPECT_EQ(request_answer(make_request(0, 1), other_region).terms.min_rate_bps, min_rate_bps);
 }
 
 INSTANTIATE_TEST_SUITE_P(AtEachStep, TransferTest,

@@ -149,7 +149,7 @@ class TerminalHost(ProtocolPeer):
         self.map_sent_us = 0
 
     def handle_message(self, message):
-        self.answers += split_rows(message.downlink.answers, 7)
+        self.answers += split_rows(message.downlink.answers, 10)
         self.tokens.update((row[0], row) for row in split_rows(message.downlink.tokens, 8))
         if message.HasField("map_segment"):
             self.handle_map_segment(message.map_segment)

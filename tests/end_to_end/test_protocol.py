@@ -76,7 +76,7 @@ def make_request(cluster, nodes):
 
     def make_row(user, min_rate_bps=MIN_RATE_BPS):
         report = [user, MIN_RATE_BPS, tile, 0, 95 * 10**4, 192 * 10**4, 0, 0, 0, 0, 0, 0]
-        return report + [1, 0, min_rate_bps, 3, 0, 0]
+        return report + [1, 0, min_rate_bps, 0, 3]
 
     return make_row
 
@@ -89,7 +89,7 @@ def request_admission(host, request):
         assert time.monotonic() < deadline, f"no answer to user {request[0]} in {TIMEOUT_S} s"
         host.send_message(uplink=host.make_uplink(request))
         host.receive_messages(RETRANSMISSION_INTERVAL_S)
-    user, sequence, kind, _, min_rate_bps, *_ = answers[0]
+    user, sequence, kind, *_, min_rate_bps, _, _ = answers[0]
     return user, sequence, kind, min_rate_bps
 
 

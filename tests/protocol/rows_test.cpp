@@ -11,18 +11,19 @@ bool can_decode(std::initializer_list<std::uint32_t> values) {
 }
 
 TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
-  const AdmissionRequest request{.report = {.user = UserId{70'000},
-                                            .demand_bps = 5,
-                                            .tile = TileId{9},
-                                            .next_tile = TileId{0},
-                                            .lat_deg = -33.5F,
-                                            .lon_deg = 179.9F,
-                                            .satellite_loss_db = 1.1F,
-                                            .cell_loss_db = 1.1F,
-                                            .underserved = true,
-                                            .lost_nodes = {AccessNodeId{0}, AccessNodeId{1499}}},
-                                 .sequence = 3,
-                                 .terms = {256'000, 2, Protection::dedicated, true}};
+  const AdmissionRequest request{
+      .report = {.user = UserId{70'000},
+                 .demand_bps = 5,
+                 .tile = TileId{9},
+                 .next_tile = TileId{0},
+                 .lat_deg = -33.5F,
+                 .lon_deg = 179.9F,
+                 .satellite_loss_db = 1.1F,
+                 .cell_loss_db = 1.1F,
+                 .underserved = true,
+                 .lost_nodes = {AccessNodeId{0}, AccessNodeId{1499}}},
+      .sequence = 3,
+      .terms = {256'000, 2, Protection::dedicated, true, 3, 16, 300'000}};
   PackedValues packed;
   append_row(packed, request);
   const AdmissionRequest decoded = decode_rows<AdmissionRequest>(packed).value().at(0);
@@ -38,8 +39,8 @@ TEST(Rows, RequestSurvivesEncodingWithItsLossRoundedUp) {
 }
 
 TEST(Rows, RejectsIncompleteAndOutOfRangeLeases) {
-  EXPECT_TRUE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 3}));
-  EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 4}));
+  EXPECT_TRUE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 63}));
+  EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10'000, 10'000, 0, 0, 64}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 15, 10, 20, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 16, 15, 10, 20, 0, 0, 0}));
   EXPECT_FALSE(can_decode<UserLease>({1, 15, 16, 10, 20, 0, 0, 0}));
@@ -52,6 +53,7 @@ TEST(Rows, ClaimSurvivesEncoding) {
   Claim claim{UserId{70'000}, RegionId{3}, ClaimKind::minimum, {15, 15, 10'000}, 10'000};
   EXPECT_EQ(RowCodec<Claim>::decode_row(RowCodec<Claim>::encode_row(claim)), claim);
   claim.preemption_delay_epochs = 0;
+  claim.weight = max_weight;
   EXPECT_EQ(RowCodec<Claim>::decode_row(RowCodec<Claim>::encode_row(claim)), claim);
 }
 
@@ -77,6 +79,13 @@ TEST(Rows, RejectsEveryTruncationOfAGrant) {
   EXPECT_EQ(decode_grants(packed).value().at(0).ranges, grant.ranges);
   for (packed.RemoveLast(); !packed.empty(); packed.RemoveLast())
     EXPECT_FALSE(decode_grants(packed));
+}
+
+TEST(Rows, RejectsTermsWithoutLinksOrWithAnInvalidWeightOrLimit) {
+  EXPECT_TRUE(can_decode<ServiceTerms>({500, 500, 1023}));
+  EXPECT_FALSE(can_decode<ServiceTerms>({500, 499, 3}));
+  EXPECT_FALSE(can_decode<ServiceTerms>({500, 0, 1027}));
+  EXPECT_FALSE(can_decode<ServiceTerms>({500, 0, 0}));
 }
 
 }  // namespace

@@ -16,6 +16,19 @@ TEST_P(PlannerTest, KeepsMinimumsAndTwoLinksWhileSatellitesSet) {
   }
 }
 
+TEST_P(PlannerTest, LeasesFollowTheWeightAndTheRateLimitOfChangedTerms) {
+  const TerminalReport report = make_report(0, 900'000'000);
+  planner->add_user(report, 1, {}, {.max_rate_bps = 4'000'000}, UserPhase::admitted);
+  run_epoch();
+  EXPECT_NEAR(get_cap_rate_bps(report), 4'000'000, get_unit_rate_bps(max_cqi));
+  planner->change_terms(report.user, {.weight = 8, .max_rate_bps = 1'000'000});
+  run_epoch();
+  EXPECT_NEAR(get_cap_rate_bps(report), 1'000'000, get_unit_rate_bps(max_cqi));
+  visit_covering_leases(report.user, [](const Lease& lease, const BeamPass&) {
+    EXPECT_TRUE(lease.cap_units == 0 || lease.weight == 8);
+  });
+}
+
 TEST_P(PlannerTest, DrainsTheLeaseOfAMovingUserThatCannotReportToANewLeader) {
   add_user(0, 256'000);
   run_epoch();

@@ -66,5 +66,19 @@ TEST(WaterLevel, FillsTheBeamAfterRandomChanges) {
   }
 }
 
+TEST(WaterLevel, MultipliesTheLevelByWeightsBetweenFloorsAndCaps) {
+  WaterLevel water;
+  for (const int weight : {4, 2, 1}) water.add_lease(0, units_per_beam, weight);
+  EXPECT_NEAR(water.get_level(), units_per_beam / 7.0, 0.01);
+  water.add_lease(0, 3000, 16);
+  EXPECT_NEAR(water.get_level(), 1000, 0.01);
+  water.add_lease(3500, 6000, 2);
+  EXPECT_NEAR(water.get_level(), 500, 0.01);
+  water.remove_lease(0, 3000, 16);
+  water.remove_lease(0, units_per_beam, 4);
+  water.remove_lease(0, units_per_beam, 2);
+  EXPECT_NEAR(water.get_level(), 4000, 0.01);
+}
+
 }  // namespace
 }  // namespace skylease

@@ -52,13 +52,13 @@ TEST_F(Admission, RepeatsARequestAtAFixedIntervalAndToTheSameRegion) {
 
 TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
   send_answer({.user = user, .sequence = 1});
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 500});
   EXPECT_EQ(context.admissions.back().event, AdmissionEvent::voided);
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
 TEST_F(Admission, RetriesATimeoutRefusalWithTheSameSequenceAndRegion) {
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 700});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 700});
   EXPECT_TRUE(group.get_terminal(user).is_refused());
   radio.observation.tile = second_region_tile;
   run_until(800ms);
@@ -68,7 +68,7 @@ TEST_F(Admission, RetriesATimeoutRefusalWithTheSameSequenceAndRegion) {
 }
 
 TEST_F(Admission, AcceptsTheAcknowledgementThatFollowsATimeoutRefusal) {
-  const Answer timeout{user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500};
+  const Answer timeout{user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 500};
   send_answer(timeout);
   EXPECT_EQ(group.get_metrics().at("refused_users"), 1);
   send_answer({.user = user, .sequence = 1});
@@ -80,12 +80,12 @@ TEST_F(Admission, AcceptsTheAcknowledgementThatFollowsATimeoutRefusal) {
 
 TEST_F(Admission, RecordsACommittedRefusalThatFollowsTheAcknowledgement) {
   send_answer({.user = user, .sequence = 1});
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::no_capacity, 0, 500});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::no_capacity, {}, 500});
   EXPECT_THAT(get_events(), ElementsAre(request, admitted, refused));
 }
 
 TEST_F(Admission, ReleasesAfterATimeoutRefusal) {
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 500});
   group.release_admission(user);
   run_until(200ms);
   EXPECT_TRUE(requests.back().row.release);
@@ -106,7 +106,7 @@ TEST_F(Admission, RepeatsWithoutReceiptsThroughOtherNodes) {
 }
 
 TEST_F(Admission, RetriesARefusalWithTheNextSequenceAndIgnoresItsDuplicate) {
-  const Answer refusal{user, 1, AnswerKind::refused, AdmissionReason::no_capacity, 0, 15'000};
+  const Answer refusal{user, 1, AnswerKind::refused, AdmissionReason::no_capacity, {}, 15'000};
   send_answer(refusal);
   EXPECT_EQ(group.get_metrics().at("refused_users"), 1);
   run_until(15s);

@@ -19,7 +19,7 @@ class Floors : public GroupFixture {
     group.request_admission(user, {.min_rate_bps = min_rate_bps});
     group.set_demand(user, demand_bps);
     send_map(0, 1, {{planned_grant}});
-    send_answer({.user = user, .sequence = 1, .min_rate_bps = min_rate_bps});
+    send_answer({.user = user, .sequence = 1, .terms = {min_rate_bps}});
     send_map(1, 1, {{make_standby(granted_cqi)}});
     renew_links({0, 1}, 2, 5);
     ASSERT_THAT(claims, IsEmpty());

@@ -137,7 +137,7 @@ class GroupFixture : public testing::Test {
   /// Adds a token to an `admitted` answer that has none.
   void send_answer(Answer answer) {
     if (answer.kind == AnswerKind::admitted && !answer.token) {
-      answer.token = {answer.user, answer.sequence, answer.min_rate_bps, 1,
+      answer.token = {answer.user, answer.sequence, answer.terms.min_rate_bps, 1,
                       static_cast<std::uint32_t>(get_epoch(context.now + token_lifetime))};
     }
     deliver_message(make_downlink(AccessNodeId{0}, {.answers = {answer}}));
@@ -147,7 +147,7 @@ class GroupFixture : public testing::Test {
     group.request_admission(id, terms);
     group.set_demand(id, demand_bps);
     run_until(context.now + 50ms);
-    send_answer({.user = id, .sequence = 1, .min_rate_bps = terms.min_rate_bps});
+    send_answer({.user = id, .sequence = 1, .terms = terms});
   }
 
   void send_claim_reply(AccessNodeId node, const std::vector<ClaimResult>& results) {

@@ -45,7 +45,7 @@ TEST_F(Restart, ReportsToTheServingRegionWithoutARequest) {
 
 TEST_F(Restart, TimeoutRefusalOfAnAcknowledgedRequestIsStillVoid) {
   restore_group();
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 500});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 500});
   EXPECT_EQ(context.admissions.back().event, AdmissionEvent::voided);
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }

@@ -48,10 +48,10 @@ TEST_F(Release, IgnoresARedirectOfAnEarlierSequence) {
 }
 
 TEST_F(Release, OnlyACommittedRefusalFreesTheUserForAnotherRegion) {
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, 0, 100});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 100});
   run_until(300ms);
   EXPECT_EQ(requests.at(0).region, RegionId{0});
-  send_answer({user, 1, AnswerKind::refused, AdmissionReason::no_capacity, 0, 100});
+  send_answer({user, 1, AnswerKind::refused, AdmissionReason::no_capacity, {}, 100});
   run_until(600ms);
   EXPECT_EQ(requests.back().region, RegionId{1});
 }
