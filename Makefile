@@ -3,6 +3,8 @@ SCENARIO ?= scenarios/demo.toml
 OUTPUT ?= output/$(basename $(notdir $(SCENARIO)))-$(shell date +%Y%m%d-%H%M%S)
 BENCH_OUTPUT ?= output/bench-$(shell date +%Y%m%d-%H%M%S)
 JOBS ?= $(shell nproc)
+# A test starts a cluster of processes, so each worker gets four cores. 0 runs serially.
+PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 4)))
 FUZZ_SECONDS ?= 60
 FUZZ_TARGETS ?=
 
@@ -38,7 +40,8 @@ run: build
 test: build-tests
 	$(INSTALL_PACKAGES) package test
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure
-	SKYLEASE_PROGRAM="$(CURDIR)/$(BUILD_DIRECTORY)/skylease" $(PYTHON) -m pytest -q -ra
+	SKYLEASE_PROGRAM="$(CURDIR)/$(BUILD_DIRECTORY)/skylease" $(PYTHON) -m pytest -q -ra \
+		--numprocesses $(PYTEST_WORKERS) --dist loadfile
 
 test-sanitizers:
 	$(MAKE) build-tests PRESET=asan
