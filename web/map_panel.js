@@ -135,7 +135,7 @@ export class MapPanel {
     const color = isIdle ? `${COLORS.muted}90` : getLoadColor(node.max_beam_load);
     if (node.state === "down") {
       drawCross(context, [x, y]);
-    } else if (index < this.network.satellite_count) {
+    } else if (this.network.access_nodes[index].startsWith("satellite:")) {
       drawDisc(context, [x, y], radius, color);
       if (!isZoomed || isIdle) return;
       const name = removeRolePrefix(this.network.access_nodes[index]);

@@ -5,12 +5,12 @@
 namespace skylease::api {
 namespace {
 
-Json describe_gateways(const Network& network) {
+Json describe_gateways(const Network& network, Time now) {
   Json gateways = Json::array();
   for (const GatewaySite& gateway : network.gateways) {
     gateways.push_back({{"name", gateway.name},
                         {"zone", network.zones[to_index(gateway.zone)].name},
-                        {"position", encode_position(gateway.position)}});
+                        {"position", encode_position(gateway.get_position(now))}});
   }
   return gateways;
 }
@@ -46,7 +46,7 @@ Json describe_populations(const World& world) {
   return populations;
 }
 
-Json describe_network(const Deployment& deployment) {
+Json describe_network(const Deployment& deployment, Time now) {
   const Network& network = deployment.network;
   Json access_nodes = Json::array();
   for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index) {
@@ -58,7 +58,7 @@ Json describe_network(const Deployment& deployment) {
           {"user_count", network.user_count},
           {"satellite_count", network.satellites.size()},
           {"access_nodes", std::move(access_nodes)},
-          {"gateways", describe_gateways(network)},
+          {"gateways", describe_gateways(network, now)},
           {"populations", describe_populations(deployment.world)},
           {"regions", describe_regions(network)}};
 }
@@ -66,8 +66,10 @@ Json describe_network(const Deployment& deployment) {
 }  // namespace
 
 void add_network_routes(Router& router, ClusterView& view) {
-  add_cached_route(router, "/v1/network", 1min,
-                   [&view] { return make_json_response(describe_network(view.get_deployment())); });
+  add_cached_route(router, "/v1/network", 1min, [&view] {
+    return make_json_response(
+        describe_network(view.get_deployment(), view.get_control().get_time()));
+  });
 }
 
 }  // namespace skylease::api

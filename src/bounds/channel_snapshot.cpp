@@ -9,7 +9,7 @@ ChannelSnapshot::ChannelSnapshot(const Network& network, Epoch epoch,
     const auto node = to_id<AccessNodeId>(index);
     if (!is_operating(node)) continue;
     if (!network.is_satellite(node)) {
-      cells_.push_back(node);
+      if (network.get_cell(node).lifetime.contains(epoch)) cells_.push_back(node);
     } else if (const auto frame = compute_satellite_frame(network, node, get_epoch_start(epoch))) {
       frames_.emplace_back(node, *frame);
     }

@@ -49,6 +49,7 @@ void record_step(const Network& network, const World& world, int step,
     const auto node = to_id<AccessNodeId>(node_index);
     if (!network.is_satellite(node)) {
       const GroundCell& cell = network.get_cell(node);
+      if (!cell.lifetime.contains(get_epoch(time))) continue;
       for (std::size_t index = 0; index < users.size(); ++index) {
         const Vec3 chord = cell.position - positions[index];
         if (dot(chord, chord) <= cell.radius_km * cell.radius_km) {

@@ -31,23 +31,35 @@ void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkCh
     skipped.push_back(
         {{"location", location}, {"name", name}, {"reason", reason}, {"detail", detail}});
   }
+  nlohmann::ordered_json result = {{"epoch", epoch},
+                                   {"updated_satellites", changes.updated_satellites},
+                                   {"max_displacement_km", changes.max_displacement_km}};
+  std::string text =
+      fmt::format("From epoch {}: {} element sets updated (largest displacement {:.1f} km)", epoch,
+                  changes.updated_satellites.size(), changes.max_displacement_km);
+  const auto add_names = [&](const std::string& action, const std::string& kind,
+                             const std::vector<std::string>& names) {
+    result[action + "_" + kind] = names;
+    if (!names.empty()) text += fmt::format(", {} {} {}", names.size(), kind, action);
+  };
+  add_names("added", "gateways", changes.added_gateways);
+  add_names("moved", "gateways", changes.moved_gateways);
+  add_names("added", "satellites", changes.added_satellites);
+  add_names("retired", "satellites", changes.retired_satellites);
+  add_names("added", "cells", changes.added_cells);
+  add_names("retired", "cells", changes.retired_cells);
+  result["skipped_records"] = std::move(skipped);
   arguments.print_result(
-      {{"epoch", epoch},
-       {"updated_satellites", changes.updated_satellites},
-       {"max_displacement_km", changes.max_displacement_km},
-       {"added_gateways", changes.added_gateways},
-       {"skipped_records", skipped}},
-      fmt::format("From epoch {}: {} element sets updated (largest displacement {:.1f} km), {} "
-                  "gateways added\nSkipped records: {}\n{}",
-                  epoch, changes.updated_satellites.size(), changes.max_displacement_km,
-                  changes.added_gateways.size(), changes.skipped_records.size(),
+      result,
+      fmt::format("{}\nSkipped records: {}\n{}", text, changes.skipped_records.size(),
                   summarize_skipped_records(changes.skipped_records, skipped_example_count)));
 }
 
 void run_apply(const ApplyArguments& arguments) {
   NetworkUpdate update = arguments.update;
-  if (update.element_files.empty() && update.gateway_file.empty()) {
-    throw InputError("expected --elements, --gateways or both");
+  if (update.element_files.empty() && update.shell_file.empty() && update.cell_file.empty() &&
+      update.gateway_file.empty() && update.retired_nodes.empty()) {
+    throw InputError("expected --elements, --shells, --cells, --gateways or --retire");
   }
   operations::ClusterClient client = arguments.make_client();
   client.lock_operations();
@@ -55,8 +67,9 @@ void run_apply(const ApplyArguments& arguments) {
   Scenario scenario = deserialize_scenario(directory.read_serialized_scenario());
   const Time now = client.get_time();
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-  const NetworkChanges changes = update_scenario(scenario, directory.read_network(), update, now);
-  if (!changes.updated_satellites.empty() || !changes.added_gateways.empty()) {
+  const Network network = directory.read_network();
+  const NetworkChanges changes = update_scenario(scenario, network, update, now);
+  if (scenario.revision != network.revision) {
     fmt::print(stderr, "reloading the network in all nodes\n");
     client.update_network(scenario, update.first_epoch);
   }
@@ -69,14 +82,29 @@ void add_apply_command(CLI::App& app) {
   const auto arguments = std::make_shared<ApplyArguments>();
   NetworkUpdate& update = arguments->update;
   CLI::App& command = add_operator_command(
-      app, "apply", "Give a running cluster new element sets or gateways from an epoch on",
-      *arguments);
-  command.add_option("--elements", update.element_files, "TLE or OMM files")->type_name("FILE");
+      app, "apply",
+      "Change the satellites, cells or gateways of a running cluster from an epoch on", *arguments);
+  CLI::Option* const elements =
+      command.add_option("--elements", update.element_files, "TLE or OMM files")->type_name("FILE");
+  command
+      .add_flag("--add-satellites", update.adds_satellites,
+                "Add the catalogue numbers of --elements that are not in service")
+      ->needs(elements);
   command.add_option("--max-age-days", update.max_age_days, "Older element sets are skipped")
       ->check(CLI::Range(0.0, 1e6))
       ->capture_default_str();
+  command.add_option("--shells", update.shell_file, "Scenario file with [[shells]] to add")
+      ->type_name("FILE");
   command
-      .add_option("--gateways", update.gateway_file, "CSV, TSV or GeoJSON file of gateways to add")
+      .add_option("--cells", update.cell_file, "CSV, TSV or GeoJSON file of ground cells to add")
+      ->type_name("FILE");
+  command
+      .add_option("--retire", update.retired_nodes,
+                  "satellite:NAME or cell:NAME, with * anywhere in the name")
+      ->type_name("SELECTOR");
+  command
+      .add_option("--gateways", update.gateway_file,
+                  "CSV, TSV or GeoJSON file of gateways to add or move")
       ->type_name("FILE");
   CLI::Option* const epoch = command.add_option(
       "--epoch", arguments->epoch,

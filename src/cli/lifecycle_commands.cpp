@@ -24,7 +24,8 @@ void print_status(const OperatorOptions& options, const operations::ClusterState
 }
 
 void run_launcher(const UpArguments& arguments) {
-  runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path);
+  runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
+                                arguments.launch.options.host);
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
   if (!state.is_first_start(launch.options.host)) {

@@ -59,7 +59,8 @@ void reject_terminal_host_faults(const Scenario& scenario) {
 }
 
 ExitStatus run_scenario(const RunArguments& arguments) {
-  Scenario scenario = load_scenario(arguments.scenario_path);
+  Scenario scenario =
+      load_scenario(arguments.scenario_path, find_start_time(arguments.launch.options.host));
   reject_terminal_host_faults(scenario);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);

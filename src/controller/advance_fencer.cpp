@@ -28,7 +28,6 @@ AdvanceFencer::AdvanceFencer(Environment& environment, const LoadRegistry& loads
     : environment_(environment),
       loads_(loads),
       sessions_(sessions),
-      targets_(environment.network.get_satellite_count()),
       next_step_time_(environment.get_time() + start_delay) {}
 
 void AdvanceFencer::handle_timer(Epoch epoch) {
@@ -37,11 +36,13 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
   next_step_time_ = now + step_interval;
   add_new_areas();
   const Time start = get_epoch_start(epoch);
+  const std::size_t satellite_count = environment_.network.get_satellite_count();
   int work = 0;
-  for (std::size_t count = 0; count * steps_per_sweep < targets_.size() && work < max_step_work;
+  for (std::size_t count = 0; count * steps_per_sweep < satellite_count && work < max_step_work;
        ++count) {
-    const auto satellite = to_id<AccessNodeId>(next_index_++ % targets_.size());
-    Target& target = targets_[to_index(satellite)];
+    const AccessNodeId satellite =
+        environment_.network.get_satellite_id(next_index_++ % satellite_count);
+    Target& target = get_target(satellite);
     if (now < target.fence_time || sessions_.find_session(satellite)) continue;
     if (now >= target.coverage_test_time) {
       target.coverage_test_time = now + coverage_test_interval;
@@ -59,6 +60,11 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
   }
 }
 
+AdvanceFencer::Target& AdvanceFencer::get_target(AccessNodeId satellite) {
+  targets_.resize(environment_.network.get_satellite_count());
+  return targets_[environment_.network.get_satellite_index(satellite)];
+}
+
 void AdvanceFencer::add_new_areas() {
   for (const std::uint32_t group : loads_.get_populated_groups().subspan(areas_.size())) {
     areas_.push_back({get_tile_group_centre(group), max_tile_group_radius_km + travel_margin_km});
@@ -66,7 +72,7 @@ void AdvanceFencer::add_new_areas() {
 }
 
 void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
-  Target& target = targets_[to_index(satellite)];
+  Target& target = get_target(satellite);
   wire::Message message;
   wire::Fence& fence = *message.mutable_advance_fence();
   fence.set_region(to_index(environment_.region));
@@ -92,7 +98,7 @@ void AdvanceFencer::handle_receipt(AccessNodeId node, GatewayId gateway,
       receipt.region() != to_index(environment_.region) || !replica.is_leader()) {
     return;
   }
-  Target& target = targets_[to_index(node)];
+  Target& target = get_target(node);
   const Time now = environment_.get_time();
   target.gateway = gateway;
   if (receipt.highest_term() > 0) {

@@ -29,6 +29,7 @@ class AdvanceFencer {
     std::optional<GatewayId> gateway;  ///< Of the receipt of the last fence.
   };
 
+  Target& get_target(AccessNodeId satellite);
   void add_new_areas();
   void send_fence(AccessNodeId satellite, Epoch epoch);
 

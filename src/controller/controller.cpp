@@ -79,6 +79,10 @@ class Controller final : public Node, private raft::Host {
 
   void set_draining(bool is_draining) override { succession_.set_draining(is_draining); }
 
+  void handle_network_change() override {
+    if (leadership_) leadership_->handle_network_change();
+  }
+
   const Ledger& get_ledger() const { return ledger_; }
 
   std::string describe_status() const { return replica_.describe_status(); }

@@ -195,6 +195,7 @@ void Leadership::begin_epoch(Epoch epoch) {
   record_.missed = epoch > epoch_ + 1;
   epoch_ = epoch;
   planner_.begin_epoch(epoch);
+  loads_.reassign_cells(environment_.ledger, epoch);
   admissions_.begin_epoch(epoch);
   transfers_.begin_epoch(epoch);
   sessions_.begin_epoch(epoch);

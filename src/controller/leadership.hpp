@@ -30,6 +30,7 @@ class Leadership {
   void handle_commit(const LedgerEntry& entry);
   void set_foreign_loads(std::span<const TileLoad> loads);
 
+  void handle_network_change() { planner_.handle_network_change(); }
   void handle_timer();
   Time get_next_timer() const { return next_timer_; }
 

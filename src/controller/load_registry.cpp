@@ -61,6 +61,23 @@ void LoadRegistry::remove_user(UserId user) {
   if (loads_.contains(user)) forecast_.remove_load(loads_.take_value(user));
 }
 
+void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch) {
+  constexpr int users_per_epoch = 4096;
+  if (cells_.set_epoch(epoch) && loads_.size() > 0) users_to_reassign_ = ledger.list_users();
+  for (int count = 0; count < users_per_epoch && !users_to_reassign_.empty(); ++count) {
+    const LedgerEntry* const entry = ledger.find_entry(users_to_reassign_.back());
+    users_to_reassign_.pop_back();
+    if (!entry || !loads_.contains(entry->user)) continue;
+    AdmissionLoad& load = loads_.get_value(entry->user);
+    const AdmissionLoad located = make_load(*entry);
+    if (located.tile != load.tile || located.cell == load.cell) continue;
+    forecast_.remove_load(load);
+    load.cell = located.cell;
+    load.cell_snr_db = located.cell_snr_db;
+    forecast_.add_load(load);
+  }
+}
+
 bool LoadRegistry::is_admissible(UserId user, Epoch epoch) {
   return !loads_.contains(user) || forecast_.is_admissible(loads_.get_value(user), epoch);
 }

@@ -23,6 +23,9 @@ class LoadRegistry {
   /// Returns false if the user has a load that would now be refused in its tile.
   bool is_admissible(UserId user, Epoch epoch);
 
+  /// After a cell was added or retired, charges a bounded number of users to their new cell.
+  void reassign_cells(const Ledger& ledger, Epoch epoch);
+
   std::optional<TileId> find_tile(UserId user) {
     return loads_.contains(user) ? std::optional(loads_.get_value(user).tile) : std::nullopt;
   }
@@ -39,6 +42,7 @@ class LoadRegistry {
   CapacityForecast forecast_;
   forecast::CellLocator cells_;
   UserTable<AdmissionLoad> loads_;
+  std::vector<UserId> users_to_reassign_;
   std::vector<std::uint32_t> populated_groups_;
   std::bitset<tile_count / tiles_per_group> is_group_populated_;
 };

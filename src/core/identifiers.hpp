@@ -8,7 +8,7 @@
 namespace skylease {
 
 enum class UserId : std::uint32_t {};
-/// Satellites come first, then ground cells.
+/// Satellites come first, then ground cells, then those of both kinds that were added later.
 enum class AccessNodeId : std::uint16_t {};
 enum class GatewayId : std::uint16_t {};
 /// One replica. Replicas of all regions share one index space.

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -67,6 +68,15 @@ class NodeContext {
 /// Named counters and gauges of one node. Names of counters end in `_total`.
 using Metrics = std::map<std::string, double>;
 
+/// Signs and verifies admission tokens.
+using TokenKey = std::array<unsigned char, 16>;
+
+/// A key that only verifies tokens, before `end_epoch`.
+struct SecondaryTokenKey {
+  TokenKey key{};
+  Epoch end_epoch = 0;
+};
+
 /// A protocol state machine. Its constructor starts it; all calls come from one thread at a time.
 class Node {
  public:
@@ -80,13 +90,15 @@ class Node {
   virtual void handle_write_result(std::uint64_t /*write_id*/, bool /*succeeded*/) {}
   /// A draining node keeps working, but hands its links, paths or leadership to other nodes.
   virtual void set_draining(bool /*is_draining*/) {}
+  /// Called after `adopt_network_update` has changed the node's network, before any other call.
+  virtual void handle_network_change() {}
+  /// Replaces `NodeOptions::token_key` and all secondary keys.
+  virtual void set_token_keys(const TokenKey& /*key*/,
+                              std::span<const SecondaryTokenKey> /*secondary_keys*/) {}
   /// Called on an orderly shutdown, to record what is still open.
   virtual void handle_stop() {}
   virtual Metrics get_metrics() const { return {}; }
 };
-
-/// Signs and verifies admission tokens.
-using TokenKey = std::array<unsigned char, 16>;
 
 /// What a node knows at its start, besides the network.
 struct NodeOptions {

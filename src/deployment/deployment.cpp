@@ -49,7 +49,8 @@ std::vector<NodeAddress> list_nodes_to_start(const Scenario& scenario, const Net
   const std::vector<UserArea> areas = find_user_areas(scenario, network);
   std::vector<NodeAddress> nodes = list_all_nodes(network);
   std::erase_if(nodes, [&](NodeAddress node) {
-    return node.role == Role::access_node && node.index < network.satellites.size() &&
+    return node.role == Role::access_node &&
+           network.is_satellite(to_id<AccessNodeId>(node.index)) &&
            !may_cover_areas(network, to_id<AccessNodeId>(node.index), -startup_duration,
                             scenario.run.duration + coverage_margin, areas);
   });

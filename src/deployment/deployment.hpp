@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <set>
 #include <vector>
 
 #include "scenario/scenario.hpp"
@@ -23,6 +24,9 @@ struct Deployment {
   Network network;
   /// The nodes to start, sorted. Satellites that stay far from all users are left out.
   std::vector<NodeAddress> nodes;
+  /// Those that a launcher has removed from `nodes` at their `get_end_epoch`. No selector matches
+  /// them.
+  std::set<NodeAddress> retired_nodes;
 };
 
 /// Removes the faults, and the relay entries whose targets depend on the state of the cluster.

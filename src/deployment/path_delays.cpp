@@ -8,7 +8,7 @@ Duration PathDelays::get_delay(const Envelope& envelope, Time now) {
   const bool is_uplink = envelope.source.role == Role::access_node;
   if (!is_uplink && envelope.destination.role != Role::access_node) {
     return get_site_delay(*network_, find_site(*network_, envelope.source).value(),
-                          find_site(*network_, envelope.destination).value());
+                          find_site(*network_, envelope.destination).value(), now);
   }
   const NodeAddress ground_end = is_uplink ? envelope.destination : envelope.source;
   const GatewayId gateway = ground_end.role == Role::gateway ? to_id<GatewayId>(ground_end.index)
@@ -24,7 +24,7 @@ Duration PathDelays::get_delay(const Envelope& envelope, Time now) {
     return access_delay;
   }
   return access_delay +
-         get_backhaul_delay(*network_, gateway, to_id<ControllerId>(ground_end.index));
+         get_backhaul_delay(*network_, gateway, to_id<ControllerId>(ground_end.index), now);
 }
 
 /// Randomised so that the searches of all nodes do not fall into the same epoch.

@@ -83,7 +83,8 @@ NodeSet SelectorResolver::select_nodes(std::string_view text, Time time, Mode mo
 NodeSet SelectorResolver::filter_nodes(const std::function<bool(NodeAddress)>& predicate) const {
   NodeSet nodes;
   for (const NodeAddress node : list_all_nodes(deployment_.network)) {
-    if (node.role != Role::terminal_host && predicate(node)) {
+    if (node.role != Role::terminal_host && !deployment_.retired_nodes.contains(node) &&
+        predicate(node)) {
       nodes.insert(nodes.end(), node);
     }
   }
@@ -131,13 +132,13 @@ NodeSet SelectorResolver::select_busiest_satellite(std::size_t population_index,
   if (mode == Mode::candidates) {
     return select_nodes("satellite:*", Time::zero(), mode);
   }
-  std::vector<std::uint32_t> user_counts = observer_.count_min_rate_users(population_index);
-  user_counts.resize(deployment_.network.satellites.size());
+  const std::vector<std::uint32_t> user_counts = observer_.count_min_rate_users(population_index);
   NodeSet busiest;
   std::uint32_t max_user_count = 0;
   for (std::uint32_t index = 0; index < user_counts.size(); ++index) {
     const NodeAddress satellite{Role::access_node, index};
-    if (user_counts[index] > max_user_count && is_live_(satellite)) {
+    if (user_counts[index] > max_user_count &&
+        deployment_.network.is_satellite(to_id<AccessNodeId>(index)) && is_live_(satellite)) {
       busiest = {satellite};
       max_user_count = user_counts[index];
     }

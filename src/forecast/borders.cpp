@@ -24,11 +24,13 @@ double get_max_beam_diameter_km(const Network& network) {
 
 }  // namespace
 
-BeamReach::BeamReach(const Network& network)
-    : network_(network),
-      max_beam_diameter_km_(get_max_beam_diameter_km(network)),
-      min_dot_product_(get_min_dot_product(max_beam_diameter_km_)),
-      regions_(network.regions.size()) {}
+BeamReach::BeamReach(const Network& network) : network_(network) { handle_network_change(); }
+
+void BeamReach::handle_network_change() {
+  max_beam_diameter_km_ = get_max_beam_diameter_km(network_);
+  min_dot_product_ = get_min_dot_product(max_beam_diameter_km_);
+  regions_.assign(network_.regions.size(), {});
+}
 
 double BeamReach::get_mean_satellites_in_view() const {
   const double footprint_angle =

@@ -12,6 +12,8 @@ class BeamReach {
  public:
   explicit BeamReach(const Network& network);
 
+  void handle_network_change();
+
   /// An upper bound of the mean over the globe.
   double get_mean_satellites_in_view() const;
 
@@ -31,8 +33,8 @@ class BeamReach {
   std::vector<Vec3> sample_region(RegionId region) const;
 
   const Network& network_;
-  double max_beam_diameter_km_;
-  double min_dot_product_;
+  double max_beam_diameter_km_ = 0;
+  double min_dot_product_ = 0;
   std::vector<RegionIndex> regions_;
 };
 

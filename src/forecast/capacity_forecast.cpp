@@ -318,6 +318,11 @@ class CapacityForecast::Implementation {
 
   /// Returns false while the window is incomplete.
   bool advance_window(Epoch epoch) {
+    if (window_.is_outdated()) {
+      is_window_complete_ = false;
+      beam_reach_.handle_network_change();
+      borders_.clear();
+    }
     if (epoch <= epoch_ && is_window_complete_) return true;
     if (is_window_complete_) {
       const Epoch change =

@@ -2,9 +2,26 @@
 
 namespace skylease::forecast {
 
+bool CellLocator::set_epoch(Epoch epoch) {
+  constexpr Epoch horizon_epochs = 2h / epoch_duration;  // At least one low orbit.
+  std::vector<AccessNodeId> cells;
+  for (std::size_t index = 0; index < network_.cells.size(); ++index) {
+    const Lifetime& lifetime = network_.cells[index].lifetime;
+    if (lifetime.contains(epoch) && lifetime.contains(epoch + horizon_epochs))
+      cells.push_back(network_.get_cell_id(index));
+  }
+  if (cells == usable_cells_) return false;
+  usable_cells_ = std::move(cells);
+  cells_by_tile_.clear();
+  return true;
+}
+
 AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& position) {
   const auto [cells, inserted] = cells_by_tile_.try_emplace(load.tile);
-  if (inserted) cells->second = index_.find_cells(load.tile);
+  if (inserted) {
+    std::ranges::set_intersection(index_.find_cells(load.tile), usable_cells_,
+                                  std::back_inserter(cells->second));
+  }
   if (cells->second.empty()) return load;
   const Vec3 point = to_position(position);
   double nearest_km = std::numeric_limits<double>::infinity();

@@ -11,7 +11,13 @@ namespace skylease::forecast {
 class CellLocator {
  public:
   /// `network` must outlive this object.
-  explicit CellLocator(const Network& network) : network_(network), index_(network) {}
+  explicit CellLocator(const Network& network) : network_(network), index_(network) {
+    set_epoch(0);
+  }
+
+  /// Selects the cells whose lifetime spans the forecast from `epoch`. Returns true if they
+  /// changed.
+  bool set_epoch(Epoch epoch);
 
   /// Returns `load` with the nearest cell that covers `position`, if there is one.
   AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
@@ -19,6 +25,7 @@ class CellLocator {
  private:
   const Network& network_;
   CellIndex index_;
+  std::vector<AccessNodeId> usable_cells_;  ///< Ascending.
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> cells_by_tile_;
 };
 

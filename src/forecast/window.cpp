@@ -135,7 +135,7 @@ Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor
   std::vector<SatelliteFrame> frames;
   for (std::size_t index = 0; index < network.satellites.size(); ++index) {
     const auto frame =
-        compute_satellite_frame(network, to_id<AccessNodeId>(index), get_epoch_start(epoch));
+        compute_satellite_frame(network, network.get_satellite_id(index), get_epoch_start(epoch));
     if (frame && dot(frame->position, anchor) >=
                      std::cos(std::acos(frame->cos_footprint_angle) + radius_angle) *
                          frame->radius_km * earth_radius_km) {
@@ -153,6 +153,11 @@ ForecastWindow::ForecastWindow(const Network& network)
     : network_(network), interval_epochs_(get_sample_interval(network)) {}
 
 ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
+  if (is_outdated()) {
+    revision_ = network_.revision;
+    interval_epochs_ = get_sample_interval(network_);
+    samples_.clear();
+  }
   if (!samples_.empty() && epoch >= samples_.front().epoch + 2 * interval_epochs_) samples_.clear();
   for (std::size_t frame_count = 0; samples_.size() < regular_sample_count;) {
     add_regular_sample(samples_.empty() ? epoch : samples_.back().epoch + interval_epochs_);
@@ -179,9 +184,12 @@ PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const 
   for (std::size_t middle = 1; middle < regular_sample_count; middle += 2) {
     const std::array arc = {&samples_[middle - 1], &samples_[middle], &samples_[middle + 1]};
     for (std::size_t satellite = 0; satellite < network_.satellites.size(); ++satellite) {
-      if (const auto pass = find_pass(to_id<AccessNodeId>(satellite), arc, centre)) {
-        schedule.passes.push_back(*pass);
-      }
+      std::optional<Pass> pass = find_pass(network_.get_satellite_id(satellite), arc, centre);
+      if (!pass) continue;
+      const Lifetime& lifetime = network_.satellites[satellite].lifetime;
+      pass->rise_epoch = std::max(pass->rise_epoch, lifetime.first_epoch);
+      pass->set_epoch = std::min(pass->set_epoch, lifetime.end_epoch);
+      if (pass->rise_epoch < pass->set_epoch) schedule.passes.push_back(*pass);
     }
   }
   std::ranges::stable_sort(schedule.passes, {}, &Pass::satellite);

@@ -75,6 +75,8 @@ class ForecastWindow {
   /// large constellation a restart takes several calls, all but the last of which return
   /// `restarting`.
   Change advance_to(Epoch epoch);
+  /// True after an update of the network. The next call must be `advance_to`, which restarts.
+  bool is_outdated() const { return revision_ != network_.revision; }
 
   /// The regular samples in order of time, then the local ones, which last until the window rolls
   /// or restarts.
@@ -91,6 +93,7 @@ class ForecastWindow {
   void add_regular_sample(Epoch epoch);
 
   const Network& network_;
+  std::uint32_t revision_ = network_.revision;
   Epoch interval_epochs_;
   FootprintTable footprint_table_;
   std::deque<Sample> samples_;

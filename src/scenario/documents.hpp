@@ -23,6 +23,7 @@ class Documents {
   Documents& operator=(const Documents&) = delete;
 
   const TableReader& get_root() const { return readers_.back(); }
+  const std::set<std::filesystem::path>& get_included_paths() const { return included_paths_; }
   /// Returns the `[key]` table of each file that has one.
   std::vector<TableReader> get_sections(std::string_view key) const;
   /// Returns the `[[key]]` entries of all files.

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <map>
 #include <sstream>
+#include <set>
 
 #include "core/errors.hpp"
 #include "scenario/sections.hpp"
+#include "scenario/selector.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease {
@@ -15,6 +17,9 @@ namespace {
 
 /// The checker reads one scenario for a window of history, which is shorter than this.
 constexpr Duration superseded_orbit_retention = 1h;
+
+/// Files that round coordinates differently describe the same site.
+constexpr double min_move_km = 0.02;
 
 std::vector<ElementRecord> read_usable_sets(const NetworkUpdate& update, UtcTime time,
                                             std::vector<SkippedRecord>& skipped) {
@@ -42,64 +47,242 @@ void add_orbit_update(Satellite& satellite, const OrbitUpdate& update, Time now)
   }
 }
 
-void update_satellites(Scenario& scenario, const NetworkUpdate& update, Time now,
-                       NetworkChanges& changes) {
-  const UtcTime start = scenario.run.start;
-  const Time time = get_epoch_start(update.first_epoch);
-  std::map<std::string, Satellite*> satellites;
-  for (Satellite& satellite : scenario.satellites) satellites[satellite.name] = &satellite;
-  for (const ElementRecord& record :
-       read_usable_sets(update, start + time, changes.skipped_records)) {
-    const std::string name = std::to_string(record.elements.catalog_id);
-    Satellite* const satellite = satellites[name];
-    if (satellite == nullptr || satellite->get_orbit(time) == Orbit(record.elements)) {
-      changes.skipped_records.push_back(
-          {record.location, record.name,
-           satellite ? "is already in use" : "is not a satellite of the running cluster",
-           "catalogue number " + name});
-      continue;
+/// Finds the satellites or cells of one update by name, and adds others.
+template <typename Node>
+class NodeList {
+ public:
+  NodeList(std::vector<Node>& nodes, std::vector<std::string>& added_names, Epoch epoch,
+           std::uint32_t revision)
+      : nodes_(nodes), added_names_(added_names), epoch_(epoch), revision_(revision) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      if (nodes[index].lifetime.end_epoch > epoch) indexes_[nodes[index].name] = index;
     }
-    const auto old_state = propagate_orbit(satellite->get_orbit(time), start, time);
-    const auto new_state = propagate_orbit(record.elements, start, time);
+  }
+
+  /// Returns null if the name is unknown, or retired at the update's epoch.
+  Node* find_node(const std::string& name) const {
+    const auto found = indexes_.find(name);
+    return found == indexes_.end() ? nullptr : &nodes_[found->second];
+  }
+
+  void add_node(Node node) {
+    node.lifetime.first_epoch = epoch_;
+    node.revision = revision_;
+    added_names_.push_back(node.name);
+    nodes_.push_back(std::move(node));
+  }
+
+  /// Returns false if no retirement of `node` is pending.
+  bool cancel_retirement(Node& node) {
+    if (node.lifetime.end_epoch == Lifetime::unbounded) return false;
+    node.lifetime.end_epoch = Lifetime::unbounded;
+    added_names_.push_back(node.name);
+    return true;
+  }
+
+ private:
+  std::vector<Node>& nodes_;
+  std::vector<std::string>& added_names_;
+  Epoch epoch_;
+  std::uint32_t revision_;
+  std::map<std::string, std::size_t> indexes_;
+};
+
+class ScenarioUpdater {
+ public:
+  ScenarioUpdater(Scenario& scenario, const Network& network, const NetworkUpdate& update, Time now)
+      : scenario_(scenario), network_(network), update_(update), now_(now) {}
+
+  NetworkChanges apply_update() {
+    for (const std::string& selector : update_.retired_nodes) retire_nodes(selector);
+    update_satellites();
+    if (!update_.cell_file.empty()) add_cells();
+    if (!update_.gateway_file.empty()) update_gateways();
+    delay_retirements();
+    if (std::ranges::none_of(scenario_.satellites, [](const Satellite& satellite) {
+          return satellite.lifetime.end_epoch == Lifetime::unbounded;
+        })) {
+      throw InputError("--retire: no satellite would remain");
+    }
+    return std::move(changes_);
+  }
+
+ private:
+  void retire_nodes(const std::string& text) {
+    const std::optional<Selector> selector = parse_selector(text);
+    const auto retire_matches = [&](auto& nodes, std::vector<std::string>& retired_names) {
+      bool has_match = false;
+      for (auto& node : nodes) {
+        if (!matches_pattern(selector->argument, node.name)) continue;
+        has_match = true;
+        if (node.lifetime.end_epoch <= epoch_) continue;
+        node.lifetime.end_epoch = epoch_;
+        retired_names.push_back(node.name);
+      }
+      if (!has_match) throw InputError(fmt::format("--retire {} matches no node", text));
+    };
+    if (selector && selector->kind == SelectorKind::satellite) {
+      retire_matches(scenario_.satellites, changes_.retired_satellites);
+    } else if (selector && selector->kind == SelectorKind::cell) {
+      retire_matches(scenario_.ground_cells, changes_.retired_cells);
+    } else {
+      throw InputError(fmt::format("--retire {}: expected satellite:NAME or cell:NAME", text));
+    }
+  }
+
+  void delay_retirements() {
+    std::vector<Lifetime*> lifetimes;
+    for (Satellite& satellite : scenario_.satellites) lifetimes.push_back(&satellite.lifetime);
+    for (GroundCell& cell : scenario_.ground_cells) lifetimes.push_back(&cell.lifetime);
+    std::set<Epoch, std::greater<>> first_epochs;
+    for (const Lifetime* lifetime : lifetimes) first_epochs.insert(lifetime->first_epoch);
+    for (Lifetime* lifetime : lifetimes) {
+      const auto addition = first_epochs.lower_bound(lifetime->end_epoch);
+      if (lifetime->end_epoch < epoch_ || addition == first_epochs.end()) continue;
+      lifetime->end_epoch = std::max(lifetime->end_epoch, *addition + replacement_overlap_epochs);
+    }
+  }
+
+  void update_satellites() {
+    NodeList satellites(scenario_.satellites, changes_.added_satellites, epoch_, revision_);
+    for (const ElementRecord& record :
+         read_usable_sets(update_, scenario_.run.start + time_, changes_.skipped_records)) {
+      const std::string name = std::to_string(record.elements.catalog_id);
+      if (const auto reason =
+              update_satellite(satellites, {name, record.elements}, update_.adds_satellites)) {
+        changes_.skipped_records.push_back(
+            {record.location, record.name, *reason, "catalogue number " + name});
+      }
+    }
+    if (update_.shell_file.empty()) return;
+    Scenario shells;
+    input::read_shells(input::Documents(input::read_text_file(update_.shell_file),
+                                        update_.shell_file.parent_path()),
+                       shells);
+    if (shells.satellites.empty()) {
+      throw InputError(fmt::format("--shells {}: expected at least one entry in [[shells]]",
+                                   update_.shell_file.string()));
+    }
+    for (const Satellite& listed : shells.satellites) {
+      if (const auto reason = update_satellite(satellites, listed, /*may_add=*/true))
+        changes_.skipped_records.push_back({update_.shell_file, listed.name, *reason});
+    }
+  }
+
+  /// Returns why `listed` is skipped, if it is.
+  std::optional<std::string> update_satellite(NodeList<Satellite>& satellites,
+                                              const Satellite& listed, bool may_add) {
+    Satellite* const satellite = satellites.find_node(listed.name);
+    if (satellite == nullptr) {
+      if (!may_add) return "is not a satellite of the running cluster";
+      satellites.add_node(listed);
+      return std::nullopt;
+    }
+    const bool is_kept = may_add && satellites.cancel_retirement(*satellite);
+    if (satellite->get_orbit(time_) == listed.orbit) {
+      if (is_kept) return std::nullopt;
+      return "is already in use";
+    }
+    const auto old_state = propagate_orbit(satellite->get_orbit(time_), scenario_.run.start, time_);
+    const auto new_state = propagate_orbit(listed.orbit, scenario_.run.start, time_);
     if (old_state && new_state) {
-      changes.max_displacement_km = std::max(
-          changes.max_displacement_km, get_length(new_state->position_km - old_state->position_km));
+      changes_.max_displacement_km =
+          std::max(changes_.max_displacement_km,
+                   get_length(new_state->position_km - old_state->position_km));
     }
-    add_orbit_update(*satellite, {update.first_epoch, record.elements}, now);
-    changes.updated_satellites.push_back(name);
+    add_orbit_update(*satellite, {epoch_, listed.orbit}, now_);
+    changes_.updated_satellites.push_back(listed.name);
+    return std::nullopt;
   }
-}
 
-Scenario read_gateway_file(const std::filesystem::path& path) {
-  std::ostringstream text;
-  text << toml::table{{"gateways", toml::array{toml::table{{"path", path.string()}}}}};
-  Scenario sites;
-  input::read_gateways(input::Documents(input::TextFile("--gateways", text.str()), ""), sites);
-  return sites;
-}
-
-void add_gateways(Scenario& scenario, const Network& network, const NetworkUpdate& update,
-                  NetworkChanges& changes) {
-  Scenario sites = read_gateway_file(update.gateway_file);
-  std::ranges::move(sites.skipped_records, std::back_inserter(changes.skipped_records));
-  for (GatewayInput& gateway : sites.gateways) {
-    const auto known = std::ranges::find(scenario.gateways, gateway.name, &GatewayInput::name);
-    if (known != scenario.gateways.end()) {
-      changes.skipped_records.push_back(
-          {update.gateway_file, gateway.name, "is already a gateway of the running cluster",
-           fmt::format("{:.0f} km from its position",
-                       get_surface_distance_km(known->position, gateway.position))});
-      continue;
-    }
-    if (gateway.zone.empty()) {
-      const GatewayId nearest = sort_gateways_by_distance(network, gateway.position).front();
-      gateway.zone = network.zones[to_index(network.get_gateway(nearest).zone)].name;
-    }
-    gateway.first_epoch = update.first_epoch;
-    changes.added_gateways.push_back(gateway.name);
-    scenario.gateways.push_back(std::move(gateway));
+  static Scenario read_site_file(const std::string& option, const std::string& section,
+                                 const std::filesystem::path& path, const std::string& name_prefix,
+                                 void (*read_section)(const input::Documents&, Scenario&)) {
+    std::ostringstream text;
+    text << toml::table{
+        {section, toml::array{toml::table{{"path", path.string()}, {"name", name_prefix}}}}};
+    Scenario sites;
+    read_section(input::Documents(input::TextFile(option, text.str()), ""), sites);
+    return sites;
   }
-}
+
+  void add_cells() {
+    NodeList cells(scenario_.ground_cells, changes_.added_cells, epoch_, revision_);
+    const Scenario sites = read_site_file("--cells", "ground_cells", update_.cell_file, "cell",
+                                          input::read_ground_cells);
+    std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
+    for (const GroundCell& listed : sites.ground_cells) {
+      GroundCell* const cell = cells.find_node(listed.name);
+      if (cell == nullptr) {
+        cells.add_node(listed);
+        continue;
+      }
+      const double distance_km = get_surface_distance_km(cell->position, listed.position);
+      if (distance_km >= min_move_km || !cells.cancel_retirement(*cell)) {
+        changes_.skipped_records.push_back(
+            {update_.cell_file, listed.name, "is already a cell of the running cluster",
+             fmt::format("{:.0f} km from its position, with radius_km = {}", distance_km,
+                         cell->radius_km)});
+      }
+    }
+  }
+
+  void update_gateways() {
+    const auto read_gateways = [&](const std::string& name_prefix) {
+      return read_site_file("--gateways", "gateways", update_.gateway_file, name_prefix,
+                            input::read_gateways);
+    };
+    Scenario sites = read_gateways("gateway");
+    std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
+    // A generated name depends on the prefix. It must not move the gateway that has the same one.
+    const Scenario renamed_sites = read_gateways("unnamed");
+    for (auto renamed = renamed_sites.gateways.begin(); GatewayInput & listed : sites.gateways) {
+      const bool has_name = listed.name == renamed++->name;
+      const auto known = std::ranges::find(network_.gateways, listed.name, &GatewaySite::name);
+      if (known != network_.gateways.end()) {
+        move_gateway(to_id<GatewayId>(known - network_.gateways.begin()), listed, has_name);
+        continue;
+      }
+      if (listed.zone.empty())
+        listed.zone =
+            get_zone_name(sort_gateways_by_distance(network_, listed.position, time_).front());
+      listed.first_epoch = epoch_;
+      listed.revision = revision_;
+      changes_.added_gateways.push_back(listed.name);
+      scenario_.gateways.push_back(std::move(listed));
+    }
+  }
+
+  void move_gateway(GatewayId id, const GatewayInput& listed, bool has_name) {
+    const auto skip_record = [&](const char* reason) {
+      changes_.skipped_records.push_back(
+          {update_.gateway_file, listed.name, reason, "in zone " + get_zone_name(id)});
+    };
+    if (!listed.zone.empty() && listed.zone != get_zone_name(id))
+      return skip_record("would change the zone of a gateway");
+    if (!has_name || get_surface_distance_km(network_.get_gateway(id).get_position(time_),
+                                             listed.position) < min_move_km) {
+      return skip_record("is already a gateway of the running cluster");
+    }
+    std::vector<GatewayMove>& moves = scenario_.gateways[to_index(id)].moves;
+    std::erase_if(moves, [&](const GatewayMove& move) { return move.first_epoch >= epoch_; });
+    moves.push_back({epoch_, listed.position});
+    changes_.moved_gateways.push_back(listed.name);
+  }
+
+  const std::string& get_zone_name(GatewayId id) const {
+    return network_.zones[to_index(network_.get_gateway(id).zone)].name;
+  }
+
+  Scenario& scenario_;
+  const Network& network_;
+  const NetworkUpdate& update_;
+  Time now_;
+  Epoch epoch_ = update_.first_epoch;
+  Time time_ = get_epoch_start(epoch_);
+  std::uint32_t revision_ = scenario_.revision + 1;
+  NetworkChanges changes_;
+};
 
 }  // namespace
 
@@ -114,9 +297,9 @@ void check_update_epoch(Epoch first_epoch, Time now) {
 NetworkChanges update_scenario(Scenario& scenario, const Network& network,
                                const NetworkUpdate& update, Time now) {
   check_update_epoch(update.first_epoch, now);
-  NetworkChanges changes;
-  update_satellites(scenario, update, now, changes);
-  if (!update.gateway_file.empty()) add_gateways(scenario, network, update, changes);
+  const Scenario original = scenario;
+  NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
+  if (scenario != original) ++scenario.revision;
   return changes;
 }
 

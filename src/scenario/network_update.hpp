@@ -1,4 +1,4 @@
-// Changes the orbits and gateways of a scenario that is running.
+// Changes the satellites, cells and gateways of a scenario that is running.
 #pragma once
 
 #include <filesystem>
@@ -15,18 +15,32 @@ inline constexpr Duration orbit_cache_horizon = 13s;
 /// Leaves time for all nodes to reload.
 inline constexpr Duration min_update_lead = orbit_cache_horizon + 5s;
 
+/// A retirement takes effect at least this long after an addition, so that users can
+/// hold the new links before they lose the old ones.
+inline constexpr Epoch replacement_overlap_epochs = 50;
+
 struct NetworkUpdate {
   Epoch first_epoch = 0;
   std::vector<std::filesystem::path> element_files;
   double max_age_days = default_max_age_days;
-  std::filesystem::path gateway_file;  ///< Empty: none.
+  bool adds_satellites = false;  ///< Otherwise, unknown catalogue numbers are skipped.
+  // An empty path stands for no file.
+  std::filesystem::path shell_file;
+  std::filesystem::path cell_file;
+  std::filesystem::path gateway_file;
+  SelectorList retired_nodes;  ///< Patterns of the satellites and cells before the update.
 };
 
 struct NetworkChanges {
   std::vector<std::string> updated_satellites;
   /// The greatest distance between a satellite's old and new position at the first epoch.
   double max_displacement_km = 0;
+  std::vector<std::string> added_satellites;
+  std::vector<std::string> added_cells;
   std::vector<std::string> added_gateways;
+  std::vector<std::string> moved_gateways;
+  std::vector<std::string> retired_satellites;
+  std::vector<std::string> retired_cells;
   std::vector<SkippedRecord> skipped_records;
 };
 
@@ -34,7 +48,8 @@ struct NetworkChanges {
 void check_update_epoch(Epoch first_epoch, Time now);
 
 /// Reads the files of `update` into `scenario`, whose network is `network`. The result differs
-/// from the original only from `first_epoch` on, and more than an hour before `now`.
+/// from the original only from `first_epoch` on, and more than an hour before `now`. Any change
+/// increments `scenario.revision`.
 NetworkChanges update_scenario(Scenario& scenario, const Network& network,
                                const NetworkUpdate& update, Time now);
 

@@ -77,9 +77,12 @@ UtcTime get_median_epoch(std::span<const ElementSource> sources) {
   return *median;
 }
 
-UtcTime read_start(const Documents& documents, std::span<const ElementSource> sources,
-                   const Scenario* element_source) {
+/// Returns nothing for `start = "now"`.
+std::optional<UtcTime> read_start(const Documents& documents,
+                                  std::span<const ElementSource> sources,
+                                  const Scenario* element_source) {
   std::optional<UtcTime> start;
+  bool starts_now = false;
   for (const TableReader& table : documents.get_sections("run")) {
     const toml::node* node = table.get_node("start");
     if (node == nullptr) continue;
@@ -87,12 +90,15 @@ UtcTime read_start(const Documents& documents, std::span<const ElementSource> so
     if (node->is_date_time() || node->is_date()) stream << toml::toml_formatter(*node);
     const std::string text = node->value_exact<std::string>().value_or(stream.str());
     start = parse_utc_time(text);
+    starts_now = text == "now";
+    if (starts_now) continue;
     if (!start && text != "elements")
-      table.reject_key("start", "expected a time such as 2024-11-18T12:00:00Z, or \"elements\"");
+      table.reject_key("start",
+                       "expected a time such as 2024-11-18T12:00:00Z, \"now\" or \"elements\"");
     if (!start && sources.empty())
       table.reject_key("start", "the scenario has no [[element_files]]");
   }
-  if (start) return *start;
+  if (start || starts_now) return start;
   if (sources.empty()) return default_start;
   return element_source ? element_source->run.start : get_median_epoch(sources);
 }
@@ -124,8 +130,7 @@ void check_satellite_count(const TableReader& table, std::string_view key,
 
 }  // namespace
 
-void read_satellites(const Documents& documents, Scenario& scenario,
-                     const Scenario* element_source) {
+void read_shells(const Documents& documents, Scenario& scenario) {
   NameRegistry shell_names;
   for (const TableReader& table : documents.get_entries("shells")) {
     const WalkerShell shell = read_shell(table);
@@ -133,13 +138,19 @@ void read_satellites(const Documents& documents, Scenario& scenario,
                       std::back_inserter(scenario.satellites));
     check_satellite_count(table, "satellites", scenario);
   }
+}
 
+void read_element_files(const Documents& documents, Scenario& scenario, std::optional<UtcTime> now,
+                        const Scenario* element_source) {
   std::vector<ElementSource> sources;
   for (const TableReader& table : documents.get_entries("element_files")) {
     sources.push_back(element_source ? ElementSource{table}
                                      : read_element_source(table, scenario.skipped_records));
   }
-  scenario.run.start = read_start(documents, sources, element_source);
+  const std::optional<UtcTime> start = read_start(documents, sources, element_source);
+  scenario.run.starts_now = !start;
+  scenario.run.start = start.value_or(
+      now.value_or(std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now())));
   if (element_source && !sources.empty()) {
     std::ranges::copy_if(
         element_source->satellites, std::back_inserter(scenario.satellites),

@@ -11,11 +11,12 @@ namespace {
 using namespace input;
 
 Scenario read_scenario(const TextFile& file, const std::filesystem::path& directory,
-                       const Scenario* element_source = nullptr) {
+                       std::optional<UtcTime> now = {}, const Scenario* element_source = nullptr) {
   const Documents documents(file, directory);
   Scenario scenario{.name = std::filesystem::path(file.get_name()).stem()};
   read_settings(documents, scenario);
-  read_satellites(documents, scenario, element_source);
+  read_shells(documents, scenario);
+  read_element_files(documents, scenario, now, element_source);
   read_gateways(documents, scenario);
   read_ground_cells(documents, scenario);
   read_populations(documents, scenario);
@@ -34,13 +35,26 @@ Scenario read_scenario(const TextFile& file, const std::filesystem::path& direct
 
 }  // namespace
 
-Scenario load_scenario(const std::filesystem::path& path) {
-  return read_scenario(read_text_file(path), path.parent_path());
+Scenario load_scenario(const std::filesystem::path& path, std::optional<UtcTime> now) {
+  return read_scenario(read_text_file(path), path.parent_path(), now);
+}
+
+std::vector<std::filesystem::path> list_input_files(const std::filesystem::path& path) {
+  const Documents documents(read_text_file(path), path.parent_path());
+  std::vector paths{path};
+  std::ranges::copy(documents.get_included_paths(), std::back_inserter(paths));
+  for (const char* section : {"element_files", "gateways", "ground_cells", "populations"}) {
+    for (const TableReader& table : documents.get_entries(section)) {
+      if (const auto name = table.read_string("path")) paths.push_back(table.resolve_path(*name));
+    }
+  }
+  return paths;
 }
 
 Scenario load_scenario_with_elements(const std::filesystem::path& path,
                                      const Scenario& element_source) {
-  return read_scenario(read_text_file(path), path.parent_path(), &element_source);
+  return read_scenario(read_text_file(path), path.parent_path(), element_source.run.start,
+                       &element_source);
 }
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& base_directory) {
@@ -75,7 +89,8 @@ Network make_network(const Scenario& scenario, const World& world) {
                         .cells = scenario.ground_cells,
                         .gateways = scenario.gateways,
                         .subscribers = world.count_subscribers(),
-                        .max_users_per_host = scenario.run.users_per_host},
+                        .max_users_per_host = scenario.run.users_per_host,
+                        .revision = scenario.revision},
                        scenario.tunables);
 }
 

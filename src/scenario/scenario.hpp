@@ -26,6 +26,7 @@ struct RunSpec {
   std::uint64_t seed = 1;
   std::optional<double> max_generator_lag_ms;
   std::uint32_t users_per_host = 50'000;  ///< The most users on one terminal host.
+  bool starts_now = false;                ///< `start` is the wall-clock time of the first start.
 
   bool operator==(const RunSpec&) const = default;
 };
@@ -120,6 +121,7 @@ struct Scenario {
   std::vector<RelaySpec> relay;
   std::vector<FaultSpec> faults;  ///< In file order, included files first.
   std::vector<HostSpec> hosts;
+  std::uint32_t revision = 0;                  ///< See `Network::revision`.
   std::vector<SkippedRecord> skipped_records;  ///< Not serialized.
   std::vector<std::string> warnings;           ///< About ambiguous input. Not serialized.
 
@@ -127,7 +129,10 @@ struct Scenario {
 };
 
 /// Throws `InputError`, naming the file, line, key and value, for any bad input.
-Scenario load_scenario(const std::filesystem::path& path);
+/// `start = "now"` stands for `now`, or without it for the wall-clock time.
+Scenario load_scenario(const std::filesystem::path& path, std::optional<UtcTime> now = {});
+/// Returns `path` and all files that it includes or names, without reading the latter.
+std::vector<std::filesystem::path> list_input_files(const std::filesystem::path& path);
 /// As `load_scenario` for the TOML in `text`, whose paths are relative to `base_directory`.
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& base_directory = ".");
 

@@ -8,10 +8,11 @@ namespace skylease::input {
 
 /// Reads `[run]` except `start`, `[radio]` and `[scheduler]`.
 void read_settings(const Documents& documents, Scenario& scenario);
-/// Reads `[[shells]]`, `[[element_files]]` and `run.start`, which can depend on them. See
+void read_shells(const Documents& documents, Scenario& scenario);
+/// Reads `[[element_files]]` and `run.start`, which can depend on them. See
 /// `load_scenario_with_elements` for `element_source`, which can be null.
-void read_satellites(const Documents& documents, Scenario& scenario,
-                     const Scenario* element_source);
+void read_element_files(const Documents& documents, Scenario& scenario, std::optional<UtcTime> now,
+                        const Scenario* element_source);
 void read_gateways(const Documents& documents, Scenario& scenario);
 void read_ground_cells(const Documents& documents, Scenario& scenario);
 void read_populations(const Documents& documents, Scenario& scenario);

@@ -1,5 +1,5 @@
 // The stored form of a scenario: a JSON object for each struct, keyed by member name. A member
-// that a file lacks keeps its default, so older versions need no migration.
+// that a file lacks keeps its default.
 #include <fmt/format.h>
 
 #include <boost/describe.hpp>
@@ -36,9 +36,11 @@ BOOST_DESCRIBE_STRUCT(ElementSet, (),
                       (catalog_id, epoch, mean_motion_rev_per_day, eccentricity, inclination_deg,
                        raan_deg, argument_of_perigee_deg, mean_anomaly_deg, bstar))
 BOOST_DESCRIBE_STRUCT(OrbitUpdate, (), (first_epoch, orbit))
-BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates))
-BOOST_DESCRIBE_STRUCT(GatewayInput, (), (name, zone, position, first_epoch))
-BOOST_DESCRIBE_STRUCT(GroundCell, (), (name, position, radius_km))
+BOOST_DESCRIBE_STRUCT(Lifetime, (), (first_epoch, end_epoch))
+BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates, lifetime, revision))
+BOOST_DESCRIBE_STRUCT(GatewayMove, (), (first_epoch, position))
+BOOST_DESCRIBE_STRUCT(GatewayInput, (), (name, zone, position, first_epoch, revision, moves))
+BOOST_DESCRIBE_STRUCT(GroundCell, (), (name, position, radius_km, lifetime, revision))
 BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                       (name, kind, count, external, area, places, routes, spread_km, speed_kmh,
                        heading_deg, vehicle_count, min_rate_share, min_rate_kbps, protection,
@@ -47,7 +49,8 @@ BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                        departure_s, listed_users))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
-                      (start, duration, warmup, seed, max_generator_lag_ms, users_per_host))
+                      (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
+                       starts_now))
 BOOST_DESCRIBE_STRUCT(RadioSpec, (), (elevation_mask_deg))
 BOOST_DESCRIBE_STRUCT(RelaySpec, (),
                       (start, end, target, delay_ms, loss, duplicate, radio_loss, reorder,
@@ -59,12 +62,12 @@ BOOST_DESCRIBE_STRUCT(FaultSpec, (),
 BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (name, run, radio, tunables, satellites, gateways, ground_cells, populations,
-                       fades, relay, faults, hosts))
+                       fades, relay, faults, hosts, revision))
 
 using nlohmann::json;
 
-/// Version 2 added `listed_users`.
-constexpr int format_version = 2;
+/// Version 2 added `listed_users`, and version 3 lifetimes, revisions and gateway moves.
+constexpr int format_version = 3;
 
 template <typename Value, template <typename...> typename Template>
 constexpr bool is_instance = false;
@@ -157,7 +160,11 @@ Scenario deserialize_scenario(std::string_view text) {
     if (version < 1 || version > format_version) {
       throw InputError(fmt::format("format_version {}; expected 1 to {}", version, format_version));
     }
-    return decode_value<Scenario>(document);
+    auto scenario = decode_value<Scenario>(document);
+    for (GatewayInput& gateway : scenario.gateways) {
+      if (version < 3 && gateway.first_epoch > 0) scenario.revision = gateway.revision = 1;
+    }
+    return scenario;
   } catch (const json::exception& error) {
     throw InputError(fmt::format("the stored scenario is corrupt: {}", error.what()));
   } catch (const InputError& error) {

@@ -58,8 +58,8 @@ std::optional<double> compute_median_pass_s(const Network& network, const World&
   std::vector<Duration> lengths;
   for (std::size_t sample = 0; sample < sample_count; ++sample) {
     add_pass_lengths(network,
-                     to_id<AccessNodeId>(sample * network.satellites.size() / sample_count), points,
-                     lengths);
+                     network.get_satellite_id(sample * network.satellites.size() / sample_count),
+                     points, lengths);
   }
   if (lengths.empty()) return std::nullopt;
   std::ranges::sort(lengths);
@@ -140,7 +140,8 @@ std::vector<PopulationCoverage> survey_populations(const Network& network, const
   for (Time time{}; time < survey_duration; time += visibility_step) {
     std::vector<SatelliteFrame> frames;
     for (std::size_t satellite = 0; satellite < network.satellites.size(); ++satellite) {
-      if (const auto frame = compute_satellite_frame(network, to_id<AccessNodeId>(satellite), time))
+      if (const auto frame =
+              compute_satellite_frame(network, network.get_satellite_id(satellite), time))
         frames.push_back(*frame);
     }
     for (CoverageSampler& sampler : samplers) sampler.add_instant(frames);

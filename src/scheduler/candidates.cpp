@@ -196,6 +196,7 @@ bool CandidateFinder::Search::accept_sample() {
 void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* link) {
   const double error_km = user_.moving ? moving_position_error_km : fixed_position_error_km;
   const GroundCell& cell = finder_.network_.get_cell(node);
+  if (!is_plannable(cell.lifetime.first_epoch, cell.lifetime.end_epoch, epoch_)) return;
   const Vec3 position = to_position({user_.lat_deg, user_.lon_deg});
   // The arc of a chord, exact to a metre up to 500 km.
   const double chord_km = get_length(cell.position - position);
@@ -205,6 +206,7 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   const double farthest_km = distance_km + error_km;
   int epochs = user_.moving ? moving_cell_visible_epochs : fixed_cell_visible_epochs;
   if (farthest_km > cell.radius_km) epochs = uncertain_valid_epochs;
+  epochs = static_cast<int>(std::min<Epoch>(epochs, cell.lifetime.end_epoch - epoch_));
   const double snr_db = get_cell_snr_db(std::min(farthest_km, cell.radius_km), cell.radius_km);
   // A position this near the edge can be on either side of it.
   const bool may_be_outside = distance_km > cell.radius_km - fixed_position_error_km;

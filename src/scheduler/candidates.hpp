@@ -65,7 +65,7 @@ enum class SearchScope : std::uint8_t {
 class CandidateFinder {
  public:
   CandidateFinder(const Network& network, const Tunables& tunables, CoverageCache& coverage,
-                  std::span<const NodeLoad> nodes, RegionId region)
+                  const std::vector<NodeLoad>& nodes, RegionId region)
       : network_(network),
         tunables_(tunables),
         coverage_(coverage),
@@ -87,7 +87,7 @@ class CandidateFinder {
   const Network& network_;
   const Tunables& tunables_;
   CoverageCache& coverage_;
-  std::span<const NodeLoad> nodes_;
+  const std::vector<NodeLoad>& nodes_;
   SatelliteSampler sampler_;
   std::vector<Candidate> candidates_;
 };

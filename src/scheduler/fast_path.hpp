@@ -9,7 +9,7 @@ namespace skylease::scheduler {
 class FastPath {
  public:
   FastPath(const Tunables& tunables, const Policy& policy, CandidateFinder& finder,
-           std::span<NodeLoad> nodes)
+           std::vector<NodeLoad>& nodes)
       : tunables_(tunables), policy_(policy), finder_(finder), nodes_(nodes) {}
 
   /// Changes the leases of `user`, whose tile table is that of `epoch`. Returns
@@ -30,7 +30,7 @@ class FastPath {
   const Tunables& tunables_;
   const Policy& policy_;
   CandidateFinder& finder_;
-  std::span<NodeLoad> nodes_;
+  std::vector<NodeLoad>& nodes_;
   LeaseValidity validity_;
 };
 

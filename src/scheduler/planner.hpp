@@ -71,6 +71,8 @@ class Planner {
   void confirm_pass(AccessNodeId id, PassNumber pass);
   void set_responsive(AccessNodeId id, bool responsive);
   void set_draining(AccessNodeId id, bool draining);
+  /// Call after an update of the network, before any other method.
+  void handle_network_change();
   void set_foreign_loads(AccessNodeId id, std::span<const ForeignLoad> loads);
   /// The access node has no room for the tentative lease of the user.
   void handle_unmet_lease(AccessNodeId node, UserId id);

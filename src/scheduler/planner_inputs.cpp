@@ -235,6 +235,20 @@ void Planner::set_responsive(AccessNodeId id, bool responsive) {
   node.status = responsive ? NodeStatus::responsive : NodeStatus::unresponsive;
 }
 
+void Planner::handle_network_change() {
+  nodes_.resize(network_.get_access_node_count());
+  needed_until_epochs_.resize(nodes_.size(), epoch_);
+  // The next review of a cell's user can be later than the cell's retirement.
+  const auto has_retiring_cell = [this](const PlannedLink& link) {
+    return !network_.is_satellite(link.node) &&
+           network_.get_cell(link.node).lifetime.end_epoch != Lifetime::unbounded;
+  };
+  for (UserIndex index = 0; index < users_.size(); ++index) {
+    if (std::ranges::any_of(users_[index].links, has_retiring_cell))
+      queue_user(index, Priority::changed);
+  }
+}
+
 void Planner::set_draining(AccessNodeId id, bool draining) {
   if (!std::exchange(get_node(id).draining, draining) && draining) changed_nodes_.push_back(id);
 }

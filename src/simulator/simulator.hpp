@@ -17,7 +17,7 @@ struct SimulationOptions {
   /// Where record files go. If null, the history stays in memory.
   const OutputDirectory* output_directory = nullptr;
   /// If set, called at every whole virtual second and at the end, while no node runs.
-  std::function<void(const simulator::VirtualCluster&)> inspect_cluster;
+  std::function<void(simulator::VirtualCluster&)> inspect_cluster;
   simulator::ProcessingModel get_processing_time;
   simulator::StallModel get_run_time;
 };

@@ -62,6 +62,7 @@ class NodeTable {
   explicit NodeTable(std::size_t node_count) : nodes_(node_count) {}
 
   std::size_t get_node_count() const { return nodes_.size(); }
+  void set_node_count(std::size_t node_count) { nodes_.resize(node_count); }
   NodeState& get_node(AccessNodeId node) {
     std::unique_ptr<NodeState>& state = nodes_[to_index(node)];
     if (!state) [[unlikely]]

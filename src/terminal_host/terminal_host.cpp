@@ -77,6 +77,11 @@ void TerminalHost::handle_write_result(std::uint64_t write_id, bool succeeded) {
   components_->store.handle_write_result(write_id, succeeded);
 }
 
+void TerminalHost::handle_network_change() {
+  components_->radio.handle_network_change();
+  components_->terminals.handle_network_change();
+}
+
 void TerminalHost::handle_stop() {
   components_->terminals.handle_stop();
   components_->store.save_final_state();

@@ -28,6 +28,7 @@ class TerminalHost : public Node {
   void handle_timer() override;
   Time get_next_timer() const override;
   void handle_write_result(std::uint64_t write_id, bool succeeded) override;
+  void handle_network_change() override;
   void handle_stop() override;
   /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`.
   Metrics get_metrics() const override;

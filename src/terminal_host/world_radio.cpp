@@ -45,6 +45,12 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch) {
   vehicle.move_epoch = epoch;
 }
 
+void WorldRadio::handle_network_change() {
+  for (Vehicle& vehicle : vehicles_) {
+    if (vehicle.is_moving()) vehicle.expiry_epoch = vehicle.cell_expiry_epoch = Vehicle::expired;
+  }
+}
+
 void WorldRadio::set_epoch(Epoch epoch) {
   if (std::exchange(epoch_, epoch) == epoch) return;
   boost::unordered::erase_if(frames_,
@@ -104,7 +110,10 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
 BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {
   Vehicle& vehicle = get_vehicle(user);
   if (!network_.is_satellite(node)) {
-    return network_.get_cell(node).covers_point(tracker_.get_position(vehicle, epoch)) ? 1 : 0;
+    const GroundCell& cell = network_.get_cell(node);
+    return cell.lifetime.contains(epoch) && cell.covers_point(tracker_.get_position(vehicle, epoch))
+               ? 1
+               : 0;
   }
   const std::optional<SatelliteFrame>& frame = get_frame(node, epoch);
   return frame ? get_covering_beams(*frame, predict_tile_centre(vehicle, epoch)) : 0;
@@ -114,9 +123,10 @@ Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch ep
   Vehicle& vehicle = get_vehicle(user);
   const float shadowing_db = get_antenna(user).shadowing_db;
   if (!network_.is_satellite(node)) {
-    if ((beams & 1) == 0) return 0;
-    return get_true_cell_cqi(network_.get_cell(node), tracker_.get_position(vehicle, epoch),
-                             shadowing_db, vehicle.fade);
+    const GroundCell& cell = network_.get_cell(node);
+    if ((beams & 1) == 0 || !cell.lifetime.contains(epoch)) return 0;
+    return get_true_cell_cqi(cell, tracker_.get_position(vehicle, epoch), shadowing_db,
+                             vehicle.fade);
   }
   const std::optional<double> snr_db = get_best_snr_db(vehicle, node, beams, epoch);
   return snr_db ? get_true_satellite_cqi(*snr_db, shadowing_db, vehicle.fade) : 0;

@@ -21,6 +21,8 @@ class WorldRadio : public terminal::Radio {
   /// Call when the world's position of an external `user` has changed from `epoch` on, which is
   /// the current or the next epoch.
   void schedule_move(UserId user, Epoch epoch);
+  /// Makes vehicles measure their distance to the cells again.
+  void handle_network_change();
 
   void set_epoch(Epoch epoch) override;
   void prefetch_user(UserId user) const override;

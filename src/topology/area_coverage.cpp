@@ -16,6 +16,8 @@ constexpr double max_approach_per_sample_km =
 
 bool may_cover_areas(const Network& network, AccessNodeId satellite, Time start, Time end,
                      std::span<const UserArea> areas) {
+  const Lifetime& lifetime = network.get_satellite(satellite).lifetime;
+  if (!lifetime.overlaps_range(get_epoch(start), get_epoch(end) + 1)) return false;
   for (Time time = start; time < end + sample_interval; time += sample_interval) {
     const std::optional<Footprint> footprint = compute_footprint(network, satellite, time);
     if (!footprint) continue;

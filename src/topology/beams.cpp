@@ -12,6 +12,12 @@ constexpr double beam_margin_s = 3.1;
 
 std::optional<SatelliteFrame> compute_satellite_frame(const Network& network,
                                                       AccessNodeId satellite, Time time) {
+  if (!network.get_satellite(satellite).lifetime.contains(get_epoch(time))) return std::nullopt;
+  return compute_orbit_frame(network, satellite, time);
+}
+
+std::optional<SatelliteFrame> compute_orbit_frame(const Network& network, AccessNodeId satellite,
+                                                  Time time) {
   const auto state =
       propagate_orbit(network.get_satellite(satellite).get_orbit(time), network.start, time);
   if (!state) {

@@ -34,9 +34,13 @@ inline constexpr double max_beam_diameter_per_footprint_radius = 0.85;
 /// Bit b is set for beam b.
 using BeamMask = std::uint16_t;
 
-/// Returns nothing if propagation fails; the satellite then covers nothing.
+/// Returns nothing outside the satellite's lifetime or if propagation fails. It then covers
+/// nothing.
 std::optional<SatelliteFrame> compute_satellite_frame(const Network& network,
                                                       AccessNodeId satellite, Time time);
+/// The same whatever the lifetime, for searches and interpolation.
+std::optional<SatelliteFrame> compute_orbit_frame(const Network& network, AccessNodeId satellite,
+                                                  Time time);
 
 /// Returns a value that is 0 at the footprint's edge and positive inside it. Here and below,
 /// `point` is a position on the Earth's surface, in kilometres.

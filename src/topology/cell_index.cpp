@@ -12,6 +12,7 @@ bool is_within_distance(const GroundCell& cell, const Vec3& point, double distan
 }  // namespace
 
 std::vector<AccessNodeId> CellIndex::find_cells(TileId tile) {
+  if (std::exchange(revision_, network_.revision) != network_.revision) cells_by_group_.clear();
   const auto [group, inserted] = cells_by_group_.try_emplace(get_tile_group(tile));
   if (inserted) {
     const Vec3 group_centre = get_tile_group_centre(group->first);
@@ -20,6 +21,7 @@ std::vector<AccessNodeId> CellIndex::find_cells(TileId tile) {
         group->second.push_back(network_.get_cell_id(index));
     }
   }
+  if (group->second.empty()) return {};
   const Vec3 centre = get_tile_centre(tile);
   std::vector<AccessNodeId> cells;
   for (const AccessNodeId cell : group->second) {

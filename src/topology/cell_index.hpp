@@ -13,11 +13,12 @@ class CellIndex {
   /// `network` must outlive the index.
   explicit CellIndex(const Network& network) : network_(network) {}
 
-  /// Returns the cells whose radius may reach into `tile`, ascending.
+  /// Returns the cells whose radius may reach into `tile`, whatever their lifetimes, ascending.
   std::vector<AccessNodeId> find_cells(TileId tile);
 
  private:
   const Network& network_;
+  std::uint32_t revision_ = network_.revision;
   boost::unordered_flat_map<std::uint32_t, std::vector<AccessNodeId>> cells_by_group_;
 };
 

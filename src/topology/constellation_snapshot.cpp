@@ -3,10 +3,10 @@
 namespace skylease {
 
 ConstellationSnapshot::ConstellationSnapshot(const Network& network, Time time)
-    : frames_(network, time) {
+    : network_(&network), frames_(network, time) {
   search_caps_.reserve(network.satellites.size());
   for (std::size_t index = 0; index < network.satellites.size(); ++index) {
-    search_caps_.emplace_back(compute_footprint(network, to_id<AccessNodeId>(index), time),
+    search_caps_.emplace_back(compute_footprint(network, network.get_satellite_id(index), time),
                               max_tile_group_radius_km);
   }
 }
@@ -17,7 +17,8 @@ std::span<const CachedFrame* const> ConstellationSnapshot::find_candidates(TileI
     const Vec3 centre = get_tile_group_centre(entry->first);
     for (std::size_t index = 0; index < search_caps_.size(); ++index) {
       if (search_caps_[index].get_clearance(centre) < 0) continue;
-      entry->second.push_back(&frames_.get_entry(to_id<AccessNodeId>(index)));
+      if (!network_->satellites[index].lifetime.contains(get_epoch(frames_.get_time()))) continue;
+      entry->second.push_back(&frames_.get_entry(network_->get_satellite_id(index)));
     }
   }
   return entry->second;

@@ -98,14 +98,16 @@ class CoverageCache::Implementation {
     evict_unused_views(epoch);
     const Vec3 centre = get_tile_centre(tile);
     std::unique_ptr<TileView>& view = views_[tile];
-    if (!view) {
-      view = std::make_unique<TileView>();
-      view->cells = cells_.find_cells(tile);
-    }
+    if (!view) view = std::make_unique<TileView>();
     const auto phase = static_cast<Epoch>(mix_bits(to_index(tile)) % refresh_interval_epochs);
     view->first_epoch = round_down(epoch - phase, refresh_interval_epochs) + phase;
     view->horizon_epoch = view->first_epoch + view_length_epochs;
     compute_passes(tile, centre, *view);
+    view->cells = cells_.find_cells(tile);
+    std::erase_if(view->cells, [&](AccessNodeId cell) {
+      return !network_.get_cell(cell).lifetime.overlaps_range(view->first_epoch,
+                                                              view->horizon_epoch);
+    });
     return *view;
   }
 

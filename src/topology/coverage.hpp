@@ -34,7 +34,8 @@ struct TileView {
   Epoch horizon_epoch = 0;
   /// Sorted by access node, then beam. Includes passes that start after `first_epoch`.
   std::vector<BeamPass> passes;
-  /// The ground cells whose radius may reach into the tile, ascending.
+  /// The ground cells whose lifetime overlaps the view and whose radius may reach into the tile,
+  /// ascending.
   std::vector<AccessNodeId> cells;
 
   bool operator==(const TileView&) const = default;

@@ -13,7 +13,7 @@ struct CachedFrame {
   std::optional<SatelliteFrame> frame;
 };
 
-/// Satellite frames at one instant, computed on demand. `network` must outlive it.
+/// Results of `compute_orbit_frame` at one instant, computed on demand. `network` must outlive it.
 class FrameCache {
  public:
   FrameCache(const Network& network, Time time) : network_(&network), time_(time) {}
@@ -24,7 +24,7 @@ class FrameCache {
     if (!entry) {
       entry = std::make_unique<CachedFrame>(
           CachedFrame{static_cast<std::uint32_t>(entries_.size() - 1),
-                      compute_satellite_frame(*network_, satellite, time_)});
+                      compute_orbit_frame(*network_, satellite, time_)});
     }
     return *entry;
   }

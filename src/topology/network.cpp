@@ -13,10 +13,27 @@ const Orbit& Satellite::get_orbit(Time time) const {
   return orbit;
 }
 
-const Satellite& NetworkExcerpt::get_satellite(AccessNodeId id) const {
-  const auto found = std::ranges::equal_range(satellite_ids, id);
+const Vec3& GatewaySite::get_position(Time time) const {
+  const auto next = std::ranges::upper_bound(moves, get_epoch(time), {}, &GatewayMove::first_epoch);
+  return next == moves.begin() ? position : std::prev(next)->position;
+}
+
+std::size_t find_id_index(const std::vector<AccessNodeId>& ids, AccessNodeId id) {
+  const auto found = std::ranges::equal_range(ids, id);
   SKYLEASE_ASSERT(!found.empty());
-  return satellites[found.begin() - satellite_ids.begin()];
+  return found.begin() - ids.begin();
+}
+
+const Satellite& NetworkExcerpt::get_satellite(AccessNodeId id) const {
+  return satellites[find_id_index(satellite_ids, id)];
+}
+
+AccessNodeId Network::get_cell_id(std::size_t cell_index) const {
+  const std::size_t original_count =
+      get_access_node_count() - get_satellite_count() - added_cell_ids.size();
+  return cell_index < original_count
+             ? to_id<AccessNodeId>(get_original_satellite_count() + cell_index)
+             : added_cell_ids[cell_index - original_count];
 }
 
 std::uint32_t Network::get_node_count(Role role) const {
@@ -40,6 +57,33 @@ RegionId Network::get_tile_region(TileId tile) const {
 std::uint32_t Network::get_subscriber_count(TileId tile) const {
   const auto entry = std::ranges::lower_bound(subscribers, tile, {}, &TileSubscribers::tile);
   return entry != subscribers.end() && entry->tile == tile ? entry->subscriber_count : 0;
+}
+
+void adopt_network_update(Network updated, Network& network) {
+  network.revision = updated.revision;
+  network.satellites = std::move(updated.satellites);
+  network.cells = std::move(updated.cells);
+  network.added_satellite_ids = std::move(updated.added_satellite_ids);
+  network.added_cell_ids = std::move(updated.added_cell_ids);
+  network.excerpt = std::move(updated.excerpt);
+  network.gateways = std::move(updated.gateways);
+  network.zones = std::move(updated.zones);
+}
+
+std::uint32_t get_node_revision(const Network& network, NodeAddress node) {
+  if (node.role == Role::gateway) return network.gateways[node.index].revision;
+  if (node.role != Role::access_node) return 0;
+  const auto id = to_id<AccessNodeId>(node.index);
+  return network.is_satellite(id) ? network.get_satellite(id).revision
+                                  : network.get_cell(id).revision;
+}
+
+Epoch get_end_epoch(const Network& network, NodeAddress node) {
+  if (node.role != Role::access_node) return Lifetime::unbounded;
+  const auto id = to_id<AccessNodeId>(node.index);
+  return (network.is_satellite(id) ? network.get_satellite(id).lifetime
+                                   : network.get_cell(id).lifetime)
+      .end_epoch;
 }
 
 std::string get_node_name(const Network& network, NodeAddress address) {

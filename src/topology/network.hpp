@@ -1,6 +1,7 @@
 // Everything that controllers, access nodes, gateways and terminals know about the network.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -15,6 +16,21 @@
 
 namespace skylease {
 
+/// The epochs in which a satellite or cell covers users.
+struct Lifetime {
+  /// Beyond any run, and small enough to convert to a time.
+  static constexpr Epoch unbounded = Epoch{1} << 40;
+
+  Epoch first_epoch = -unbounded;
+  Epoch end_epoch = unbounded;
+
+  bool contains(Epoch epoch) const { return overlaps_range(epoch, epoch + 1); }
+  bool overlaps_range(Epoch start, Epoch end) const {
+    return first_epoch < end && start < end_epoch;
+  }
+  bool operator==(const Lifetime&) const = default;
+};
+
 /// Elements that replace a satellite's orbit while the network runs.
 struct OrbitUpdate {
   Epoch first_epoch = 0;
@@ -27,6 +43,8 @@ struct Satellite {
   std::string name;
   Orbit orbit;                       ///< Before the first update.
   std::vector<OrbitUpdate> updates;  ///< Ascending.
+  Lifetime lifetime;
+  std::uint32_t revision = 0;  ///< The `Network::revision` that added it.
 
   const Orbit& get_orbit(Time time) const;
 
@@ -37,6 +55,8 @@ struct GroundCell {
   std::string name;
   Vec3 position;  ///< On the Earth's surface; see `to_position`.
   double radius_km = 15;
+  Lifetime lifetime;
+  std::uint32_t revision = 0;  ///< The `Network::revision` that added it.
 
   /// Returns true if the great-circle distance to `point` is at most `radius_km`.
   bool covers_point(const Vec3& point) const {
@@ -45,13 +65,23 @@ struct GroundCell {
   bool operator==(const GroundCell&) const = default;
 };
 
+struct GatewayMove {
+  Epoch first_epoch = 0;
+  Vec3 position;
+
+  bool operator==(const GatewayMove&) const = default;
+};
+
 struct GatewaySite {
   std::string name;
   ZoneId zone{};
-  Vec3 position;
+  Vec3 position;  ///< Before the first move.
   /// Positive for a gateway that was added to a running network. No traffic uses it earlier.
   Epoch first_epoch = 0;
+  std::uint32_t revision = 0;      ///< The `Network::revision` that added it.
+  std::vector<GatewayMove> moves;  ///< Ascending.
 
+  const Vec3& get_position(Time time) const;
   bool operator==(const GatewaySite&) const = default;
 };
 
@@ -94,6 +124,9 @@ struct TileSubscribers {
   bool operator==(const TileSubscribers&) const = default;
 };
 
+/// Returns the index of `id`, which must be one of the ascending `ids`.
+std::size_t find_id_index(const std::vector<AccessNodeId>& ids, AccessNodeId id);
+
 /// The only satellites and cells that one access node's process holds: itself, and the transit
 /// satellites of its relay paths.
 struct NetworkExcerpt {
@@ -107,12 +140,16 @@ struct NetworkExcerpt {
   bool operator==(const NetworkExcerpt&) const = default;
 };
 
-/// Plain data; `build_network` makes a consistent one. Vectors are indexed by identifier.
+/// Plain data; `build_network` makes a consistent one. Vectors are indexed by identifier, except
+/// for `satellites` and `cells`: see `get_satellite_id` and `get_cell_id`.
 struct Network {
   UtcTime start{};  ///< The instant of time 0.
   double elevation_mask_deg = 25;
   std::vector<Satellite> satellites;
-  std::vector<GroundCell> cells;  ///< Cell i is access node `satellites.size() + i`.
+  std::vector<GroundCell> cells;
+  /// Ascending. They belong to the last `satellites` and `cells`, which were added later.
+  std::vector<AccessNodeId> added_satellite_ids;
+  std::vector<AccessNodeId> added_cell_ids;
   std::vector<GatewaySite> gateways;
   std::vector<Zone> zones;
   std::vector<ControllerReplica> controllers;
@@ -121,6 +158,7 @@ struct Network {
   std::vector<TileSubscribers> subscribers;  ///< Populated tiles at time 0, ascending.
   std::uint32_t user_count = 0;
   std::uint32_t users_per_host = 1;
+  std::uint32_t revision = 0;  ///< Counts the updates of a running network.
   /// If set, `satellites`, `cells` and `subscribers` are empty. See `parse_network_excerpt`.
   std::optional<NetworkExcerpt> excerpt;
 
@@ -130,16 +168,35 @@ struct Network {
   std::uint32_t get_access_node_count() const {
     return get_satellite_count() + (excerpt ? excerpt->cell_count : cells.size());
   }
-  bool is_satellite(AccessNodeId id) const { return to_index(id) < get_satellite_count(); }
+  std::uint32_t get_original_satellite_count() const {
+    return get_satellite_count() - added_satellite_ids.size();
+  }
+  bool is_satellite(AccessNodeId id) const {
+    return to_index(id) < get_original_satellite_count() ||
+           std::ranges::binary_search(added_satellite_ids, id);
+  }
+  AccessNodeId get_satellite_id(std::size_t satellite_index) const {
+    const std::size_t original_count = get_original_satellite_count();
+    return satellite_index < original_count ? to_id<AccessNodeId>(satellite_index)
+                                            : added_satellite_ids[satellite_index - original_count];
+  }
+  std::size_t get_satellite_index(AccessNodeId id) const {
+    const std::size_t original_count = get_original_satellite_count();
+    return to_index(id) < original_count ? to_index(id)
+                                         : original_count + find_id_index(added_satellite_ids, id);
+  }
+  AccessNodeId get_cell_id(std::size_t cell_index) const;
+  std::size_t get_cell_index(AccessNodeId id) const {
+    const std::size_t original_count = cells.size() - added_cell_ids.size();
+    const std::size_t index = to_index(id) - get_original_satellite_count();
+    return index < original_count ? index : original_count + find_id_index(added_cell_ids, id);
+  }
   int get_beam_count(AccessNodeId id) const { return is_satellite(id) ? beams_per_satellite : 1; }
   const Satellite& get_satellite(AccessNodeId id) const {
-    return excerpt ? excerpt->get_satellite(id) : satellites[to_index(id)];
+    return excerpt ? excerpt->get_satellite(id) : satellites[get_satellite_index(id)];
   }
   const GroundCell& get_cell(AccessNodeId id) const {
-    return excerpt ? excerpt->cells.at(id) : cells[to_index(id) - satellites.size()];
-  }
-  AccessNodeId get_cell_id(std::size_t cell_index) const {
-    return to_id<AccessNodeId>(get_satellite_count() + cell_index);
+    return excerpt ? excerpt->cells.at(id) : cells[get_cell_index(id)];
   }
   const std::string& get_access_node_name(AccessNodeId id) const {
     return is_satellite(id) ? get_satellite(id).name : get_cell(id).name;
@@ -172,6 +229,13 @@ std::string serialize_network(const Network& network);
 Network parse_network(std::string_view bytes);
 /// Decodes only what `access_node` needs, so its memory does not grow with the constellation.
 Network parse_network_excerpt(std::string_view bytes, AccessNodeId access_node);
+
+/// Moves into `network` what an update can change. References to its other members stay valid.
+void adopt_network_update(Network updated, Network& network);
+/// Returns the `Network::revision` that added `node`.
+std::uint32_t get_node_revision(const Network& network, NodeAddress node);
+/// Returns the epoch from which `node` is retired, or `Lifetime::unbounded`.
+Epoch get_end_epoch(const Network& network, NodeAddress node);
 
 /// Returns `satellite:NAME`, `cell:NAME`, `gateway:NAME`, `controller:NAME` or
 /// `terminal_host:INDEX`.

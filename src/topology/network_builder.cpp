@@ -47,6 +47,21 @@ void add_subscribers(Network& network, std::vector<TileSubscribers> subscribers,
   network.users_per_host = host_count == 0 ? 1 : (user_count + host_count - 1) / host_count;
 }
 
+/// Numbers the added access nodes by revision, so that an update changes no earlier identifier.
+void number_added_nodes(Network& network) {
+  std::vector<std::pair<std::uint32_t, bool>> revisions;  // With true for a cell.
+  for (const Satellite& satellite : network.satellites)
+    revisions.emplace_back(satellite.revision, false);
+  for (const GroundCell& cell : network.cells) revisions.emplace_back(cell.revision, true);
+  std::ranges::sort(revisions);
+  for (std::size_t index = 0; index < revisions.size(); ++index) {
+    const auto [revision, is_cell] = revisions[index];
+    if (revision == 0) continue;
+    (is_cell ? network.added_cell_ids : network.added_satellite_ids)
+        .push_back(to_id<AccessNodeId>(index));
+  }
+}
+
 /// Names a zone for each gateway that has none. There are enough zones for five replicas whenever
 /// there are five such gateways.
 void cluster_gateways(std::vector<GatewayInput>& gateways) {
@@ -83,8 +98,8 @@ void add_gateways(Network& network, const std::vector<GatewayInput>& gateways) {
     if (zone == network.zones.size()) {
       network.zones.push_back({gateway.zone});
     }
-    network.gateways.push_back(
-        {gateway.name, to_id<ZoneId>(zone), gateway.position, gateway.first_epoch});
+    network.gateways.push_back({gateway.name, to_id<ZoneId>(zone), gateway.position,
+                                gateway.first_epoch, gateway.revision, gateway.moves});
   }
 }
 
@@ -164,6 +179,8 @@ Network build_network(NetworkInputs inputs, const Tunables& tunables) {
   network.satellites = std::move(inputs.satellites);
   network.cells = std::move(inputs.cells);
   check_count("satellites and ground cells", network.get_access_node_count(), max_id_count);
+  network.revision = inputs.revision;
+  number_added_nodes(network);
   add_subscribers(network, std::move(inputs.subscribers), inputs.max_users_per_host);
   check_count("gateways", inputs.gateways.size(), max_id_count);
   std::vector<GatewayInput> added_gateways = inputs.gateways;

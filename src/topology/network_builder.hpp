@@ -14,6 +14,8 @@ struct GatewayInput {
   Vec3 position;
   /// See `GatewaySite`. Added gateways follow all others, have a zone and host no controller.
   Epoch first_epoch = 0;
+  std::uint32_t revision = 0;
+  std::vector<GatewayMove> moves;
 
   bool operator==(const GatewayInput&) const = default;
 };
@@ -28,6 +30,8 @@ struct NetworkInputs {
   std::vector<TileSubscribers> subscribers;
   /// Users are divided evenly over the fewest terminal hosts that respect this limit.
   std::uint32_t max_users_per_host = 50'000;
+  /// `satellites` and `cells` ascend by their own revisions, which are at most this one.
+  std::uint32_t revision = 0;
 };
 
 /// Returns the satellites of `shell` plane by plane, named `name.PLANE.INDEX`.

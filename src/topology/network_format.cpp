@@ -12,7 +12,8 @@ namespace {
 
 namespace stored = wire::stored_network;
 
-constexpr std::uint32_t format_version = 1;
+/// Version 2 added lifetimes, revisions and gateway moves.
+constexpr std::uint32_t format_version = 2;
 
 void encode_position(const Vec3& position, stored::Position& message) {
   message.set_x_km(position.x);
@@ -51,10 +52,21 @@ void encode_tile_table(const std::vector<Row>& rows, stored::TileTable& message)
   }
 }
 
+void encode_lifetime(const auto& node, auto& message) {
+  message.set_revision(node.revision);
+  if (node.lifetime == Lifetime{}) return;
+  message.mutable_lifetime()->set_first_epoch(node.lifetime.first_epoch);
+  message.mutable_lifetime()->set_end_epoch(node.lifetime.end_epoch);
+}
+
 void encode_access_nodes(const Network& network, stored::Network& message) {
+  for (const AccessNodeId id : network.added_satellite_ids)
+    message.add_added_satellite_ids(to_index(id));
+  for (const AccessNodeId id : network.added_cell_ids) message.add_added_cell_ids(to_index(id));
   for (const Satellite& satellite : network.satellites) {
     auto& entry = *message.add_satellites();
     entry.set_name(satellite.name);
+    encode_lifetime(satellite, entry);
     std::visit([&](const auto& orbit) { encode_orbit(orbit, entry); }, satellite.orbit);
     for (const OrbitUpdate& update : satellite.updates) {
       auto& stored_update = *entry.add_updates();
@@ -65,6 +77,7 @@ void encode_access_nodes(const Network& network, stored::Network& message) {
   for (const GroundCell& cell : network.cells) {
     auto& entry = *message.add_cells();
     entry.set_name(cell.name);
+    encode_lifetime(cell, entry);
     encode_position(cell.position, *entry.mutable_position());
     entry.set_radius_km(cell.radius_km);
   }
@@ -79,7 +92,13 @@ void encode_control_plane(const Network& network, stored::Network& message) {
     entry.set_name(gateway.name);
     entry.set_zone(to_index(gateway.zone));
     entry.set_first_epoch(gateway.first_epoch);
+    entry.set_revision(gateway.revision);
     encode_position(gateway.position, *entry.mutable_position());
+    for (const GatewayMove& move : gateway.moves) {
+      auto& stored_move = *entry.add_moves();
+      stored_move.set_first_epoch(move.first_epoch);
+      encode_position(move.position, *stored_move.mutable_position());
+    }
   }
   for (const ControllerReplica& controller : network.controllers) {
     auto& entry = *message.add_controllers();
@@ -145,16 +164,28 @@ std::vector<Row> decode_tile_table(const stored::TileTable& message, Decoder dec
   return rows;
 }
 
+void decode_lifetime(const auto& message, auto& node) {
+  node.revision = message.revision();
+  if (message.has_lifetime())
+    node.lifetime = {message.lifetime().first_epoch(), message.lifetime().end_epoch()};
+}
+
 void decode_access_nodes(const stored::Network& message, Network& network) {
+  std::ranges::transform(message.added_satellite_ids(),
+                         std::back_inserter(network.added_satellite_ids), to_id<AccessNodeId>);
+  std::ranges::transform(message.added_cell_ids(), std::back_inserter(network.added_cell_ids),
+                         to_id<AccessNodeId>);
   network.satellites.reserve(message.satellites_size());
   for (const auto& entry : message.satellites()) {
     network.satellites.push_back({entry.name(), decode_orbit(entry)});
+    decode_lifetime(entry, network.satellites.back());
     for (const auto& update : entry.updates()) {
       network.satellites.back().updates.push_back({update.first_epoch(), decode_orbit(update)});
     }
   }
   for (const auto& entry : message.cells()) {
     network.cells.push_back({entry.name(), decode_position(entry.position()), entry.radius_km()});
+    decode_lifetime(entry, network.cells.back());
   }
 }
 
@@ -170,7 +201,12 @@ void decode_control_plane(const stored::Network& message, Network& network) {
   }
   for (const auto& entry : message.gateways()) {
     network.gateways.push_back({entry.name(), decode_zone(entry.zone()),
-                                decode_position(entry.position()), entry.first_epoch()});
+                                decode_position(entry.position()), entry.first_epoch(),
+                                entry.revision()});
+    for (const auto& move : entry.moves()) {
+      network.gateways.back().moves.push_back(
+          {move.first_epoch(), decode_position(move.position())});
+    }
   }
   for (const auto& entry : message.controllers()) {
     network.controllers.push_back(
@@ -206,36 +242,21 @@ std::string filter_fields(std::string_view bytes, Predicate keep_field) {
   return kept;
 }
 
-}  // namespace
-
-std::string serialize_network(const Network& network) {
-  stored::Network message;
-  message.set_format_version(format_version);
-  message.set_start_us(network.start.time_since_epoch().count());
-  message.set_elevation_mask_deg(network.elevation_mask_deg);
-  message.set_user_count(network.user_count);
-  message.set_users_per_host(network.users_per_host);
-  encode_access_nodes(network, message);
-  encode_control_plane(network, message);
-  encode_tile_table(network.region_runs, *message.mutable_region_runs());
-  encode_tile_table(network.subscribers, *message.mutable_subscribers());
-  return message.SerializeAsString();
-}
-
-Network parse_network(std::string_view bytes) {
+Network decode_network(std::string_view bytes) {
   stored::Network message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       message.format_version() == 0) {
     throw InputError(
         fmt::format("stored network: {} bytes are truncated or corrupt", bytes.size()));
   }
-  if (message.format_version() != format_version) {
-    throw InputError(fmt::format("stored network: format_version is {}, expected {}",
+  if (message.format_version() > format_version) {
+    throw InputError(fmt::format("stored network: format_version is {}, expected 1 to {}",
                                  message.format_version(), format_version));
   }
   Network network;
   network.start = UtcTime(Duration(message.start_us()));
   network.elevation_mask_deg = message.elevation_mask_deg();
+  network.revision = message.revision();
   network.user_count = message.user_count();
   network.users_per_host = message.users_per_host();
   decode_access_nodes(message, network);
@@ -250,31 +271,75 @@ Network parse_network(std::string_view bytes) {
   return network;
 }
 
+void check_added_ids(const Network& network) {
+  std::vector<AccessNodeId> ids;
+  std::ranges::merge(network.added_satellite_ids, network.added_cell_ids, std::back_inserter(ids));
+  const std::size_t node_count = network.get_access_node_count();
+  bool is_valid = network.added_satellite_ids.size() <= network.get_satellite_count() &&
+                  network.added_cell_ids.size() <= node_count - network.get_satellite_count();
+  for (std::size_t index = node_count - ids.size(); const AccessNodeId id : ids)
+    is_valid &= to_index(id) == index++;
+  if (!is_valid) {
+    throw InputError(
+        fmt::format("stored network: the {} added identifiers are not the last of {} access nodes",
+                    ids.size(), node_count));
+  }
+}
+
+}  // namespace
+
+std::string serialize_network(const Network& network) {
+  stored::Network message;
+  message.set_format_version(format_version);
+  message.set_start_us(network.start.time_since_epoch().count());
+  message.set_elevation_mask_deg(network.elevation_mask_deg);
+  message.set_revision(network.revision);
+  message.set_user_count(network.user_count);
+  message.set_users_per_host(network.users_per_host);
+  encode_access_nodes(network, message);
+  encode_control_plane(network, message);
+  encode_tile_table(network.region_runs, *message.mutable_region_runs());
+  encode_tile_table(network.subscribers, *message.mutable_subscribers());
+  return message.SerializeAsString();
+}
+
+Network parse_network(std::string_view bytes) {
+  Network network = decode_network(bytes);
+  check_added_ids(network);
+  return network;
+}
+
 Network parse_network_excerpt(std::string_view bytes, AccessNodeId access_node) {
-  NetworkExcerpt excerpt;
-  filter_fields(bytes, [&](int number) {
-    excerpt.satellite_count += number == stored::Network::kSatellitesFieldNumber;
-    excerpt.cell_count += number == stored::Network::kCellsFieldNumber;
-    return false;
-  });
-  const bool is_satellite = to_index(access_node) < excerpt.satellite_count;
+  constexpr int satellites_field = stored::Network::kSatellitesFieldNumber;
+  constexpr int cells_field = stored::Network::kCellsFieldNumber;
+  NetworkExcerpt counts;
+  Network network = decode_network(filter_fields(bytes, [&](int number) {
+    counts.satellite_count += number == satellites_field;
+    counts.cell_count += number == cells_field;
+    return number != satellites_field && number != cells_field &&
+           number != stored::Network::kSubscribersFieldNumber;
+  }));
+  NetworkExcerpt& excerpt = network.excerpt.emplace(counts);
+  check_added_ids(network);
+
+  const bool is_satellite = network.is_satellite(access_node);
   const auto keep_satellite = [&](std::uint32_t index) {
+    const AccessNodeId id = network.get_satellite_id(index);
     const bool is_needed =
-        is_satellite && (index == to_index(access_node) ||
-                         topology::is_transit_satellite(index, excerpt.satellite_count));
-    if (is_needed) excerpt.satellite_ids.push_back(to_id<AccessNodeId>(index));
+        is_satellite &&
+        (id == access_node || topology::is_transit_satellite(index, excerpt.satellite_count));
+    if (is_needed) excerpt.satellite_ids.push_back(id);
     return is_needed;
   };
   std::uint32_t satellite_index = 0;
-  std::uint32_t cell_index = excerpt.satellite_count;
-  Network network = parse_network(filter_fields(bytes, [&](int number) {
-    if (number == stored::Network::kSatellitesFieldNumber) return keep_satellite(satellite_index++);
-    if (number == stored::Network::kCellsFieldNumber) return cell_index++ == to_index(access_node);
+  std::uint32_t cell_index = 0;
+  Network selected = decode_network(filter_fields(bytes, [&](int number) {
+    if (number == satellites_field) return keep_satellite(satellite_index++);
+    if (number == cells_field) return network.get_cell_id(cell_index++) == access_node;
     return number != stored::Network::kSubscribersFieldNumber;
   }));
-  excerpt.satellites = std::exchange(network.satellites, {});
-  for (const GroundCell& cell : std::exchange(network.cells, {})) excerpt.cells[access_node] = cell;
-  network.excerpt = std::move(excerpt);
+  excerpt.satellites = std::move(selected.satellites);
+  for (const GroundCell& cell : selected.cells) excerpt.cells[access_node] = cell;
   return network;
 }
 

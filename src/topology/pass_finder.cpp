@@ -139,19 +139,19 @@ class InterpolatedTrack {
 
 /// Appends passes that have only their epoch range, access node and beam.
 template <typename Track>
-void append_intervals(const Track& track, AccessNodeId satellite, TileView& view) {
+void append_intervals(const Track& track, AccessNodeId satellite, const Lifetime& lifetime,
+                      TileView& view) {
   std::array<std::uint32_t, beams_per_satellite> open_pass_indexes{};
   BeamMask previous_beams = 0;
-  for (Epoch epoch = view.first_epoch; epoch < view.horizon_epoch;) {
+  const Epoch end_epoch = std::min(view.horizon_epoch, lifetime.end_epoch);
+  for (Epoch epoch = std::max(view.first_epoch, lifetime.first_epoch); epoch < end_epoch;) {
     const auto [beams, next_epoch] = track.find_stable_beams(epoch);
     for (unsigned changed = beams ^ previous_beams; changed != 0; changed &= changed - 1) {
       const auto beam = static_cast<BeamIndex>(std::countr_zero(changed));
       if ((beams >> beam & 1) != 0) {
         open_pass_indexes[beam] = view.passes.size();
-        view.passes.push_back({.start_epoch = epoch,
-                               .end_epoch = view.horizon_epoch,
-                               .access_node = satellite,
-                               .beam = beam});
+        view.passes.push_back(
+            {.start_epoch = epoch, .end_epoch = end_epoch, .access_node = satellite, .beam = beam});
       } else {
         view.passes[open_pass_indexes[beam]].end_epoch = epoch;
       }
@@ -162,16 +162,17 @@ void append_intervals(const Track& track, AccessNodeId satellite, TileView& view
 }
 
 template <typename Track>
-void append_track_passes(const Track& track, AccessNodeId satellite, TileView& view) {
+void append_track_passes(const Track& track, AccessNodeId satellite, const Lifetime& lifetime,
+                         TileView& view) {
   const std::size_t first_index = view.passes.size();
-  append_intervals(track, satellite, view);
+  append_intervals(track, satellite, lifetime, view);
   const std::span<BeamPass> passes = std::span(view.passes).subspan(first_index);
   if (passes.empty()) {
     return;
   }
   Epoch set_epoch = std::ranges::max_element(passes, {}, &BeamPass::end_epoch)->end_epoch;
   if (set_epoch == view.horizon_epoch) {
-    set_epoch = track.estimate_set_epoch(view.horizon_epoch);
+    set_epoch = std::min(track.estimate_set_epoch(view.horizon_epoch), lifetime.end_epoch);
   }
   for (BeamPass& pass : passes) {
     pass.set_epoch = set_epoch;
@@ -205,16 +206,17 @@ void append_passes(const Network& network, const SatelliteArc& arc, const Vec3& 
   if (!is_near_footprint(first) && !is_near_footprint(middle) && !is_near_footprint(last)) {
     return;
   }
+  const Lifetime& lifetime = network.get_satellite(arc.satellite).lifetime;
   const ExactTrack exact(network, arc.satellite, point);
   if (first == nullptr || middle == nullptr || last == nullptr ||
       spans_orbit_update(network, arc)) {
-    append_track_passes(exact, arc.satellite, view);
+    append_track_passes(exact, arc.satellite, lifetime, view);
     return;
   }
   const InterpolatedTrack track(
       exact, arc.middle_epoch,
       {project_point(*first, point), project_point(*middle, point), project_point(*last, point)});
-  append_track_passes(track, arc.satellite, view);
+  append_track_passes(track, arc.satellite, lifetime, view);
 }
 
 }  // namespace skylease::topology

@@ -42,7 +42,7 @@ Duration AccessLegCache::get_delay(AccessNodeId access_node, GatewayId gateway) 
   const auto [entry, inserted] = delays_.try_emplace({access_node, gateway});
   if (!inserted) return entry->second;
   const Vec3 position = locate_access_node(*network_, access_node, time_);
-  const Vec3& site = network_->get_gateway(gateway).position;
+  const Vec3& site = network_->get_gateway(gateway).get_position(time_);
   double path_km = get_fibre_path_km(position, site);
   if (network_->is_satellite(access_node)) {
     const double satellite_path_km = find_satellite_path_km(position, gateway);
@@ -52,7 +52,7 @@ Duration AccessLegCache::get_delay(AccessNodeId access_node, GatewayId gateway) 
 }
 
 double AccessLegCache::find_satellite_path_km(const Vec3& satellite, GatewayId gateway) {
-  const Vec3& site = network_->get_gateway(gateway).position;
+  const Vec3& site = network_->get_gateway(gateway).get_position(time_);
   const double direct_km = topology::get_feeder_link_km(site, satellite);
   if (std::isfinite(direct_km)) return direct_km;
   if (!mesh_) mesh_.emplace(*network_, time_);
@@ -68,23 +68,26 @@ double AccessLegCache::find_satellite_path_km(const Vec3& satellite, GatewayId g
   return mesh_->get_path_to_site_km(*satellite_paths_, site);
 }
 
-Duration get_backhaul_delay(const Network& network, GatewayId gateway, ControllerId controller) {
+Duration get_backhaul_delay(const Network& network, GatewayId gateway, ControllerId controller,
+                            Time time) {
   const GatewaySite& site = network.get_gateway(network.get_controller(controller).site);
   return backhaul_leg.get_delay(
-      get_fibre_path_km(network.get_gateway(gateway).position, site.position));
+      get_fibre_path_km(network.get_gateway(gateway).get_position(time), site.get_position(time)));
 }
 
-Duration get_site_delay(const Network& network, GatewayId first, GatewayId second) {
+Duration get_site_delay(const Network& network, GatewayId first, GatewayId second, Time time) {
   const GatewaySite& from = network.get_gateway(first);
   const GatewaySite& to = network.get_gateway(second);
   const Leg& leg = from.zone == to.zone ? intra_zone_leg : inter_zone_leg;
-  return leg.get_delay(get_fibre_path_km(from.position, to.position));
+  return leg.get_delay(get_fibre_path_km(from.get_position(time), to.get_position(time)));
 }
 
-std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const Vec3& position) {
+std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const Vec3& position,
+                                                 Time time) {
   std::vector<std::pair<double, GatewayId>> keys(network.gateways.size());
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    keys[index] = {-dot(network.gateways[index].position, position), to_id<GatewayId>(index)};
+    keys[index] = {-dot(network.gateways[index].get_position(time), position),
+                   to_id<GatewayId>(index)};
   }
   std::ranges::sort(keys);
   std::vector<GatewayId> gateways(keys.size());
@@ -94,7 +97,7 @@ std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const V
 
 std::vector<GatewayId> rank_gateways(const Network& network, AccessNodeId access_node, Time time) {
   auto gateways =
-      sort_gateways_by_distance(network, locate_access_node(network, access_node, time));
+      sort_gateways_by_distance(network, locate_access_node(network, access_node, time), time);
   std::erase_if(gateways, [&](GatewayId gateway) {
     return network.get_gateway(gateway).first_epoch > std::max<Epoch>(get_epoch(time), 0);
   });

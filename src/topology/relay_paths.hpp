@@ -46,13 +46,15 @@ class AccessLegCache {
 };
 
 /// Returns the backhaul leg between `gateway` and the site of `controller`.
-Duration get_backhaul_delay(const Network& network, GatewayId gateway, ControllerId controller);
+Duration get_backhaul_delay(const Network& network, GatewayId gateway, ControllerId controller,
+                            Time time = {});
 
 /// Returns the delay between two sites: 20 to 75 ms across zones, and from 1 ms inside a zone.
-Duration get_site_delay(const Network& network, GatewayId first, GatewayId second);
+Duration get_site_delay(const Network& network, GatewayId first, GatewayId second, Time time = {});
 
 /// Returns all gateways, nearest to `position` first.
-std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const Vec3& position);
+std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const Vec3& position,
+                                                 Time time = {});
 
 /// Returns the gateways in use at `time`, nearest to `access_node` first, except that the second is
 /// the nearest in another zone than the first if there is one. It runs no search.

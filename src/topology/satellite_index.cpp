@@ -1,5 +1,7 @@
 #include "topology/satellite_index.hpp"
 
+#include "topology/pass_finder.hpp"
+
 namespace skylease::topology {
 
 // A chord is shorter than its arc, so the test errs toward propagating.
@@ -15,6 +17,8 @@ bool SatelliteIndex::Entry::may_reach_point(const Vec3& point, double distance_k
 std::vector<SatelliteFootprint> SatelliteIndex::find_satellites(const Vec3& point,
                                                                 double distance_km, Time time) {
   std::vector<SatelliteFootprint> satellites;
+  entries_.resize(network_.satellites.size());
+  const Epoch epoch = get_epoch(time);
   for (std::size_t index = 0; index < entries_.size(); ++index) {
     const Satellite& satellite = network_.satellites[index];
     Entry& entry = entries_[index];
@@ -22,7 +26,11 @@ std::vector<SatelliteFootprint> SatelliteIndex::find_satellites(const Vec3& poin
         satellite.updates.empty() || &satellite.get_orbit(time) == &satellite.get_orbit(entry.time);
     if (has_same_orbit && !entry.may_reach_point(point, distance_km, time)) continue;
 
-    const auto id = to_id<AccessNodeId>(index);
+    if (!satellite.lifetime.overlaps_range(epoch - keyframe_interval_epochs,
+                                           epoch + keyframe_interval_epochs + 1))
+      continue;
+
+    const AccessNodeId id = network_.get_satellite_id(index);
     if (!entry.footprint || entry.time != time) {
       entry = {time, compute_footprint(network_, id, time)};
       ++propagation_count_;

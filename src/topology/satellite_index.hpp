@@ -12,12 +12,12 @@ using SatelliteFootprint = std::pair<AccessNodeId, std::optional<Footprint>>;
 /// orbit again only once its footprint can have reached the point, or after an orbit update.
 class SatelliteIndex {
  public:
-  /// `network` must outlive the index. Its satellites may get further updates between calls.
-  explicit SatelliteIndex(const Network& network)
-      : network_(network), entries_(network.satellites.size()) {}
+  /// `network` must outlive the index. It may be updated between calls.
+  explicit SatelliteIndex(const Network& network) : network_(network) {}
 
   /// Returns the footprints at `time` that are within a chord of `distance_km` from `point`, and
-  /// the satellites whose propagation fails, by ascending satellite. `time` may decrease.
+  /// the satellites whose propagation fails, by ascending satellite. Omits those whose lifetime is
+  /// more than a keyframe interval away. `time` may decrease.
   std::vector<SatelliteFootprint> find_satellites(const Vec3& point, double distance_km, Time time);
   std::size_t get_propagation_count() const { return propagation_count_; }
 

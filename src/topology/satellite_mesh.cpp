@@ -71,8 +71,9 @@ SatelliteMesh::SatelliteMesh(const Network& network, Time time) {
   const std::size_t satellite_count = network.get_satellite_count();
   for (std::size_t index = 0; index < satellite_count; ++index) {
     if (!is_transit_satellite(index, satellite_count)) continue;
-    const Orbit& orbit = network.get_satellite(to_id<AccessNodeId>(index)).get_orbit(time);
-    if (const auto state = propagate_orbit(orbit, network.start, time)) {
+    const Satellite& satellite = network.get_satellite(network.get_satellite_id(index));
+    if (!satellite.lifetime.contains(get_epoch(time))) continue;
+    if (const auto state = propagate_orbit(satellite.get_orbit(time), network.start, time)) {
       positions_.push_back(state->position_km);
     }
   }

@@ -12,10 +12,10 @@ struct Footprint {
   double radius_km = 0;
 };
 
-/// Returns nothing if propagation fails.
+/// Ignores the lifetime. Returns nothing if propagation fails.
 inline std::optional<Footprint> compute_footprint(const Network& network, AccessNodeId satellite,
                                                   Time time) {
-  const auto frame = compute_satellite_frame(network, satellite, time);
+  const auto frame = compute_orbit_frame(network, satellite, time);
   if (!frame) return std::nullopt;
   return Footprint{frame->position * (earth_radius_km / frame->radius_km),
                    earth_radius_km * std::acos(frame->cos_footprint_angle)};

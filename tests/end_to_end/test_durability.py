@@ -246,13 +246,36 @@ def encode_varint(value):
     return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value >> 7)
 
 
-def test_state_directory_of_version_1_opens(new_cluster):
-    """Commit a14b530 wrote the archive, with three terminals, two admissions and a release."""
-    cluster = new_cluster
-    shutil.unpack_archive(Path(__file__).with_name("state_version_1.tar.xz"), cluster.directory)
+def unpack_state(name, cluster):
+    shutil.unpack_archive(Path(__file__).with_name(name), cluster.directory)
     # The last ServiceState.start_time_us holds, which makes the test independent of the date.
     with open(cluster.directory / "cluster/state.bin", "ab") as file:
         file.write(b"\x20" + encode_varint(2 * int((time.time() - 60) * 1e6)))  # A sint64.
+
+
+def test_state_directory_of_version_1_opens_if_its_site_file_now_loads_differently(
+        program, tmp_path):
+    """Commit a14b530 stored a route through a position error, which is now skipped."""
+    inputs = tmp_path / "state/inputs"
+    with Cluster(program, tmp_path / "state", inputs / "ring.toml") as cluster:
+        unpack_state("state_version_1_route.tar.xz", cluster)
+        stored_scenario = (cluster.directory / "scenario.bin").read_bytes()
+        for expects_warning in (True, False):
+            result = cluster.run_program("up", *cluster.up_arguments, "--state", cluster.directory)
+            assert ("populations/1/routes" in result.stderr) == expects_warning
+            cluster.wait_until_healthy(USER_COUNT + 10)
+            cluster.run_command("down")
+        assert (cluster.directory / "scenario.bin").read_bytes() == stored_scenario
+        assert cluster.check_safety()[0]["populations"]["ships"]["admitted"] == 10
+        with (inputs / "track.csv").open("a") as file:
+            file.write("900000001,240,0.04,10.04\n")
+        assert "input files differ" in cluster.read_error("up", *cluster.up_arguments)
+
+
+def test_state_directory_of_version_1_opens(new_cluster):
+    """Commit a14b530 wrote the archive, with three terminals, two admissions and a release."""
+    cluster = new_cluster
+    unpack_state("state_version_1.tar.xz", cluster)
     for next_user in (USER_COUNT + 3, USER_COUNT + 4):
         cluster.start_cluster()
         wait_for_ledgers(cluster, 1)

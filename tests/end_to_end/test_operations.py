@@ -321,8 +321,15 @@ def test_drain_empties_nodes_and_can_be_undone(cluster, run_skylease):
     error = cluster.read_error("drain", "gateway:*", "--timeout-s", 1, expected_status=3)
     assert "still carries" in error
     assert cluster.get_status()["nodes_draining"] == drained
+    cluster.run_command("down")
+    assert cluster.start_cluster()["nodes_draining"] == drained
+    cluster.wait_until_healthy()
+    cluster.run_command("drain", *drained)  # Returns once nothing depends on them.
 
     cluster.run_command("drain", "--undo", "*")
+    assert cluster.get_status()["nodes_draining"] == []
+    cluster.run_command("down")
+    cluster.start_cluster()
     assert cluster.get_status()["nodes_draining"] == []
     cluster.run_command("fault", "drain", "satellite:*")
     wait_until(lambda: count_open_links() > 0)
@@ -464,6 +471,11 @@ def test_hosts_operate_a_month_after_time_zero(make_hosts, tmp_path):
     epoch = edge.get_status()["epoch"] + 3000
     for host in hosts.values():
         host.run_command("apply", "--gateways", gateways, "--epoch", epoch)
+        if host is edge:
+            assert "previous `apply` there first" in edge.read_error("apply", "--retire", "cell:*")
+    elements = write_ring(tmp_path / "more.csv", satellite_count=SATELLITE_COUNT + 1)
+    for host in hosts.values():
+        host.run_command("apply", "--elements", elements, "--add-satellites", "--epoch", epoch)
     hosts["b"].run_command("down")
     assert {"gateway:b", "gateway:d"} <= set(edge.get_status()["nodes_down"])
     assert "would lose its quorum" in hosts["c"].read_error("restart", "controller:*")

@@ -87,5 +87,43 @@ TEST_F(ScenarioEditsTest, FilesThatWereReplacedAndAppliedAreNoEdit) {
   EXPECT_THAT(find_edit(), HasSubstr("gateways"));
 }
 
+TEST_F(ScenarioEditsTest, AppliedMovesAdditionsAndRetirementsAreNoEdit) {
+  const std::string old_cell = "ground_cells = [{ name = 'old', lat_deg = 0, lon_deg = 10 }]";
+  const std::string shell = "shells = [{ name = 'new', satellites = 4 }]\n";
+  stored = load_scenario(write_scenario(old_cell));
+  const NetworkUpdate update{
+      .first_epoch = 300,
+      .shell_file = directory.write_file("shell.toml", shell),
+      .cell_file = directory.write_file("cells.csv", "name,lat,lon\nnew,1,10\n"),
+      .gateway_file = directory.write_file("moved.csv", "name,lat,lon\na,3,9\n"),
+      .retired_nodes = {"cell:old", "satellite:1"}};
+  update_scenario(stored, make_network(stored, make_world(stored)), update, 0s);
+  EXPECT_EQ(find_edit(old_cell), "");
+  directory.write_file("gateways.csv", "name,lat,lon\na,3,9\n");
+  EXPECT_EQ(find_edit(shell + "ground_cells = [{ path = 'cells.csv' }]"), "");
+  EXPECT_EQ(find_edit("ground_cells = [{ name = 'other', lat_deg = 0, lon_deg = 10 }]"),
+            "ground_cells has more entries");
+}
+
+TEST_F(ScenarioEditsTest, StartOfNowIsNoEditLater) {
+  const UtcTime first_start = stored.run.start + 1h;
+  stored = load_scenario(write_scenario("run.start = 'now'"), first_start);
+  EXPECT_EQ(stored.run.start, first_start);
+  EXPECT_EQ(find_edit("run.start = 'now'"), "");
+}
+
+TEST_F(ScenarioEditsTest, DigestCoversIncludedAndInputFiles) {
+  const std::filesystem::path path =
+      directory.write_file("root.toml", "include = ['scenario.toml']");
+  std::set digests{compute_input_digest(path), compute_input_digest(path)};
+  ASSERT_EQ(digests.size(), 1);
+  write_gateways("b,1,9\n");
+  EXPECT_TRUE(digests.insert(compute_input_digest(path)).second);
+  write_elements("");
+  EXPECT_TRUE(digests.insert(compute_input_digest(path)).second);
+  write_scenario("run.seed = 2");
+  EXPECT_TRUE(digests.insert(compute_input_digest(path)).second);
+}
+
 }  // namespace
 }  // namespace skylease::runtime

@@ -165,9 +165,9 @@ TEST(NetworkFormat, RejectsTruncationOtherVersionsAndBadIndexes) {
     ASSERT_THROW(parse_network(bytes.substr(0, size)), InputError) << size;
     ASSERT_THROW(parse_network_excerpt(bytes.substr(0, size), AccessNodeId{}), InputError) << size;
   }
-  bytes.back() = 2;
+  bytes.back() = 99;
   EXPECT_THAT([&] { parse_network(bytes); },
-              testing::ThrowsMessage<InputError>(testing::HasSubstr("format_version is 2")));
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("format_version is 99")));
   network.controllers.front().site = GatewayId{99};
   EXPECT_THROW(parse_network(serialize_network(network)), InputError);
 }

@@ -36,7 +36,8 @@ Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
       (epochs.get_length() / segment_epochs / max_probes_per_satellite + 1) * segment_epochs;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
     for (Epoch start = epochs.start; start < epochs.end; start += probe_epochs) {
-      tracks_[index].probes.emplace_back(network, to_id<AccessNodeId>(index),
+      if (!network.satellites[index].lifetime.overlaps_range(start, start + probe_epochs)) continue;
+      tracks_[index].probes.emplace_back(network, network.get_satellite_id(index),
                                          epochs.clip_to({start, start + probe_epochs}));
     }
   }
@@ -50,7 +51,7 @@ std::vector<EpochSpan> Ephemeris::find_nearby_segments(AccessNodeId satellite, P
                                                        EpochSpan epochs,
                                                        std::size_t max_count) const {
   std::vector<EpochSpan> segments;
-  for (const Probe& probe : tracks_[to_index(satellite)].probes) {
+  for (const Probe& probe : tracks_[network_.get_satellite_index(satellite)].probes) {
     if (probe.epochs.clip_to(epochs).is_empty() || !probe.may_rise_on(points)) continue;
     for (Epoch start = probe.epochs.start; start < probe.epochs.end; start += segment_epochs) {
       const EpochSpan segment = probe.epochs.clip_to({start, start + segment_epochs});
@@ -66,7 +67,7 @@ std::vector<EpochSpan> Ephemeris::find_nearby_segments(AccessNodeId satellite, P
 
 std::shared_ptr<const Ephemeris::Frames> Ephemeris::get_frames(AccessNodeId satellite,
                                                                EpochSpan segment) const {
-  const Track& track = tracks_[to_index(satellite)];
+  const Track& track = tracks_[network_.get_satellite_index(satellite)];
   std::unique_lock lock(track.mutex);
   const auto cached = track.cached_segments.find(segment.start);
   if (cached != track.cached_segments.end()) return cached->second;
@@ -102,7 +103,7 @@ const std::vector<AccessNodeId>& Ephemeris::get_candidate_satellites(TileId tile
 std::vector<AccessNodeId> Ephemeris::find_candidate_satellites(Points points) const {
   std::vector<AccessNodeId> satellites;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
-    const auto satellite = to_id<AccessNodeId>(index);
+    const AccessNodeId satellite = network_.get_satellite_id(index);
     if (!find_nearby_segments(satellite, points, epochs_, 1).empty())
       satellites.push_back(satellite);
   }

@@ -111,6 +111,7 @@ class UserChannel {
   template <typename Visitor>
   void visit_cell_coverage(const GroundCell& cell, EpochSpan epochs, const Fade& fade,
                            Visitor& visit) const {
+    epochs = epochs.clip_to({cell.lifetime.first_epoch, cell.lifetime.end_epoch});
     const Epoch step = path_.is_fixed() ? epochs.get_length() : 1;
     for (Epoch epoch = epochs.start; epoch < epochs.end; epoch += step) {
       const Vec3& position = path_.get_position(epoch);

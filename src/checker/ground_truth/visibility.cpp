@@ -135,6 +135,7 @@ const std::vector<AccessNodeId>& Visibility::get_candidates(TileId tile) {
       candidates->push_back(context_.network.get_cell_id(index));
     }
   }
+  std::ranges::sort(*candidates);
   return *candidates;
 }
 

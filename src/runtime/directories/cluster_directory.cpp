@@ -148,10 +148,7 @@ void ClusterDirectory::write_world(const Scenario& scenario) const {
 }
 
 World ClusterDirectory::read_world() const {
-  // During an upgrade the launcher can be of a version that does not write this file.
-  const fs::path path = get_cluster_path() / world_name;
-  return make_world(deserialize_scenario(fs::exists(path) ? history::read_file(path)
-                                                          : read_serialized_scenario()));
+  return make_world(deserialize_scenario(history::read_file(get_cluster_path() / world_name)));
 }
 
 void ClusterDirectory::write_config(wire::ClusterConfig config) const {

@@ -8,6 +8,7 @@
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
 #include "runtime/network/keys.hpp"
+#include "runtime/node_key.hpp"
 #include "runtime/service/scenario_edits.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -16,8 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// In version 1, terminal hosts had other files, which they convert when they start.
-constexpr std::uint32_t state_version = 2;
+/// In version 1, terminal hosts had other files, which they convert when they start. Version 3
+/// added drains.
+constexpr std::uint32_t state_version = 3;
 constexpr const char* state_name = "state.bin";
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
@@ -51,7 +53,8 @@ void discard_failed_start(const ClusterDirectory& directory) {
 
 bool is_launcher_running(const fs::path& root) { return is_file_locked(get_lock_path(root)); }
 
-StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_path)
+StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_path,
+                               const std::optional<HostOptions>& host)
     : directory_(root) {
   const fs::path state_path = directory_.get_cluster_path() / state_name;
   std::error_code error;
@@ -72,11 +75,12 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     directory_.remove_temporary_files();
     directory_.create_temporary_directories();
   } else {
-    Scenario scenario = load_scenario(scenario_path);
+    Scenario scenario = load_scenario(scenario_path, find_start_time(host));
+    state_.set_input_digest(compute_input_digest(scenario_path));
     print_input_notices(scenario);
     scenario.run.duration = unlimited_duration;
     const std::string text = serialize_scenario(scenario);
-    state_.set_scenario_digest(fmt::format("{:02x}", fmt::join(derive_key({}, text), "")));
+    state_.set_scenario_digest(compute_digest(text));
     for (const std::string& key : list_changed_tunables(scenario.tunables))
       state_.add_changed_tunables(key);
     discard_failed_start(directory_);
@@ -88,25 +92,39 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
   writer_.emplace(directory_.get_cluster_path());
 }
 
-void StateDirectory::check_scenario_file(const fs::path& path) const {
+/// Unchanged bytes are accepted without loading them, because a new program can read them
+/// differently.
+void StateDirectory::check_scenario_file(const fs::path& path) {
   const std::string root = directory_.get_root();
   try {
-    Scenario stored = read_scenario();
-    if (stored.name != path.stem()) {
-      throw InputError(fmt::format("--state {} holds scenario {}, not {}", root, stored.name,
-                                   path.stem().string()));
-    }
-    const auto& keys = state_.changed_tunables();
-    if (const auto edit = find_scenario_edit(path, std::move(stored), {keys.begin(), keys.end()})) {
+    if (const std::string name = read_scenario().name; name != path.stem()) {
       throw InputError(
-          fmt::format("{} or its input files differ from the scenario in --state {}: {}\n"
-                      "`skylease apply` adds element sets and gateways; other changes need a new "
-                      "state directory",
-                      path.string(), root, *edit));
+          fmt::format("--state {} holds scenario {}, not {}", root, name, path.stem().string()));
     }
+    const std::string digest = compute_input_digest(path);
+    try {
+      if (digest != state_.input_digest()) reject_edits(path);
+    } catch (const InputError& error) {
+      // Without a digest, an edit cannot be distinguished from a change of the program.
+      if (!state_.input_digest().empty()) throw;
+      fmt::print(stderr, "warning: resuming the scenario that an earlier version stored: {}\n",
+                 error.what());
+    }
+    state_.set_input_digest(digest);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}\n`skylease up --state {}` resumes the stored scenario",
                                  error.what(), root));
+  }
+}
+
+void StateDirectory::reject_edits(const fs::path& path) const {
+  const auto& keys = state_.changed_tunables();
+  if (const auto edit = find_scenario_edit(path, read_scenario(), {keys.begin(), keys.end()})) {
+    throw InputError(
+        fmt::format("{} or its input files differ from the scenario in --state {}: {}\n"
+                    "`skylease apply` changes satellites, cells and gateways; other changes need a "
+                    "new state directory",
+                    path.string(), directory_.get_root().string(), *edit));
   }
 }
 
@@ -164,6 +182,30 @@ void StateDirectory::record_start(const std::string& host_name, UtcTime start_ti
   sync_path(directory_.get_root() / "data");
   write_state();
   wait_until_synced();
+}
+
+NodeSet StateDirectory::get_drained_nodes() const {
+  NodeSet nodes;
+  for (const std::uint32_t key : state_.drained_node_keys()) {
+    if (const std::optional<NodeAddress> node = parse_node_key(key)) nodes.insert(*node);
+  }
+  return nodes;
+}
+
+void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained) {
+  NodeSet drained = get_drained_nodes();
+  drained.insert(nodes.begin(), nodes.end());
+  state_.clear_drained_node_keys();
+  for (const NodeAddress node : drained) {
+    if (is_drained || !nodes.contains(node)) state_.add_drained_node_keys(to_filter_key(node));
+  }
+  write_state();
+  try {
+    wait_until_synced();
+  } catch (const std::runtime_error& error) {
+    // A machine with a full disk must still be drained. `record_time` repeats the write.
+    fmt::print(stderr, "warning: the drains are not stored yet: {}\n", error.what());
+  }
 }
 
 void StateDirectory::record_time(Time time) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "deployment/node_set.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher/launcher.hpp"
 #include "runtime/network/keys.hpp"
@@ -20,7 +21,8 @@ class StateDirectory {
  public:
   /// Creates the directory if needed. Only a first start needs `scenario_path`. Throws InputError
   /// if the directory is in use, or holds anything but the state of that scenario.
-  StateDirectory(const std::filesystem::path& root, const std::filesystem::path& scenario_path);
+  StateDirectory(const std::filesystem::path& root, const std::filesystem::path& scenario_path,
+                 const std::optional<HostOptions>& host);
 
   /// Includes the changes that `store_scenario` has made, and has an unlimited duration.
   Scenario read_scenario() const;
@@ -42,12 +44,16 @@ class StateDirectory {
   void check_restart(const std::string& host_name, UtcTime start_time) const;
   /// Returns once the record is durable.
   void record_start(const std::string& host_name, UtcTime start_time);
+  NodeSet get_drained_nodes() const;
+  /// Returns once the record is durable.
+  void record_drains(const NodeSet& nodes, bool is_drained);
   /// Records in the background that the cluster has reached `time`.
   void record_time(Time time);
   void wait_until_synced() { writer_->wait_until_idle(); }
 
  private:
-  void check_scenario_file(const std::filesystem::path& path) const;
+  void check_scenario_file(const std::filesystem::path& path);
+  void reject_edits(const std::filesystem::path& path) const;
   void write_state();
 
   ClusterDirectory directory_;

@@ -11,6 +11,7 @@ void FaultExecutor::start_node(NodeAddress node) {
   wire::LauncherCommand command;
   wire::NodeStart& start = *command.mutable_start();
   start.set_monotonic_origin_us(clock_.to_instant(Time::zero()).time_since_epoch().count());
+  start.set_run_start_us(supervisor_.get_network().start.time_since_epoch().count());
   *start.mutable_conditions() = schedule_.get_conditions(node);
   supervisor_.send_command(node, command);
 }

@@ -29,6 +29,11 @@ struct HostOptions {
   bool collects_history = false;  ///< After the run, all hosts send their results to the first.
 };
 
+/// Returns the time that `start = "now"` must stand for, so that all machines agree on it.
+inline std::optional<UtcTime> find_start_time(const std::optional<HostOptions>& host) {
+  return host ? std::optional(host->start_time) : std::nullopt;
+}
+
 struct LaunchOptions {
   std::filesystem::path output_directory;
   std::string policy = "price";

@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "deployment/nodes.hpp"
-#include "runtime/node/node_process.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -74,7 +71,6 @@ double LauncherBase::get_clock_error_ms() const {
 }
 
 void LauncherBase::load_nodes(bool first_start) {
-  if (!first_start) std::this_thread::sleep_for(upgrade_delay);
   const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
   const Time spawn_time = clock_.get_time();
   for (const NodeAddress node : nodes) supervisor_.spawn_node(node, first_start);

@@ -51,11 +51,10 @@ EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_po
   for (const HostSpec& host : deployment.scenario.hosts) {
     launcher_endpoints.push_back(take_endpoint(resolve_address(host)));
   }
-  // Gateways that were added to the running cluster come last, so that no other port changes.
+  // Nodes that were added to the running cluster come last, so that no other port changes.
   std::vector<NodeAddress> nodes = deployment.nodes;
-  std::stable_partition(nodes.begin(), nodes.end(), [&](NodeAddress node) {
-    return node.role != Role::gateway || deployment.network.gateways[node.index].first_epoch == 0;
-  });
+  std::ranges::stable_sort(
+      nodes, {}, [&](NodeAddress node) { return get_node_revision(deployment.network, node); });
   EndpointMap endpoints;
   for (const NodeAddress node : nodes) {
     endpoints[node] =

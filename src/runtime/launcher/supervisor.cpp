@@ -148,17 +148,26 @@ void Supervisor::stop_nodes() {
   stop_matching_nodes([](NodeAddress) { return true; });
 }
 
+void Supervisor::remove_node(NodeAddress node) {
+  if (Process* const process = find_process(node)) request_stop(*process);
+  sockets_.erase(node);
+}
+
+void Supervisor::request_stop(Process& process) {
+  process.is_stopping = true;
+  if (process.is_paused || !process.is_loaded) {
+    kill_node(process.node);
+  } else {
+    ::kill(process.pid, SIGTERM);
+  }
+}
+
 void Supervisor::stop_matching_nodes(const std::function<bool(NodeAddress)>& matches) {
   std::vector<NodeAddress> nodes;
   for (const auto& [node, process] : processes_) {
     if (!matches(node)) continue;
     nodes.push_back(node);
-    process->is_stopping = true;
-    if (process->is_paused || !process->is_loaded) {
-      kill_node(node);
-    } else {
-      ::kill(process->pid, SIGTERM);
-    }
+    request_stop(*process);
   }
   run_until(io_, stop_timeout, [&] {
     while (!nodes.empty() && !processes_.contains(nodes.back())) nodes.pop_back();

@@ -33,12 +33,15 @@ class Supervisor {
   Supervisor& operator=(const Supervisor&) = delete;
   ~Supervisor();
 
+  const Network& get_network() const { return network_; }
   std::vector<NodeAddress> list_nodes() const;
   bool is_local(NodeAddress node) const { return sockets_.contains(node); }
 
   /// Whether `node` has a process that is neither killed nor paused.
   bool is_running(NodeAddress node) const;
   void add_nodes(SocketMap sockets) { sockets_.merge(sockets); }
+  /// Stops `node` for good, without waiting for it. Has no effect unless it is local.
+  void remove_node(NodeAddress node);
 
   /// Starts the process, which loads its files and then waits for a `start` command.
   void spawn_node(NodeAddress node, bool first_start);
@@ -81,6 +84,7 @@ class Supervisor {
   /// Returns false if no child has exited.
   bool reap_child(pid_t pid, int wait_options);
   void report_failure(NodeAddress node, std::string_view description);
+  void request_stop(Process& process);
   void stop_matching_nodes(const std::function<bool(NodeAddress)>& matches);
 
   asio::io_context& io_;

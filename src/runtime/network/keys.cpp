@@ -100,6 +100,10 @@ Key derive_key(const Key& parent, std::string_view context) {
   return key;
 }
 
+std::string compute_digest(std::string_view bytes) {
+  return fmt::format("{:02x}", fmt::join(derive_key({}, bytes), ""));
+}
+
 wire::Credential derive_credential(const Key& run_key, NodeAddress node,
                                    std::span<const NodeAddress> nodes) {
   wire::Credential credential;

@@ -28,6 +28,8 @@ Key read_key_file(const std::filesystem::path& path);
 Key parse_key(std::string_view bytes, std::string_view description);
 /// Keys for different values of `context` are independent, and none reveals `parent`.
 Key derive_key(const Key& parent, std::string_view context);
+/// Returns a cryptographic hash of `bytes` in hexadecimal.
+std::string compute_digest(std::string_view bytes);
 
 /// Returns the keys that `node` shares with those of the sorted `nodes` that can be its next hop.
 wire::Credential derive_credential(const Key& run_key, NodeAddress node,

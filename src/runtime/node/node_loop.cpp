@@ -207,6 +207,7 @@ void NodeLoop::handle_commands(Node& node) {
       rotate_history(node, command.next_history_path());
     } else if (command.reload_network()) {
       resources_.reload_network();
+      node.handle_network_change();
     } else if (command.has_force_recovery()) {
       const wire::ForcedRecovery& recovery = command.force_recovery();
       force_replica_recovery(node, recovery.min_term(), recovery.is_voting());
@@ -296,6 +297,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));
   metrics["draining"] = is_draining_;
+  answer.set_network_revision(resources_.network.revision);
   metrics["history_failing"] = resources_.history.is_failing();
   metrics["loop_iterations_total"] = iteration_count_;
   metrics["loop_shortage_polls_total"] = shortage_poll_count_;

@@ -19,6 +19,7 @@ class NodeLoop final : public NodeContext {
  public:
   struct Resources {
     Role role;
+    const Network& network;
     RunClock clock;
     Transport& transport;
     HistoryRecorder& history;

@@ -92,15 +92,6 @@ void discard_datagrams(UdpSocket& socket) {
   }
 }
 
-/// Leaves the other members alone, because nodes hold references into them.
-void adopt_updates(Network updated, Network& network) {
-  std::ranges::move(updated.satellites, network.satellites.begin());
-  if (network.excerpt)
-    std::ranges::move(updated.excerpt->satellites, network.excerpt->satellites.begin());
-  network.gateways = std::move(updated.gateways);
-  network.zones = std::move(updated.zones);
-}
-
 std::size_t get_reserve_bytes(const Network& network, NodeAddress address) {
   if (address.role != Role::controller) return 0;
   const RegionId region = network.controllers.at(address.index).region;
@@ -144,8 +135,7 @@ void run_node_process(const NodeProcessOptions& options) {
     launcher = std::make_unique<ControlChannel>(FileDescriptor(inherited_channel_descriptor));
     start = wait_for_start(*launcher);
     if (!options.first_start) discard_datagrams(socket);
-  } else if (!options.first_start && address.role == Role::access_node) {
-    std::this_thread::sleep_for(upgrade_delay);
+    network.start = UtcTime(Duration(start.run_start_us()));
   }
   const RunClock clock = make_clock(options, start);
   const Time min_arrival = options.first_start ? Time::min() : clock.get_time();
@@ -156,12 +146,12 @@ void run_node_process(const NodeProcessOptions& options) {
                        launcher.get()});
   const std::size_t reserve_bytes = get_reserve_bytes(network, address);
   const auto reload_network = [&] {
-    adopt_updates(directory.read_network(address), network);
+    adopt_network_update(directory.read_network(address), network);
     transport.update_peers(directory.read_config(), directory.read_credential(address));
     if (reserve_bytes == 0) ::malloc_trim(0);
   };
-  NodeLoop loop({address.role, clock, transport, history, signals.get(), disk.get(), launcher.get(),
-                 reload_network},
+  NodeLoop loop({address.role, network, clock, transport, history, signals.get(), disk.get(),
+                 launcher.get(), reload_network},
                 start.conditions());
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
   // Returns the memory that parsing used, which would otherwise stay resident in every process.

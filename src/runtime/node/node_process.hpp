@@ -13,10 +13,6 @@ namespace skylease::runtime {
 inline constexpr int inherited_socket_descriptor = 3;
 inline constexpr int inherited_channel_descriptor = 4;
 
-/// A launcher restarts only its own program, but its first nodes, and a node that runs alone, can
-/// follow the previous release. Its grants outlast the start-up silence by up to this much.
-inline constexpr Duration upgrade_delay = 150ms;
-
 struct NodeProcessOptions {
   std::filesystem::path output_directory;
   NodeAddress address;

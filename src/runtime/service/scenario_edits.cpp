@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "history/file_io.hpp"
+#include "runtime/network/keys.hpp"
 #include "scenario/network_update.hpp"
 
 namespace skylease::runtime {
@@ -13,17 +15,41 @@ using Json = nlohmann::json;
 
 Json encode_scenario(const Scenario& scenario) { return Json::parse(serialize_scenario(scenario)); }
 
-/// Removes the gateways that `apply` has added, which the file may list or omit.
+/// Undoes the moves and additions of `apply`, which the file may or may not contain.
 void remove_applied_gateways(Scenario& stored, Scenario& loaded) {
-  const auto is_applied = [](const GatewayInput& gateway) { return gateway.first_epoch > 0; };
-  std::erase_if(loaded.gateways, [&](const GatewayInput& listed) {
-    return std::ranges::any_of(stored.gateways, [&](const GatewayInput& gateway) {
-      return is_applied(gateway) && listed.name == gateway.name &&
-             listed.position == gateway.position &&
-             (listed.zone.empty() || listed.zone == gateway.zone);
-    });
-  });
-  std::erase_if(stored.gateways, is_applied);
+  for (GatewayInput& gateway : stored.gateways) {
+    const std::vector<GatewayMove> moves = std::exchange(gateway.moves, {});
+    const auto listed = std::ranges::find(loaded.gateways, gateway.name, &GatewayInput::name);
+    if (listed == loaded.gateways.end()) continue;
+    if (std::ranges::count(moves, listed->position, &GatewayMove::position) > 0)
+      listed->position = gateway.position;
+    if (gateway.first_epoch > 0 && listed->position == gateway.position &&
+        (listed->zone.empty() || listed->zone == gateway.zone)) {
+      loaded.gateways.erase(listed);
+    }
+  }
+  std::erase_if(stored.gateways, [](const GatewayInput& each) { return each.first_epoch > 0; });
+}
+
+/// Removes the satellites or cells that `apply` has added or retired from both lists.
+template <typename Node>
+void remove_applied_nodes(std::vector<Node>& stored, std::vector<Node>& loaded) {
+  std::set<std::string> names;
+  for (const Node& node : stored) {
+    if (node.lifetime != Lifetime{}) names.insert(node.name);
+  }
+  for (std::vector<Node>* const nodes : {&stored, &loaded}) {
+    std::erase_if(*nodes, [&](const Node& node) { return names.contains(node.name); });
+  }
+}
+
+/// A shell that `apply` has changed no longer has its first orbits.
+void copy_applied_orbits(const Scenario& stored, Scenario& loaded) {
+  for (std::size_t index = 0; index < std::min(stored.satellites.size(), loaded.satellites.size());
+       ++index) {
+    if (!stored.satellites[index].updates.empty())
+      loaded.satellites[index] = stored.satellites[index];
+  }
 }
 
 /// `operation` is an entry of the JSON Patch from `stored` to the file.
@@ -49,15 +75,28 @@ std::set<std::string> list_changed_tunables(const Tunables& tunables) {
   return keys;
 }
 
+std::string compute_input_digest(const std::filesystem::path& path) {
+  std::string digests;
+  for (const std::filesystem::path& file : list_input_files(path))
+    digests += compute_digest(history::read_file(file));
+  return compute_digest(digests);
+}
+
 std::optional<std::string> find_scenario_edit(const std::filesystem::path& path, Scenario stored,
                                               std::set<std::string> changed_tunables) {
-  const bool has_applied_orbits = std::ranges::any_of(
-      stored.satellites, [](const Satellite& satellite) { return !satellite.updates.empty(); });
-  Scenario loaded =
-      has_applied_orbits ? load_scenario_with_elements(path, stored) : load_scenario(path);
+  const bool has_applied_orbits =
+      std::ranges::any_of(stored.satellites, [](const Satellite& satellite) {
+        return !satellite.updates.empty() || satellite.lifetime != Lifetime{};
+      });
+  Scenario loaded = has_applied_orbits ? load_scenario_with_elements(path, stored)
+                                       : load_scenario(path, stored.run.start);
+  loaded.revision = stored.revision;
   loaded.run.duration = stored.run.duration;
   if (loaded.faults.empty()) stored.faults.clear();
   remove_applied_gateways(stored, loaded);
+  remove_applied_nodes(stored.satellites, loaded.satellites);
+  remove_applied_nodes(stored.ground_cells, loaded.ground_cells);
+  copy_applied_orbits(stored, loaded);
 
   const Json expected = encode_scenario(stored);
   Json actual = encode_scenario(loaded);

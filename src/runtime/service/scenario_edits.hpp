@@ -10,6 +10,9 @@ namespace skylease::runtime {
 /// Returns the keys of the `tunables` that differ from this program's defaults.
 std::set<std::string> list_changed_tunables(const Tunables& tunables);
 
+/// Returns a hash of the bytes of the scenario file `path` and its input files.
+std::string compute_input_digest(const std::filesystem::path& path);
+
 /// Describes the first difference between the scenario file `path` and `stored`. The effects of
 /// `apply`, `run.duration_s`, the removal of all faults and a new default of a tunable are no
 /// differences. `changed_tunables` is the result of `list_changed_tunables` at the first start.

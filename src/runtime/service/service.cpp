@@ -50,6 +50,8 @@ void Service::run_cluster() {
 }
 
 void Service::start_nodes() {
+  if (state_.has_started())
+    remove_retired_nodes(RunClock::from_start_time(state_.get_start_time()).get_time());
   load_nodes(setup_.is_first_start);
   if (!supervisor_.get_failures().empty()) throw std::runtime_error(supervisor_.get_failures()[0]);
   if (setup_.is_first_start) {
@@ -59,10 +61,12 @@ void Service::start_nodes() {
   } else {
     clock_ = RunClock::from_start_time(state_.get_start_time());
   }
-  if (!state_.has_started()) {
-    const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-    const HostOptions host = options_.host.value_or(HostOptions{"", now - clock_.get_time()});
-    state_.record_start(host.name, host.start_time);
+  if (!state_.has_started()) record_first_start();
+  if (const NodeSet drained = state_.get_drained_nodes(); !drained.empty()) {
+    // The nodes get the drains with their `start` commands, so these commands are not sent.
+    const Time now = clock_.get_time();
+    schedule_.inject_fault({.action = FaultAction::drain}, drained, now);
+    while (schedule_.get_next_time() <= now) schedule_.take_commands(now);
   }
   for (const NodeAddress node : supervisor_.list_nodes()) executor_.start_node(node);
   start_memory_sample();  // The first sample of a process stalls it in proportion to its size.
@@ -73,6 +77,17 @@ void Service::start_nodes() {
   if (setup_.is_first_start || list_terminal_hosts().empty()) segment_start_ = next_tick_;
   segment_cpu_times_ = supervisor_.read_cpu_times();
   open_control(/*knows_all_terminals=*/setup_.is_first_start);
+}
+
+void Service::record_first_start() {
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  const HostOptions host = options_.host.value_or(HostOptions{"", now - clock_.get_time()});
+  if (deployment_.scenario.run.starts_now) {
+    current_deployment_.scenario.run.start = current_deployment_.network.start = host.start_time;
+    state_.store_scenario(deployment_.scenario);
+    directory_.write_network(deployment_.network);
+  }
+  state_.record_start(host.name, host.start_time);
 }
 
 void Service::stop_nodes() {
@@ -90,6 +105,7 @@ void Service::stop_nodes() {
 void Service::handle_tick() {
   const Time now = clock_.get_time();
   state_.record_time(now);
+  remove_retired_nodes(now);
   observer_.discard_observations(now - observation_lifetime);
   const bool restarts_hosts = !host_restart_times_.empty() &&
                               std::ranges::all_of(host_restart_times_, [&](const auto& each) {

@@ -28,7 +28,13 @@ class Service : private LauncherBase {
     Duration delay{};
   };
 
-  void start_nodes();
+  struct Rollout {
+NodeSet added_nodes;
+Time reload_time{};  ///< When the last running node had reloaded.
+};
+
+void start_nodes();
+  void record_first_start();
   void stop_nodes();
   void handle_tick();
   bool has_service_resumed();
@@ -55,11 +61,18 @@ class Service : private LauncherBase {
   Json restart_nodes(const Json& request);
   Json recover_replicas(const Json& request);
   Json retire_replicas(const Json& request);
-  Json update_network(const Json& request);
   NodeSet select_nodes(const Json& request);
   NodeSet select_local_nodes(const Json& request);
   void require_local_nodes(const NodeSet& nodes) const;
   Json list_names(const NodeSet& nodes) const;
+
+  // These are in network_changes.cpp.
+  Json update_network(const Json& request);
+  /// Stores `updated`, makes the running nodes reload, and starts the added ones.
+Rollout deploy_scenario(const Scenario& updated);
+void check_remote_revisions();
+  void reload_nodes(std::vector<NodeAddress> nodes, const wire::LauncherCommand& command);
+  void remove_retired_nodes(Time now);
 
   Deployment& current_deployment_;
   const LaunchOptions& options_;

@@ -6,7 +6,6 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "runtime/service/service.hpp"
-#include "scenario/network_update.hpp"
 #include "scenario/selector_checker.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -14,9 +13,6 @@ namespace skylease::runtime {
 namespace {
 
 using Json = nlohmann::json;
-
-/// Parsing the network takes each node some milliseconds of CPU.
-constexpr std::size_t reload_batch_size = 8;
 
 /// Exceeds every term of the cluster so far, whichever disks are lost: an election adds at most 10
 /// to the term, and takes more than 10 microseconds.
@@ -109,6 +105,7 @@ Json Service::inject_fault(const Json& request) {
 Json Service::end_faults(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
   const bool ends_drains = request.at("ends_drains");
+  if (ends_drains) state_.record_drains(nodes, /*is_drained=*/false);
   return list_names(schedule_.end_faults(
       nodes, [&](FaultAction action) { return (action == FaultAction::drain) == ends_drains; },
       clock_.get_time()));
@@ -116,6 +113,7 @@ Json Service::end_faults(const Json& request) {
 
 Json Service::drain_nodes(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
+  state_.record_drains(nodes, /*is_drained=*/true);
   return list_names(
       schedule_.inject_fault({.action = FaultAction::drain}, nodes, clock_.get_time()));
 }
@@ -160,45 +158,6 @@ Json Service::retire_replicas(const Json& request) {
     sync_path(path.parent_path());
   }
   return list_names(replicas);
-}
-
-Json Service::update_network(const Json& request) {
-  const Scenario updated = deserialize_scenario(request.at("scenario").get<std::string>());
-  check_update_epoch(request.at("epoch"), clock_.get_time());
-  Deployment next(updated);
-  SocketMap sockets = bind_added_nodes(next, options_, setup_);
-  state_.store_scenario(updated);
-
-  current_deployment_.scenario.satellites = updated.satellites;
-  current_deployment_.scenario.gateways = updated.gateways;
-  current_deployment_.network = std::move(next.network);
-  const bool adds_nodes = std::exchange(current_deployment_.nodes, next.nodes) != next.nodes;
-  std::vector<NodeAddress> reloading = supervisor_.list_nodes();
-  std::vector<NodeAddress> added;
-  for (const auto& [node, socket] : sockets) added.push_back(node);
-  supervisor_.add_nodes(std::move(sockets));
-  directory_.write_network(deployment_.network);
-  if (adds_nodes) write_peer_files(deployment_, options_, setup_, supervisor_.list_nodes());
-
-  wire::LauncherCommand command;
-  command.set_reload_network(true);
-  while (!reloading.empty()) {
-    const auto first = reloading.end() - std::min(reloading.size(), reload_batch_size);
-    for (auto node = first; node != reloading.end(); ++node)
-      supervisor_.send_command(*node, command);
-    wait_for_commands({first, reloading.end()});
-    reloading.erase(first, reloading.end());
-  }
-  for (const NodeAddress node : added) executor_.restart_node(node);
-  control_->publish_deployment(deployment_);
-  const Duration lead = get_epoch_start(request.at("epoch")) - clock_.get_time();
-  if (lead < orbit_cache_horizon) {
-    throw std::runtime_error(
-        fmt::format("the update is applied, but the nodes had reloaded only {:.1f} s before its "
-                    "epoch; handovers near it can be late",
-                    to_seconds(lead)));
-  }
-  return list_names({added.begin(), added.end()});
 }
 
 /// A request names nodes by `keys` or by `selectors`. With neither, it names all.
