@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <map>
-#include <sstream>
 #include <set>
+#include <sstream>
 
 #include "core/errors.hpp"
 #include "scenario/sections.hpp"

@@ -73,7 +73,8 @@ Outcome simulate_unprotected(Scenario scenario, const std::optional<NetworkUpdat
 }
 
 /// Returns the outcome of the last seed.
-Outcome expect_no_gap(Scenario scenario, const std::optional<NetworkUpdate>& update = {}, const testing::Matcher<std::size_t>& claim_count = 0) {
+Outcome expect_no_gap(Scenario scenario, const std::optional<NetworkUpdate>& update = {},
+                      const testing::Matcher<std::size_t>& claim_count = 0) {
   Outcome outcome;
   for (scenario.run.seed = 1; scenario.run.seed <= 5; ++scenario.run.seed) {
     outcome = simulate_unprotected(scenario, update);
@@ -163,7 +164,8 @@ TEST(NoGapTest, AddedShellReplacesEverySatelliteAndCell) {
           .first_epoch = update_epoch,
           .shell_file = directory.write_file(
               "shell.toml", "shells = [{ name = 'new', satellites = 484, raan_offset_deg = 5 }]"),
-          .retired_nodes = {"satellite:main.*", "cell:porto"}}, /*claim_count=*/testing::_);
+          .retired_nodes = {"satellite:main.*", "cell:porto"}},
+      /*claim_count=*/testing::_);
   ASSERT_TRUE(outcome.granted_epochs.contains("cell:porto"));
   for (const auto& [name, epochs] : outcome.granted_epochs) {
     if (name.starts_with("satellite:new")) {
@@ -209,20 +211,23 @@ TEST(NoGapTest, MoveOfTheNearestGateways) {
 }
 
 TEST(NoGapTest, CheckerCountsNoServiceOutsideALifetime) {
-  const auto count_violations = [](double radius_km, Lifetime cell_lifetime, Lifetime satellite_lifetime) {
-    Scenario scenario = make_fault_scenario();
-    scenario.populations.front().area.radius_km = radius_km;
-    const Deployment deployment(scenario);
-    const RunHistory history = simulate_deployment(deployment, {}).history;
+  Scenario scenario = make_fault_scenario();
+  scenario.run.warmup = 2s;
+  scenario.tunables.protection_grants = false;
+  scenario.populations.front().area.radius_km = 20;  // Some users are outside of the cell.
+  const Deployment deployment(scenario);
+  const RunHistory history = simulate_deployment(deployment, {}).history;
+  const auto check_lifetimes = [&](Lifetime cell_lifetime, Lifetime satellite_lifetime) {
     Network network = deployment.network;
     network.cells.front().lifetime = cell_lifetime;
-    for (std::size_t index = 0; index < network.satellites.size(); index += 2) network.satellites[index].lifetime = satellite_lifetime;
-    return check_history(scenario, network, deployment.world, history, Threading::single_thread).violation_count;
+    for (Satellite& satellite : network.satellites) satellite.lifetime = satellite_lifetime;
+    return check_history(scenario, network, deployment.world, history, Threading::single_thread);
   };
-  EXPECT_EQ(count_violations(20, {}, {}) + count_violations(60, {}, {}), 0);
-  for (const Lifetime lifetime : {Lifetime{.first_epoch = 70}, Lifetime{.end_epoch = 40}}) {
-    EXPECT_GT(count_violations(20, lifetime, {}), 0);
-    EXPECT_GT(count_violations(60, {}, lifetime), 0);
+  EXPECT_EQ(check_lifetimes({}, {}).violation_count, 0);
+  for (const Lifetime half : {Lifetime{.first_epoch = 60}, Lifetime{.end_epoch = 60}}) {
+    EXPECT_GT(check_lifetimes(half, {}).violation_count, 0);
+    EXPECT_THAT(check_lifetimes(half, half).report_json,
+                testing::HasSubstr("\"service_availability\": 0.5,"));
   }
 }
 

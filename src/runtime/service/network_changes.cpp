@@ -22,7 +22,7 @@ nlohmann::json Service::update_network(const Json& request) {
   check_update_epoch(request.at("epoch"), clock_.get_time());
   if (options_.host) check_remote_revisions();
   const auto [added_nodes, reload_time] = deploy_scenario(updated);
-const Duration lead = get_epoch_start(request.at("epoch")) - reload_time;
+  const Duration lead = get_epoch_start(request.at("epoch")) - reload_time;
   if (lead < orbit_cache_horizon) {
     throw std::runtime_error(
         fmt::format("the update is applied, but the nodes had reloaded only {:.1f} s before its "
@@ -33,7 +33,7 @@ const Duration lead = get_epoch_start(request.at("epoch")) - reload_time;
 }
 
 Service::Rollout Service::deploy_scenario(const Scenario& updated) {
-Deployment next(updated);
+  Deployment next(updated);
   std::erase_if(next.nodes,
                 [this](NodeAddress node) { return deployment_.retired_nodes.contains(node); });
   SocketMap sockets = bind_added_nodes(next, options_, setup_);
@@ -69,7 +69,7 @@ Deployment next(updated);
     if (index % reload_batch_size == 0) wait_for_commands({added[index]});
   }
   control_->publish_deployment(deployment_);
-return {{added.begin(), added.end()}, reload_time};
+  return {{added.begin(), added.end()}, reload_time};
 }
 
 /// Machines that apply updates in different orders would give one identifier to different nodes.

@@ -29,11 +29,11 @@ class Service : private LauncherBase {
   };
 
   struct Rollout {
-NodeSet added_nodes;
-Time reload_time{};  ///< When the last running node had reloaded.
-};
+    NodeSet added_nodes;
+    Time reload_time{};  ///< When the last running node had reloaded.
+  };
 
-void start_nodes();
+  void start_nodes();
   void record_first_start();
   void stop_nodes();
   void handle_tick();
@@ -69,8 +69,8 @@ void start_nodes();
   // These are in network_changes.cpp.
   Json update_network(const Json& request);
   /// Stores `updated`, makes the running nodes reload, and starts the added ones.
-Rollout deploy_scenario(const Scenario& updated);
-void check_remote_revisions();
+  Rollout deploy_scenario(const Scenario& updated);
+  void check_remote_revisions();
   void reload_nodes(std::vector<NodeAddress> nodes, const wire::LauncherCommand& command);
   void remove_retired_nodes(Time now);
 
