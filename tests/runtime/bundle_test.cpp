@@ -23,12 +23,52 @@ TEST(Bundle, YieldsOnlyCompleteEntries) {
   }
 }
 
-TEST(BundleForwarder, KeepsOrderAndPacketSizeAndDropsEntriesWithoutARoute) {
-  const auto bind_socket = [](Endpoint& endpoint) {
-    FileDescriptor socket = bind_udp_socket({INADDR_LOOPBACK, 0});
-    endpoint = get_local_endpoint(socket);
-    return socket;
+FileDescriptor bind_socket(Endpoint& endpoint) {
+  FileDescriptor socket = bind_udp_socket({INADDR_LOOPBACK, 0});
+  endpoint = get_local_endpoint(socket);
+  return socket;
+}
+
+void expect_datagrams(UdpSocket& receiver, const std::vector<std::string>& expected,
+                      int expected_packet_count) {
+  std::vector<std::string> received;
+  int packet_count = 0;
+  for (pollfd descriptor{receiver.get_descriptor(), POLLIN}; received.size() < expected.size();) {
+    ASSERT_EQ(::poll(&descriptor, 1, 60'000), 1);
+    for (const std::string_view packet : receiver.receive_batch()) {
+      ++packet_count;
+      EXPECT_LE(packet.size(), max_datagram_bytes);
+      visit_datagrams(packet, [&](std::string_view bytes) { received.emplace_back(bytes); });
+    }
+  }
+  EXPECT_EQ(received, expected);
+  EXPECT_EQ(packet_count, expected_packet_count);
+}
+
+TEST(LocalBundles, JoinTheDatagramsOfEachDestinationInOrderUpToThePacketSize) {
+  Endpoint first;
+  Endpoint second;
+  UdpSocket first_receiver(bind_socket(first));
+  UdpSocket second_receiver(bind_socket(second));
+  UdpSocket sender(bind_udp_socket({INADDR_LOOPBACK, 0}));
+  const auto expect_packets = [&](const std::vector<std::string>& datagrams, int packet_count) {
+    for (const std::string& bytes : datagrams) {
+      sender.queue_datagram({first, bytes});
+      sender.queue_datagram({second, bytes});
+    }
+    sender.flush_datagrams();
+    expect_datagrams(first_receiver, datagrams, packet_count);
+    expect_datagrams(second_receiver, datagrams, packet_count);
   };
+  expect_packets({"a", "b", "c"}, 3);
+  sender.enable_local_bundles();
+  expect_packets({"a", "b", "c"}, 1);
+  const std::string largest_partner(max_datagram_bytes - 2 * sizeof(BundleEntryHeader) - 2, 'x');
+  expect_packets({"a", largest_partner}, 1);
+  expect_packets({"a", largest_partner + "x", "b", "c"}, 3);
+}
+
+TEST(BundleForwarder, KeepsOrderAndPacketSizeAndDropsEntriesWithoutARoute) {
   Endpoint allowed;
   Endpoint forbidden;
   Endpoint input;
@@ -49,19 +89,7 @@ TEST(BundleForwarder, KeepsOrderAndPacketSizeAndDropsEntriesWithoutARoute) {
   sender.queue_datagram({input, bundle});
   sender.flush_datagrams();
 
-  std::vector<std::string> received;
-  int packet_count = 0;
-  for (pollfd descriptor{receiver.get_descriptor(), POLLIN}; received.size() < expected.size();) {
-    ASSERT_EQ(::poll(&descriptor, 1, 60'000), 1);
-    for (const std::string_view packet : receiver.receive_batch()) {
-      ++packet_count;
-      EXPECT_LE(packet.size(), max_datagram_bytes);
-      const auto add_entry = [&](const BundleEntry& entry) { received.emplace_back(entry.bytes); };
-      if (!visit_bundle_entries(packet, add_entry)) received.emplace_back(packet);
-    }
-  }
-  EXPECT_EQ(received, expected);
-  EXPECT_EQ(packet_count, 4);
+  expect_datagrams(receiver, expected, 4);
   EXPECT_TRUE(sender.receive_batch().empty());
 }
 

@@ -32,27 +32,43 @@ bool waits_at_sender(Role sender, Duration delay) {
          (sender == Role::gateway && delay > 0us && delay <= max_gateway_delay);
 }
 
+auto select_peer_endpoints(const wire::ClusterConfig& config, const wire::Credential& credential) {
+  boost::unordered_flat_map<std::uint32_t, Endpoint> endpoints(credential.peer_node_keys_size());
+  for (const std::uint32_t node_key : credential.peer_node_keys()) {
+    const std::optional<NodeAddress> peer = parse_node_key(node_key);
+    if (const auto endpoint = peer ? find_endpoint(config, *peer) : std::nullopt)
+      endpoints[node_key] = *endpoint;
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 Transport::Transport(const Network& network, UdpSocket socket, Options options)
     : address_(options.authentication.address),
-      config_(std::move(options.config)),
+      endpoints_(select_peer_endpoints(options.config, options.authentication.credential)),
       capture_path_(std::move(options.capture_path)),
       launcher_(options.launcher),
       socket_(std::move(socket)),
       initial_drop_count_(socket_.read_drop_count()),
       authenticator_(std::move(options.authentication), counters_),
       impairments_(network, address_, generate_seed()) {
-  if (config_.forwarder_port() != 0) {
-    socket_.set_forwarder({INADDR_LOOPBACK, static_cast<std::uint16_t>(config_.forwarder_port())});
+  if (options.config.forwarder_port() != 0) {
+    socket_.set_forwarder(
+        {INADDR_LOOPBACK, static_cast<std::uint16_t>(options.config.forwarder_port())});
   }
+}
+
+void Transport::update_peers(const wire::ClusterConfig& config, wire::Credential credential) {
+  endpoints_ = select_peer_endpoints(config, credential);
+  authenticator_.set_credential(std::move(credential));
 }
 
 void Transport::send_message(const Envelope& envelope, std::string_view payload, Time now) {
   SKYLEASE_ASSERT(payload.size() <= max_payload_bytes);
   const NodeAddress next_hop = get_next_hop(envelope, address_);
-  const std::optional<Endpoint> endpoint = find_endpoint(config_, next_hop);
-  if (!endpoint) {
+  const auto endpoint = endpoints_.find(to_filter_key(next_hop));
+  if (endpoint == endpoints_.end()) {
     ++counters_.unroutable;
     return;
   }
@@ -61,7 +77,7 @@ void Transport::send_message(const Envelope& envelope, std::string_view payload,
   for (Time arrival : arrivals) {
     arrival += get_relay_adjustment(envelope, address_);
     if (auto bytes = authenticator_.seal_datagram(next_hop, envelope, arrival, payload)) {
-      dispatch_datagram({*endpoint, std::move(*bytes)}, arrival, now);
+      dispatch_datagram({endpoint->second, std::move(*bytes)}, arrival, now);
     } else {
       ++counters_.unroutable;
     }

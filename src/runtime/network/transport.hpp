@@ -43,10 +43,7 @@ class Transport {
   Transport& operator=(const Transport&) = delete;
 
   int get_descriptor() const { return socket_.get_descriptor(); }
-  void update_peers(wire::ClusterConfig config, wire::Credential credential) {
-    config_ = std::move(config);
-    authenticator_.set_credential(std::move(credential));
-  }
+  void update_peers(const wire::ClusterConfig& config, wire::Credential credential);
   void set_conditions(const wire::NodeConditions& conditions) {
     impairments_.set_conditions(conditions);
   }
@@ -79,7 +76,8 @@ class Transport {
   void flush_captures();
 
   NodeAddress address_;
-  wire::ClusterConfig config_;
+  /// By node key. It has only the nodes that share a key with this one.
+  boost::unordered_flat_map<std::uint32_t, Endpoint> endpoints_;
   std::filesystem::path capture_path_;
   ControlChannel* launcher_;
   UdpSocket socket_;

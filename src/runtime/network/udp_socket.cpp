@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstring>
+#include <ranges>
 
 #include "core/errors.hpp"
 #include "runtime/network/bundle.hpp"
@@ -58,6 +59,7 @@ Endpoint get_local_endpoint(const FileDescriptor& socket) {
 UdpSocket::UdpSocket(FileDescriptor socket, std::size_t max_received_bytes)
     : socket_(std::move(socket)),
       slot_bytes_(max_received_bytes + 1),
+      own_ipv4_address_(get_local_endpoint(socket_).ipv4_address),
       receive_buffer_(std::make_unique_for_overwrite<char[]>(batch_size * slot_bytes_)) {}
 
 UdpSocket::Batch UdpSocket::receive_batch() {
@@ -76,18 +78,33 @@ UdpSocket::Batch UdpSocket::receive_batch() {
   return batch;
 }
 
-void UdpSocket::set_forwarder(Endpoint forwarder) {
-  own_ipv4_address_ = get_local_endpoint(socket_).ipv4_address;
-  bundle_.destination = forwarder;
-}
+void UdpSocket::set_forwarder(Endpoint forwarder) { bundle_.destination = forwarder; }
 
 void UdpSocket::queue_datagram(OutgoingDatagram datagram) {
-  if (bundle_.destination.port == 0 || datagram.destination.ipv4_address == own_ipv4_address_) {
-    return queue_packet(std::move(datagram));
-  }
+  const bool is_local = datagram.destination.ipv4_address == own_ipv4_address_;
+  if (is_local && has_local_bundles_ && try_extend_packet(datagram)) return;
+  if (is_local || bundle_.destination.port == 0) return queue_packet(std::move(datagram));
   const BundleEntry entry{datagram.destination, datagram.bytes};
   if (!fits_bundle(entry, bundle_.bytes, max_bundle_bytes)) queue_bundle();
   append_bundle_entry(entry, bundle_.bytes);
+}
+
+bool UdpSocket::try_extend_packet(const OutgoingDatagram& datagram) {
+  const auto packets = std::views::reverse(outgoing_);
+  const auto packet =
+      std::ranges::find(packets, datagram.destination, &OutgoingDatagram::destination);
+  if (packet == packets.end()) return false;
+  const BundleEntry entry{datagram.destination, datagram.bytes};
+  const bool is_bundle = packet->bytes.starts_with(bundle_marker);
+  const std::size_t conversion_bytes =
+      is_bundle ? 0 : sizeof bundle_marker + sizeof(BundleEntryHeader);
+  if (!fits_bundle(entry, packet->bytes, max_datagram_bytes - conversion_bytes)) return false;
+  if (!is_bundle) {
+    const std::string first_bytes = std::exchange(packet->bytes, {});
+    append_bundle_entry({datagram.destination, first_bytes}, packet->bytes);
+  }
+  append_bundle_entry(entry, packet->bytes);
+  return true;
 }
 
 void UdpSocket::flush_datagrams() {

@@ -16,6 +16,8 @@ namespace skylease::runtime {
 struct Endpoint {
   std::uint32_t ipv4_address = 0;
   std::uint16_t port = 0;
+
+  bool operator==(const Endpoint&) const = default;
 };
 
 std::string to_string(Endpoint endpoint);
@@ -37,6 +39,8 @@ class UdpSocket {
 
   explicit UdpSocket(FileDescriptor socket, std::size_t max_received_bytes = max_datagram_bytes);
 
+  /// From now on, queued datagrams to one socket of this machine share packets, as bundles.
+  void enable_local_bundles() { has_local_bundles_ = true; }
   /// From now on, datagrams to other machines go in bundles to `forwarder`.
   void set_forwarder(Endpoint forwarder);
 
@@ -56,11 +60,14 @@ class UdpSocket {
  private:
   void queue_packet(OutgoingDatagram packet);
   void queue_bundle();
+  /// Adds `datagram` to the last queued packet for its destination, if there is one with room.
+  bool try_extend_packet(const OutgoingDatagram& datagram);
   void send_packets();
 
   FileDescriptor socket_;
   std::size_t slot_bytes_;
-  std::uint32_t own_ipv4_address_ = 0;
+  std::uint32_t own_ipv4_address_;
+  bool has_local_bundles_ = false;
   OutgoingDatagram bundle_;  ///< Its port is 0 without a forwarder.
   std::unique_ptr<char[]> receive_buffer_;
   std::vector<OutgoingDatagram> outgoing_;

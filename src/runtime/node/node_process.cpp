@@ -117,6 +117,8 @@ void run_node_process(const NodeProcessOptions& options) {
   const ClusterDirectory directory(options.output_directory);
   wire::ClusterConfig config = directory.read_config();
   UdpSocket socket(open_node_socket(options, config));
+  // The peers of a node that runs alone can be other programs, which need not accept bundles.
+  if (options.supervised) socket.enable_local_bundles();
   wire::Credential credential = directory.read_credential(address);
   Network network = directory.read_network(address);
   const std::unique_ptr<World> world = load_world(directory, address.role);
