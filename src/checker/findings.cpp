@@ -49,7 +49,7 @@ class RunAnalysis {
         threading_(threading),
         ledgers_(context),
         findings_{.service = ServiceMeasures(context)},
-        control_plane_(check_control_plane(context, findings_.violations)) {}
+        control_plane_(check_control_plane(context, threading, findings_.violations)) {}
 
   Findings take_findings() {
     analyze_hosts();
@@ -163,11 +163,18 @@ class RunAnalysis {
 }  // namespace
 
 Findings analyze_run(const RunContext& context, Threading threading, BoundsMode bounds_mode) {
-  Findings findings = RunAnalysis(context, threading).take_findings();
-  if (bounds_mode == BoundsMode::computed) {
-    findings.bounds = compute_run_bounds(context, findings.service, threading);
-  }
-  return findings;
+  std::optional<Findings> findings;
+  std::optional<RunBounds> bounds;
+  run_batches(2, 1, threading, [&](std::size_t task_index, std::size_t) {
+    if (task_index == 1) {
+      findings.emplace(RunAnalysis(context, threading).take_findings());
+    } else if (bounds_mode == BoundsMode::computed) {
+      bounds = compute_run_bounds(context, threading);
+    }
+  });
+  if (bounds) bounds->measure_delivered_traffic(context, findings.value().service);
+  findings.value().bounds = std::move(bounds);
+  return std::move(findings.value());
 }
 
 }  // namespace skylease::checker

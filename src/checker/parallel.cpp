@@ -8,8 +8,11 @@
 
 namespace skylease::checker {
 
-void run_batches(std::size_t count, std::size_t batch_size, Threading threading,
+void run_batches(std::size_t count, std::size_t max_batch_size, Threading threading,
                  const std::function<void(std::size_t, std::size_t)>& task) {
+  const std::size_t thread_count =
+      threading == Threading::all_cores ? tbb::this_task_arena::max_concurrency() : 1;
+  const std::size_t batch_size = std::min(count / thread_count + 1, max_batch_size);
   const auto run_batch = [&](std::size_t start) {
     task(start, std::min(start + batch_size, count));
   };
@@ -29,10 +32,12 @@ std::uint32_t get_users_per_batch(const Network& network) {
 
 void run_user_batches(const RunContext& context, UserSpan users, Threading threading,
                       const std::function<void(UserSpan)>& task) {
-  run_batches(users.get_length(), get_users_per_batch(context.network), threading,
-              [&](std::uint32_t start, std::uint32_t end) {
-                task({users.start + start, users.start + end});
-              });
+  const std::uint32_t batch_size = get_users_per_batch(context.network);
+  const std::uint32_t batch_count = (users.get_length() + batch_size - 1) / batch_size;
+  run_batches(batch_count, 1, threading, [&](std::uint32_t index, std::size_t) {
+    const std::uint32_t start = users.start + index * batch_size;
+    task(users.clip_to({start, start + batch_size}));
+  });
 }
 
 }  // namespace skylease::checker

@@ -1,10 +1,10 @@
 #include "history/block_format.hpp"
 
 #include <fmt/format.h>
+#include <zlib.h>
 #include <zstd.h>
 
 #include <bit>
-#include <boost/crc.hpp>
 #include <cstring>
 
 #include "core/errors.hpp"
@@ -37,9 +37,7 @@ std::string_view get_bytes(const Value& value) {
 }
 
 std::uint32_t compute_checksum(std::string_view bytes) {
-  boost::crc_32_type crc;
-  crc.process_bytes(bytes.data(), bytes.size());
-  return crc.checksum();
+  return crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
 }
 
 std::uint32_t compute_header_checksum(const BlockHeader& header) {

@@ -111,10 +111,14 @@ std::uint64_t to_bits(Field field) {
   }
 }
 
-inline void append_difference(std::uint64_t difference, std::string& output) {
+inline constexpr std::size_t max_difference_bytes = 10;
+
+/// Returns the end of the bytes written to `output`, at most `max_difference_bytes`.
+inline char* write_difference(std::uint64_t difference, char* output) {
   std::uint64_t zigzag = (difference << 1) ^ (0 - (difference >> 63));
-  for (; zigzag >= 0x80; zigzag >>= 7) output.push_back(static_cast<char>(zigzag | 0x80));
-  output.push_back(static_cast<char>(zigzag));
+  for (; zigzag >= 0x80; zigzag >>= 7) *output++ = static_cast<char>(zigzag | 0x80);
+  *output++ = static_cast<char>(zigzag);
+  return output;
 }
 
 inline std::uint64_t consume_difference(std::string_view& input) {
@@ -141,12 +145,15 @@ void visit_columns(Visitor&& visit) {
 template <typename Record>
 std::string encode_rows(std::span<const Record> rows) {
   std::string payload;
+  std::string column(rows.size() * max_difference_bytes, '\0');
   visit_columns<Record>([&](auto get_field) {
     std::uint64_t previous = 0;
+    char* end = column.data();
     for (const Record& row : rows) {
       const std::uint64_t bits = to_bits(get_field(row));
-      append_difference(bits - std::exchange(previous, bits), payload);
+      end = write_difference(bits - std::exchange(previous, bits), end);
     }
+    payload.append(column.data(), end);
   });
   return payload;
 }

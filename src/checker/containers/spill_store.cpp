@@ -10,8 +10,8 @@
 namespace skylease::checker {
 namespace {
 
-using history::append_difference;
 using history::consume_difference;
+using history::write_difference;
 using Word = SpillStore::Word;
 using RowWords = std::array<Word, SpillStore::max_row_words>;
 
@@ -19,16 +19,19 @@ using RowWords = std::array<Word, SpillStore::max_row_words>;
 void encode_rows(std::string_view rows, std::size_t row_bytes, std::string& output) {
   RowWords previous{};
   RowWords current{};
+  std::array<char, (SpillStore::max_row_words + 1) * history::max_difference_bytes> encoded;
   for (; !rows.empty(); rows.remove_prefix(row_bytes)) {
     std::memcpy(current.data(), rows.data(), row_bytes);
     std::uint32_t mask = 0;
     for (std::size_t index = 0; index < row_bytes / sizeof(Word); ++index) {
       mask |= std::uint32_t{current[index] != previous[index]} << index;
     }
-    for (append_difference(mask, output); mask != 0; mask &= mask - 1) {
+    char* end = write_difference(mask, encoded.data());
+    for (; mask != 0; mask &= mask - 1) {
       const int index = std::countr_zero(mask);
-      append_difference(static_cast<std::int32_t>(current[index] - previous[index]), output);
+      end = write_difference(static_cast<std::int32_t>(current[index] - previous[index]), end);
     }
+    output.append(encoded.data(), end - encoded.data());
     previous = current;
   }
 }

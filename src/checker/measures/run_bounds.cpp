@@ -1,5 +1,7 @@
 #include "checker/measures/run_bounds.hpp"
 
+#include <mutex>
+
 #include "bounds/allocation_bounds.hpp"
 #include "bounds/channel_snapshot.hpp"
 #include "bounds/forced_link_changes.hpp"
@@ -14,6 +16,50 @@ constexpr std::size_t max_exact_option_count = 15'000'000;
 constexpr std::size_t streamed_sample_stride = 3;
 /// A user sees about one of this many satellites.
 constexpr std::size_t satellites_per_option = 50;
+constexpr Epoch max_demand_sample_count = 6;
+
+/// The positive demand of all users, admitted or not, at the start of one epoch.
+struct DemandSample {
+  Epoch epoch = 0;
+  std::vector<std::pair<UserId, std::uint32_t>> rates_bps;
+};
+
+/// One random epoch per stratum, because a fixed stride could alias with periodic faults.
+std::vector<DemandSample> make_empty_samples(const RunContext& context) {
+  const EpochSpan measured = context.measured_epochs;
+  const Epoch sample_count = std::min(measured.get_length(), max_demand_sample_count);
+  Random random(context.scenario.run.seed);
+  std::vector<DemandSample> samples;
+  for (Epoch index = 0; index < sample_count; ++index) {
+    const auto offset = static_cast<Epoch>(random.draw_index(measured.get_length()));
+    samples.push_back({measured.start + (index * measured.get_length() + offset) / sample_count});
+  }
+  return samples;
+}
+
+std::vector<DemandSample> read_demand_samples(const RunContext& context, Threading threading) {
+  std::vector<DemandSample> samples = make_empty_samples(context);
+  std::mutex mutex;
+  run_batches(context.host_files.size(), 1, threading, [&](std::size_t host, std::size_t) {
+    const UserSpan users = get_host_users(context.network, host);
+    std::vector<std::array<std::uint32_t, max_demand_sample_count>> rates_bps(users.get_length());
+    HistoryReader(*context.host_files[host]).visit_rows<DemandRecord>([&](const DemandRecord& row) {
+      if (!users.contains(to_index(row.user))) return;  // `HostRecords` throws for this row.
+      for (std::size_t index = 0; index < samples.size(); ++index) {
+        if (row.time <= get_epoch_start(samples[index].epoch))
+          rates_bps[to_index(row.user) - users.start][index] = row.demand_bps;
+      }
+    });
+    const std::scoped_lock lock(mutex);
+    for (std::uint32_t user = users.start; user < users.end; ++user) {
+      for (std::size_t index = 0; index < samples.size(); ++index) {
+        if (const std::uint32_t rate_bps = rates_bps[user - users.start][index])
+          samples[index].rates_bps.emplace_back(to_id<UserId>(user), rate_bps);
+      }
+    }
+  });
+  return samples;
+}
 
 double compute_sample_bound_bps(const RunContext& context, DemandSample sample, bool is_streamed) {
   // The order of collection depends on the threads, and the solver's rounding on the order.
@@ -39,18 +85,26 @@ double compute_sample_bound_bps(const RunContext& context, DemandSample sample, 
 
 }  // namespace
 
-RunBounds compute_run_bounds(const RunContext& context, const ServiceMeasures& service,
-                             Threading threading) {
+void RunBounds::measure_delivered_traffic(const RunContext& context,
+                                          const ServiceMeasures& service) {
+  const std::vector<std::int64_t> delivered_bps = service.delivered_bps.get_values();
+  for (const Epoch epoch : sampled_epochs) {
+    sampled_delivered_bps +=
+        static_cast<double>(delivered_bps[epoch - context.epochs.start]) / sampled_epochs.size();
+  }
+}
+
+RunBounds compute_run_bounds(const RunContext& context, Threading threading) {
+  const std::vector<DemandSample> all_samples = read_demand_samples(context, threading);
   const std::size_t options_per_user =
       1 + context.network.satellites.size() / satellites_per_option;
-  const bool is_streamed =
-      std::ranges::any_of(service.demand_samples, [&](const DemandSample& sample) {
-        return sample.rates_bps.size() * options_per_user > max_exact_option_count;
-      });
+  const bool is_streamed = std::ranges::any_of(all_samples, [&](const DemandSample& sample) {
+    return sample.rates_bps.size() * options_per_user > max_exact_option_count;
+  });
   const std::size_t stride = is_streamed ? streamed_sample_stride : 1;
   std::vector<const DemandSample*> samples;
-  for (std::size_t index = 0; index < service.demand_samples.size(); index += stride) {
-    samples.push_back(&service.demand_samples[index]);
+  for (std::size_t index = 0; index < all_samples.size(); index += stride) {
+    samples.push_back(&all_samples[index]);
   }
   RunBounds result;
   std::vector<double> bounds_bps(samples.size());
@@ -62,12 +116,9 @@ RunBounds compute_run_bounds(const RunContext& context, const ServiceMeasures& s
           bounds::compute_forced_link_changes(context.network, context.world);
     }
   });
-  const std::vector<std::int64_t> delivered_bps = service.delivered_bps.get_values();
   for (std::size_t index = 0; index < samples.size(); ++index) {
+    result.sampled_epochs.push_back(samples[index]->epoch);
     result.traffic_bound_bps += bounds_bps[index] / samples.size();
-    result.sampled_delivered_bps +=
-        static_cast<double>(delivered_bps[samples[index]->epoch - context.epochs.start]) /
-        samples.size();
   }
   return result;
 }

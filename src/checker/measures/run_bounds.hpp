@@ -9,13 +9,16 @@
 namespace skylease::checker {
 
 struct RunBounds {
-  /// Means over all or some epochs of `ServiceMeasures::demand_samples`.
-  double traffic_bound_bps = 0;
+  std::vector<Epoch> sampled_epochs;
+  double traffic_bound_bps = 0;  ///< The mean over `sampled_epochs`, like the next.
   double sampled_delivered_bps = 0;
   double forced_link_changes_per_user_minute = 0;
+
+  void measure_delivered_traffic(const RunContext& context, const ServiceMeasures& service);
 };
 
-RunBounds compute_run_bounds(const RunContext& context, const ServiceMeasures& service,
-                             Threading threading);
+/// Sets all members but `sampled_delivered_bps`. It reads the demand from the history itself, so
+/// that its few long tasks can overlap the analysis of the users.
+RunBounds compute_run_bounds(const RunContext& context, Threading threading);
 
 }  // namespace skylease::checker

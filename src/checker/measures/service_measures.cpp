@@ -12,7 +12,6 @@ namespace {
 constexpr Epoch stable_epochs = 5;
 /// A user of a storm is late if it loses more epochs than this, that of the failure included.
 constexpr Epoch max_storm_lost_epochs = 2;
-constexpr Epoch max_demand_sample_count = 6;
 
 template <typename Key>
 void merge_counts(const std::map<Key, std::uint64_t>& part, std::map<Key, std::uint64_t>& total) {
@@ -256,10 +255,6 @@ void count_traffic_units(const ServiceSpan& service, EpochSpan epochs, ServiceMe
 void measure_traffic(const UserTimeline& user, ServiceMeasures& measures) {
   for (const DemandSpan& demand : user.demand) {
     measures.offered_bps.add_value(demand.epochs, demand.rate_bps);
-    for (DemandSample& sample : measures.demand_samples) {
-      if (demand.epochs.contains(sample.epoch))
-        sample.rates_bps.emplace_back(user.id, demand.rate_bps);
-    }
   }
   const EpochSet rated = user.active & user.usable & user.context.measured_epochs;
   std::int64_t rate_sum_bps = 0;
@@ -362,17 +357,7 @@ ServiceMeasures::ServiceMeasures(const RunContext& context)
       lost_min_rate_users(context.epochs),
       offered_bps(context.epochs),
       delivered_bps(context.epochs),
-      leased_units(context.epochs) {
-  const EpochSpan measured = context.measured_epochs;
-  const Epoch sample_count = std::min(measured.get_length(), max_demand_sample_count);
-  // One random epoch per stratum, because a fixed stride could alias with periodic faults.
-  Random random(context.scenario.run.seed);
-  for (Epoch index = 0; index < sample_count; ++index) {
-    const auto offset = static_cast<Epoch>(random.draw_index(measured.get_length()));
-    demand_samples.push_back(
-        {measured.start + (index * measured.get_length() + offset) / sample_count});
-  }
-}
+      leased_units(context.epochs) {}
 
 void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
   measure_admission(user, *this);
@@ -399,9 +384,6 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   uncovered_epochs += other.uncovered_epochs;
   traffic_units += other.traffic_units;
   planned_traffic_units += other.planned_traffic_units;
-  for (std::size_t index = 0; index < demand_samples.size(); ++index) {
-    merge_samples(other.demand_samples[index].rates_bps, demand_samples[index].rates_bps);
-  }
   for (const auto& [storm, part] : other.storms) {
     StormMeasures& total = storms[storm];
     total.user_count += part.user_count;

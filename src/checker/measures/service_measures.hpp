@@ -80,12 +80,6 @@ struct AreaMeasures {
   double get_availability() const;
 };
 
-/// The positive demand of all users, admitted or not, at the start of one epoch.
-struct DemandSample {
-  Epoch epoch = 0;
-  std::vector<std::pair<UserId, std::uint32_t>> rates_bps;
-};
-
 struct ServiceMeasures {
   explicit ServiceMeasures(const RunContext& context);
 
@@ -127,7 +121,6 @@ struct ServiceMeasures {
   EpochSeries offered_bps;
   EpochSeries delivered_bps;
   EpochSeries leased_units;
-  std::vector<DemandSample> demand_samples;
   /// Each user's mean delivered rate over its active epochs.
   std::vector<std::uint32_t> user_rates_bps;
 };

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <tuple>
+#include <boost/container/flat_map.hpp>
+#include <mutex>
 #include <utility>
 
+#include "checker/parallel.hpp"
 #include "history/history_reader.hpp"
 
 namespace skylease::checker {
@@ -98,19 +100,20 @@ class ControlPlaneScan {
     result_.measures.max_compute_time_by_epoch = EpochVector<Duration>(context.epochs);
   }
 
+  /// Thread-safe. Call for the files of one node in the order of its incarnations.
   void scan_file(const RecordFile& file) {
     const HistoryReader reader(file);
     const auto require_index = [&](std::string_view name, std::size_t index, std::size_t count) {
       if (index >= count)
         reader.throw_input_error(fmt::format("{} {} does not exist", name, index));
     };
-    reader.visit_rows<PlanRecord>([&](const PlanRecord& plan) {
+    visit_rows_with_lock<PlanRecord>(reader, [&](const PlanRecord& plan) {
       require_index("region", to_index(plan.region), regions_.size());
       require_index("access node", to_index(plan.access_node),
                     context_.network.get_access_node_count());
       add_plan(plan);
     });
-    reader.visit_rows<EpochRecord>([&](const EpochRecord& pass) {
+    visit_rows_with_lock<EpochRecord>(reader, [&](const EpochRecord& pass) {
       require_index("region", to_index(pass.region), regions_.size());
       add_planning_pass(file.node, pass);
     });
@@ -129,6 +132,22 @@ class ControlPlaneScan {
   }
 
  private:
+  /// Holds `mutex_` for the calls of `visit`, but not while it reads and decodes the rows.
+  template <typename Record>
+  void visit_rows_with_lock(const HistoryReader& reader, const auto& visit) {
+    std::vector<Record> rows;
+    const auto flush_rows = [&] {
+      const std::scoped_lock lock(mutex_);
+      std::ranges::for_each(rows, visit);
+      rows.clear();
+    };
+    reader.visit_rows<Record>([&](const Record& row) {
+      rows.push_back(row);
+      if (rows.size() == history::max_block_rows) flush_rows();
+    });
+    flush_rows();
+  }
+
   void add_plan(const PlanRecord& plan) {
     result_.measures.stale_plans_rejected += plan.result == PlanResult::stale_term;
     if (plan.result != PlanResult::accepted) return;
@@ -178,6 +197,7 @@ class ControlPlaneScan {
   }
 
   const RunContext& context_;
+  std::mutex mutex_;  ///< Guards the following members.
   ViolationLog& log_;
   ControlPlane result_;
   std::vector<RegionHistory> regions_;
@@ -199,15 +219,18 @@ Term AcceptedTerms::get_highest_term(AccessNodeId node, RegionId region, Time ti
   return term;
 }
 
-ControlPlane check_control_plane(const RunContext& context, ViolationLog& log) {
-  std::vector<const RecordFile*> files;
+ControlPlane check_control_plane(const RunContext& context, Threading threading,
+                                 ViolationLog& log) {
+  boost::container::flat_map<NodeAddress, std::vector<const RecordFile*>> files_by_node;
   for (const RecordFile& file : context.history.files) {
-    if (file.node.role != Role::terminal_host) files.push_back(&file);
+    if (file.node.role != Role::terminal_host) files_by_node[file.node].push_back(&file);
   }
-  std::ranges::sort(files, {},
-                    [](const RecordFile* file) { return std::tie(file->node, file->incarnation); });
   ControlPlaneScan scan(context, log);
-  for (const RecordFile* file : files) scan.scan_file(*file);
+  run_batches(files_by_node.size(), 1, threading, [&](std::size_t index, std::size_t) {
+    std::vector<const RecordFile*>& files = files_by_node.nth(index)->second;
+    std::ranges::sort(files, {}, &RecordFile::incarnation);
+    for (const RecordFile* file : files) scan.scan_file(*file);
+  });
   return scan.take_result();
 }
 

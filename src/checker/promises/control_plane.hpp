@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "checker/checker.hpp"
 #include "checker/containers/duration_histogram.hpp"
 #include "checker/promises/violations.hpp"
 #include "checker/run_context.hpp"
@@ -42,6 +43,6 @@ struct ControlPlane {
 };
 
 /// Also counts the plans that were accepted under a stale term.
-ControlPlane check_control_plane(const RunContext& context, ViolationLog& log);
+ControlPlane check_control_plane(const RunContext& context, Threading threading, ViolationLog& log);
 
 }  // namespace skylease::checker
