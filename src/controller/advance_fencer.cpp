@@ -80,8 +80,8 @@ void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
   if (environment_.replica.get_confirmed_round() >= target.confirmation_round) {
     fence.set_confirmed_incarnation(target.incarnation);
   }
-  const std::vector<GatewayId> gateways =
-      rank_gateways(environment_.network, satellite, get_epoch_start(epoch));
+  const std::vector<GatewayId> gateways = rank_gateways(
+      environment_.network, satellite, get_epoch_start(epoch), target.unanswered_count + 1);
   const GatewayId gateway = std::exchange(target.gateway, std::nullopt)
                                 .value_or(gateways[target.unanswered_count % gateways.size()]);
   environment_.send_to_node(satellite, gateway, message);

@@ -9,6 +9,8 @@
 namespace skylease::controller {
 namespace {
 
+/// A session ranks this many gateways first, because sorting thousands would delay a failover.
+constexpr std::size_t ranking_growth_factor = 8;
 constexpr Duration fence_interval = 170ms;
 /// A plan is acknowledged within one round trip and one epoch, which is at most 260 ms.
 constexpr Duration unresponsive_timeout = 330ms;
@@ -28,7 +30,9 @@ NodeSession::NodeSession(Environment& environment, scheduler::Planner& planner, 
       planner_(planner),
       node_(node),
       session_counter_(session_counter),
-      ranked_gateways_(rank_gateways(environment.network, node, get_epoch_start(epoch))),
+      ranking_time_(get_epoch_start(epoch)),
+      ranked_gateways_(
+          rank_gateways(environment.network, node, ranking_time_, ranking_growth_factor)),
       gateway_(ranked_gateways_.front()),
       seen_incarnation_(environment.incarnations.find_confirmed_incarnation(
           node, environment.replica.get_term())),
@@ -321,6 +325,10 @@ void NodeSession::send_on_two_paths(const wire::Message& message) {
   if (ranked_gateways_.size() < 2) return;
   GatewayId alternative = gateway_;
   while (alternative == gateway_) {
+    if (alternative_gateway_index_ == ranked_gateways_.size()) {
+      ranked_gateways_ = rank_gateways(environment_.network, node_, ranking_time_,
+                                       ranking_growth_factor * ranked_gateways_.size());
+    }
     alternative = ranked_gateways_[alternative_gateway_index_++ % ranked_gateways_.size()];
   }
   environment_.send_to_node(node_, alternative, message);

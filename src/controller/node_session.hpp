@@ -90,7 +90,8 @@ class NodeSession {
   AccessNodeId node_;
   std::uint64_t& session_counter_;
   Time late_reply_time_ = Time::min();
-  std::vector<GatewayId> ranked_gateways_;
+  Time ranking_time_;
+  std::vector<GatewayId> ranked_gateways_;  ///< A prefix of the ranking, extended on demand.
   std::size_t alternative_gateway_index_ = 0;
   GatewayId gateway_;
   Time last_reply_time_ = Time::min() / 2;

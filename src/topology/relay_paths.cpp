@@ -36,6 +36,30 @@ Vec3 locate_access_node(const Network& network, AccessNodeId access_node, Time t
   return state ? state->position_km : to_position({});
 }
 
+/// The nearest gateway has the lowest key.
+using GatewayKey = std::pair<double, GatewayId>;
+
+std::vector<GatewayKey> list_gateway_keys(const Network& network, const Vec3& position, Time time) {
+  std::vector<GatewayKey> keys(network.gateways.size());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    keys[index] = {-dot(network.gateways[index].get_position(time), position),
+                   to_id<GatewayId>(index)};
+  }
+  return keys;
+}
+
+std::vector<GatewayId> select_lowest_keys(std::vector<GatewayKey> keys, std::size_t max_count) {
+  std::vector<GatewayId> gateways(std::min(keys.size(), max_count));
+  const auto end = keys.begin() + std::ssize(gateways);
+  if (end == keys.end()) {
+    std::ranges::sort(keys);
+  } else {
+    std::ranges::partial_sort(keys, end);
+  }
+  std::ranges::transform(keys.begin(), end, gateways.begin(), &GatewayKey::second);
+  return gateways;
+}
+
 }  // namespace
 
 Duration AccessLegCache::get_delay(AccessNodeId access_node, GatewayId gateway) {
@@ -84,28 +108,26 @@ Duration get_site_delay(const Network& network, GatewayId first, GatewayId secon
 
 std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const Vec3& position,
                                                  Time time) {
-  std::vector<std::pair<double, GatewayId>> keys(network.gateways.size());
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    keys[index] = {-dot(network.gateways[index].get_position(time), position),
-                   to_id<GatewayId>(index)};
-  }
-  std::ranges::sort(keys);
-  std::vector<GatewayId> gateways(keys.size());
-  std::ranges::transform(keys, gateways.begin(), [](const auto& key) { return key.second; });
-  return gateways;
+  return select_lowest_keys(list_gateway_keys(network, position, time), SIZE_MAX);
 }
 
-std::vector<GatewayId> rank_gateways(const Network& network, AccessNodeId access_node, Time time) {
-  auto gateways =
-      sort_gateways_by_distance(network, locate_access_node(network, access_node, time), time);
-  std::erase_if(gateways, [&](GatewayId gateway) {
-    return network.get_gateway(gateway).first_epoch > std::max<Epoch>(get_epoch(time), 0);
+std::vector<GatewayId> rank_gateways(const Network& network, AccessNodeId access_node, Time time,
+                                     std::size_t max_count) {
+  auto keys = list_gateway_keys(network, locate_access_node(network, access_node, time), time);
+  std::erase_if(keys, [&](const GatewayKey& key) {
+    return network.get_gateway(key.second).first_epoch > std::max<Epoch>(get_epoch(time), 0);
   });
-  const auto backup = std::ranges::find_if(gateways, [&](GatewayId gateway) {
-    return network.get_gateway(gateway).zone != network.get_gateway(gateways.front()).zone;
-  });
-  if (backup != gateways.end()) {
-    std::rotate(gateways.begin() + 1, backup, backup + 1);
+  if (keys.empty()) return {};
+  const ZoneId nearest_zone = network.get_gateway(std::ranges::min(keys).second).zone;
+  std::optional<GatewayKey> backup;
+  for (const GatewayKey& key : keys) {
+    if (network.get_gateway(key.second).zone != nearest_zone && (!backup || key < *backup))
+      backup = key;
+  }
+  std::vector<GatewayId> gateways = select_lowest_keys(std::move(keys), max_count);
+  if (backup && gateways.size() > 1) {
+    if (std::erase(gateways, backup->second) == 0) gateways.pop_back();
+    gateways.insert(gateways.begin() + 1, backup->second);
   }
   return gateways;
 }

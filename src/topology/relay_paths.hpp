@@ -57,7 +57,9 @@ std::vector<GatewayId> sort_gateways_by_distance(const Network& network, const V
                                                  Time time = {});
 
 /// Returns the gateways in use at `time`, nearest to `access_node` first, except that the second is
-/// the nearest in another zone than the first if there is one. It runs no search.
-std::vector<GatewayId> rank_gateways(const Network& network, AccessNodeId access_node, Time time);
+/// the nearest in another zone than the first if there is one. It runs no search. The result ends
+/// after `max_count` gateways, which saves sorting the others.
+std::vector<GatewayId> rank_gateways(const Network& network, AccessNodeId access_node, Time time,
+                                     std::size_t max_count = SIZE_MAX);
 
 }  // namespace skylease

@@ -264,6 +264,10 @@ TEST(RelayPaths, RankTwoZonesFirst) {
     EXPECT_EQ(to_index(ranking[0]), cell);
     EXPECT_NE(network.get_gateway(ranking[0]).zone, network.get_gateway(ranking[1]).zone);
     EXPECT_GE(get_site_delay(network, ranking[0], ranking[1]), 20ms);
+    for (auto end = ranking.begin(); end != ranking.end(); ++end) {
+      const std::vector expected(ranking.begin(), end);
+      EXPECT_EQ(rank_gateways(network, network.get_cell_id(cell), 0s, expected.size()), expected);
+    }
   }
 }
 
