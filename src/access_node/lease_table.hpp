@@ -3,7 +3,6 @@
 #include <array>
 #include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -65,7 +64,7 @@ class LeaseTable {
   void write_lease(RegionLeases& table, const UserLease& row);
   void set_reserved(Entry& entry, bool is_reserved);
 
-  std::map<RegionId, RegionLeases> regions_;
+  boost::container::flat_map<RegionId, RegionLeases> regions_;
   std::array<BeamReservations, beams_per_satellite> reservations_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
@@ -344,20 +343,27 @@ Time FloorKeeper::get_next_search_time() const {
 }
 
 void FloorKeeper::run_searches() {
-  if (clock_.get_time() < get_next_search_time()) return;
-  boost::unordered_flat_set<std::size_t> failed_signatures;
-  for (auto& [rank, search] : searches_) {
+  if (!is_searching()) {
+    if (clock_.get_time() < get_next_search_time()) return;
+    failed_signatures_.clear();
+    has_changed_search_ = false;
+    searched_revision_ = rooms_.get_revision();
+  }
+  const Time slice_end = clock_.read_precise_time() + max_slice_duration;
+  auto next = next_search_rank_ ? searches_.lower_bound(*next_search_rank_) : searches_.begin();
+  while (next != searches_.end()) {
+    auto& [rank, search] = *next++;
     if (search.signature && clock_.get_time() < search.signature_expiry &&
-        failed_signatures.contains(*search.signature)) {
+        failed_signatures_.contains(*search.signature)) {
       continue;
     }
     Terminal& terminal = terminals_.get_terminal(rank.user);
     if (!terminal.is_admitted() || terminal.admission.terms.min_rate_bps == 0) continue;
     continue_search(terminal, rank, search);
-    if (search.signature) failed_signatures.insert(*search.signature);
+    if (search.signature) failed_signatures_.insert(*search.signature);
+    if (clock_.read_precise_time() >= slice_end) break;
   }
-  has_changed_search_ = false;
-  searched_revision_ = rooms_.get_revision();
+  next_search_rank_ = next == searches_.end() ? std::nullopt : std::optional(next->first);
   last_search_time_ = clock_.read_precise_time();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "terminal/admission_client.hpp"
@@ -32,6 +33,8 @@ class FloorKeeper {
   void review_floors(Terminal& terminal);
   /// Continues all searches if they are due.
   void run_searches();
+  /// True if the last `run_searches` used up its time slice. The next one continues that round.
+  bool is_searching() const { return next_search_rank_.has_value(); }
   Time get_next_search_time() const;
 
   std::uint64_t get_suspension_count() const { return suspension_count_; }
@@ -81,6 +84,8 @@ class FloorKeeper {
 
   std::map<Rank, Search, std::greater<>> searches_;
   boost::unordered_flat_map<UserId, Rank> search_ranks_;
+  std::optional<Rank> next_search_rank_;  ///< Set between the slices of a round.
+  boost::unordered_flat_set<std::size_t> failed_signatures_;  ///< Of the current round.
   bool has_changed_search_ = false;
   std::uint64_t searched_revision_ = 0;  ///< Of the rooms.
   Time last_search_time_ = initial_time;

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration cut_detection_time = 800ms;
 /// A user can hold units for this long after its demand has ended.
 constexpr Duration recent_demand_duration = 1s;
+/// Links are a third of a host's memory, so a terminal keeps no spare capacity beyond this.
+constexpr std::size_t usual_link_count = 2;
 
 auto find_link(Terminal& terminal, AccessNodeId node) {
   return std::ranges::find(terminal.links, node, &Link::node);
@@ -146,8 +148,7 @@ Link& LinkTable::find_or_add_link(Terminal& terminal, AccessNodeId node) {
   const auto link = find_link(terminal, node);
   if (link != terminal.links.end()) return *link;
   nodes_.get_node(node).users.insert(terminal.user);
-  // Most users have two links, and doubling for a third would waste a quarter of the memory.
-  terminal.links.reserve(std::max<std::size_t>(terminal.links.size() + 1, 2));
+  terminal.links.reserve(std::max(terminal.links.size() + 1, usual_link_count));
   return terminal.links.emplace_back(Link{.node = node});
 }
 
@@ -204,6 +205,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   NodeState& node = nodes_.get_node(map.node);
   if (link->has_units()) node.users_with_units.erase(terminal.user);
   terminal.links.erase(link);
+  if (terminal.links.size() >= usual_link_count) terminal.links.shrink_to_fit();
   node.users.erase(terminal.user);
   shrink_if_sparse(node.users);
   shrink_if_sparse(node.users_with_units);
@@ -266,13 +268,12 @@ void LinkTable::review_active_users(const NodeState& node) {
     }
   }
   if (congestion_.expects_lateness(node)) return;
-  for (const UserId user : node.users) {
-    const Terminal& terminal = terminals_.get_terminal(user);
-    if (terminal.demand_bps > 0 || node.users_with_units.contains(user) ||
+  terminals_.visit_demands(node.users, [&](const Terminal& terminal) {
+    if (terminal.demand_bps > 0 || node.users_with_units.contains(terminal.user) ||
         clock_.get_time() < terminal.demand_change_time + recent_demand_duration) {
-      reviews_.request_review(user, Priority::urgent);
+      reviews_.request_review(terminal.user, Priority::urgent);
     }
-  }
+  });
 }
 
 void expire_removals(NodeState& node, Time now) {

@@ -77,6 +77,7 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
 
   Session& session = sessions_[node];
   session.node = node;
+  active_sessions_.try_emplace(node, &session);
   if (!select_session(session, segment)) {
     request_new_session(node, segment);
     return true;
@@ -130,7 +131,7 @@ bool MapReceiver::is_expired(Epoch epoch) const {
 
 MapReceiver::OverdueNodes MapReceiver::count_overdue_nodes() const {
   OverdueNodes overdue;
-  for (const auto& [node_id, session] : sessions_) {
+  for (const auto& [node_id, session] : active_sessions_) {
     const NodeState& node = nodes_.get_node(node_id);
     overdue.host_link_count += node.users.size();
     if (node.users.empty() || !is_overdue(node)) continue;
@@ -227,11 +228,10 @@ void MapReceiver::close_session(AccessNodeId node_id) {
     if (!node.users.empty()) node.failure_time = clock_.get_time();
   }
   node.has_session = false;
-  for (const UserId user : node.users) {
-    Terminal& terminal = terminals_.get_terminal(user);
+  terminals_.visit_terminals(node.users, [&](Terminal& terminal) {
     links_.drop_unusable_links(terminal);
-    if (terminal.recovery_epoch) reviews_.request_review(user, Priority::urgent);
-  }
+    if (terminal.recovery_epoch) reviews_.request_review(terminal.user, Priority::urgent);
+  });
   node = {.failure_time = node.failure_time};
 }
 
@@ -312,9 +312,9 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   end_silence(session);
   session.expected_lateness = congestion_.expects_lateness(node);
   node.end_reason = LinkEndReason::none;
-  for (const UserId user : std::exchange(node.waiting_users, {})) {
-    links_.adopt_waiting_link(terminals_.get_terminal(user), header);
-  }
+  terminals_.visit_terminals(std::exchange(node.waiting_users, {}), [&](Terminal& terminal) {
+    links_.adopt_waiting_link(terminal, header);
+  });
 
   // An outlier must not delay the detection of the next missing map.
   const Duration actual_offset = clock_.get_time() - get_epoch_start(header.epoch);
@@ -364,11 +364,11 @@ void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
 
 void MapReceiver::send_due_acknowledgements() {
   next_acknowledgement_ = infinite_time;
-  for (auto& [node_id, session] : sessions_) {
+  for (const auto& [node_id, session] : active_sessions_) {
     if (!nodes_.get_node(node_id).has_session) continue;
-    if (session.acknowledgement_time <= clock_.get_input_time())
-      send_acknowledgement(session, false);
-    next_acknowledgement_ = std::min(next_acknowledgement_, session.acknowledgement_time);
+    if (session->acknowledgement_time <= clock_.get_input_time())
+      send_acknowledgement(*session, false);
+    next_acknowledgement_ = std::min(next_acknowledgement_, session->acknowledgement_time);
   }
 }
 
@@ -444,15 +444,21 @@ Time MapReceiver::get_next_timer() const {
   return std::min(next_acknowledgement_, std::max(next_deadline_, detection_start_));
 }
 
-void MapReceiver::handle_timer() {
-  if (clock_.get_time() >= std::max(next_deadline_, detection_start_)) {
-    next_deadline_ = infinite_time;
-    for (auto& [node_id, session] : sessions_) {
-      NodeState& node = nodes_.get_node(node_id);
-      if (node.has_session) check_deadlines(session);
-      expire_removals(node, clock_.get_time());
-    }
+void MapReceiver::check_sessions() {
+  next_deadline_ = infinite_time;
+  for (auto entry = active_sessions_.begin(); entry != active_sessions_.end();) {
+    Session& session = *entry->second;
+    NodeState& node = nodes_.get_node(entry->first);
+    if (node.has_session) check_deadlines(session);
+    expire_removals(node, clock_.get_time());
+    const bool is_idle = node.users.empty() && node.removals.empty() &&
+                         (!node.has_session || session.acknowledgement_time == infinite_time);
+    entry = is_idle ? active_sessions_.erase(entry) : std::next(entry);
   }
+}
+
+void MapReceiver::handle_timer() {
+  if (clock_.get_time() >= std::max(next_deadline_, detection_start_)) check_sessions();
   if (clock_.get_input_time() >= next_acknowledgement_) send_due_acknowledgements();
   review_alerted_nodes();
   recoveries_.start_recoveries();

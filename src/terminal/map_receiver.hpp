@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <optional>
@@ -107,6 +108,7 @@ class MapReceiver {
   void send_acknowledgement(Session& session, bool map_overdue);
   void request_new_session(AccessNodeId node, const wire::MapSegment& segment);
   void check_deadlines(Session& session);
+  void check_sessions();
 
   Time get_expected_epoch_start(const Session& session) const;
   Time get_overdue_deadline(const Session& session) const;
@@ -126,6 +128,8 @@ class MapReceiver {
   const MessageSender& sender_;
   TermCallback observe_term_;
   std::map<AccessNodeId, Session> sessions_;
+  /// Those that can have a deadline. `sessions_` grows to the whole constellation within a day.
+  boost::container::flat_map<AccessNodeId, Session*> active_sessions_;
   Time next_deadline_ = infinite_time;  ///< A lower bound of all deadlines for maps.
   Time next_acknowledgement_ = infinite_time;
   std::vector<AccessNodeId> alerted_nodes_;  ///< Their alerts changed since the last timer call.

@@ -46,6 +46,8 @@ class Radio {
   /// A hint that calls for `user` follow.
   virtual void prefetch_user(UserId /*user*/) const {}
   virtual Observation get_observation(UserId user) = 0;
+  /// An override only saves building the observation.
+  virtual bool has_next_tile(UserId user) { return get_observation(user).next_tile.has_value(); }
   /// Returns the beams of `node` that cover the terminal in `epoch`, whatever their signal.
   virtual BeamMask get_beams(UserId user, AccessNodeId node, Epoch epoch) = 0;
   /// Returns the highest CQI that any of `beams` supports in `epoch`, or 0. For the current epoch
@@ -58,7 +60,7 @@ class Radio {
   /// signal of a pass has one maximum, so the ends of the interval suffice.
   Cqi get_lowest_cqi(UserId user, AccessNodeId node, BeamIndex beam, Epoch first_epoch,
                      Epoch last_epoch) {
-    const Epoch step = get_observation(user).next_tile ? 1 : last_epoch - first_epoch;
+    const Epoch step = has_next_tile(user) ? 1 : last_epoch - first_epoch;
     Cqi cqi = get_cqi(user, node, to_beam_mask(beam), last_epoch);
     for (Epoch epoch = first_epoch; epoch < last_epoch; epoch += step) {
       cqi = std::min(cqi, get_cqi(user, node, to_beam_mask(beam), epoch));

@@ -16,7 +16,8 @@ constexpr int minimum_token_count = 128;
 void RecoveryQueue::add_users(NodeState& node) {
   node.silence_time = clock_.get_time();
   for (const UserId user : node.users) defer_recovery(user, Deferral::tentative);
-  for (const UserId user : node.users_with_units) try_recovery(terminals_.get_terminal(user));
+  terminals_.visit_terminals(node.users_with_units,
+                             [&](Terminal& terminal) { try_recovery(terminal); });
 }
 
 /// A recovery needs a node that runs, so few terminals search if they know of none.

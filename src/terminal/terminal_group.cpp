@@ -253,9 +253,13 @@ void TerminalGroup::review_terminals() {
     review_count_ += users.size();
     if (clock_.read_precise_time() >= slice_end) break;
   }
+  run_searches();
+  if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(slice_pause);
+}
+
+void TerminalGroup::run_searches() {
   floors_.run_searches();
   claims_.flush_requests();
-  if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(slice_pause);
 }
 
 void TerminalGroup::handle_timer() {
@@ -263,12 +267,14 @@ void TerminalGroup::handle_timer() {
   next_tick_ = get_next_multiple(clock_.get_time(), TimerWheel::tick_duration);
   maps_.handle_timer();
   if (clock_.get_time() >= maps_.get_detection_start()) beacons_.handle_timer();
+  if (floors_.is_searching()) return run_searches();
   if (congestion_.yields_to_maps()) return;
   if (clock_.get_time() >= next_review_slice_) review_terminals();
   uplink_.handle_timer();
 }
 
 Time TerminalGroup::get_next_timer() const {
+  if (floors_.is_searching()) return clock_.get_time();
   const Time next_work = std::min(reviews_.get_next_tick(), floors_.get_next_search_time());
   const Time next_review = std::max({next_review_slice_, clock_.get_time(),
                                      reviews_.has_backlog() ? clock_.get_time() : next_work});

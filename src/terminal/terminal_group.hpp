@@ -45,6 +45,8 @@ class TerminalGroup : public Node {
   /// Makes the terminal observe its radio again, before its last observation expires.
   void request_review(UserId user) { begin_update(user); }
   const Terminal& get_terminal(UserId user) const { return terminals_.get_terminal(user); }
+  /// A hint that calls for `user` follow.
+  void prefetch_user(UserId user) const { terminals_.prefetch_terminal(user); }
   /// Returns the first epoch in which the units of `link` are invalid unless a map renews them.
   Epoch get_expiry_epoch(const Link& link) const { return nodes_.get_expiry_epoch(link); }
   const ServiceMeter& get_service_meter() const { return service_meter_; }
@@ -77,6 +79,7 @@ class TerminalGroup : public Node {
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
   void observe_term(RegionId region, Term term);
   void review_terminals();
+  void run_searches();
   void review_terminal(Terminal& terminal);
   /// Reads the clock, and schedules the review that follows a change to the user's inputs.
   Terminal& begin_update(UserId user);

@@ -29,20 +29,45 @@ class TerminalTable {
   std::span<Terminal> get_terminals() { return terminals_; }
   std::span<const Terminal> get_terminals() const { return terminals_; }
 
+  void prefetch_terminal(UserId user) const {
+    prefetch_object(terminals_[get_index(user)]);
+    reviews_.prefetch_user(user);
+  }
   /// Overlaps the cache misses of the terminals `get_user(row)`, which would otherwise be serial.
   template <typename Rows, typename UserGetter = std::identity>
   void prefetch_terminals(const Rows& rows, UserGetter get_user = {}) {
-    for (const auto& row : rows) {
-      prefetch_object(get_terminal(std::invoke(get_user, row)));
-      reviews_.prefetch_user(std::invoke(get_user, row));
-    }
+    for (const auto& row : rows) prefetch_terminal(std::invoke(get_user, row));
     for (const auto& row : rows) radio_.prefetch_user(std::invoke(get_user, row));
     for (const auto& row : rows) {
       for (const Link& link : get_terminal(std::invoke(get_user, row)).links) prefetch_object(link);
     }
   }
 
+  /// Calls `visit(terminal)` for each of `users`, with the prefetching of `prefetch_terminals`.
+  void visit_terminals(const auto& users, const auto& visit) {
+    visit_groups(users, visit, [&](const auto& group) { prefetch_terminals(group); });
+  }
+  /// The same for a `visit` that reads only the demand, and can schedule a review.
+  void visit_demands(const auto& users, const auto& visit) {
+    visit_groups(users, visit, [&](const auto& group) {
+      for (const UserId user : group) {
+        prefetch_object(get_terminal(user).demand_bps);
+        reviews_.prefetch_user(user);
+      }
+    });
+  }
+
  private:
+  void visit_groups(const auto& users, const auto& visit, const auto& prefetch_group) {
+    constexpr std::size_t group_size = 16;
+    for (auto next = users.begin(); next != users.end();) {
+      boost::container::static_vector<UserId, group_size> group;
+      for (; next != users.end() && group.size() < group_size; ++next) group.push_back(*next);
+      prefetch_group(group);
+      for (const UserId user : group) visit(get_terminal(user));
+    }
+  }
+
   const Radio& radio_;
   const ReviewQueue& reviews_;
   UserRange users_;

@@ -6,6 +6,7 @@ namespace skylease::terminal_host {
 namespace {
 
 constexpr int users_per_slice = 10'000;
+constexpr int users_per_prefetch = 16;
 constexpr Duration slice_pause = 250us;
 
 }  // namespace
@@ -61,10 +62,17 @@ void LoadGenerator::advance_user(std::uint32_t index, Time now) {
 void LoadGenerator::handle_timer() {
   const Time now = context_.get_time();
   if (now < get_next_timer()) return;
-  for (int user_count = 0; user_count < users_per_slice; ++user_count) {
-    const std::optional<std::uint32_t> index = timers_.pop_expired(now);
-    if (!index) break;
-    advance_user(*index, now);
+  for (int user_count = 0; user_count < users_per_slice; user_count += users_per_prefetch) {
+    boost::container::static_vector<std::uint32_t, users_per_prefetch> indexes;
+    while (indexes.size() < indexes.capacity()) {
+      const std::optional<std::uint32_t> index = timers_.pop_expired(now);
+      if (!index) break;
+      indexes.push_back(*index);
+      prefetch_object(loads_[*index]);
+      terminals_.prefetch_user(users_.get_user(*index));
+    }
+    if (indexes.empty()) break;
+    for (const std::uint32_t index : indexes) advance_user(index, now);
   }
   const Time end = context_.get_time();
   if (timers_.has_backlog()) {

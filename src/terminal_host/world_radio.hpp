@@ -27,6 +27,7 @@ class WorldRadio : public terminal::Radio {
   void set_epoch(Epoch epoch) override;
   void prefetch_user(UserId user) const override;
   terminal::Observation get_observation(UserId user) override;
+  bool has_next_tile(UserId user) override { return get_vehicle(user).next_tile.has_value(); }
   BeamMask get_beams(UserId user, AccessNodeId node, Epoch epoch) override;
   Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) override;
   std::vector<AccessNodeId> find_candidate_nodes(UserId user) override;

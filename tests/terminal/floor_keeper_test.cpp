@@ -315,6 +315,30 @@ TEST_F(Floors, FreedUnitsGoToTheHighestWaitingRankAsAPartialFloor) {
   EXPECT_EQ(claims[0].row.floor.unit_count, 2);
 }
 
+TEST_F(Floors, SlowSearchesContinueInTheNextTimerCallInOrderOfRank) {
+  rooms.fill(make_room(0));
+  admit_user({.min_rate_bps = min_rate_bps}, 0, other_user);
+  admit_user({.min_rate_bps = 2 * min_rate_bps}, 0, user);
+  run_until(context.now + 100ms);
+  rooms[2] = make_room(units_per_beam);
+  send_claim_reply(AccessNodeId{2}, {});
+  std::vector<UserId> searched_users;
+  radio.on_measurement = [&](UserId id) {
+    if (std::ranges::count(searched_users, id) > 0) return;
+    searched_users.push_back(id);
+    context.now += max_slice_duration;
+  };
+  context.now += min_search_interval;
+  group.handle_timer();
+  EXPECT_THAT(searched_users, ElementsAre(user));
+  EXPECT_LE(group.get_next_timer(), context.now);
+  group.handle_timer();
+  EXPECT_THAT(searched_users, ElementsAre(user, other_user));
+  run_until(context.now);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(2, minimum), IsClaim(2, minimum)));
+  EXPECT_EQ(claims[1].row.user, other_user);
+}
+
 TEST_F(Floors, NodeThatAnswersNothingGetsOneRequestPerEpoch) {
   admit_user({.min_rate_bps = min_rate_bps});
   run_until(1s);

@@ -23,7 +23,8 @@ inline constexpr Cqi granted_cqi = 9;
 struct ScriptedRadio : Radio {
   void set_epoch(Epoch epoch) override { observation.expiry_epoch = epoch + 1; }
   Observation get_observation(UserId /*user*/) override { return observation; }
-  BeamMask get_beams(UserId /*user*/, AccessNodeId /*node*/, Epoch epoch) override {
+  BeamMask get_beams(UserId id, AccessNodeId /*node*/, Epoch epoch) override {
+    if (on_measurement) on_measurement(id);
     return epoch < beam_end_epoch ? 0b11 : 0b10;
   }
   Cqi get_cqi(UserId id, AccessNodeId node, BeamMask beams, Epoch epoch) override {
@@ -37,6 +38,7 @@ struct ScriptedRadio : Radio {
   Observation observation{.position = to_position({0, 0})};
   std::array<Cqi, node_count> cqis{10, 10, 10, 10};
   Epoch beam_end_epoch = std::numeric_limits<Epoch>::max();
+  std::function<void(UserId)> on_measurement;
 };
 
 inline Grant make_grant(UnitRange range = {0, 10}, std::uint8_t renewal_epochs = 1,
