@@ -2,7 +2,8 @@
 
 /**
  * @typedef {[latDeg: number, lonDeg: number]} Position
- * @typedef {{name: string, first_user: number, count: number, min_rate_count: number}} Population
+ * @typedef {{name: string, first_user: number, count: number, min_rate_count: number,
+ *   customer_hosts: number}} Population
  * @typedef {{scenario: string, start: string, user_count: number, satellite_count: number,
  *   access_nodes: string[], gateways: {name: string, zone: string, position: Position}[],
  *   populations: Population[], regions: {centre: Position, tiles: number[][]}[]}} Network
@@ -24,7 +25,9 @@
  *   origin: string, rate_bps: number}} Link
  * @typedef {{time_s: number, population: string, admission: string, reason: ?string,
  *   min_rate_bps: number, demand_bps: number, lat_deg: number, lon_deg: number,
- *   links: Link[]}} TerminalState
+ *   name: ?string, fleet: ?string, links: Link[]}} TerminalState
+ * @typedef {{position: Position, region: number, problem: string, reason: ?string,
+ *   user_count: number, example_user: number}} TileProblem
  */
 
 const RESPONSE_TIMEOUT_MS = 10000;

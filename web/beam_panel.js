@@ -31,6 +31,8 @@ export class BeamPanel {
     this.ranges = [];
     /** @type {?number} */
     this.markedUser = null;
+    /** Whether the panel changes to a beam in which the marked user has units. */
+    this.followsUser = false;
     this.plot = this.drawGrid();
 
     for (const name of network.access_nodes) this.nodeSelect.add(new Option(name));
@@ -51,10 +53,19 @@ export class BeamPanel {
   }
 
   /**
-   * Without `beam`, the panel follows the load from beam to beam as the satellite moves.
+   * As `showBeam`, and stops following the marked user.
    * @param {number} node @param {?number} beam
    */
   selectBeam(node, beam = null) {
+    this.followsUser = false;
+    this.showBeam(node, beam);
+  }
+
+  /**
+   * Without `beam`, the panel follows the load from beam to beam as the satellite moves.
+   * @param {number} node @param {?number} beam
+   */
+  showBeam(node, beam = null) {
     this.selection = {node, beam: beam || 0, followsLoad: beam === null};
     this.nodeSelect.selectedIndex = node;
     this.showRanges([], "Loading");
@@ -98,8 +109,17 @@ export class BeamPanel {
     this.plot = this.drawGrid();
   }
 
-  /** @param {?number} user */
-  markUser(user) {
+  /** @param {import("./api.js").Link[]} links */
+  followLinks(links) {
+    const {node, beam} = this.selection;
+    const granted = links.filter(link => link.rate_bps > 0 && link.origin !== "protection");
+    const isShown = granted.some(link => link.access_node === node && link.beam === beam);
+    if (granted.length > 0 && !isShown) this.showBeam(granted[0].access_node, granted[0].beam);
+  }
+
+  /** @param {?number} user @param {import("./api.js").TerminalState=} state */
+  markUser(user, state) {
+    if (this.followsUser && state) this.followLinks(state.links);
     if (user === this.markedUser) return;
     this.markedUser = user;
     this.plot = this.drawGrid();
@@ -132,8 +152,10 @@ export class BeamPanel {
       drawText(plot.context, "◀", x + 2, y, "left", MARK_COLOR);
     }
     const unitCount = markedRanges.reduce((sum, range) => sum + range.end - range.start, 0);
-    setText("beam-mark",
-      unitCount > 0 ? `◀ white: ${formatCount(unitCount)} units of user ${this.markedUser}` : "");
+    const user = `user ${this.markedUser}`;
+    const mark = unitCount > 0 ?
+      `◀ white: ${formatCount(unitCount)} units of ${user}` : `${user} has no units here`;
+    setText("beam-mark", this.markedUser === null ? "" : mark);
     return plot;
   }
 }

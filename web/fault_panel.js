@@ -33,7 +33,10 @@ async function injectFault(api, action, target) {
 /** @param {import("./api.js").Api} api @param {import("./api.js").Network} network */
 export function addFaultControls(api, network) {
   const population = getTypedElement("fault-population", HTMLSelectElement);
-  for (const {name} of network.populations) population.add(new Option(name, name));
+  for (const {name, customer_hosts: customerHostCount} of network.populations) {
+    // Customers have no main region, which the buttons for a leader need.
+    if (customerHostCount === 0) population.add(new Option(name, name));
+  }
   for (const {label, action, kind} of PRESETS) {
     const button = getElement("fault-buttons").appendChild(createElement("button", "", label));
     button.onclick = () => injectFault(api, action, `${kind}:${population.value}`);

@@ -8,12 +8,14 @@ import {addFaultControls, showFaults} from "./fault_panel.js";
 import {MapPanel} from "./map_panel.js";
 import {drawAvailability, drawRestores} from "./service_plots.js";
 import {showHealth, showRegions, showSummary} from "./status_panels.js";
+import {showWorstTiles} from "./tiles_panel.js";
 import {UserPanel} from "./user_panel.js";
 
 /** @typedef {import("./api.js").Network} Network */
 
 const STATUS_PAUSE_MS = 1000;
 const ACCESS_NODE_PAUSE_MS = 2000;
+const WORST_TILES_PAUSE_MS = 2000;
 const TOKEN_PREFIX = "#token=";
 const WRONG_TOKEN_TEXT = "The token is wrong. Without --token-file, each start makes a new one.";
 
@@ -35,9 +37,8 @@ class Dashboard {
     this.hasBeenDisconnected = false;
     /** @type {BeamPanel} */
     this.beam = new BeamPanel(api, network, user => this.user.selectUser(user));
-    const selectBeam = this.beam.selectBeam.bind(this.beam);
-    this.user = new UserPanel(api, network, this.clock, selectBeam);
-    this.map = new MapPanel(network, land, selectBeam);
+    this.user = new UserPanel(api, network, this.clock, this.beam);
+    this.map = new MapPanel(network, land, node => this.beam.selectBeam(node));
     showScenario(network);
     addFaultControls(api, network);
   }
@@ -45,6 +46,7 @@ class Dashboard {
   startUpdates() {
     this.connection.startPolling(STATUS_PAUSE_MS, () => this.loadStatus());
     this.connection.startPolling(ACCESS_NODE_PAUSE_MS, () => this.loadAccessNodes());
+    this.connection.startPolling(WORST_TILES_PAUSE_MS, () => this.loadWorstTiles());
     this.drawFrames();
   }
 
@@ -85,7 +87,13 @@ class Dashboard {
     this.map.nodes = nodes;
     const loads = nodes.access_nodes.map(node => node.max_beam_load * node.link_count);
     const maxLoad = Math.max(...loads);
-    if (this.beam.selection.node < 0 && maxLoad > 0) this.beam.selectBeam(loads.indexOf(maxLoad));
+    if (this.beam.selection.node < 0 && maxLoad > 0) this.beam.showBeam(loads.indexOf(maxLoad));
+  }
+
+  async loadWorstTiles() {
+    const list = await this.api.getJson("worst-tiles");
+    this.map.worstTiles = list.tiles;
+    showWorstTiles(list, user => this.user.followUser(user));
   }
 
   drawFrames() {
@@ -93,7 +101,7 @@ class Dashboard {
     const timeS = this.clock.getTime();
     this.map.drawFrame(timeS, this.beam.selection.node, this.user.getState());
     this.user.drawFrame(timeS);
-    this.beam.markUser(this.user.user);
+    this.beam.markUser(this.user.user, this.user.getState());
     this.connection.showState();
     const date = new Date(Date.parse(this.network.start) + 1000 * timeS).toISOString();
     setText("clock", `${date.slice(0, 10)} ${date.slice(11, 19)} UTC · ${Math.floor(timeS)} s`);

@@ -20,6 +20,13 @@ function drawCross(context, [x, y]) {
   drawLine(context, [[x - 4, y + 4], [x + 4, y - 4]], COLORS.bad, 2);
 }
 
+/** @param {Context} context @param {number[]} point */
+function drawRing(context, [x, y]) {
+  context.beginPath();
+  context.arc(x, y, 7, 0, 2 * Math.PI);
+  Object.assign(context, {strokeStyle: COLORS.bad, lineWidth: 1.5}).stroke();
+}
+
 export class MapPanel {
   /**
    * @param {import("./api.js").Network} network @param {Path2D} land
@@ -36,6 +43,8 @@ export class MapPanel {
     this.nodes = {time_s: 0, next_time_s: 1, access_nodes: []};
     /** @type {string[]} */
     this.downNodes = [];
+    /** @type {import("./api.js").TileProblem[]} */
+    this.worstTiles = [];
     /**
      * The pixel of each access node in the last frame.
      * @type {number[][]}
@@ -98,7 +107,7 @@ export class MapPanel {
     this.baseMap.showView(this.projection);
     const travelPixels = timeS * SATELLITE_SPEED_DEG_PER_S * this.projection.getScale()[1];
     const frameKey = JSON.stringify([this.baseMap.viewKey, this.nodes.time_s, selectedNode,
-      terminal && terminal.time_s, Math.floor(travelPixels / MIN_VISIBLE_PIXELS)]);
+      this.worstTiles, terminal && terminal.time_s, Math.floor(travelPixels / MIN_VISIBLE_PIXELS)]);
     if (frameKey === this.frameKey) return;
     this.frameKey = frameKey;
 
@@ -110,6 +119,7 @@ export class MapPanel {
     this.drawGateways(context, isZoomed);
     if (terminal) this.drawTerminal(context, terminal);
     this.nodePixels.forEach((pixel, index) => this.drawNode(context, index, pixel, isZoomed));
+    for (const {position} of this.worstTiles) drawRing(context, this.projection.toPixel(position));
   }
 
   /** @param {number} timeS */

@@ -12,6 +12,15 @@ const MAX_LABEL_LENGTH = 12;
 const LINK_COLORS =
   {plan: COLORS.accent, protection: "#a58bf0", restore: COLORS.warning, standby: "#6b7d99"};
 
+/** @type {Record<string, string>} */
+const REFUSAL_TEXTS = {
+  no_coverage: "no access node covers the position",
+  no_capacity: "the minimum does not fit, or would not after one failure",
+  no_protection: "no second access node can protect the minimum",
+  best_effort_floor: "best-effort users would fall below their floor",
+  commit_timeout: "the region cannot commit an answer in time",
+};
+
 /** @param {import("./api.js").Link} link */
 export function getLinkColor(link) {
   return LINK_COLORS[link.rate_bps > 0 ? link.origin : "standby"];
@@ -30,9 +39,15 @@ function chooseInitialUser({populations}) {
 /** @param {TerminalState} state */
 function describeTerminal(state) {
   const reason = state.reason ? ` (${state.reason})` : "";
-  const minimum = state.min_rate_bps > 0 ? `min ${formatRate(state.min_rate_bps)} · ` : "";
-  const demand = `demand ${formatRate(state.demand_bps)}`;
-  return `${state.population} · ${state.admission}${reason} · ${minimum}${demand}`;
+  const cause = state.admission === "refused" && REFUSAL_TEXTS[state.reason || ""];
+  return [
+    state.name,
+    state.population,
+    state.fleet && `fleet ${state.fleet}`,
+    `${state.admission}${reason}${cause ? `: ${cause}` : ""}`,
+    state.min_rate_bps > 0 && `min ${formatRate(state.min_rate_bps)}`,
+    `demand ${formatRate(state.demand_bps)}`,
+  ].filter(Boolean).join(" · ");
 }
 
 /** One user's links over time, one row per access node. */
@@ -40,9 +55,10 @@ export class UserPanel {
   /**
    * @param {import("./api.js").Api} api @param {import("./api.js").Network} network
    * @param {import("./clock.js").ClusterClock} clock
-   * @param {(node: number, beam: number) => void} selectBeam
+   * @param {import("./beam_panel.js").BeamPanel} beamPanel
    */
-  constructor(api, network, clock, selectBeam) {
+  constructor(api, network, clock, beamPanel) {
+    this.beamPanel = beamPanel;
     this.api = api;
     this.clock = clock;
     this.canvas = getTypedElement("user", HTMLCanvasElement);
@@ -59,14 +75,10 @@ export class UserPanel {
     this.rowNames = [];
     this.plot = new Plot(this.canvas, [0, 1], [0, 1]);
 
-    this.input.max = String(network.user_count - 1);
-    this.input.onchange = () => {
-      if (this.input.checkValidity()) this.selectUser(this.input.valueAsNumber);
-      else this.clearSelection(`No such user: expected an integer from 0 to ${this.input.max}`);
-    };
+    this.input.onchange = () => this.findUser(this.input.value);
     this.canvas.onclick = event => {
       const link = this.findLink(event.offsetX, event.offsetY);
-      if (link) selectBeam(link.access_node, link.beam);
+      if (link) beamPanel.selectBeam(link.access_node, link.beam);
     };
     addTooltip(this.canvas, (x, y) => {
       const link = this.findLink(x, y);
@@ -75,7 +87,7 @@ export class UserPanel {
         `${formatRate(link.rate_bps)}, CQI ${link.cqi}, version ${link.version}`;
     });
     document.addEventListener("visibilitychange", () => this.stream.abort());
-    this.selectUser(chooseInitialUser(network));
+    this.followUser(chooseInitialUser(network));
     pollWhileVisible(RECONNECT_PAUSE_MS, () => this.readStream(), error => {
       if (!this.stream.signal.aborted) setText("user-summary", describeError(error));
     });
@@ -84,7 +96,35 @@ export class UserPanel {
   /** @param {number} user */
   selectUser(user) {
     this.clearSelection("Loading");
-    this.user = this.input.valueAsNumber = user;
+    this.user = user;
+    this.input.value = String(user);
+  }
+
+  /**
+   * As `selectUser`, and makes the beam panel show the user's units.
+   * @param {number} user
+   */
+  followUser(user) {
+    this.selectUser(user);
+    this.beamPanel.followsUser = true;
+  }
+
+  /**
+   * `text` is a user's number, or a name. Quotes mark a name that consists of digits.
+   * @param {string} text
+   */
+  async findUser(text) {
+    if (/^\s*\d+\s*$/.test(text)) return this.followUser(Number(text));
+    const name = text.trim().replace(/^"(.*)"$/, "$1");
+    this.clearSelection(name ? "Loading" : "Enter a user's number or name");
+    if (!name) return;
+    try {
+      const {terminals} = await this.api.getJson(`terminals?name=${encodeURIComponent(name)}`);
+      if (terminals.length === 0) throw new Error(`No terminal has the name "${name}"`);
+      if (this.input.value === text) this.followUser(terminals[0].user);
+    } catch (error) {
+      if (this.input.value === text) this.clearSelection(describeError(error));
+    }
   }
 
   /** @param {string} summary */

@@ -12,7 +12,8 @@ bool are_beams_valid(const Identity& self, const Rows& rows) {
 }
 
 bool is_user_of_host(const Identity& self, TerminalHostId host, UserId user) {
-  return to_index(user) < self.network.user_count && self.network.get_terminal_host(user) == host;
+  return to_index(user) < self.network.get_end_user() &&
+         self.network.get_terminal_host(user) == host;
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& 
   }
   std::ranges::sort(users);
   if (std::ranges::adjacent_find(users) != users.end() ||
-      (!users.empty() && to_index(users.back()) >= self.network.user_count)) {
+      (!users.empty() && to_index(users.back()) >= self.network.get_end_user())) {
     return std::nullopt;
   }
   return DecodedPlan{std::move(*leases), std::move(*removed_users), std::move(*levels),

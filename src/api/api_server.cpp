@@ -5,8 +5,10 @@
 
 #include "api/http_module.hpp"
 #include "api/routes.hpp"
+#include "api/terminal_registry.hpp"
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
+#include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 
 namespace skylease::api {
@@ -23,15 +25,17 @@ std::string make_url(const std::string& address, std::uint16_t port) {
 
 /// The routes and caches for one version of the deployment.
 struct Service {
-  Service(const std::shared_ptr<runtime::ClusterControl>& control, const Token& token)
+  Service(const std::shared_ptr<runtime::ClusterControl>& control, const Token& token,
+          TerminalRegistry& registry)
       : view(control), router(token) {
     router.add_route("GET", "/v1", [this](const RouteRequest&) {
       return make_json_response(router.list_routes());
     });
     for (const auto add_routes : {add_network_routes, add_status_routes, add_access_node_routes,
-                                  add_terminal_routes, add_fault_routes, add_metrics_routes}) {
+                                  add_listing_routes, add_fault_routes, add_metrics_routes}) {
       add_routes(router, view);
     }
+    add_terminal_routes(router, view, registry);
   }
 
   ClusterView view;
@@ -58,6 +62,7 @@ class ApiServer {
   std::string url_;
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
+  std::unique_ptr<TerminalRegistry> registry_;
   std::mutex service_mutex_;
   std::shared_ptr<Service> service_;
   /// Last, so that its threads end before what they use is destroyed.
@@ -85,6 +90,8 @@ ApiServer::~ApiServer() {
 
 void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& control) {
   control_ = control;
+  registry_ =
+      std::make_unique<TerminalRegistry>(runtime::ClusterDirectory(directory_).get_cluster_path());
   server_->start_serving(std::bind_front(&ApiServer::handle_request, this));
   publish_endpoint();
 }
@@ -92,7 +99,7 @@ void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& co
 HttpResponse ApiServer::handle_request(const HttpRequest& request) {
   std::unique_lock lock(service_mutex_);
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, token_);
+    service_ = std::make_shared<Service>(control_, token_, *registry_);
   const std::shared_ptr<Service> service = service_;
   lock.unlock();
   HttpResponse response = service->router.handle_request(request);

@@ -53,6 +53,24 @@ ClusterView::ClusterView(std::shared_ptr<runtime::ClusterControl> control)
   }
 }
 
+std::vector<NodeAddress> ClusterView::list_local_hosts(std::size_t population_index) const {
+  std::vector<NodeAddress> hosts;
+  std::ranges::set_intersection(get_deployment().list_terminal_hosts(population_index),
+                                get_nodes(Role::terminal_host), std::back_inserter(hosts));
+  return hosts;
+}
+
+std::set<std::uint32_t> ClusterView::list_external_host_users() const {
+  std::set<std::uint32_t> first_users;
+  const std::vector<PopulationSpec>& populations = get_deployment().scenario.populations;
+  for (std::size_t index = 0; index < populations.size(); ++index) {
+    if (!populations[index].external) continue;
+    for (const NodeAddress host : list_local_hosts(index))
+      first_users.insert(get_network().get_first_user(host.index));
+  }
+  return first_users;
+}
+
 std::vector<NodeSample> ClusterView::sample_nodes(Role role, const wire::NodeQuery& query) {
   const std::vector<NodeAddress>& nodes = nodes_.at(role);
   std::vector<NodeSample> samples;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "api/cached_value.hpp"
 #include "deployment/deployment.hpp"
@@ -18,6 +19,9 @@ struct NodeSample {
   double get_metric(const std::string& name) const;
 };
 
+/// Keeps a query and its answer within one message of the control channel.
+inline constexpr int max_terminals_per_query = 250;
+
 /// The sums over the terminal hosts, by second.
 using ServiceTimeline = std::map<std::int64_t, terminal::ServiceTotals>;
 
@@ -32,6 +36,13 @@ class ClusterView {
   bool is_outdated() const { return snapshot_ != control_->get_snapshot(); }
   runtime::ClusterControl& get_control() const { return *control_; }
   double get_time_s() const { return to_seconds(control_->get_time()); }
+
+  /// Returns this machine's nodes with `role`, in ascending order.
+  const std::vector<NodeAddress>& get_nodes(Role role) const { return nodes_.at(role); }
+  /// Returns those of this machine's terminal hosts that have identifiers of the population.
+  std::vector<NodeAddress> list_local_hosts(std::size_t population_index) const;
+  /// Returns the first user of each of this machine's hosts that can have external terminals.
+  std::set<std::uint32_t> list_external_host_users() const;
 
   /// Returns one sample for each of this machine's nodes with `role`, in ascending order.
   std::shared_ptr<const std::vector<NodeSample>> get_samples(Role role) {

@@ -17,7 +17,8 @@ using Json = nlohmann::ordered_json;
 inline constexpr std::size_t max_connection_count = 64;
 /// A stream occupies a connection for long, so streams may take only a part of them.
 inline constexpr std::size_t max_stream_count = max_connection_count / 2;
-inline constexpr std::size_t max_body_bytes = 16'384;
+inline constexpr std::size_t max_header_bytes = 1 << 16;
+inline constexpr std::size_t max_body_bytes = 1 << 20;
 
 enum class HttpStatus {
   ok = 200,
@@ -39,6 +40,7 @@ struct HttpRequest {
   std::string path;
   std::string authorization;
   std::string body;
+  std::multimap<std::string, std::string> query_parameters;
 };
 
 /// Waits for at most the given time, and returns true as soon as the client has disconnected.
@@ -73,12 +75,19 @@ inline std::string serialize_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
+/// Returns null for an empty `text`.
+inline Json encode_optional(std::string_view text) { return text.empty() ? Json() : Json(text); }
+
 inline HttpResponse make_json_response(const Json& value, HttpStatus status = HttpStatus::ok) {
   return {.status = status, .body = serialize_json(value)};
 }
 
+inline Json describe_error(HttpStatus status, const std::string& message) {
+  return {{"error", {{"status", status}, {"message", message}}}};
+}
+
 inline HttpResponse make_error_response(HttpStatus status, const std::string& message) {
-  return make_json_response({{"error", {{"status", status}, {"message", message}}}}, status);
+  return make_json_response(describe_error(status, message), status);
 }
 
 }  // namespace skylease::api

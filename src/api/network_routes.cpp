@@ -36,12 +36,14 @@ Json describe_populations(const World& world) {
     const PopulationSpec& spec = population.spec;
     const Json area = {{"centre", encode_position(to_position(spec.area.centre))},
                        {"radius_km", spec.area.radius_km}};
-    populations.push_back({{"name", spec.name},
-                           {"kind", user_kind_names[to_index(spec.kind)]},
-                           {"first_user", population.first_user},
-                           {"count", spec.count},
-                           {"min_rate_count", population.min_rate_user_count},
-                           {"external_area", spec.external ? area : Json()}});
+    populations.push_back(
+        {{"name", spec.name},
+         {"kind", user_kind_names[to_index(spec.kind)]},
+         {"first_user", population.first_user},
+         {"count", spec.count},
+         {"min_rate_count", population.min_rate_user_count},
+         {"customer_hosts", spec.customer_host_count},
+         {"external_area", spec.external && spec.customer_host_count == 0 ? area : Json()}});
   }
   return populations;
 }

@@ -20,24 +20,29 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 
   /v1/terminals:
+    get:
+      operationId: listTerminals
+      summary: The terminals that the API has created and not deleted, by ascending user
+      parameters:
+        - {$ref: "#/components/parameters/Fleet"}
+        - name: admission
+          in: query
+          schema: {type: string, enum: [inactive, requesting, refused, admitted, suspended, released]}
+        - {name: first_user, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: name, in: query, description: Excludes the other parameters, schema: {type: string}}
+      responses:
+        "200":
+          description: One page
+          content: {application/json: {schema: {$ref: "#/components/schemas/TerminalPage"}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createTerminal
       summary: Create a terminal
-      description: >-
-        Takes the next identifier of a population with external = true. Identifiers are not reused.
-        409 if the scenario has no such population, or if all of its identifiers are used.
+      description: Identifiers are not reused. 409 if the name is taken or no identifier is left.
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [lat_deg, lon_deg]
-              additionalProperties: false
-              properties:
-                lat_deg: {$ref: "#/components/schemas/Latitude"}
-                lon_deg: {$ref: "#/components/schemas/Longitude"}
-                population: {type: string, description: By default the first external one}
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewTerminal"}}}
       responses:
         "201": {$ref: "#/components/responses/Terminal"}
         default: {$ref: "#/components/responses/Error"}
@@ -47,6 +52,22 @@ paths:
     get:
       operationId: getTerminal
       summary: The admission and links of any user
+      responses:
+        "200": {$ref: "#/components/responses/Terminal"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateTerminal
+      summary: Change several settings together
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TerminalUpdate"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Terminal"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteTerminal
+      summary: Release the admission and delete the terminal
+      description: Can be repeated. Afterwards, the name is free and other requests get 404.
       responses:
         "200": {$ref: "#/components/responses/Terminal"}
         default: {$ref: "#/components/responses/Error"}
@@ -62,16 +83,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              properties:
-                min_rate_bps:
-                  description: 0 for best effort, the default. Otherwise at least 1000
-                  allOf: [{$ref: "#/components/schemas/Rate"}]
-                max_links: {type: integer, minimum: 1, maximum: 3, default: 3}
-                protection: {type: string, enum: [shared, dedicated], default: shared}
-                require_protection: {type: boolean, default: false}
+            schema: {$ref: "#/components/schemas/Terms"}
       responses:
         "202": {$ref: "#/components/responses/Terminal"}
         default: {$ref: "#/components/responses/Error"}
@@ -107,7 +119,7 @@ paths:
     put:
       operationId: setPosition
       summary: Move the terminal at the start of the next epoch
-      description: 400 for a position outside the area of the terminal's population.
+      description: Without customer hosts, 400 for a position outside the area of the terminal's pool.
       requestBody:
         required: true
         content:
@@ -133,6 +145,88 @@ paths:
           description: >-
             One line with the current state, then one for each change of the admission, the demand
             or a link. Empty lines are heartbeats. The last line is an Error.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/TerminalState"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/batch/create:
+    post:
+      operationId: createTerminals
+      summary: Create terminals
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [terminals]
+              additionalProperties: false
+              properties:
+                terminals:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: "#/components/schemas/NewTerminal"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/batch/update:
+    post:
+      operationId: updateTerminals
+      summary: Change terminals
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [terminals]
+              additionalProperties: false
+              properties:
+                terminals:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: "#/components/schemas/BatchUpdate"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/batch/delete:
+    post:
+      operationId: deleteTerminals
+      summary: Delete terminals
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [terminals]
+              additionalProperties: false
+              properties:
+                terminals:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: "#/components/schemas/BatchDeletion"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Stream the states of a fleet, or of all terminals that the API has created
+      parameters:
+        - {$ref: "#/components/parameters/Fleet"}
+        - name: links
+          in: query
+          description: Whether a changed link or grant is an event too
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: >-
+            One line with the current state of each terminal, then the newest state of each that has
+            changed, left the fleet or been deleted. Empty lines are heartbeats. The last line is an
+            Error.
           content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/TerminalState"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -172,6 +266,16 @@ paths:
         "200":
           description: The status, at most 0.8 s old
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/worst-tiles:
+    get:
+      operationId: listWorstTiles
+      summary: Where users lack service now, by tile and cause
+      responses:
+        "200":
+          description: At most 20 entries and 1.8 s old. Admitted minimums first, then by user_count
+          content: {application/json: {schema: {$ref: "#/components/schemas/WorstTiles"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/timeline:
@@ -233,8 +337,25 @@ components:
 
   parameters:
     User: {name: user, in: path, required: true, schema: {type: integer, minimum: 0}}
+    Fleet: {name: fleet, in: query, schema: {type: string, minLength: 1}}
 
   responses:
+    Batch:
+      description: >-
+        One result for each element, in order. An invalid element instead gives status 400, and no
+        element is applied
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results]
+            properties:
+              results:
+                type: array
+                items:
+                  oneOf:
+                    - {$ref: "#/components/schemas/TerminalState"}
+                    - {$ref: "#/components/schemas/Error"}
     Terminal:
       description: The terminal's state after the request
       content: {application/json: {schema: {$ref: "#/components/schemas/TerminalState"}}}
@@ -283,17 +404,111 @@ components:
               method: {type: string}
               path: {type: string}
 
+    Label:
+      description: At most 128 bytes of UTF-8 without control characters. An empty one removes it
+      type: string
+      maxLength: 128
+
+    Terms:
+      type: object
+      additionalProperties: false
+      properties:
+        min_rate_bps:
+          description: 0 for best effort, the default. Otherwise at least 1000
+          allOf: [{$ref: "#/components/schemas/Rate"}]
+        max_links: {type: integer, minimum: 1, maximum: 3, default: 3}
+        protection: {type: string, enum: [shared, dedicated], default: shared}
+        require_protection: {type: boolean, default: false}
+
+    NewTerminal:
+      type: object
+      required: [lat_deg, lon_deg]
+      additionalProperties: false
+      properties:
+        lat_deg: {$ref: "#/components/schemas/Latitude"}
+        lon_deg: {$ref: "#/components/schemas/Longitude"}
+        name: {$ref: "#/components/schemas/Label"}
+        fleet: {$ref: "#/components/schemas/Label"}
+        demand_bps: {$ref: "#/components/schemas/Rate"}
+        admission: {$ref: "#/components/schemas/Terms"}
+        population:
+          description: By default the first pool until it is used up, then the customers
+          type: string
+
+    TerminalUpdate:
+      description: An absent setting stays unchanged. lat_deg and lon_deg come together
+      type: object
+      additionalProperties: false
+      properties:
+        lat_deg: {$ref: "#/components/schemas/Latitude"}
+        lon_deg: {$ref: "#/components/schemas/Longitude"}
+        name: {$ref: "#/components/schemas/Label"}
+        fleet: {$ref: "#/components/schemas/Label"}
+        demand_bps: {$ref: "#/components/schemas/Rate"}
+        admission: {$ref: "#/components/schemas/Terms"}
+        release: {type: boolean, description: Releases the admission. Excludes `admission`}
+
+    BatchUpdate:
+      type: object
+      required: [user]
+      additionalProperties: false
+      properties:
+        user: {type: integer, minimum: 0}
+        lat_deg: {$ref: "#/components/schemas/Latitude"}
+        lon_deg: {$ref: "#/components/schemas/Longitude"}
+        name: {$ref: "#/components/schemas/Label"}
+        fleet: {$ref: "#/components/schemas/Label"}
+        demand_bps: {$ref: "#/components/schemas/Rate"}
+        admission: {$ref: "#/components/schemas/Terms"}
+        release: {type: boolean, description: Releases the admission. Excludes `admission`}
+
+    BatchDeletion:
+      type: object
+      required: [user]
+      additionalProperties: false
+      properties:
+        user: {type: integer, minimum: 0}
+
+    TerminalPage:
+      type: object
+      required: [terminals, next_user]
+      properties:
+        terminals: {type: array, items: {$ref: "#/components/schemas/TerminalState"}}
+        next_user: {type: integer, nullable: true, description: The first_user of the next page}
+
+    WorstTiles:
+      type: object
+      required: [time_s, complete, tiles]
+      properties:
+        time_s: {type: number}
+        complete: {type: boolean, description: False if a terminal host did not answer}
+        tiles:
+          type: array
+          items:
+            type: object
+            required: [tile, position, region, problem, reason, user_count, example_user]
+            properties:
+              tile: {type: integer}
+              position: {$ref: "#/components/schemas/Position"}
+              region: {type: integer}
+              problem: {type: string, enum: [suspended, unserved, refused, unanswered]}
+              reason: {type: string, nullable: true, description: Of a refusal}
+              user_count: {type: integer}
+              example_user: {type: integer}
+
     TerminalState:
       type: object
       required: [time_s, user, population, admission, reason, min_rate_bps, demand_bps, lat_deg,
-                 lon_deg, links]
+                 lon_deg, links, name, fleet]
       properties:
         time_s: {type: number}
         user: {type: integer}
+        name: {type: string, nullable: true}
+        fleet: {type: string, nullable: true}
         population: {type: string}
         admission:
           type: string
-          enum: [inactive, requesting, refused, admitted, suspended, released]
+          enum: [inactive, requesting, refused, admitted, suspended, released, deleted]
         reason:
           description: Of the last acknowledgement or refusal, such as no_capacity or unprotected
           type: string
@@ -463,15 +678,16 @@ components:
 
     Population:
       type: object
-      required: [name, kind, first_user, count, min_rate_count, external_area]
+      required: [name, kind, first_user, count, min_rate_count, customer_hosts, external_area]
       properties:
         name: {type: string}
         kind: {type: string, enum: [fixed, ship, train]}
         first_user: {type: integer}
         count: {type: integer}
         min_rate_count: {type: integer}
+        customer_hosts: {type: integer, description: "Positive only for the customers, whose count is 0"}
         external_area:
-          description: Null unless the population is external
+          description: Null unless the population is a pool
           type: object
           nullable: true
           required: [centre, radius_km]

@@ -8,9 +8,20 @@
 namespace skylease::api {
 namespace {
 
+/// That of `terminals[0].admission.min_rate_bps`.
+constexpr int max_depth = 4;
+constexpr std::size_t max_element_count = 4096;
+
+toml::table convert_object(const Json& object);
+toml::array convert_array(const std::string& key, const Json& elements);
+
 template <typename Consumer>
-void convert_scalar(const std::string& key, const Json& value, Consumer consume) {
-  if (value.is_boolean()) {
+void convert_value(const std::string& key, const Json& value, Consumer consume) {
+  if (value.is_object()) {
+    consume(convert_object(value));
+  } else if (value.is_array()) {
+    consume(convert_array(key, value));
+  } else if (value.is_boolean()) {
     consume(value.get<bool>());
   } else if (value.is_string()) {
     consume(value.get<std::string>());
@@ -23,15 +34,41 @@ void convert_scalar(const std::string& key, const Json& value, Consumer consume)
   }
 }
 
+toml::array convert_array(const std::string& key, const Json& elements) {
+  toml::array array;
+  for (const Json& element : elements) {
+    convert_value(key, element, [&](auto node) { array.push_back(std::move(node)); });
+  }
+  return array;
+}
+
+toml::table convert_object(const Json& object) {
+  toml::table table;
+  for (const auto& item : object.items()) {
+    if (item.value().is_null()) continue;
+    convert_value(item.key(), item.value(),
+                  [&](auto node) { table.insert(item.key(), std::move(node)); });
+  }
+  return table;
+}
+
 Json parse_json(const std::string& text) {
-  // Copying a deeply nested value would recurse as deeply.
-  const auto check_depth = [](int depth, Json::parse_event_t /*event*/, const Json& /*value*/) {
-    constexpr int max_depth = 2;
+  // Copying a deeply nested value would recurse as deeply, and the parser's time is quadratic in
+  // the size of an object or array.
+  std::array<std::size_t, max_depth + 2> element_counts{};
+  const auto check_limits = [&](int depth, Json::parse_event_t event, const Json& /*value*/) {
+    using enum Json::parse_event_t;
     if (depth > max_depth) throw InputError("the request body is nested too deeply");
+    if (event != value && event != object_start && event != array_start) return true;
+    element_counts[depth + 1] = 0;
+    if (++element_counts[depth] > max_element_count) {
+      throw InputError(fmt::format(
+          "the request body has an array or object with more than {} elements", max_element_count));
+    }
     return true;
   };
   try {
-    return Json::parse(text, check_depth);
+    return Json::parse(text, check_limits);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("the request body is not JSON: {}", error.what()));
   }
@@ -40,26 +77,13 @@ Json parse_json(const std::string& text) {
 }  // namespace
 
 toml::table parse_request_body(const std::string& body) {
-  toml::table table;
-  if (body.empty()) return table;
+  if (body.empty()) return {};
   const Json object = parse_json(body);
   if (!object.is_object()) {
     throw InputError(
         fmt::format("the request body has type {}; expected an object", object.type_name()));
   }
-  for (const auto& item : object.items()) {
-    const std::string& key = item.key();
-    if (item.value().is_array()) {
-      toml::array array;
-      for (const Json& element : item.value()) {
-        convert_scalar(key, element, [&](const auto& scalar) { array.push_back(scalar); });
-      }
-      table.insert(key, std::move(array));
-    } else if (!item.value().is_null()) {
-      convert_scalar(key, item.value(), [&](const auto& scalar) { table.insert(key, scalar); });
-    }
-  }
-  return table;
+  return convert_object(object);
 }
 
 }  // namespace skylease::api

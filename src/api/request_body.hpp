@@ -7,8 +7,8 @@
 
 namespace skylease::api {
 
-/// Converts a JSON object of scalars and arrays of scalars. An empty `body` is an empty object, and
-/// null is an absent key. Throws InputError for anything else.
+/// Converts a JSON object that is nested at most as deeply as a batch. An empty `body` is an empty
+/// object, and null is an absent key. Throws InputError for anything else.
 toml::table parse_request_body(const std::string& body);
 
 }  // namespace skylease::api

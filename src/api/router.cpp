@@ -87,8 +87,11 @@ HttpResponse Router::dispatch_request(const HttpRequest& request) const {
   for (const Route& route : routes_) {
     std::optional<RouteRequest> match = match_path(route.path, segments);
     if (!match) continue;
-    match->body = request.body;
-    if (route.method == request.method) return route.handler(*match);
+    if (route.method == request.method) {
+      match->body = request.body;
+      match->query_parameters = request.query_parameters;
+      return route.handler(*match);
+    }
     methods.emplace_back(route.method);
   }
   if (methods.empty()) {

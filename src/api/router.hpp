@@ -12,6 +12,7 @@ namespace skylease::api {
 struct RouteRequest {
   std::map<std::string, std::string> path_parameters;
   std::string body;
+  std::multimap<std::string, std::string> query_parameters;
 
   /// Returns the path parameter `name`. Throws HttpError unless it is an integer below `count`.
   std::uint32_t get_index(const std::string& name, std::uint32_t count) const;

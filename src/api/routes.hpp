@@ -6,11 +6,14 @@
 
 namespace skylease::api {
 
-// `view` must outlive `router`.
+struct TerminalRegistry;
+
+// `view` and `registry` must outlive `router`.
 void add_network_routes(Router& router, ClusterView& view);
 void add_status_routes(Router& router, ClusterView& view);
 void add_access_node_routes(Router& router, ClusterView& view);
-void add_terminal_routes(Router& router, ClusterView& view);
+void add_terminal_routes(Router& router, ClusterView& view, TerminalRegistry& registry);
+void add_listing_routes(Router& router, ClusterView& view);
 void add_fault_routes(Router& router, ClusterView& view);
 void add_metrics_routes(Router& router, ClusterView& view);
 

@@ -1,8 +1,14 @@
 #include "api/routes.hpp"
 #include "deployment/nodes.hpp"
+#include "history/enum_names.hpp"
+#include "terminal_host/tile_problems.hpp"
 
 namespace skylease::api {
 namespace {
+
+constexpr std::size_t max_tile_count = 20;
+/// A host visits all of its terminals to answer.
+constexpr Duration max_tile_list_age = 1800ms;
 
 std::uint64_t get_count(const NodeSample& sample, const std::string& metric) {
   return static_cast<std::uint64_t>(sample.get_metric(metric));
@@ -89,12 +95,40 @@ Json describe_timeline(const ServiceTimeline& timeline) {
   return {{"restore_bounds_ms", std::move(bounds_ms)}, {"seconds", std::move(seconds)}};
 }
 
+Json describe_worst_tiles(ClusterView& view) {
+  wire::NodeQuery query;
+  query.mutable_host()->set_list_problems(true);
+  wire::TileProblems problems;
+  bool is_complete = true;
+  for (const wire::NodeAnswer& answer :
+       view.get_control().query_nodes(view.get_nodes(Role::terminal_host), query)) {
+    problems.MergeFrom(answer.host().problems());
+    is_complete &= answer.host().has_problems();
+  }
+  problems = terminal_host::merge_tile_problems(problems, max_tile_count);
+  Json tiles = Json::array();
+  for (const wire::TileProblem& problem : problems.entries()) {
+    const auto tile = to_id<TileId>(problem.tile());
+    tiles.push_back(
+        {{"tile", problem.tile()},
+         {"position", encode_position(get_tile_centre(tile))},
+         {"region", view.get_network().get_tile_region(tile)},
+         {"problem", problem.problem()},
+         {"reason", encode_optional(history::get_name(to_id<AdmissionReason>(problem.reason())))},
+         {"user_count", problem.user_count()},
+         {"example_user", problem.example_user()}});
+  }
+  return {{"time_s", view.get_time_s()}, {"complete", is_complete}, {"tiles", std::move(tiles)}};
+}
+
 }  // namespace
 
 void add_status_routes(Router& router, ClusterView& view) {
   router.add_route("GET", "/v1/status", [&view](const RouteRequest&) {
     return make_json_response(describe_status(view));
   });
+  add_cached_route(router, "/v1/worst-tiles", max_tile_list_age,
+                   [&view] { return make_json_response(describe_worst_tiles(view)); });
   router.add_route("GET", "/v1/timeline", [&view](const RouteRequest&) {
     return make_json_response(describe_timeline(*view.get_timeline()));
   });

@@ -5,11 +5,11 @@
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
+#include "terminal_host/terminal_states.hpp"
 
 namespace skylease::api {
 namespace {
 
-constexpr Duration poll_interval = 50ms;
 /// Empty lines let both sides detect that the other has stopped.
 constexpr Duration heartbeat_interval = 500ms;
 /// A client's next request can overtake the end of the stream that it has just closed.
@@ -49,14 +49,24 @@ Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& s
     links.push_back(describe_link(deployment.network, link));
   return {{"time_s", to_seconds(Time(snapshot.time_us()))},
           {"user", snapshot.user()},
+          {"name", encode_optional(snapshot.name())},
+          {"fleet", encode_optional(snapshot.fleet())},
           {"population", deployment.scenario.populations[population_index].name},
           {"admission", snapshot.state()},
-          {"reason", reason.empty() ? Json() : Json(reason)},
+          {"reason", encode_optional(reason)},
           {"min_rate_bps", snapshot.min_rate_bps()},
           {"demand_bps", snapshot.demand_bps()},
           {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
           {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
           {"links", std::move(links)}};
+}
+
+std::optional<HttpError> find_missing_terminal_error(const wire::UserSnapshot& snapshot) {
+  const bool is_deleted = snapshot.state() == terminal_host::deleted_state;
+  if (!is_deleted && snapshot.state() != terminal_host::absent_state) return std::nullopt;
+  return HttpError(HttpStatus::not_found,
+                   fmt::format("the terminal of user {} {}", snapshot.user(),
+                               is_deleted ? "was deleted" : "does not exist"));
 }
 
 bool StreamSemaphore::try_acquire_for(Duration timeout) {
@@ -72,16 +82,14 @@ void StreamSemaphore::release() {
   released_.notify_one();
 }
 
-TerminalStream::TerminalStream(ClusterView& view, StreamSemaphore& semaphore, std::uint32_t user)
-    : view_(view) {
+TerminalStream::TerminalStream(ClusterView& view, StreamSemaphore& semaphore, SnapshotPoller poller)
+    : view_(view), poller_(std::move(poller)) {
   if (!semaphore.try_acquire_for(permit_timeout)) {
     throw HttpError(HttpStatus::too_many_requests,
                     fmt::format("the server already has {} streams", max_stream_count));
   }
   permit_.reset(&semaphore);
-  query_.set_user(user);
-  query_.set_watch_after_us(Time::min().count());
-  append_line(poll_host().snapshots(0));
+  poll_snapshots();
 }
 
 std::optional<std::string> TerminalStream::read_chunk(const DisconnectWaiter& wait_for_disconnect) {
@@ -94,29 +102,27 @@ std::optional<std::string> TerminalStream::read_chunk(const DisconnectWaiter& wa
   }
 }
 
-wire::HostAnswer TerminalStream::poll_host() {
-  wire::HostAnswer answer = view_.query_host(query_);
+void TerminalStream::poll_snapshots() {
+  const PollResult result = poller_();
   if (view_.is_outdated())
     throw runtime::UnavailableError("the network has changed; open a new stream");
-  return answer;
+  next_poll_delay_ = result.next_poll_delay;
+  for (const wire::UserSnapshot& snapshot : result.snapshots) {
+    unread_lines_ += serialize_json(describe_terminal(view_.get_deployment(), snapshot));
+  }
 }
 
 std::string TerminalStream::wait_for_lines(const DisconnectWaiter& wait_for_disconnect) {
-  for (Duration elapsed{}; unread_lines_.empty(); elapsed += poll_interval) {
-    if (elapsed >= heartbeat_interval) return "\n";
+  const Time heartbeat_time = view_.get_control().get_time() + heartbeat_interval;
+  while (unread_lines_.empty()) {
+    if (view_.get_control().get_time() >= heartbeat_time) return "\n";
     // A stopping server also closes the connection for reading.
-    if (wait_for_disconnect(poll_interval))
+    if (wait_for_disconnect(next_poll_delay_))
       throw runtime::UnavailableError(
           "the cluster has stopped or the client has closed the connection");
-    const wire::HostAnswer answer = poll_host();
-    for (const wire::UserSnapshot& snapshot : answer.snapshots()) append_line(snapshot);
+    poll_snapshots();
   }
   return std::exchange(unread_lines_, {});
-}
-
-void TerminalStream::append_line(const wire::UserSnapshot& snapshot) {
-  query_.set_watch_after_us(snapshot.time_us());
-  unread_lines_ += serialize_json(describe_terminal(view_.get_deployment(), snapshot));
 }
 
 }  // namespace skylease::api

@@ -24,11 +24,23 @@ class StreamSemaphore {
 /// Returns the `TerminalState` of openapi.yaml.
 Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& snapshot);
 
-/// The changes of one terminal as lines of JSON, starting with its current state.
+/// Returns the error 404 if the terminal of `snapshot` was deleted or never created.
+std::optional<HttpError> find_missing_terminal_error(const wire::UserSnapshot& snapshot);
+
+struct PollResult {
+  google::protobuf::RepeatedPtrField<wire::UserSnapshot> snapshots;
+  Duration next_poll_delay{};
+};
+
+/// Returns the states that are new since its last call.
+using SnapshotPoller = std::function<PollResult()>;
+
+/// The states that a poller returns, as lines of JSON.
 class TerminalStream {
  public:
-  /// Holds one unit of `semaphore`. Throws HttpError if none is left.
-  TerminalStream(ClusterView& view, StreamSemaphore& semaphore, std::uint32_t user);
+  /// Holds one unit of `semaphore`. Throws HttpError if none is left, and what the first poll
+  /// throws.
+  TerminalStream(ClusterView& view, StreamSemaphore& semaphore, SnapshotPoller poller);
 
   /// See `HttpResponse::read_chunk`. After a failure, the last line is an error object.
   std::optional<std::string> read_chunk(const DisconnectWaiter& wait_for_disconnect);
@@ -38,13 +50,13 @@ class TerminalStream {
     void operator()(StreamSemaphore* semaphore) const { semaphore->release(); }
   };
 
-  wire::HostAnswer poll_host();
+  void poll_snapshots();
   std::string wait_for_lines(const DisconnectWaiter& wait_for_disconnect);
-  void append_line(const wire::UserSnapshot& snapshot);
 
   ClusterView& view_;
   std::unique_ptr<StreamSemaphore, SemaphoreReleaser> permit_;
-  wire::HostQuery query_;
+  SnapshotPoller poller_;
+  Duration next_poll_delay_{};
   std::string unread_lines_;
   bool has_failed_ = false;
 };

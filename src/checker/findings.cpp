@@ -77,7 +77,7 @@ class RunAnalysis {
   }
 
   void analyze_host(const RecordFile& file) {
-    const UserSpan users = get_host_users(context_.network, file.node.index);
+    const UserSpan users = get_issued_users(context_.network, context_.world, file.node.index);
     const HostRecords host(file, context_.network, users);
     run_user_batches(context_, users, threading_,
                      [&](UserSpan batch) { analyze_users(host, batch); });

@@ -25,7 +25,7 @@ void run_export(const ExportOptions& options) {
   const checker::Recording recording = checker::load_recording(directories, options.at);
   std::optional<checker::UserSpan> users;
   if (options.users)
-    users = checker::parse_user_range(*options.users, recording.latest.network.user_count);
+    users = checker::parse_user_range(*options.users, recording.latest.network.get_end_user());
   export_table(recording, options.arguments.back(), users, std::cout);
   if (history::is_state_directory(directories.front())) {
     fmt::print(stderr, "exported {}\n", recording.describe_coverage());

@@ -4,6 +4,7 @@
 
 #include "cli/api_options.hpp"
 #include "cli/time_option.hpp"
+#include "scenario/customers.hpp"
 #include "scheduler/policy.hpp"
 
 namespace skylease {
@@ -48,6 +49,11 @@ void add_launch_options(CLI::App& command, LaunchArguments& arguments) {
                   "How many CPUs each node may run on; 0 for all")
       ->check(CLI::Range(0, 1024))
       ->capture_default_str();
+  command
+      .add_option("--customer-hosts", arguments.customer_host_count,
+                  "Processes for the terminals that the API creates, one per 50,000; the same on "
+                  "all hosts (default: 0 for run; for up, the last value or 2)")
+      ->check(CLI::Range(1U, max_customer_host_count));
   add_api_options(command, arguments.api);
   const CLI::Option* host = add_host_options(command, arguments.host);
   command.parse_complete_callback([host, &arguments] {

@@ -10,6 +10,7 @@ namespace skylease {
 struct LaunchArguments {
   runtime::LaunchOptions options;
   api::ApiOptions api;
+  std::optional<std::uint32_t> customer_host_count;
   runtime::HostOptions host;  ///< Parsing copies it to `options` if `--host` is given.
 
   runtime::LaunchResult launch_cluster(const Deployment& deployment) const;

@@ -8,6 +8,7 @@
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/system/daemon.hpp"
+#include "scenario/customers.hpp"
 
 namespace skylease {
 namespace {
@@ -23,11 +24,22 @@ void print_status(const OperatorOptions& options, const operations::ClusterState
   options.print_result(status, operations::render_status(status));
 }
 
+/// Stores the count before a host starts, because each history segment copies the stored scenario.
+void add_customer_hosts(const runtime::StateDirectory& state,
+                        std::optional<std::uint32_t> host_count, Scenario& scenario) {
+  const std::uint32_t stored_count = get_customer_host_count(scenario);
+  set_customer_host_count(
+      scenario, host_count.value_or(stored_count > 0 ? stored_count
+                                                     : get_default_customer_host_count(scenario)));
+  if (get_customer_host_count(scenario) != stored_count) state.store_scenario(scenario);
+}
+
 void run_launcher(const UpArguments& arguments) {
   runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
                                 arguments.launch.options.host);
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
+  add_customer_hosts(state, launch.customer_host_count, scenario);
   if (!state.is_first_start(launch.options.host)) {
     fmt::print(stderr, "restarting with the scenario in {}, without its [[faults]]\n",
                arguments.state_directory.string());

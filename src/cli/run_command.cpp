@@ -8,6 +8,7 @@
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
 #include "cli/seed_option.hpp"
+#include "scenario/customers.hpp"
 #include "scenario/selector.hpp"
 
 namespace skylease {
@@ -64,6 +65,7 @@ ExitStatus run_scenario(const RunArguments& arguments) {
   reject_terminal_host_faults(scenario);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
+  set_customer_host_count(scenario, arguments.launch.customer_host_count.value_or(0));
   const Deployment deployment(std::move(scenario));
   if (arguments.prepare_only) {
     runtime::prepare_cluster(deployment, arguments.launch.options);

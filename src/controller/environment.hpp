@@ -39,7 +39,7 @@ struct Environment {
   Time get_input_time() const { return get_time() - context.get_input_delay(); }
 
   bool is_user_of_host(UserId user, TerminalHostId host) const {
-    return to_index(user) < network.user_count && network.get_terminal_host(user) == host;
+    return to_index(user) < network.get_end_user() && network.get_terminal_host(user) == host;
   }
 
   void send_to_node(AccessNodeId node, GatewayId gateway, const wire::Message& message) const {

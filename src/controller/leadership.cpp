@@ -78,7 +78,7 @@ bool Leadership::handle_region_message(RegionId source, const wire::Message& mes
   const auto entries = decode_rows<LedgerEntry>(
       message.has_transfer() ? message.transfer().entries() : message.transfer_receipt().entries());
   if (!entries || std::ranges::any_of(*entries, [&](const LedgerEntry& entry) {
-        return to_index(entry.user) >= environment_.network.user_count;
+        return to_index(entry.user) >= environment_.network.get_end_user();
       })) {
     return false;
   }
@@ -154,7 +154,7 @@ std::optional<LeaderAudit> Leadership::audit_users() const {
   if (!users_loaded_ || !environment_.replica.is_ready() || admissions_.has_unregistered_users())
     return std::nullopt;
   LeaderAudit audit{term_};
-  for (std::uint32_t index = 0; index < environment_.network.user_count; ++index) {
+  for (std::uint32_t index = 0; index < environment_.network.get_end_user(); ++index) {
     const auto user = to_id<UserId>(index);
     const LedgerEntry* entry = environment_.ledger.find_entry(user);
     const LedgerRecord row{user, environment_.region, entry && entry->is_served(),

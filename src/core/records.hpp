@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "core/identifiers.hpp"
 #include "core/resources.hpp"
@@ -127,6 +128,12 @@ struct ExternalRecord {
   ServiceTerms terms;
 };
 
+/// The name that an application gave its terminal. An empty one removes the name.
+struct NameRecord {
+  UserId user{};
+  std::string name;
+};
+
 /// Where a region's leader lists one user at the end of a simulation. The simulator records it.
 struct LedgerRecord {
   UserId user{};
@@ -147,6 +154,8 @@ class RecordSink {
   virtual void add_record(const EpochRecord& record) = 0;
   virtual void add_record(const GeneratorLagRecord& record) = 0;
   virtual void add_record(const ExternalRecord& record) = 0;
+  /// No promise depends on names, so a sink may ignore them.
+  virtual void add_name(const NameRecord& /*record*/) {}
 };
 
 }  // namespace skylease

@@ -45,7 +45,8 @@ std::vector<UserArea> find_user_areas(const Scenario& scenario, const Network& n
 }
 
 std::vector<NodeAddress> list_nodes_to_start(const Scenario& scenario, const Network& network) {
-  if (scenario.run.duration == unlimited_duration) return list_all_nodes(network);
+  if (scenario.run.duration == unlimited_duration || network.customer_host_count > 0)
+    return list_all_nodes(network);
   const std::vector<UserArea> areas = find_user_areas(scenario, network);
   std::vector<NodeAddress> nodes = list_all_nodes(network);
   std::erase_if(nodes, [&](NodeAddress node) {
@@ -69,6 +70,17 @@ void remove_faults(Scenario& scenario) {
   scenario.faults.clear();
   std::erase_if(scenario.relay,
                 [](const RelaySpec& entry) { return depends_on_cluster_state(entry.target); });
+}
+
+std::vector<NodeAddress> Deployment::list_terminal_hosts(std::size_t population_index) const {
+  const Population& population = world.get_populations()[population_index];
+  std::vector<NodeAddress> hosts;
+  for (std::uint32_t index =
+           to_index(network.get_terminal_host(to_id<UserId>(population.first_user)));
+       network.get_first_user(index) < population.get_end_user(); ++index) {
+    hosts.push_back({Role::terminal_host, index});
+  }
+  return hosts;
 }
 
 std::size_t Deployment::get_host_index(NodeAddress address) const {

@@ -220,17 +220,13 @@ NodeSet FaultSchedule::repeat_requests(const FaultSpec& spec) {
         get_population_index(deployment_.scenario, parse_selector(selector).value().argument);
     records_.push_back({now_, now_ + spec.spread, get_action_name(spec.action), selector});
 
-    const Population& population = deployment_.world.get_populations()[index];
-    const std::uint32_t users_per_host = deployment_.network.users_per_host;
-    const std::uint32_t first_host = population.first_user / users_per_host;
-    const std::uint32_t end_host =
-        (population.get_end_user() + users_per_host - 1) / users_per_host;
+    const std::vector<NodeAddress> population_hosts = deployment_.list_terminal_hosts(index);
     wire::NodeControl control;
     control.set_repeat_requests(index);
-    for (std::uint32_t host = first_host; host < end_host; ++host) {
-      const Time time = spec.at + spec.spread * (host - first_host) / (end_host - first_host);
-      steps_.emplace(time, [=, this] { send_control({Role::terminal_host, host}, control); });
-      hosts.insert(NodeAddress{Role::terminal_host, host});
+    for (int host_index = 0; const NodeAddress host : population_hosts) {
+      const Time time = spec.at + spec.spread * host_index++ / std::ssize(population_hosts);
+      steps_.emplace(time, [=, this] { send_control(host, control); });
+      hosts.insert(host);
     }
   }
   return hosts;

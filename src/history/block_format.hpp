@@ -25,6 +25,7 @@ enum class BlockType : std::uint8_t {
   generator_lag,
   external,
   ledger,
+  names,
   opening_marker = 128,  ///< The rows before it repeat the state that the previous file ended in.
   closing_marker,  ///< The rows after it are still open, and the next file records them again.
 };

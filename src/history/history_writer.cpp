@@ -46,6 +46,7 @@ void HistoryWriter::add_record(const EpochRecord& record) { buffer_record(record
 void HistoryWriter::add_record(const GeneratorLagRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const ExternalRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const LedgerRecord& record) { buffer_record(record); }
+void HistoryWriter::add_name(const NameRecord& record) { buffer_record(record); }
 
 void HistoryWriter::add_record(const PlanRecord& record) {
   Term& highest_term = highest_terms_[record.region];

@@ -34,6 +34,7 @@ class HistoryWriter : public RecordSink {
   void add_record(const GeneratorLagRecord& record) override;
   void add_record(const ExternalRecord& record) override;
   void add_record(const LedgerRecord& record);
+  void add_name(const NameRecord& record) override;
 
   /// Whether a reply since the last `flush` did anything but accept a region's highest term again.
   bool has_fencing_rows() const { return has_fencing_rows_; }
@@ -59,7 +60,7 @@ class HistoryWriter : public RecordSink {
   std::tuple<std::vector<AdmissionRecord>, std::vector<DemandRecord>, std::vector<LinkRecord>,
              std::vector<GrantRecord>, std::vector<PlanRecord>, std::vector<EpochRecord>,
              std::vector<GeneratorLagRecord>, std::vector<ExternalRecord>,
-             std::vector<LedgerRecord>>
+             std::vector<LedgerRecord>, std::vector<NameRecord>>
       rows_;
 };
 

@@ -1,5 +1,5 @@
 // The payload of a block: one column after another, each as zigzag varints of the differences
-// between consecutive rows.
+// between consecutive rows. The value of a string is its length, and the bytes follow the column.
 #pragma once
 
 #include <cstdint>
@@ -93,6 +93,12 @@ struct Schema<LedgerRecord> {
   }
 };
 
+template <>
+struct Schema<NameRecord> {
+  static constexpr BlockType block_type = BlockType::names;
+  static auto tie_columns(auto& row) { return std::tie(row.user, row.name); }
+};
+
 template <typename Record>
 inline constexpr std::size_t version_1_column_count = SIZE_MAX;
 template <>
@@ -106,6 +112,8 @@ template <typename Field>
 std::uint64_t to_bits(Field field) {
   if constexpr (std::is_same_v<Field, Time>) {
     return static_cast<std::uint64_t>(field.count());
+  } else if constexpr (std::is_same_v<Field, std::string>) {
+    return field.size();
   } else {
     return static_cast<std::uint64_t>(field);
   }
@@ -132,6 +140,11 @@ inline std::uint64_t consume_difference(std::string_view& input) {
   throw FormatError("malformed varint");
 }
 
+inline std::size_t check_string_size(std::size_t size, std::string_view input) {
+  if (size > input.size()) throw FormatError("string is longer than the block payload");
+  return size;
+}
+
 /// Calls `visit(get_field)` for each column, where `get_field(row)` returns a reference.
 template <typename Record, typename Visitor>
 void visit_columns(Visitor&& visit) {
@@ -154,6 +167,9 @@ std::string encode_rows(std::span<const Record> rows) {
       end = write_difference(bits - std::exchange(previous, bits), end);
     }
     payload.append(column.data(), end);
+    if constexpr (std::is_same_v<decltype(get_field(rows[0])), const std::string&>) {
+      for (const Record& row : rows) payload += get_field(row);
+    }
   });
   return payload;
 }
@@ -168,7 +184,17 @@ void decode_rows(std::string_view payload, std::uint32_t file_version, std::span
     for (Record& row : rows) {
       bits += consume_difference(payload);
       auto& field = get_field(row);
-      field = static_cast<std::remove_reference_t<decltype(field)>>(bits);
+      if constexpr (std::is_same_v<decltype(field), std::string&>) {
+        field.resize(check_string_size(bits, payload));
+      } else {
+        field = static_cast<std::remove_reference_t<decltype(field)>>(bits);
+      }
+    }
+    if constexpr (std::is_same_v<decltype(get_field(rows[0])), std::string&>) {
+      for (Record& row : rows) {
+        std::string& field = get_field(row);
+        payload.remove_prefix(payload.copy(field.data(), check_string_size(field.size(), payload)));
+      }
     }
   });
   if (!payload.empty()) throw FormatError("block payload is longer than its rows");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scenario/customers.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/sections.hpp"
 
@@ -90,7 +91,8 @@ Network make_network(const Scenario& scenario, const World& world) {
                         .gateways = scenario.gateways,
                         .subscribers = world.count_subscribers(),
                         .max_users_per_host = scenario.run.users_per_host,
-                        .revision = scenario.revision},
+                        .revision = scenario.revision,
+                        .customer_host_count = get_customer_host_count(scenario)},
                        scenario.tunables);
 }
 

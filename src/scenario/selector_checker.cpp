@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scenario/customers.hpp"
 #include "scenario/text_file.hpp"
 
 namespace skylease::input {
@@ -33,6 +34,11 @@ std::optional<std::string> SelectorChecker::find_problem(std::string_view text) 
   }
   if (selector->kind == SelectorKind::all) return std::nullopt;
   if (selector->kind == SelectorKind::host_of) return find_problem(selector->argument);
+  if ((selector->kind == SelectorKind::leader || selector->kind == SelectorKind::follower) &&
+      get_customer_host_count(scenario_) > 0 &&
+      selector->argument == scenario_.populations.back().name) {
+    return fmt::format("\"{}\": customers have no main region; use controller:NAME", text);
+  }
   const std::vector<std::string_view> names = get_names(selector->kind);
   const auto is_selected = [&](std::string_view name) {
     return accepts_pattern(selector->kind) ? matches_pattern(selector->argument, name)

@@ -46,7 +46,7 @@ BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                        heading_deg, vehicle_count, min_rate_share, min_rate_kbps, protection,
                        require_protection, max_links, demand_kbps, demand_distribution,
                        pareto_shape, activity, activity_start_s, on_s, off_s, arrival_s,
-                       departure_s, listed_users))
+                       departure_s, listed_users, customer_host_count))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
@@ -66,7 +66,7 @@ BOOST_DESCRIBE_STRUCT(Scenario, (),
 
 using nlohmann::json;
 
-/// Version 2 added `listed_users`, and version 3 lifetimes, revisions and gateway moves.
+/// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves and customers.
 constexpr int format_version = 3;
 
 template <typename Value, template <typename...> typename Template>

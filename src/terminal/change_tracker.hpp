@@ -16,6 +16,9 @@ class ChangeTracker {
  public:
   explicit ChangeTracker(UserRange users) : users_(users), last_batches_(users.user_count) {}
 
+  void extend_users(std::uint32_t user_count) {
+    last_batches_.resize(users_.user_count = user_count);
+  }
   void mark_changed(UserId user) {
     if (std::exchange(last_batches_[users_.get_index(user)], open_batch_) != open_batch_) {
       open_users_.push_back(user);

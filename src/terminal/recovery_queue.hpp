@@ -26,6 +26,7 @@ class RecoveryQueue {
         congestion_(congestion),
         deferrals_(terminals.get_users().user_count) {}
 
+  void extend_users(std::uint32_t user_count) { deferrals_.resize(user_count); }
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
   /// wait for the cursor.
   void add_users(NodeState& node);

@@ -13,6 +13,9 @@ class ReviewQueue {
  public:
   ReviewQueue(UserRange users, Time now) : users_(users), timers_(users.user_count, now) {}
 
+  void extend_users(std::uint32_t user_count) {
+    timers_.extend_timers(users_.user_count = user_count);
+  }
   /// Makes `user` due at the first tick at or after `time`, unless it is due earlier.
   void schedule_review(UserId user, Time time) {
     timers_.schedule_timer(users_.get_index(user), time);

@@ -43,8 +43,14 @@ wire::Message make_time_response(const wire::TimeRequest& request, Time now) {
 
 UserRange get_host_users(const Network& network, std::uint32_t host_index) {
   SKYLEASE_ASSERT(host_index < network.get_terminal_host_count());
-  const std::uint32_t first_user = host_index * network.users_per_host;
-  return {first_user, std::min(network.users_per_host, network.user_count - first_user)};
+  const std::uint32_t first_user = network.get_first_user(host_index);
+  return {first_user, network.get_first_user(host_index + 1) - first_user};
+}
+
+UserRange get_initial_users(const Network& network, std::uint32_t host_index) {
+  UserRange users = get_host_users(network, host_index);
+  if (host_index >= network.get_first_customer_host()) users.user_count = 0;
+  return users;
 }
 
 TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOptions& options,
@@ -55,8 +61,9 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       clock_(context),
       sender_(context, options.address),
       congestion_(clock_),
-      reviews_(get_host_users(network, options.address.index), clock_.get_time()),
-      terminals_(get_host_users(network, options.address.index), radio, reviews_),
+      reviews_(get_initial_users(network, options.address.index), clock_.get_time()),
+      terminals_(get_initial_users(network, options.address.index),
+                 get_host_users(network, options.address.index).user_count, radio, reviews_),
       nodes_(network.get_access_node_count()),
       assessor_(clock_, radio, nodes_),
       recorder_(context, nodes_),
@@ -78,6 +85,15 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       terms_(network.regions.size()),
       next_review_slice_(clock_.get_time()),
       next_tick_(reviews_.get_next_tick()) {}
+
+void TerminalGroup::extend_users(UserId last_user) {
+  if (terminals_.contains_user(last_user)) return;
+  const std::uint32_t user_count = terminals_.get_index(last_user) + 1;
+  terminals_.extend_users(user_count);
+  reviews_.extend_users(user_count);
+  changes_.extend_users(user_count);
+  recoveries_.extend_users(user_count);
+}
 
 void TerminalGroup::read_clock() {
   const Duration lateness = clock_.update_time(next_tick_);
@@ -235,6 +251,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
   floors_.review_floors(terminal);
   shares_.review_shares(terminal, assessment);
   uplink_.schedule_transmission(terminal);
+  if (review_observer_) review_observer_(terminal);
 }
 
 void TerminalGroup::review_terminals() {

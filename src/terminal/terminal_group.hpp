@@ -16,6 +16,8 @@
 namespace skylease::terminal {
 
 UserRange get_host_users(const Network& network, std::uint32_t host_index);
+/// Returns the users that have a terminal when the host starts: none on a customer host.
+UserRange get_initial_users(const Network& network, std::uint32_t host_index);
 
 struct HeldLink {
   AccessNodeId node{};
@@ -33,6 +35,14 @@ class TerminalGroup : public Node {
                 NodeContext& context);
   TerminalGroup(const TerminalGroup&) = delete;
   TerminalGroup& operator=(const TerminalGroup&) = delete;
+
+  /// Adds inactive terminals up to `last_user`. A customer host calls this before it names a user.
+  void extend_users(UserId last_user);
+  std::span<const Terminal> get_terminals() const { return terminals_.get_terminals(); }
+  /// `observer` is called after each review, and must not change the group.
+  void set_review_observer(std::function<void(const Terminal&)> observer) {
+    review_observer_ = std::move(observer);
+  }
 
   /// Requests admission until it is granted. Does nothing if the user has requested already and
   /// has not released since.
@@ -111,6 +121,7 @@ class TerminalGroup : public Node {
   FloorKeeper floors_;
   ShareKeeper shares_;
   ServiceMeter service_meter_;
+  std::function<void(const Terminal&)> review_observer_;
   std::vector<Term> terms_;  ///< The highest seen, by region.
   Time next_review_slice_;
   Time next_tick_;  ///< The first tick after the last timer call.

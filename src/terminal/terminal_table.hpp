@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "core/errors.hpp"
 #include "core/prefetch.hpp"
 #include "terminal/review_queue.hpp"
 #include "terminal/terminal.hpp"
@@ -14,13 +15,19 @@ namespace skylease::terminal {
 /// host, except that of `contains_user`.
 class TerminalTable {
  public:
-  TerminalTable(UserRange users, const Radio& radio, const ReviewQueue& reviews)
-      : radio_(radio), reviews_(reviews), users_(users), terminals_(users.user_count) {
-    for (std::uint32_t index = 0; index < users.user_count; ++index) {
-      terminals_[index].user = users.get_user(index);
-    }
+  /// `max_user_count` costs only address space.
+  TerminalTable(UserRange users, std::uint32_t max_user_count, const Radio& radio,
+                const ReviewQueue& reviews)
+      : radio_(radio), reviews_(reviews), users_{users.first_user, 0} {
+    terminals_.reserve(max_user_count);
+    extend_users(users.user_count);
   }
 
+  void extend_users(std::uint32_t user_count) {
+    SKYLEASE_ASSERT(user_count <= terminals_.capacity());
+    while (users_.user_count < user_count)
+      terminals_.emplace_back().user = users_.get_user(users_.user_count++);
+  }
   UserRange get_users() const { return users_; }
   std::uint32_t get_index(UserId user) const { return users_.get_index(user); }
   bool contains_user(UserId user) const { return get_index(user) < users_.user_count; }

@@ -23,6 +23,10 @@ TimerWheel::TimerWheel(std::uint32_t timer_count, Time now)
       deadline_ticks_(timer_count, unset_tick),
       slots_(slot_count) {}
 
+void TimerWheel::extend_timers(std::uint32_t timer_count) {
+  deadline_ticks_.resize(timer_count, unset_tick);
+}
+
 std::vector<std::uint32_t>& TimerWheel::get_slot(std::int64_t tick) {
   return slots_[tick & (slot_count - 1)];
 }

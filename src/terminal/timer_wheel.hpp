@@ -23,6 +23,8 @@ class TimerWheel {
 
   TimerWheel(std::uint32_t timer_count, Time now);
 
+  /// Adds unset timers until there are `timer_count`.
+  void extend_timers(std::uint32_t timer_count);
   /// Sets the timer to the first tick at or after `deadline`, unless it is set to an earlier one.
   void schedule_timer(std::uint32_t index, Time deadline);
   /// Makes the timer expire without waiting for a tick.

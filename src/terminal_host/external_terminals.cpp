@@ -32,25 +32,53 @@ wire::UserInterval ExternalTerminals::get_unused_users(std::size_t population_in
   wire::UserInterval unused;
   unused.set_first_user(users.first_user);
   unused.set_end_user(users.first_user + users.user_count);
-  if (const auto next = settings_.lower_bound(to_id<UserId>(unused.end_user()));
-      next != settings_.begin()) {
-    unused.set_first_user(std::max(users.first_user, std::prev(next)->second.user() + 1));
+  while (unused.first_user() < unused.end_user() &&
+         settings_.contains(to_id<UserId>(unused.first_user()))) {
+    unused.set_first_user(unused.first_user() + 1);
   }
   return unused;
 }
 
+void ExternalTerminals::extend_users(std::uint32_t user) {
+  if (user - users_.first_user >= users_.user_count) {
+    throw InputError(fmt::format("the stored terminal of user {} is of another host", user));
+  }
+  radio_.extend_users(user + 1);
+  terminals_.extend_users(to_id<UserId>(user));
+}
+
 void ExternalTerminals::add_terminal(const wire::ExternalTerminal& terminal) {
   const auto user = to_id<UserId>(terminal.user());
-  settings_[user] = terminal;
+  extend_users(terminal.user());
+  wire::ExternalTerminal& added = settings_[user] = terminal;
   terminals_.get_change_tracker().enable_write_ahead(user);
-  record_terminal(terminal);
+  record_terminal(added);
+  if (!added.is_deleted() && !added.name().empty()) set_name(added, added.name());
+}
+
+void ExternalTerminals::set_name(wire::ExternalTerminal& terminal, const std::string& name) {
+  const NameRecord record{to_id<UserId>(terminal.user()), name};
+  users_by_name_.erase(terminal.name());
+  if (!name.empty()) users_by_name_[name] = record.user;
+  terminal.set_name(record.name);
+  context_.get_history().add_name(record);
+}
+
+bool ExternalTerminals::is_recorded(const wire::ExternalTerminal& terminal) const {
+  const terminal::Terminal& state = terminals_.get_terminal(to_id<UserId>(terminal.user()));
+  return !terminal.is_deleted() || state.admission.is_bound || !state.links.empty();
 }
 
 std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCreation& creation) {
-  const wire::UserInterval unused = get_unused_users(creation.population_index());
-  if (unused.first_user() == unused.end_user()) return std::nullopt;
+  const terminal::UserRange users =
+      get_population_users(world_.get_populations().at(creation.population_index()), users_);
+  const UserId end_user = users.get_user(users.user_count);
   wire::ExternalTerminal terminal;
-  terminal.set_user(unused.first_user());
+  terminal.set_user(std::max(users.first_user, creation.min_user()));
+  if (const auto next = settings_.lower_bound(end_user); next != settings_.begin()) {
+    terminal.set_user(std::max(terminal.user(), std::prev(next)->second.user() + 1));
+  }
+  if (terminal.user() >= to_index(end_user)) return std::nullopt;
   *terminal.mutable_position() = creation.position();
   add_terminal(terminal);
   return to_id<UserId>(terminal.user());
@@ -59,7 +87,6 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
 void ExternalTerminals::recover_terminal(const wire::LedgerTerminal& entry) {
   const wire::ExternalTerminal& terminal = entry.terminal();
   const auto user = to_id<UserId>(terminal.user());
-  if (settings_.contains(user)) return;
   add_terminal(terminal);
   terminals_.recover_admission(
       user, {.terms = to_service_terms(terminal.terms()),
@@ -72,10 +99,27 @@ void ExternalTerminals::recover_terminal(const wire::LedgerTerminal& entry) {
 
 std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuery& command) {
   const auto user = to_id<UserId>(command.user());
+  if (!world_.is_external(user)) {
+    return fmt::format("user {} belongs to population \"{}\", which is not external",
+                       command.user(),
+                       world_.get_populations()[world_.get_population_index(user)].spec.name);
+  }
   if (!settings_.contains(user))
     return fmt::format("no terminal was created for user {}", command.user());
   wire::ExternalTerminal& terminal = settings_[user];
-  if (command.has_set_position()) {
+  if (terminal.is_deleted()) {
+    if (command.has_delete_terminal()) return std::nullopt;
+    return fmt::format("the terminal of user {} was deleted", command.user());
+  }
+  if (command.has_set_name()) {
+    set_name(terminal, command.set_name());
+  } else if (command.has_set_fleet()) {
+    terminal.set_fleet(command.set_fleet());
+  } else if (command.has_delete_terminal()) {
+    users_by_name_.erase(terminal.name());
+    terminal.set_is_deleted(true);
+    terminals_.release_admission(user);
+  } else if (command.has_set_position()) {
     *terminal.mutable_position() = command.set_position();
     record_terminal(terminal);
   } else if (command.has_set_demand_bps()) {
@@ -104,10 +148,6 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
 void ExternalTerminals::restore_terminals(
     const google::protobuf::RepeatedPtrField<wire::ExternalTerminal>& rows) {
   for (const wire::ExternalTerminal& row : rows) {
-    if (row.user() - users_.first_user >= users_.user_count) {
-      throw InputError(
-          fmt::format("the stored terminal of user {} is of another host", row.user()));
-    }
     settings_[to_id<UserId>(row.user())] = row;
   }
   for (const auto& [user, terminal] : settings_) {
@@ -119,6 +159,8 @@ void ExternalTerminals::restore_terminals(
 void ExternalTerminals::record_opening_rows() {
   const ExternalUsers& external_users = world_.get_external_users();
   for (const auto& [user, terminal] : settings_) {
+    if (!is_recorded(terminal)) continue;
+    if (!terminal.name().empty()) context_.get_history().add_name({user, terminal.name()});
     const ExternalRecord* const current =
         external_users.find_record(user, get_epoch(context_.get_time()));
     const ExternalRecord* const next = external_users.find_last_record(user);
@@ -136,7 +178,7 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
   if (terminal.has_terms()) record.terms = to_service_terms(terminal.terms());
   world_.get_external_users().add_record(record);
   world_.get_external_users().discard_records(user, epoch);
-  context_.get_history().add_record(record);
+  if (is_recorded(terminal)) context_.get_history().add_record(record);
   radio_.schedule_move(user, record.epoch);
   terminals_.request_review(user);
 }

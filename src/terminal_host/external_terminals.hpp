@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/host_queries.pb.h"
@@ -19,13 +20,13 @@ class ExternalTerminals {
                     terminal::TerminalGroup& terminals, NodeContext& context)
       : world_(world), radio_(radio), users_(users), terminals_(terminals), context_(context) {}
 
-  /// Returns the identifiers of the population on this host after the highest used one.
+  /// Returns the identifiers of the population on this host from the first one without a terminal.
   wire::UserInterval get_unused_users(std::size_t population_index) const;
-  /// Adds the terminal of `entry`, unless it exists.
+  /// Adds the terminal of `entry`, which does not exist.
   void recover_terminal(const wire::LedgerTerminal& entry);
   /// Returns nothing if this host has no unused identifier of the population.
   std::optional<UserId> create_terminal(const wire::TerminalCreation& creation);
-  /// Applies a change of position, demand or admission. Returns why it is rejected, if it is.
+  /// Applies a command that changes or deletes one terminal. Returns why it is rejected, if it is.
   std::optional<std::string> apply_command(const wire::HostQuery& command);
 
   /// Returns null unless a terminal was created for `user`.
@@ -33,14 +34,22 @@ class ExternalTerminals {
     const auto found = settings_.find(user);
     return found == settings_.end() ? nullptr : &found->second;
   }
-  /// Call after the admissions were restored. A user's last row holds. Throws InputError for a user
-  /// of another host.
+  std::optional<UserId> find_user(const std::string& name) const {
+    const auto found = users_by_name_.find(name);
+    return found == users_by_name_.end() ? std::nullopt : std::optional(found->second);
+  }
+  /// Makes the tables of the host include `user`. Throws InputError if it is of another host.
+  void extend_users(std::uint32_t user);
+  /// Call after the admissions were restored. A user's last row holds.
   void restore_terminals(const google::protobuf::RepeatedPtrField<wire::ExternalTerminal>& rows);
-  /// Repeats the current positions and terms at the start of a new history file.
+  /// Repeats the current positions, terms and names at the start of a new history file.
   void record_opening_rows();
 
  private:
   void add_terminal(const wire::ExternalTerminal& terminal);
+  void set_name(wire::ExternalTerminal& terminal, const std::string& name);
+  /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.
+  bool is_recorded(const wire::ExternalTerminal& terminal) const;
   void record_terminal(const wire::ExternalTerminal& terminal);
   void apply_demand(const wire::ExternalTerminal& terminal);
 
@@ -49,7 +58,8 @@ class ExternalTerminals {
   terminal::UserRange users_;
   terminal::TerminalGroup& terminals_;
   NodeContext& context_;
-  std::map<UserId, wire::ExternalTerminal> settings_;
+  std::map<UserId, wire::ExternalTerminal> settings_;      ///< Deleted terminals too.
+  std::unordered_map<std::string, UserId> users_by_name_;  ///< Without deleted terminals.
 };
 
 /// Returns the users of `population` among `users`.

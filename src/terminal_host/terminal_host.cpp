@@ -6,8 +6,10 @@
 #include "terminal_host/external_terminals.hpp"
 #include "terminal_host/load_generator.hpp"
 #include "terminal_host/service_history.hpp"
+#include "terminal_host/terminal_lister.hpp"
 #include "terminal_host/terminal_log.hpp"
 #include "terminal_host/terminal_store.hpp"
+#include "terminal_host/tile_problems.hpp"
 #include "terminal_host/user_watcher.hpp"
 #include "terminal_host/world_radio.hpp"
 
@@ -20,18 +22,25 @@ struct TerminalHost::Components {
         context(context),
         world(std::move(initial_world)),
         users(terminal::get_host_users(network, options.address.index)),
-        radio(network, world, users),
+        radio(network, world, terminal::get_initial_users(network, options.address.index)),
         terminals(network, radio, options, context),
-        generator(world, users, terminals, context),
+        generator(world, terminal::get_initial_users(network, options.address.index), terminals,
+                  context),
         external_terminals(world, radio, users, terminals, context),
         store(users, terminals, external_terminals, options.disk, context),
-        watcher(world, terminals),
-        service_history(context.get_time()) {}
+        watcher(world, terminals, external_terminals),
+        lister(users, external_terminals, watcher, context),
+        service_history(context.get_time()) {
+    terminals.set_review_observer(
+        [this](const terminal::Terminal& terminal) { lister.detect_changes(terminal.user); });
+  }
 
   /// Calls `visit(user)` for each user of `population` on this host.
   template <typename Visitor>
   void visit_users(const Population& population, Visitor visit) const {
-    const terminal::UserRange range = terminal_host::get_population_users(population, users);
+    const terminal::UserRange range = terminal_host::get_population_users(
+        population,
+        {users.first_user, static_cast<std::uint32_t>(terminals.get_terminals().size())});
     for (std::uint32_t index = 0; index < range.user_count; ++index) visit(range.get_user(index));
   }
 
@@ -45,6 +54,7 @@ struct TerminalHost::Components {
   terminal_host::ExternalTerminals external_terminals;
   terminal_host::TerminalStore store;
   terminal_host::UserWatcher watcher;
+  terminal_host::TerminalLister lister;
   terminal_host::ServiceHistory service_history;
 };
 
@@ -93,10 +103,14 @@ void TerminalHost::restore_state(const DiskImage& disk) {
   Components& host = *components_;
   const wire::TerminalLogRecord log = terminal_host::read_terminal_log(disk, host.users);
   host.store.set_revision(log.revision());
+  for (const wire::ExternalTerminal& row : log.external_terminals())
+    host.external_terminals.extend_users(row.user());
   for (const wire::StoredAdmission& row : log.admissions()) host.terminals.restore_admission(row);
   host.external_terminals.restore_terminals(log.external_terminals());
   host.generator.assume_earlier_requests();
   host.terminals.complete_restart();
+  for (const wire::ExternalTerminal& row : log.external_terminals())
+    host.lister.mark_changed(to_id<UserId>(row.user()));
 }
 
 void TerminalHost::record_closing_rows() { components_->terminals.record_closing_rows(); }
@@ -140,25 +154,61 @@ wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
   if (query.has_watch_after_us()) {
     return host.watcher.watch_user(user, Time(query.watch_after_us()), host.context.get_time());
   }
+  if (query.has_list_terminals()) return host.lister.list_terminals(user, query.list_terminals());
+  if (query.has_find_names()) return host.lister.find_names(query.find_names());
+  if (query.has_recover_terminals()) return recover_terminals(query.recover_terminals());
   wire::HostAnswer answer;
-  const auto add_snapshot = [&](UserId id) {
-    *answer.add_snapshots() = host.watcher.make_snapshot(id, host.context.get_time());
-  };
-  terminal_host::ExternalTerminals& external = host.external_terminals;
-  if (query.has_create_terminal()) {
-    if (const auto created = external.create_terminal(query.create_terminal()))
-      add_snapshot(*created);
-  } else if (query.has_recover_terminals()) {
-    const auto& entries = query.recover_terminals().entries();
-    for (const wire::LedgerTerminal& entry : entries) external.recover_terminal(entry);
-    // The snapshot of the last terminal makes the answer wait until all are saved.
-    if (!entries.empty()) add_snapshot(to_id<UserId>(entries.rbegin()->terminal().user()));
-    *answer.mutable_unused_users() =
-        external.get_unused_users(query.recover_terminals().population_index());
+  if (query.has_list_problems()) {
+    *answer.mutable_problems() =
+        terminal_host::find_tile_problems(host.terminals.get_terminals(), host.radio);
+  } else if (query.has_change_terminals()) {
+    for (const wire::TerminalChange& change : query.change_terminals().changes())
+      *answer.add_results() = apply_change(change);
   } else {
-    if (!query.has_get_user()) answer.set_conflict(external.apply_command(query).value_or(""));
-    add_snapshot(user);
+    wire::TerminalChange change;
+    change.set_user(query.user());
+    if (!query.has_get_user()) *change.add_commands() = query;
+    answer = apply_change(change);
   }
+  return answer;
+}
+
+wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) {
+  Components& host = *components_;
+  wire::HostAnswer answer;
+  auto user = to_id<UserId>(change.user());
+  for (wire::HostQuery command : change.commands()) {
+    command.set_user(to_index(user));
+    if (command.has_create_terminal()) {
+      const auto created_user = host.external_terminals.create_terminal(command.create_terminal());
+      if (!created_user) return answer;
+      user = *created_user;
+    } else if (const auto conflict = host.external_terminals.apply_command(command)) {
+      answer.set_conflict(*conflict);
+      break;
+    }
+    host.lister.mark_changed(user);
+    if (command.has_set_fleet() && !change.commands(0).has_create_terminal())
+      host.lister.mark_fleet_changed(user);
+  }
+  *answer.add_snapshots() = host.watcher.make_snapshot(user, host.context.get_time());
+  return answer;
+}
+
+wire::HostAnswer TerminalHost::recover_terminals(const wire::TerminalRecovery& recovery) {
+  Components& host = *components_;
+  wire::HostAnswer answer;
+  for (const wire::LedgerTerminal& entry : recovery.entries()) {
+    const auto user = to_id<UserId>(entry.terminal().user());
+    if (host.external_terminals.find_settings(user) != nullptr) continue;
+    host.external_terminals.recover_terminal(entry);
+    host.lister.mark_changed(user);
+    // The snapshot of the last terminal makes the answer wait until all are saved.
+    answer.clear_snapshots();
+    *answer.add_snapshots() = host.watcher.make_snapshot(user, host.context.get_time());
+  }
+  *answer.mutable_unused_users() =
+      host.external_terminals.get_unused_users(recovery.population_index());
   return answer;
 }
 

@@ -14,8 +14,8 @@
 
 namespace skylease {
 
-/// Runs the terminals of the users [index * users_per_host, (index + 1) * users_per_host), where
-/// `index` is `options.address.index`, and drives them with the load and channel of `world`.
+/// Runs the terminals of the host `options.address`, and drives them with the load and channel of
+/// `world`.
 class TerminalHost : public Node {
  public:
   /// `network` and `context` must outlive the host. Unless `options.first_start`, it continues from
@@ -50,6 +50,8 @@ class TerminalHost : public Node {
  private:
   void restore_state(const DiskImage& disk);
   wire::HostAnswer answer_query(const wire::HostQuery& query);
+  wire::HostAnswer apply_change(const wire::TerminalChange& change);
+  wire::HostAnswer recover_terminals(const wire::TerminalRecovery& recovery);
 
   struct Components;
   std::unique_ptr<Components> components_;

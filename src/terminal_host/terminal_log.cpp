@@ -46,7 +46,7 @@ LogCopy read_copy(const DiskImage& disk, const char* file_name, terminal::UserRa
       copy.is_damaged = copy.contents.revision() == 0 || !reader.is_remainder_zero();
       break;
     }
-    if (record->format_version() != log_format_version ||
+    if (record->format_version() < 2 || record->format_version() > log_format_version ||
         record->first_user() != users.first_user || record->user_count() != users.user_count) {
       throw make_mismatch_error(file_name, users, log_format_version);
     }

@@ -9,7 +9,8 @@
 
 namespace skylease::terminal_host {
 
-inline constexpr std::uint32_t log_format_version = 2;
+/// Version 3 added names, fleets and deletions, so a record of version 2 needs no conversion.
+inline constexpr std::uint32_t log_format_version = 3;
 /// Two copies of one log. See storage/backup_files.hpp.
 inline constexpr std::array log_file_names{"terminals.log", "terminals.log.backup"};
 inline constexpr std::array version_1_file_names{"admissions.bin", "external.bin"};

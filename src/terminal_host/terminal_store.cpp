@@ -6,6 +6,7 @@
 #include "storage/checksummed_records.hpp"
 #include "terminal/persistence.hpp"
 #include "terminal_host/terminal_log.hpp"
+#include "terminal_host/terminal_states.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -38,11 +39,21 @@ TerminalStore::TerminalStore(terminal::UserRange users, terminal::TerminalGroup&
   }
 }
 
+terminal::BatchNumber TerminalStore::get_required_batch(const wire::HostAnswer& answer) const {
+  // A page also shows which terminals and names are absent, so it follows all earlier commands.
+  terminal::BatchNumber batch = answer.has_page() ? last_answer_batch_ : 0;
+  for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
+    if (snapshot.state() == absent_state) continue;
+    batch = std::max(batch, changes_.get_last_batch(to_id<UserId>(snapshot.user())));
+  }
+  for (const wire::HostAnswer& result : answer.results())
+    batch = std::max(batch, get_required_batch(result));
+  return batch;
+}
+
 void TerminalStore::send_answer(wire::HostAnswer answer, AnswerHandler handler) {
-  const terminal::BatchNumber batch =
-      answer.snapshots().empty()
-          ? 0
-          : changes_.get_last_batch(to_id<UserId>(answer.snapshots(0).user()));
+  const terminal::BatchNumber batch = get_required_batch(answer);
+  last_answer_batch_ = std::max(last_answer_batch_, batch);
   if (changes_.is_saved(batch)) return handler(std::move(answer));
   waiting_answers_.emplace(batch, WaitingAnswer{std::move(answer), std::move(handler)});
   save_if_due();
@@ -84,9 +95,10 @@ void TerminalStore::write_record(const std::vector<UserId>& users, Operation ope
   }
   std::string data;
   storage::append_record(data, record.SerializeAsString());
-  append_budget_bytes_ = operation == Operation::replace
-                             ? std::ssize(data) + append_budget_bytes_per_user * users_.user_count
-                             : append_budget_bytes_ - std::ssize(data);
+  append_budget_bytes_ =
+      operation == Operation::replace
+          ? std::ssize(data) + append_budget_bytes_per_user * std::ssize(terminals_.get_terminals())
+          : append_budget_bytes_ - std::ssize(data);
   has_failed_write_ = false;
   for (const char* file_name : log_file_names) {
     ++pending_write_count_;

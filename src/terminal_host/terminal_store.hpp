@@ -21,7 +21,7 @@ class TerminalStore {
 
   /// Makes the next record follow the restored one with `revision`.
   void set_revision(std::int64_t revision) { revision_ = revision; }
-  /// Calls `handler` with `answer` once all changes so far of the user in its snapshots are
+  /// Calls `handler` with `answer` once all changes so far of the users in its snapshots are
   /// durable, which can be at once. If a write fails first, the answer has only `storage_error`.
   void send_answer(wire::HostAnswer answer, AnswerHandler handler);
   /// Starts a write at once if an answer or a request waits for it, and else once per second.
@@ -36,6 +36,7 @@ class TerminalStore {
     AnswerHandler handler;
   };
 
+  terminal::BatchNumber get_required_batch(const wire::HostAnswer& answer) const;
   void write_snapshot();
   void write_record(const std::vector<UserId>& users, DiskWrite::Operation operation);
   void complete_write();
@@ -48,6 +49,7 @@ class TerminalStore {
   NodeContext& context_;
   std::vector<std::string> obsolete_file_names_;
   std::multimap<terminal::BatchNumber, WaitingAnswer> waiting_answers_;
+  terminal::BatchNumber last_answer_batch_ = 0;  ///< The highest that an answer has required.
   std::int64_t revision_ = 0;  ///< Of the last record, and the identifier of its writes.
   /// How much may be appended before the next snapshot. It is 0 while the copies can differ or end
   /// in an incomplete record.

@@ -1,6 +1,9 @@
 #include "terminal_host/user_watcher.hpp"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
+
+#include "terminal_host/terminal_states.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -41,13 +44,36 @@ wire::LinkSnapshot make_link_snapshot(const terminal::Link& link, Time expiry, T
 
 }  // namespace
 
-wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
+const char* UserWatcher::get_state(UserId user) const {
+  const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user);
+  if (settings == nullptr && world_.is_customer(user)) return absent_state;
+  if (settings != nullptr && settings->is_deleted()) return deleted_state;
+  return get_state_name(terminals_.get_terminal(user));
+}
+
+SnapshotHashes UserWatcher::hash_snapshot(UserId user) const {
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));
+  SnapshotHashes hashes{boost::hash_value(
+      std::tuple(std::string_view(get_state_name(terminal)), terminal.admission.reason,
+                 terminal.admission.terms.min_rate_bps, terminal.demand_bps))};
+  for (const terminal::Link& link : terminal.links) {
+    if (link.held) boost::hash_combine(hashes.links, std::pair(link.node, link.version));
+  }
+  return hashes;
+}
+
+wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
   wire::UserSnapshot snapshot;
   snapshot.set_time_us(now.count());
   snapshot.set_user(to_index(user));
-  snapshot.set_state(get_state_name(terminal));
+  snapshot.set_state(get_state(user));
+  if (snapshot.state() == absent_state) return snapshot;
+  if (const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user)) {
+    snapshot.set_name(settings->name());
+    snapshot.set_fleet(settings->fleet());
+  }
+  const terminal::Terminal& terminal = terminals_.get_terminal(user);
+  const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));
   snapshot.set_reason(to_index(terminal.admission.reason));
   snapshot.set_min_rate_bps(terminal.admission.terms.min_rate_bps);
   snapshot.set_demand_bps(terminal.demand_bps);

@@ -5,17 +5,30 @@
 #include <string>
 
 #include "terminal/terminal_group.hpp"
+#include "terminal_host/external_terminals.hpp"
 #include "terminal_host/host_queries.pb.h"
 #include "world/world.hpp"
 
 namespace skylease::terminal_host {
 
+/// Of the parts of a snapshot that change without a command.
+struct SnapshotHashes {
+  std::size_t admission = 0;
+  std::size_t links = 0;
+
+  bool operator==(const SnapshotHashes&) const = default;
+};
+
 /// Retains the recent changes of the few users that somebody watches.
 class UserWatcher {
  public:
-  UserWatcher(const World& world, const terminal::TerminalGroup& terminals)
-      : world_(world), terminals_(terminals) {}
+  UserWatcher(const World& world, const terminal::TerminalGroup& terminals,
+              const ExternalTerminals& external_terminals)
+      : world_(world), terminals_(terminals), external_terminals_(external_terminals) {}
 
+  /// Returns the `state` of a snapshot.
+  const char* get_state(UserId user) const;
+  SnapshotHashes hash_snapshot(UserId user) const;
   wire::UserSnapshot make_snapshot(UserId user, Time now) const;
   /// Starts or renews the watch of `user`, and returns its retained snapshots after `after`.
   /// For `Time::min()` it returns one snapshot of the current state instead.
@@ -34,6 +47,7 @@ class UserWatcher {
 
   const World& world_;
   const terminal::TerminalGroup& terminals_;
+  const ExternalTerminals& external_terminals_;
   std::map<UserId, Watch> watches_;
   Time next_sample_ = Time::min();
 };

@@ -25,15 +25,21 @@ Vec3 predict_tile_centre(const Vehicle& vehicle, Epoch epoch) {
 
 WorldRadio::WorldRadio(const Network& network, const World& world, terminal::UserRange users)
     : network_(network),
+      world_(world),
       first_user_(users.first_user),
       tracker_(network, world),
       coverage_(network) {
   antennas_.reserve(users.user_count);
+  extend_users(users.first_user + users.user_count);
+}
+
+void WorldRadio::extend_users(std::uint32_t end_user) {
   std::optional<std::uint32_t> previous_vehicle;
-  for (std::uint32_t index = 0; index < users.user_count; ++index) {
-    const UserProfile profile = world.get_user(users.get_user(index));
+  while (first_user_ + antennas_.size() < end_user) {
+    const auto user = to_id<UserId>(first_user_ + antennas_.size());
+    const UserProfile profile = world_.get_user(user);
     if (std::exchange(previous_vehicle, profile.vehicle) != profile.vehicle) {
-      vehicles_.push_back(tracker_.make_vehicle(users.get_user(index)));
+      vehicles_.push_back(tracker_.make_vehicle(user));
     }
     antennas_.push_back({static_cast<std::uint32_t>(vehicles_.size() - 1), profile.shadowing_db});
   }

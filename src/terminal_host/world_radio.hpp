@@ -18,6 +18,8 @@ class WorldRadio : public terminal::Radio {
  public:
   WorldRadio(const Network& network, const World& world, terminal::UserRange users);
 
+  /// Adds the antennas of the users below `end_user` that have none.
+  void extend_users(std::uint32_t end_user);
   /// Call when the world's position of an external `user` has changed from `epoch` on, which is
   /// the current or the next epoch.
   void schedule_move(UserId user, Epoch epoch);
@@ -61,6 +63,7 @@ class WorldRadio : public terminal::Radio {
   const std::optional<SatelliteFrame>& get_frame(AccessNodeId satellite, Epoch epoch);
 
   const Network& network_;
+  const World& world_;
   std::uint32_t first_user_;
   Epoch epoch_ = 0;
   VehicleTracker tracker_;

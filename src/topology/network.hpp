@@ -31,6 +31,9 @@ struct Lifetime {
   bool operator==(const Lifetime&) const = default;
 };
 
+/// The identifiers of one customer host. It needs memory only for those that it has issued.
+inline constexpr std::uint32_t users_per_customer_host = 1'000'000;
+
 /// Elements that replace a satellite's orbit while the network runs.
 struct OrbitUpdate {
   Epoch first_epoch = 0;
@@ -156,9 +159,11 @@ struct Network {
   std::vector<Region> regions;
   std::vector<RegionRun> region_runs;        ///< Ascending from tile 0; see `get_tile_region`.
   std::vector<TileSubscribers> subscribers;  ///< Populated tiles at time 0, ascending.
-  std::uint32_t user_count = 0;
+  std::uint32_t user_count = 0;              ///< Without customers.
   std::uint32_t users_per_host = 1;
   std::uint32_t revision = 0;  ///< Counts the updates of a running network.
+  /// The last terminal hosts. They start empty, and issue the identifiers from `user_count` on.
+  std::uint32_t customer_host_count = 0;
   /// If set, `satellites`, `cells` and `subscribers` are empty. See `parse_network_excerpt`.
   std::optional<NetworkExcerpt> excerpt;
 
@@ -207,11 +212,25 @@ struct Network {
   }
   const Region& get_region(RegionId id) const { return regions[to_index(id)]; }
 
-  std::uint32_t get_terminal_host_count() const {
+  std::uint32_t get_first_customer_host() const {
     return (user_count + users_per_host - 1) / users_per_host;
   }
+  std::uint32_t get_terminal_host_count() const {
+    return get_first_customer_host() + customer_host_count;
+  }
   TerminalHostId get_terminal_host(UserId user) const {
-    return to_id<TerminalHostId>(to_index(user) / users_per_host);
+    if (to_index(user) < user_count) return to_id<TerminalHostId>(to_index(user) / users_per_host);
+    return to_id<TerminalHostId>(get_first_customer_host() +
+                                 (to_index(user) - user_count) / users_per_customer_host);
+  }
+  /// A host has the identifiers from this one up to that of `host_index + 1`.
+  std::uint32_t get_first_user(std::uint32_t host_index) const {
+    if (host_index < get_first_customer_host()) return host_index * users_per_host;
+    return user_count + (host_index - get_first_customer_host()) * users_per_customer_host;
+  }
+  /// Returns the exclusive upper bound of all user identifiers.
+  std::uint32_t get_end_user() const {
+    return user_count + customer_host_count * users_per_customer_host;
   }
   /// Returns the number of processes that have `role`.
   std::uint32_t get_node_count(Role role) const;

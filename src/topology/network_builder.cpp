@@ -42,7 +42,6 @@ void add_subscribers(Network& network, std::vector<TileSubscribers> subscribers,
   }
   const std::uint64_t host_count = (user_count + max_users_per_host - 1) / max_users_per_host;
   check_count("users", user_count, std::numeric_limits<std::int32_t>::max());
-  check_count("terminal hosts", host_count, max_id_count);
   network.user_count = user_count;
   network.users_per_host = host_count == 0 ? 1 : (user_count + host_count - 1) / host_count;
 }
@@ -182,6 +181,8 @@ Network build_network(NetworkInputs inputs, const Tunables& tunables) {
   network.revision = inputs.revision;
   number_added_nodes(network);
   add_subscribers(network, std::move(inputs.subscribers), inputs.max_users_per_host);
+  network.customer_host_count = inputs.customer_host_count;
+  check_count("terminal hosts", network.get_terminal_host_count(), max_id_count);
   check_count("gateways", inputs.gateways.size(), max_id_count);
   std::vector<GatewayInput> added_gateways = inputs.gateways;
   std::erase_if(added_gateways, [](const GatewayInput& each) { return each.first_epoch == 0; });

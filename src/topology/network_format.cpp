@@ -258,6 +258,7 @@ Network decode_network(std::string_view bytes) {
   network.elevation_mask_deg = message.elevation_mask_deg();
   network.revision = message.revision();
   network.user_count = message.user_count();
+  network.customer_host_count = message.customer_host_count();
   network.users_per_host = message.users_per_host();
   decode_access_nodes(message, network);
   decode_control_plane(message, network);
@@ -295,6 +296,7 @@ std::string serialize_network(const Network& network) {
   message.set_elevation_mask_deg(network.elevation_mask_deg);
   message.set_revision(network.revision);
   message.set_user_count(network.user_count);
+  message.set_customer_host_count(network.customer_host_count);
   message.set_users_per_host(network.users_per_host);
   encode_access_nodes(network, message);
   encode_control_plane(network, message);

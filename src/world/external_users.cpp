@@ -44,4 +44,14 @@ const ExternalRecord* ExternalUsers::find_last_record(UserId user) const {
   return find_record(user, get_epoch(infinite_time));
 }
 
+bool ExternalUsers::has_moved(UserId user) const {
+  const std::vector<ExternalRecord>& records = records_.at(user);
+  return std::ranges::adjacent_find(records, std::not_equal_to(), get_lat_lon) != records.end();
+}
+
+std::string_view ExternalUsers::get_name(UserId user) const {
+  const auto entry = names_.find(user);
+  return entry == names_.end() ? std::string_view() : entry->second;
+}
+
 }  // namespace skylease

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <string_view>
 #include <vector>
 
 #include "core/records.hpp"
@@ -13,7 +14,7 @@ namespace skylease {
 void set_position(ExternalRecord& record, const LatLon& position);
 LatLon get_lat_lon(const ExternalRecord& record);
 
-/// The positions and terms that applications gave their terminals.
+/// The positions, terms and names that applications gave their terminals.
 class ExternalUsers {
  public:
   /// The epochs of one user's records never decrease. A record replaces one of the same epoch.
@@ -23,10 +24,17 @@ class ExternalUsers {
   /// Returns null if `user` has no record. A user's first record also applies before its epoch.
   const ExternalRecord* find_record(UserId user, Epoch epoch) const;
   const ExternalRecord* find_last_record(UserId user) const;
+  /// Whether the records of `user`, which has one, differ in their positions.
+  bool has_moved(UserId user) const;
   std::size_t get_user_count() const { return records_.size(); }
 
+  void set_name(const NameRecord& record) { names_[record.user] = record.name; }
+  /// Returns an empty name for a user without one.
+  std::string_view get_name(UserId user) const;
+
  private:
-  std::map<UserId, std::vector<ExternalRecord>> records_;
+  boost::unordered_flat_map<UserId, std::vector<ExternalRecord>> records_;
+  boost::unordered_flat_map<UserId, std::string> names_;
 };
 
 }  // namespace skylease

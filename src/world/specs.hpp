@@ -63,6 +63,8 @@ struct PopulationSpec {
   std::uint32_t count = 0;
   /// Applications create these users through the API, anywhere in `area`. They have no own load.
   bool external = false;
+  /// Positive only for the customers, which are the last population, external and have `count` 0.
+  std::uint32_t customer_host_count = 0;
 
   /// Users are on `routes` if there are any, otherwise around `places`, otherwise in `area`.
   Area area;

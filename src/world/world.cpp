@@ -25,13 +25,15 @@ Random make_random(std::uint64_t seed, Stream stream, std::uint32_t index) {
 /// returns the run that contains `user_index`.
 std::uint32_t get_group(const Population& population, std::uint32_t user_index,
                         std::uint32_t group_count) {
+  if (group_count == population.spec.count) return user_index - population.first_user;
   return std::uint64_t{user_index - population.first_user} * group_count / population.spec.count;
 }
 
 /// The last user of each run has a minimum, so the count is exact and even in space.
 bool has_minimum(const Population& population, UserId user) {
-  return get_group(population, to_index(user), population.default_minimum_count) !=
-         get_group(population, to_index(user) + 1, population.default_minimum_count);
+  return !population.spec.external &&
+         get_group(population, to_index(user), population.default_minimum_count) !=
+             get_group(population, to_index(user) + 1, population.default_minimum_count);
 }
 
 std::uint32_t get_min_rate_bps(const Population& population, UserId user) {
@@ -83,7 +85,7 @@ World::World(std::vector<PopulationSpec> populations, std::vector<FadeSpec> fade
 }
 
 std::size_t World::get_population_index(UserId user) const {
-  SKYLEASE_ASSERT(to_index(user) < user_count_);
+  SKYLEASE_ASSERT(to_index(user) < populations_.back().get_end_user());
   return std::ranges::upper_bound(populations_, to_index(user), {}, &Population::first_user) -
          populations_.begin() - 1;
 }
@@ -106,7 +108,7 @@ UserProfile World::get_user(UserId user) const {
     profile.arrival = infinite_time;
     if (const ExternalRecord* const record = external_users_.find_last_record(user)) {
       profile.terms = record->terms;
-      profile.is_moving = true;
+      profile.is_moving = external_users_.has_moved(user);
     }
   }
   if (spec.departure_s) {
@@ -119,12 +121,17 @@ UserProfile World::get_user(UserId user) const {
 
 std::string_view World::get_user_name(UserId user) const {
   const Population& population = populations_[get_population_index(user)];
-  if (population.spec.listed_users.empty()) return {};
+  if (population.spec.listed_users.empty()) return external_users_.get_name(user);
   return population.spec.listed_users[to_index(user) - population.first_user].name;
 }
 
+bool World::is_external(UserId user) const {
+  return to_index(user) < populations_.back().get_end_user() &&
+         populations_[get_population_index(user)].spec.external;
+}
+
 bool World::has_terminal(UserId user) const {
-  return !populations_[get_population_index(user)].spec.external ||
+  return (!is_customer(user) && !is_external(user)) ||
          external_users_.find_last_record(user) != nullptr;
 }
 
@@ -143,6 +150,7 @@ Vec3 World::get_position(UserId user, Epoch epoch) const {
   const std::size_t population_index = get_population_index(user);
   const Population& population = populations_[population_index];
   const std::uint32_t vehicle = get_group(population, to_index(user), population.vehicle_count);
+  if (is_customer(user)) return to_position(population.spec.area.centre);
   Random random = make_random(seed_, Stream::vehicle, population.first_vehicle + vehicle);
   // Stratified sampling makes the quantile increase with the identifier, without any sorting.
   const double quantile = (vehicle + random.draw_uniform()) / population.vehicle_count;

@@ -19,7 +19,7 @@ namespace skylease {
 
 inline constexpr double max_shadowing_db = 3;
 
-/// Holds the users [first_user, first_user + spec.count), which are in spatial order at time 0.
+/// Holds the users [first_user, get_end_user()). Generated ones are in spatial order at time 0.
 struct Population {
   PopulationSpec spec;
   std::uint32_t first_user = 0;
@@ -28,7 +28,9 @@ struct Population {
   std::uint32_t default_minimum_count = 0;  ///< The users that `spec.min_rate_share` selects.
   std::uint32_t min_rate_user_count = 0;    ///< With the minimums of `spec.listed_users` applied.
 
-  std::uint32_t get_end_user() const { return first_user + spec.count; }
+  std::uint32_t get_end_user() const {
+    return first_user + spec.count + spec.customer_host_count * users_per_customer_host;
+  }
   bool is_moving() const { return spec.speed_kmh > 0; }
 };
 
@@ -55,11 +57,15 @@ class World {
  public:
   World(std::vector<PopulationSpec> populations, std::vector<FadeSpec> fades, std::uint64_t seed);
 
+  /// Excludes the customers, whose identifiers start at this value.
   std::uint32_t get_user_count() const { return user_count_; }
+  bool is_customer(UserId user) const { return to_index(user) >= user_count_; }
+  /// Returns false for an identifier of no population.
+  bool is_external(UserId user) const;
   const std::vector<Population>& get_populations() const { return populations_; }
   std::size_t get_population_index(UserId user) const;
   UserProfile get_user(UserId user) const;
-  /// Returns an empty name unless a file gives the user one.
+  /// Returns an empty name unless a file or an application gives the user one.
   std::string_view get_user_name(UserId user) const;
 
   /// Returns the surface position at the start of `epoch`, in kilometres. A call costs a binary
@@ -84,7 +90,8 @@ class World {
   /// The positions and terms of the users of external populations. A terminal host adds them to its
   /// own copy of the world, and the checker adds them from the history.
   ExternalUsers& get_external_users() { return external_users_; }
-  /// Returns false for an identifier of an external population that no application has used.
+  const ExternalUsers& get_external_users() const { return external_users_; }
+  /// Returns false for an identifier that is neither generated nor used by an application.
   bool has_terminal(UserId user) const;
   std::uint32_t count_terminals() const;
 

@@ -6,6 +6,7 @@
 
 #include "checker/checker.hpp"
 #include "checker/records/recorded_run.hpp"
+#include "scenario/customers.hpp"
 #include "simulator/simulator.hpp"
 #include "terminal_host/terminal_host.hpp"
 
@@ -30,13 +31,13 @@ run = { duration_s = 30 }
   return Deployment(std::move(scenario));
 }
 
-/// Calls `drive_host(host, second)` after each second.
+/// Calls `drive_host(host, second)` with the last terminal host after each second.
 template <typename Driver>
 Verdict simulate_and_check(const Deployment& deployment, Driver drive_host) {
   SimulationOptions options;
   options.thread_count = 1;
   options.inspect_cluster = [&](const simulator::VirtualCluster& cluster) {
-    Node* const node = cluster.find_process({Role::terminal_host, 0})->get_node();
+    Node* const node = cluster.find_process(deployment.nodes.back())->get_node();
     drive_host(dynamic_cast<TerminalHost&>(*node), cluster.get_time() / 1s);
   };
   const RunHistory history = simulate_deployment(deployment, options).history;
@@ -97,6 +98,56 @@ TEST_P(PositionJumpTest, KeepsAllPromises) {
 }
 
 INSTANTIATE_TEST_SUITE_P(CellsTilesAndRegions, PositionJumpTest, testing::Values(0.1, 3, 30));
+
+void draw_global_position(Random& random, wire::TerminalPosition& position) {
+  position.set_lat_deg(random.draw_uniform(-55, 55));
+  position.set_lon_deg(random.draw_uniform(-180, 180));
+}
+
+/// The parameter is the seed.
+class CustomerTest : public testing::TestWithParam<int> {};
+
+TEST_P(CustomerTest, MovesAcrossTheGlobeAndDeletionsKeepAllPromises) {
+  Scenario scenario = make_deployment().scenario;
+  set_customer_host_count(scenario, 1);
+  const Deployment deployment(scenario);
+  const std::uint32_t first_customer = deployment.network.user_count;
+  Random random(GetParam());
+  const Verdict verdict = simulate_and_check(deployment, [&](TerminalHost& host, int second) {
+    wire::HostQuery query;
+    wire::TerminalBatch& batch = *query.mutable_change_terminals();
+    for (std::uint32_t index = 0; index < terminal_count; ++index) {
+      wire::TerminalChange& change = *batch.add_changes();
+      change.set_user(first_customer + index);
+      if (second == 1) {
+        wire::TerminalCreation& creation = *change.add_commands()->mutable_create_terminal();
+        creation.set_population_index(2);
+        draw_global_position(random, *creation.mutable_position());
+        wire::TerminalTerms& terms = *change.add_commands()->mutable_request_admission();
+        terms.set_min_rate_bps(index % 2 * 500'000);
+        terms.set_max_links(1 + index % 3);
+        change.add_commands()->set_set_demand_bps(index % 4 < 2 ? 0 : 2'000'000);
+      } else if (second > 3 && second < 22 && random.draw_bernoulli(0.2)) {
+        draw_global_position(random, *change.add_commands()->mutable_set_position());
+      } else if (second == 22 && index < terminal_count / 2) {
+        change.add_commands()->set_delete_terminal(true);
+      }
+    }
+    host.handle_query(query, [](const wire::HostAnswer& answer) {
+      ASSERT_EQ(answer.results_size(), terminal_count);
+      for (const wire::HostAnswer& result : answer.results()) EXPECT_EQ(result.conflict(), "");
+    });
+  });
+  EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
+  EXPECT_EQ(verdict.unserved_user_count_at_end, 0);
+  const auto report = nlohmann::json::parse(verdict.report_json);
+  EXPECT_EQ(report["populations"]["customers"]["admitted"], terminal_count);
+  EXPECT_GT(report["restore_ms"]["min_rate"]["unplanned"]["count"].get<int>() +
+                report["restore_ms"]["min_rate"]["planned"]["count"].get<int>(),
+            20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CustomerTest, testing::Range(0, 2));
 
 int count_granted_links(const wire::UserSnapshot& snapshot) {
   int link_count = 0;

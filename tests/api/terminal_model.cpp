@@ -14,6 +14,7 @@ struct ModelState {
   std::optional<std::uint32_t> min_rate_bps;
   std::uint32_t demand_bps = 0;
   bool is_active = false;
+  bool is_deleted = false;
   bool is_acknowledged = false;  ///< An answer has shown the admission.
   bool has_conflict = false;     ///< Of the last query.
 
@@ -28,7 +29,9 @@ ModelState apply_query(ModelState state, const wire::HostQuery& query) {
   const std::uint32_t min_rate_bps = query.request_admission().min_rate_bps();
   state.has_conflict =
       query.has_request_admission() && state.min_rate_bps.value_or(min_rate_bps) != min_rate_bps;
-  if (query.has_create_terminal()) {
+  if (state.is_deleted) {
+    state.has_conflict = !query.has_get_user() && !query.has_delete_terminal();
+  } else if (query.has_create_terminal()) {
     state.lon_microdeg = get_lon_microdeg(query.create_terminal().position());
   } else if (query.has_set_position()) {
     state.lon_microdeg = get_lon_microdeg(query.set_position());
@@ -37,7 +40,8 @@ ModelState apply_query(ModelState state, const wire::HostQuery& query) {
   } else if (query.has_request_admission() && !state.has_conflict) {
     state.min_rate_bps = min_rate_bps;
     state.is_active = true;
-  } else if (query.has_release_admission()) {
+  } else if (query.has_release_admission() || query.has_delete_terminal()) {
+    state.is_deleted = query.has_delete_terminal();
     state.is_active = state.is_acknowledged = false;
   }
   return state;
@@ -53,7 +57,9 @@ bool explains_answer(const ModelState& state, const wire::HostAnswer& answer) {
   const bool is_pending = snapshot.state() == "requesting" || snapshot.state() == "refused";
   const bool has_expected_phase =
       state.is_active ? shows_admission(answer) || (is_pending && !state.is_acknowledged)
-                      : snapshot.state() == (state.min_rate_bps ? "released" : "inactive");
+                      : snapshot.state() == (state.is_deleted     ? "deleted"
+                                             : state.min_rate_bps ? "released"
+                                                                  : "inactive");
   return has_expected_phase && answer.conflict().empty() != state.has_conflict &&
          get_lon_microdeg(snapshot.position()) == state.lon_microdeg &&
          snapshot.min_rate_bps() == min_rate_bps &&

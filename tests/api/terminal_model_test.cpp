@@ -9,6 +9,7 @@
 #include "controller/ledger.hpp"
 #include "deployment/fault_schedule.hpp"
 #include "deployment/nodes.hpp"
+#include "scenario/customers.hpp"
 #include "simulator/virtual_cluster.hpp"
 #include "terminal_host/terminal_host.hpp"
 
@@ -21,7 +22,7 @@ constexpr std::uint32_t first_external_user = 160;
 constexpr Time query_end = 25s;
 constexpr Time run_end = 50s;
 
-/// The external population spans both hosts and all regions.
+/// The external population spans two hosts and all regions. A third host has customers.
 Deployment make_deployment() {
   Scenario scenario = parse_scenario(R"(
 shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
@@ -35,6 +36,7 @@ relay = [{ end_s = 25, loss = 0.02, duplicate = 0.05, reorder = 0.05, reorder_ms
 run = { duration_s = 50, users_per_host = 256 }
 )");
   scenario.tunables.region_user_count = 60;
+  set_customer_host_count(scenario, 1);
   return Deployment(std::move(scenario));
 }
 
@@ -129,10 +131,12 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
   }
 
   void create_terminal() {
-    TerminalHost* const host = find_host(first_external_user + random.draw_index(200));
+    const auto host_user = static_cast<std::uint32_t>(first_external_user + random.draw_index(400));
+    TerminalHost* const host = find_host(host_user);
     if (host == nullptr) return;
     wire::HostQuery query;
-    query.mutable_create_terminal()->set_population_index(2);
+    query.mutable_create_terminal()->set_population_index(
+        deployment.world.get_population_index(UserId{host_user}));
     *query.mutable_create_terminal()->mutable_position() = draw_position();
     host->handle_query(query, [this, query](const wire::HostAnswer& answer) {
       if (answer.snapshots().empty()) return;
@@ -157,6 +161,8 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
       query.set_release_admission(true);
     } else if (choice < 9) {
       query.set_set_demand_bps(random.draw_index(1'000'000));
+    } else if (random.draw_bernoulli(0.05)) {
+      query.set_delete_terminal(true);
     } else {
       query.set_get_user(true);
     }
@@ -201,7 +207,8 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
       EXPECT_EQ(find_model_violation(events[user]), "");
     }
     const std::size_t replica_count = deployment.network.regions.front().replicas.size();
-    EXPECT_THAT(snapshot.state(), testing::AnyOf("inactive", "admitted", "released"));
+    EXPECT_THAT(snapshot.state(),
+                testing::AnyOf("inactive", "admitted", "released", "deleted", "absent"));
     EXPECT_EQ(ledger_rates, std::vector(snapshot.state() == "admitted" ? replica_count : 0,
                                         snapshot.min_rate_bps()));
   }
@@ -256,7 +263,7 @@ TEST_P(TerminalModelTest, AnswersAndLedgersMatchTheSequentialModel) {
   for (const auto& process : cluster.get_processes()) {
     ASSERT_THAT(process->get_failures(), testing::IsEmpty());
   }
-  for (std::uint32_t user = 0; user < deployment.network.user_count; ++user) {
+  for (std::uint32_t user = 0; user < deployment.network.user_count + 200; ++user) {
     SCOPED_TRACE("user " + std::to_string(user));
     if (user >= first_external_user || !is_in_transition(UserId{user})) check_final_state(user);
   }

@@ -1,9 +1,12 @@
 """A small cluster for the tests of `up` and the commands that operate it."""
 
 import json
+import os
+import signal
 import subprocess
 
-from process_cluster import SAFETY_COUNTERS, TIMEOUT_S, wait_until
+import skylease
+from process_cluster import SAFETY_COUNTERS, TIMEOUT_S, find_node_processes, wait_until
 
 USER_COUNT = 120
 SATELLITE_COUNT = 48
@@ -93,6 +96,21 @@ class Cluster:
 
     def start_cluster(self, *arguments):
         return self.run_command("up", *self.up_arguments, *arguments)
+
+    def connect_client(self):
+        return skylease.Client.from_directory(self.directory)
+
+    def crash_node(self, name):
+        """Returns once the launcher has restarted the node."""
+        old_pid = find_node_processes(self.directory)[name]
+        os.kill(old_pid, signal.SIGKILL)
+        wait_until(lambda: find_node_processes(self.directory).get(name) not in (None, old_pid))
+        wait_until(lambda: not self.get_status()["nodes_down"])
+
+    def crash_launcher(self):
+        os.kill(self.get_status()["launcher_pid"], signal.SIGKILL)
+        wait_until(lambda: not find_node_processes(self.directory))
+        self.start_cluster()
 
     def get_status(self):
         return self.run_command("status", expected_statuses=(0, 1))

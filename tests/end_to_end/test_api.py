@@ -71,13 +71,20 @@ def test_every_operation_answers_as_described(cluster, description):
         "requestAdmission": {"min_rate_bps": 64_000},
         "setDemand": {"demand_bps": 1_000_000},
         "setPosition": POSITION,
+        "updateTerminal": {"name": "described", "fleet": "all"},
+        "createTerminals": {"terminals": [{**POSITION, "admission": {"min_rate_bps": 4 * 10**9}}]},
+        "updateTerminals": {"terminals": [{"user": 0, "release": True}]},
+        "deleteTerminals": {"terminals": [{"user": 0}]},
         "injectFault": {"action": "cut", "target": ["gateway:c"], "duration_s": 0.2},
     }
     terminal = cluster.client.create_terminal(**POSITION)
     terminal.request_admission(64_000, timeout_s=TIMEOUT_S)
     link = terminal.wait_until(lambda state: state.granted_rate_bps > 0, TIMEOUT_S).links[0]
     wait_until(lambda: cluster.get_json("/v1/timeline")["seconds"])
-    for (method, template), operation in list_operations(description).items():
+    operations = list_operations(description)
+    deletion = ("DELETE", "/v1/terminals/{user}")
+    operations[deletion] = operations.pop(deletion)  # The others need the terminal.
+    for (method, template), operation in operations.items():
         operation = resolve_strictly(operation, description)
         path = template.format(user=terminal.user, access_node=link.access_node, beam=link.beam)
         body = bodies.get(operation["operationId"])
@@ -114,14 +121,33 @@ BAD_REQUESTS = [
     ("POST /v1/terminals", "{", 400, "not JSON"),
     ("POST /v1/terminals", "[" * 8000 + "]" * 8000, 400, "nested"),
     ("POST /v1/terminals", "[]", 400, "expected an object"),
-    ("POST /v1/terminals", " " * 20_000, 413, "16384"),
-    ("POST /v1/terminals", " " * 20_000_000, 413, "16384"),
-    ("POST /v1/terminals", [b" " * 20_000] * 4, 400, "exceeds"),  # A list is sent in chunks.
+    ("POST /v1/terminals", " " * 1_100_000, 413, "1048576"),
+    ("POST /v1/terminals", " " * 20_000_000, 413, "1048576"),
+    ("POST /v1/terminals", [b" " * 20_000] * 60, 400, "exceeds"),  # A list is sent in chunks.
     ("POST /v1/terminals", {"lat_deg": 41}, 400, "lon_deg"),
     ("POST /v1/terminals", {"lat_deg": "41", "lon_deg": -8}, 400, "lat_deg"),
     ("POST /v1/terminals", {"lat_deg": 0, "lon_deg": 100}, 400, "outside the area"),
     ("POST /v1/terminals", {**POSITION, "height_m": 1}, 400, "height_m"),
     ("POST /v1/terminals", {**POSITION, "population": "town"}, 400, "external"),
+    ("POST /v1/terminals", {**POSITION, "name": "é" * 65}, 400, "at most 128 bytes"),
+    ("POST /v1/terminals", {**POSITION, "name": "a\nb"}, 400, "control characters"),
+    ("POST /v1/terminals", {**POSITION, "fleet": 7}, 400, "fleet = 7"),
+    ("POST /v1/batch/create", {}, 400, "terminals: expected an array"),
+    ("POST /v1/batch/create", {"terminals": [1]}, 400, "1000 objects"),
+    ("POST /v1/batch/create", {"terminals": [POSITION] * 1001}, 400, "at most 1000"),
+    ("POST /v1/batch/create", {"terminals": [{}] * 200_000}, 400, "more than 4096"),
+    ("POST /v1/batch/create", dict.fromkeys(range(50_000), 0), 400, "more than 4096"),
+    ("POST /v1/batch/create", {"terminals": [POSITION, {**POSITION, "admission": {"rate": 1}}]},
+     400, "terminals[1].admission.rate"),
+    ("POST /v1/batch/delete", {"terminals": [{"user": 399}] * 2}, 400, "occurs twice"),
+    ("POST /v1/batch/update", {"terminals": [{"user": 400}]}, 400, "terminals[0].user"),
+    (f"PATCH {UNUSED_TERMINAL}", {"lon_deg": 1}, 400, "lat_deg"),
+    (f"PATCH {UNUSED_TERMINAL}", {"release": True, "admission": {}}, 400, "release = true"),
+    ("GET /v1/terminals?limit=-1", None, 400, "from 1 to 10000"),
+    ("GET /v1/terminals?admission=happy", None, 400, "expected one of inactive"),
+    ("GET /v1/terminals?fleet=", None, 400, "not empty"),
+    ("GET /v1/terminals?name=a&fleet=b", None, 400, "cannot be combined"),
+    ("GET /v1/events?fleets=a", None, 400, "unknown parameter"),
     ("PUT /v1/terminals/0/demand", {"demand_bps": 1}, 409, "not external"),
     (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 1}, 409, "no terminal was created"),
     (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 2**64 - 1}, 400, "demand_bps"),

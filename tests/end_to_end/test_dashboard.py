@@ -30,7 +30,6 @@ BROWSER_ARGUMENTS = [
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
     "--no-first-run",
     "--no-proxy-server",
-    "--window-size=1280,720",
 ]
 # Backgrounds, axes and labels are nearly grey, so only data has saturated pixels.
 COUNT_SATURATED_PIXELS = """
@@ -60,6 +59,8 @@ def browser():
     for argument in BROWSER_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
         options.add_argument(argument)
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        viewport = {"width": 1280, "height": 720, "deviceScaleFactor": 1, "mobile": False}
+        driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", viewport)
         yield driver
 
 
@@ -85,6 +86,16 @@ def wait_for_text(browser, element_id, pattern):
 
 def wait_for_drawing(browser, canvas_id):
     wait_until(lambda: browser.execute_script(COUNT_SATURATED_PIXELS, canvas_id) > 10)
+
+
+def is_wholly_visible(browser, element_id):
+    return browser.execute_script("""
+      const element = document.getElementById(arguments[0]);
+      const {left, top, right, bottom} = element.getBoundingClientRect();
+      return element.scrollWidth <= element.clientWidth &&
+        element.scrollHeight <= element.clientHeight &&
+        document.elementFromPoint(left + 5, top + 5) === element &&
+        document.elementFromPoint(right - 5, bottom - 5) === element;""", element_id)
 
 
 def click_button(browser, label):
@@ -150,44 +161,44 @@ def test_names_stay_text(page):
 def test_long_error_is_wholly_visible(page):
     page.find_element(By.ID, "fault-target").send_keys("gateway:" + 300 * "x", Keys.ENTER)
     wait_for_text(page, "fault-error", "matches nothing")
-    assert page.execute_script("""
-      const error = document.getElementById("fault-error");
-      const {left, top, right, bottom} = error.getBoundingClientRect();
-      return error.scrollWidth <= error.clientWidth &&
-        document.elementFromPoint(left + 5, top + 5) === error &&
-        document.elementFromPoint(right - 5, bottom - 5) === error;""")
+    assert is_wholly_visible(page, "fault-error")
 
 
 def test_unknown_user_clears_the_panel(page):
     wait_for_text(page, "user-summary", "^town")
     select_user(page, 400)
-    wait_for_text(page, "user-summary", "^No such user: expected an integer from 0 to 399$")
+    wait_for_text(page, "user-summary", "^user = 400: expected an integer from 0 to 399$")
+    select_user(page, 128 * "W")
+    wait_for_text(page, "user-summary", '^No terminal has the name "W{128}"$')
+    page.execute_script("scrollTo(0, document.body.scrollHeight)")
+    assert is_wholly_visible(page, "user-summary")
 
 
-def test_refusal_has_its_reason(page, cluster):
-    with cluster.client.create_terminal(42, -9) as terminal:
-        terminal.request_admission(4_000_000_000, timeout_s=TIMEOUT_S)
-        select_user(page, terminal.user)
-        wait_for_text(page, "user-summary", r"refused \(no_capacity\)")
+def test_worst_tile_leads_to_a_refused_user_and_its_reason(page, cluster):
+    def click_first_tile():
+        with contextlib.suppress(WebDriverException):  # An update replaces the rows.
+            page.find_element(By.CSS_SELECTOR, "#tiles button").click()
+            return True
+
+    states = cluster.client.create_terminals(
+        {"lat_deg": lat_deg, "lon_deg": -9.5, "admission": {"min_rate_bps": 4_000_000_000}}
+        for lat_deg in (39.5, 42.5, 42.5, 42.5))
+    refusal = r"refused \(no_capacity\)"
+    wait_for_text(page, "tiles", rf"^42\.\d°N 9\.\d°W 3 {refusal}\n39\.\d°N 9\.\d°W 1 {refusal}$")
+    user_input = page.find_element(By.ID, "user-id")
+    wait_until(lambda: click_first_tile()
+               and user_input.get_attribute("value") == str(states[1].user))
+    wait_for_text(page, "user-summary", f"{refusal}: the minimum does not fit")
+    cluster.client.delete_terminals(state.user for state in states)
+    wait_for_text(page, "tiles-summary", "^Every request is admitted")
 
 
-def test_beam_marks_the_units_of_the_selected_user(page, cluster):
-    def is_marked():
-        state = terminal.wait_until(lambda state: state.granted_rate_bps, TIMEOUT_S)
-        link = max(state.links, key=lambda link: link.rate_bps)
-        page.execute_script("""
-          for (const [id, index] of Object.entries(arguments[0]).sort().reverse()) {
-            const select = document.getElementById(id);
-            if (select.selectedIndex === index || index >= select.length) continue;
-            select.selectedIndex = index;
-            select.onchange();
-          }""", {"beam-node": link.access_node, "beam-index": link.beam})
-        return page.find_element(By.ID, "beam-mark").text.endswith(f"of user {terminal.user}")
-
-    with cluster.client.create_terminal(42, -9) as terminal:
+def test_beam_follows_and_marks_the_user_with_the_entered_name(page, cluster):
+    with cluster.client.create_terminal(42, -9, name="<b>Ærø</b> & co") as terminal:
         terminal.request_admission(500_000, timeout_s=TIMEOUT_S)
-        select_user(page, terminal.user)
-        wait_until(is_marked)
+        select_user(page, " <b>Ærø</b> & co ")
+        wait_for_text(page, "user-summary", "^<b>Ærø</b> & co · external · admitted")
+        wait_for_text(page, "beam-mark", f"white: .* units of user {terminal.user}$")
 
 
 def test_hanging_server_is_not_live(page, cluster):
@@ -233,14 +244,24 @@ def test_page_shows_dead_gateways_and_survives_a_restart(browser, program, tmp_p
         browser.get(f"{url}/#token={read_token()}")
         wait_for_text(browser, "health", "^Healthy$")
         wait_for_text(browser, "summary", r"Regions with a leader\s+2 of 2")
+        client = cluster.connect_client()
+        client.create_terminals([{"lat_deg": 60.5, "lon_deg": 100.5, "admission": {}}])
+        wait_for_text(browser, "tiles", r"60\.\d°N 100\.\d°E 1 request not answered")
+        customer = client.create_terminal(0, 100, name="east")
+        customer.request_admission(64_000, timeout_s=TIMEOUT_S)
+        select_user(browser, "east")
+        wait_for_text(browser, "beam-mark", f"units of user {customer.user}$")
         cluster.run_command("fault", "kill", "gateway:b", "gateway:c")
         wait_for_text(browser, "health", "^Degraded: gateways down 2,")
         wait_for_text(browser, "summary", r"Gateways up\s+1 of 3")
         stop_s = cluster.run_command("fault", "kill", "gateway:a")["time_s"]
         wait_for_text(browser, "health", "^Outage: .*gateways down 3,")
+        wait_for_text(browser, "tiles", r"^\S+ \S+°E \d+ minimum (not served|suspended)")
 
         cluster.run_command("down")
         wait_for_text(browser, "connection-help", "api.json")
+        browser.execute_script("scrollTo(0, document.body.scrollHeight)")
+        assert is_wholly_visible(browser, "connection-help")
         cluster.start_cluster("--http-port", url.rsplit(":", 1)[1])
         wait_for_text(browser, "login-error", "each start makes a new one")
         browser.find_element(By.ID, "token").send_keys(read_token(), Keys.ENTER)

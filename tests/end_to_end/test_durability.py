@@ -4,10 +4,10 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import http.client
+import json
 import os
 import random
 import shutil
-import signal
 import threading
 import time
 from pathlib import Path
@@ -16,7 +16,7 @@ import pytest
 
 import skylease
 from lasting_cluster import USER_COUNT, Cluster, write_scenario
-from process_cluster import TIMEOUT_S, find_node_processes, wait_until
+from process_cluster import TIMEOUT_S, wait_until
 
 HOST = "terminal-host-2"
 MIN_RATE_BPS = 64_000
@@ -76,16 +76,7 @@ def wait_for_ledgers(cluster, external_count):
 
 
 def crash_host(cluster):
-    old_pid = find_node_processes(cluster.directory)[HOST]
-    os.kill(old_pid, signal.SIGKILL)
-    wait_until(lambda: find_node_processes(cluster.directory).get(HOST) not in (None, old_pid))
-    wait_until(lambda: not cluster.get_status()["nodes_down"])
-
-
-def crash_launcher(cluster):
-    os.kill(cluster.get_status()["launcher_pid"], signal.SIGKILL)
-    wait_until(lambda: not find_node_processes(cluster.directory))
-    cluster.start_cluster()
+    cluster.crash_node(HOST)
 
 
 def test_acknowledged_changes_survive_a_crash_and_an_old_data_directory(cluster, tmp_path):
@@ -228,7 +219,7 @@ def test_concurrent_calls_during_crashes_match_a_sequential_model(cluster):
     with concurrent.futures.ThreadPoolExecutor(len(callers)) as executor:
         futures = [executor.submit(caller.send_calls, stop) for caller in callers]
         try:
-            for inject_fault in (crash_leader, crash_host, crash_launcher):
+            for inject_fault in (crash_leader, crash_host, Cluster.crash_launcher):
                 wait_for_answers()
                 inject_fault(cluster)
             wait_for_answers()
@@ -253,19 +244,26 @@ def unpack_state(name, cluster):
         file.write(b"\x20" + encode_varint(2 * int((time.time() - 60) * 1e6)))  # A sint64.
 
 
+def read_stored_routes(cluster):
+    populations = json.loads((cluster.directory / "scenario.bin").read_bytes())["populations"]
+    routes = [route for population in populations for route in population["routes"]]
+    assert routes
+    return routes
+
+
 def test_state_directory_of_version_1_opens_if_its_site_file_now_loads_differently(
         program, tmp_path):
     """Commit a14b530 stored a route through a position error, which is now skipped."""
     inputs = tmp_path / "state/inputs"
     with Cluster(program, tmp_path / "state", inputs / "ring.toml") as cluster:
         unpack_state("state_version_1_route.tar.xz", cluster)
-        stored_scenario = (cluster.directory / "scenario.bin").read_bytes()
+        stored_routes = read_stored_routes(cluster)
         for expects_warning in (True, False):
             result = cluster.run_program("up", *cluster.up_arguments, "--state", cluster.directory)
             assert ("populations/1/routes" in result.stderr) == expects_warning
             cluster.wait_until_healthy(USER_COUNT + 10)
             cluster.run_command("down")
-        assert (cluster.directory / "scenario.bin").read_bytes() == stored_scenario
+        assert read_stored_routes(cluster) == stored_routes
         assert cluster.check_safety()[0]["populations"]["ships"]["admitted"] == 10
         with (inputs / "track.csv").open("a") as file:
             file.write("900000001,240,0.04,10.04\n")
@@ -285,6 +283,8 @@ def test_state_directory_of_version_1_opens(new_cluster):
             (16, MIN_RATE_BPS, 900_000), (10, MIN_RATE_BPS, 0), (10, 0, 0)]
         assert [state.admission for state in states[1:]] == ["released", "inactive"]
         assert client.create_terminal(*POSITIONS[0]).user == next_user
+        customer = client.create_terminal(0, -170, "customers")
+        assert customer.get_state().population == "customers"
         cluster.run_command("down")
         assert os.listdir(cluster.directory / "data" / HOST) == ["terminals.log"]
     assert cluster.check_safety()[0]["populations"]["external"]["admitted"] == 2

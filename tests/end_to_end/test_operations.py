@@ -341,7 +341,7 @@ def test_restart_and_replace_keep_the_quorum(cluster):
     assert len(cluster.run_command("restart", "*")["restarted"]) == SATELLITE_COUNT + 7
     new_pids = find_node_processes(cluster.directory)
     unchanged = {name for name, pid in old_pids.items() if new_pids[name] == pid}
-    assert unchanged == {"terminal-host-0", "terminal-host-1"}
+    assert unchanged == {f"terminal-host-{index}" for index in range(4)}
 
     marker = cluster.directory / "data/controller-1/marker"
     marker.touch()
@@ -411,7 +411,7 @@ def test_apply_changes_orbits_and_gateways_at_the_epoch(cluster, run_skylease, t
     cluster.run_command("down")
     assert cluster.check_safety()[0]["valid"]
 
-    assert cluster.start_cluster()["node_count"] == SATELLITE_COUNT + 10
+    assert cluster.start_cluster()["node_count"] == SATELLITE_COUNT + 12
     assert cluster.run_command("apply", "--elements", elements)["updated_satellites"] == []
 
 

@@ -1,9 +1,11 @@
 """Client for the HTTP API of a Skylease cluster."""
 
+from .batches import BatchError, NewTerminal, TerminalUpdate, Terms
 from .client import Client, Terminal
 from .models import Link, RegionStatus, Status, TerminalState, UnitRange
 from .transport import ApiError
 
 __all__ = [
-    "ApiError", "Client", "Link", "RegionStatus", "Status", "Terminal", "TerminalState", "UnitRange"
+    "ApiError", "BatchError", "Client", "Link", "NewTerminal", "RegionStatus", "Status", "Terminal",
+    "TerminalState", "TerminalUpdate", "Terms", "UnitRange",
 ]

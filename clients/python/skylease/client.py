@@ -2,13 +2,14 @@
 
 import json
 import time
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
 from pathlib import Path
 from typing import Literal
 
-from .models import Json, Status, TerminalState, parse_status, parse_terminal_state
-from .transport import Transport
+from .batches import NewTerminal, TerminalUpdate, send_batches
+from .models import Admission, Json, Status, TerminalState, parse_status, parse_terminal_state
+from .transport import Transport, add_query
 
 DEFAULT_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.2
@@ -18,7 +19,7 @@ FaultAction = Literal[
 
 
 class Terminal:
-    """A handle to one user's terminal. Only a terminal from `create_terminal` can be changed."""
+    """A handle to one user's terminal. Only a terminal that the API has created can be changed."""
 
     def __init__(self, transport: Transport, user: int) -> None:
         self.user = user
@@ -67,6 +68,14 @@ class Terminal:
         """Moves the terminal at the start of the next epoch."""
         return self._send_request("PUT", "/position", {"lat_deg": lat_deg, "lon_deg": lon_deg})
 
+    def set_name(self, name: str) -> TerminalState:
+        """`name` must be unique. An empty one removes the name."""
+        return self._send_request("PATCH", "", {"name": name})
+
+    def set_fleet(self, fleet: str) -> TerminalState:
+        """An empty `fleet` removes the terminal from its fleet."""
+        return self._send_request("PATCH", "", {"fleet": fleet})
+
     def stream_grants(self, timeout_s: float | None = None) -> Generator[TerminalState, None, None]:
         """Yields the current state, then the state after each change.
 
@@ -110,11 +119,79 @@ class Client:
         return cls(endpoint["url"], Path(endpoint["token_file"]).read_text().strip())
 
     def create_terminal(
-        self, lat_deg: float, lon_deg: float, population: str | None = None
+        self,
+        lat_deg: float,
+        lon_deg: float,
+        population: str | None = None,
+        *,
+        name: str | None = None,
+        fleet: str | None = None,
     ) -> Terminal:
-        """Takes the next identifier of `population`, by default the first external one."""
-        body = {"lat_deg": lat_deg, "lon_deg": lon_deg, "population": population}
+        """By default, `population` is the first pool until it is used up, then the customers."""
+        position: Json = {"lat_deg": lat_deg, "lon_deg": lon_deg}
+        body = {**position, "population": population, "name": name, "fleet": fleet}
         return self.get_terminal(self.transport.send_request("POST", "/v1/terminals", body)["user"])
+
+    def delete_terminal(self, user: int) -> TerminalState:
+        """Releases the admission and frees the name. The identifier is not reused."""
+        return parse_terminal_state(self.transport.send_request("DELETE", f"/v1/terminals/{user}"))
+
+    def create_terminals(self, terminals: Iterable[NewTerminal]) -> list[TerminalState]:
+        """Returns the durable states in order, before the network answers. Raises BatchError."""
+        return send_batches(self.transport, "create", terminals)
+
+    def update_terminals(self, updates: Iterable[TerminalUpdate]) -> list[TerminalState]:
+        """As `create_terminals`. Raises ValueError if a user occurs twice."""
+        updates = list(updates)
+        if len({update["user"] for update in updates}) < len(updates):
+            raise ValueError("updates: a user occurs twice")
+        return send_batches(self.transport, "update", updates)
+
+    def delete_terminals(self, users: Iterable[int]) -> list[TerminalState]:
+        """As `delete_terminal` for each user. Raises BatchError."""
+        return send_batches(self.transport, "delete", ({"user": user} for user in users))
+
+    def list_terminals(
+        self, fleet: str | None = None, admission: Admission | None = None
+    ) -> Iterator[TerminalState]:
+        """Yields the terminals that the API has created and not deleted, by ascending user."""
+        first_user: int | None = 0
+        while first_user is not None:
+            page = self._read_page(fleet=fleet, admission=admission, first_user=first_user)
+            yield from map(parse_terminal_state, page["terminals"])
+            first_user = page["next_user"]
+
+    def find_terminal(self, name: str) -> Terminal | None:
+        states = self._read_page(name=name)["terminals"]
+        return self.get_terminal(states[0]["user"]) if states else None
+
+    def wait_for_answers(
+        self, fleet: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> None:
+        """Returns once each earlier request has had an answer, or raises TimeoutError."""
+        deadline_s = time.monotonic() + timeout_s
+        user = 0
+        while states := self._read_page(
+            fleet=fleet, admission="requesting", first_user=user, limit=1
+        )["terminals"]:
+            user = states[0]["user"]
+            if time.monotonic() > deadline_s:
+                raise TimeoutError(f"user {user} has no answer after timeout_s = {timeout_s}")
+            time.sleep(POLL_INTERVAL_S)
+
+    def stream_events(
+        self, fleet: str | None = None, *, links: bool = False, timeout_s: float | None = None
+    ) -> Generator[TerminalState, None, None]:
+        """Yields the state of each terminal of `fleet`, then the newest state of each that changes.
+
+        A changed link counts only with `links`. Raises what `Terminal.stream_grants` raises.
+        """
+        path = add_query("/v1/events", fleet=fleet, links=json.dumps(links))
+        with closing(self.transport.stream_events(path, timeout_s)) as events:
+            yield from map(parse_terminal_state, events)
+
+    def _read_page(self, **parameters: str | int | None) -> Json:
+        return self.transport.send_request("GET", add_query("/v1/terminals", **parameters))
 
     def get_terminal(self, user: int) -> Terminal:
         return Terminal(self.transport, user)

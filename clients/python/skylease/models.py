@@ -4,7 +4,9 @@ from dataclasses import dataclass, fields
 from typing import Any, Literal, TypeVar
 
 Json = dict[str, Any]
-Admission = Literal["inactive", "requesting", "refused", "admitted", "suspended", "released"]
+Admission = Literal[
+    "inactive", "requesting", "refused", "admitted", "suspended", "released", "deleted"
+]
 Model = TypeVar("Model", "UnitRange", "Link", "TerminalState", "RegionStatus", "Status")
 
 
@@ -48,6 +50,8 @@ class TerminalState:
     lat_deg: float
     lon_deg: float
     links: tuple[Link, ...]
+    name: str | None = None
+    fleet: str | None = None
 
     @property
     def granted_rate_bps(self) -> int:

@@ -7,7 +7,7 @@ from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 from .models import Json
 
@@ -23,6 +23,16 @@ class ApiError(Exception):
         super().__init__(f"HTTP {status}: {message}")
         self.status = status
         self.message = message
+
+
+def parse_error(source: Json) -> ApiError:
+    return ApiError(source["error"]["status"], source["error"]["message"])
+
+
+def add_query(path: str, **parameters: str | int | None) -> str:
+    """Omits the parameters that are None."""
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    return f"{path}?{query}" if query else path
 
 
 def _read_error(response: HTTPResponse) -> ApiError:
@@ -51,7 +61,8 @@ class Transport:
     ) -> Iterator[HTTPResponse]:
         connection_type = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
         with closing(connection_type(self._url.netloc, timeout=self._timeout_s)) as connection:
-            payload = None if body is None else json.dumps(body, allow_nan=False)
+            text = json.dumps(body, allow_nan=False, ensure_ascii=False)
+            payload = None if body is None else text.encode()
             connection.request(method, self._url.path + path, payload, self._headers)
             with connection.getresponse() as response:
                 if response.status >= 300:
@@ -74,7 +85,7 @@ class Transport:
                     continue
                 event = json.loads(line)
                 if "error" in event:
-                    raise ApiError(event["error"]["status"], event["error"]["message"])
+                    raise parse_error(event)
                 yield event
         raise ConnectionError(f"{path}: the server closed the stream")
 

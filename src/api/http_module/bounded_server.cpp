@@ -55,8 +55,9 @@ std::string describe_parse_error(HttpStatus status) {
   if (status == HttpStatus::content_too_large) {
     return "the request body exceeds " + std::to_string(max_body_bytes) + " bytes";
   }
-  return "the request is malformed, exceeds " + std::to_string(BoundedStream::max_request_bytes) +
-         " bytes, or took more than " + std::to_string(BoundedStream::timeout.count()) + " s";
+  return "the request is malformed, exceeds " + std::to_string(max_header_bytes) +
+         " bytes of headers or " + std::to_string(max_body_bytes) + " of body, or took more than " +
+         std::to_string(BoundedStream::timeout.count()) + " s";
 }
 
 void reject_connection(socket_t socket) {
@@ -151,9 +152,10 @@ std::optional<std::uint16_t> BoundedServer::bind_port(const std::string& address
 void BoundedServer::start_serving(HttpHandler handler) {
   const Handler forward_request = [handler = std::move(handler)](const httplib::Request& request,
                                                                  httplib::Response& response) {
-    copy_response(handler({request.method == "HEAD" ? "GET" : request.method, request.path,
-                           request.get_header_value("Authorization"), request.body}),
-                  response);
+    copy_response(
+        handler({request.method == "HEAD" ? "GET" : request.method, request.path,
+                 request.get_header_value("Authorization"), request.body, request.params}),
+        response);
   };
   const std::string any_path = R"([\s\S]*)";
   Get(any_path, forward_request).Post(any_path, forward_request).Put(any_path, forward_request);
@@ -201,8 +203,12 @@ bool BoundedServer::process_and_close_socket(socket_t socket) {
 void BoundedServer::serve_connection(socket_t socket) {
   served_socket = socket;
   BoundedStream stream(socket);
+  const auto handle_headers = [&stream](httplib::Request& request) {
+    simplify_request(request);
+    stream.begin_body();
+  };
   for (bool is_closed = false; !is_closed && !has_parse_error && stream.begin_request();) {
-    if (!process_request(stream, /*close_connection=*/false, is_closed, simplify_request)) break;
+    if (!process_request(stream, /*close_connection=*/false, is_closed, handle_headers)) break;
   }
   ::shutdown(socket, SHUT_WR);
   if (has_parse_error) stream.discard_input();

@@ -14,7 +14,6 @@ namespace skylease::api {
 /// A connection whose reads fail once the current request is too large or too slow.
 class BoundedStream final : public httplib::Stream {
  public:
-  static constexpr std::size_t max_request_bytes = 4 * max_body_bytes;
   static constexpr std::chrono::seconds timeout = 5s;
 
   explicit BoundedStream(socket_t socket) : socket_(socket) {}
@@ -24,9 +23,11 @@ class BoundedStream final : public httplib::Stream {
     deadline_ = Clock::now() + timeout;
     if (!fill_buffer()) return false;
     deadline_ = Clock::now() + timeout;
-    remaining_bytes_ = max_request_bytes;
+    remaining_bytes_ = max_header_bytes;
     return true;
   }
+
+  void begin_body() { remaining_bytes_ = max_body_bytes; }
 
   /// Lets a client that is still sending a rejected request finish and read the response.
   void discard_input() {

@@ -63,8 +63,14 @@ UserRecords UserCursor::read_user_records(UserId user) {
 }
 
 UserSpan get_host_users(const Network& network, std::uint32_t host_index) {
-  const std::uint32_t first_user = host_index * network.users_per_host;
-  return {first_user, std::min(first_user + network.users_per_host, network.user_count)};
+  return {network.get_first_user(host_index), network.get_first_user(host_index + 1)};
+}
+
+UserSpan get_issued_users(const Network& network, const World& world, std::uint32_t host_index) {
+  UserSpan users = get_host_users(network, host_index);
+  if (host_index < network.get_first_customer_host()) return users;
+  while (!users.is_empty() && !world.has_terminal(to_id<UserId>(users.end - 1))) --users.end;
+  return users;
 }
 
 std::vector<const RecordFile*> find_host_files(const RunHistory& history, const Network& network) {

@@ -11,6 +11,7 @@
 #include "history/history_reader.hpp"
 #include "history/run_history.hpp"
 #include "topology/network.hpp"
+#include "world/world.hpp"
 
 namespace skylease::checker {
 
@@ -77,6 +78,8 @@ class UserCursor {
 };
 
 UserSpan get_host_users(const Network& network, std::uint32_t host_index);
+/// As `get_host_users`, without the identifiers after the last customer.
+UserSpan get_issued_users(const Network& network, const World& world, std::uint32_t host_index);
 
 /// Returns the file of each terminal host. Throws InputError unless each has exactly one.
 std::vector<const RecordFile*> find_host_files(const RunHistory& history, const Network& network);

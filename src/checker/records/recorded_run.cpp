@@ -53,24 +53,22 @@ const history::Window& find_window(std::span<const history::Window> windows, Utc
 }  // namespace
 
 void add_external_users(const RunHistory& history, const Network& network, World& world) {
-  const auto is_external = [&](UserId user) {
-    return to_index(user) < world.get_user_count() &&
-           world.get_populations()[world.get_population_index(user)].spec.external;
-  };
   for (const RecordFile& file : history.files) {
     const auto is_external_on_host = [&](const Population& population) {
       return population.spec.external && file.node.role == Role::terminal_host &&
-             population.first_user / network.users_per_host <= file.node.index &&
-             file.node.index <= (population.get_end_user() - 1) / network.users_per_host;
+             population.first_user < network.get_first_user(file.node.index + 1) &&
+             network.get_first_user(file.node.index) < population.get_end_user();
     };
     if (std::ranges::none_of(world.get_populations(), is_external_on_host)) continue;
     const HistoryReader reader(file);
     reader.visit_rows<ExternalRecord>([&](const ExternalRecord& row) {
-      if (!is_external(row.user)) {
+      if (!world.is_external(row.user)) {
         reader.throw_input_error(fmt::format("user {} is not external", to_index(row.user)));
       }
       world.get_external_users().add_record(row);
     });
+    reader.visit_rows<NameRecord>(
+        [&](const NameRecord& row) { world.get_external_users().set_name(row); });
   }
 }
 

@@ -214,7 +214,7 @@ void append_window_events(const RunSummary& window, Json window_events, TimeSpan
 }  // namespace
 
 Json explain_user(const Recording& recording, UserId id, const std::optional<std::string>& at) {
-  if (const std::uint32_t user_count = recording.latest.network.user_count;
+  if (const std::uint32_t user_count = recording.latest.network.get_end_user();
       to_index(id) >= user_count) {
     throw InputError(
         fmt::format("--user {}: expected a user from 0 to {}", to_index(id), user_count - 1));
@@ -223,6 +223,7 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
   Json events = Json::array();
   Time previous_end = Time::min();
   recording.visit_contexts([&](const RunContext& context) {
+    if (!context.world.has_terminal(id)) return;
     explanation = explain_window(context, id,
                                  at ? std::optional(parse_run_time(context, *at)) : std::nullopt);
     if (recording.windows.size() < 2) return;
@@ -232,6 +233,11 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
                          {previous_end, is_last ? infinite_time : window.end}, events);
     previous_end = window.end;
   });
+  if (explanation.is_null()) {
+    throw InputError(
+        fmt::format("--user {}: no such terminal existed in the history, which covers {}",
+                    to_index(id), recording.describe_coverage()));
+  }
   std::ranges::stable_sort(events.get_ref<Json::array_t&>(), {},
                            [](const Json& event) { return event["start_s"].get<double>(); });
   if (!events.empty()) explanation["events"] = std::move(events);

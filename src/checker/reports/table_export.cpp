@@ -52,9 +52,14 @@ struct ExportJob {
 
   void write_users(const World& world, std::uint32_t part_size,
                    const std::function<void(UserId, CsvBuffer&)>& format_user) const {
-    write_parts((users.get_length() + part_size - 1) / part_size, [&](std::size_t part,
-                                                                      CsvBuffer& csv) {
-      const std::uint32_t start = users.start + part * part_size;
+    std::vector<std::uint32_t> part_starts;
+    for (std::uint32_t index = users.start; index < users.end; ++index) {
+      if (!world.has_terminal(to_id<UserId>(index))) continue;
+      part_starts.push_back(index);
+      index += part_size - 1;
+    }
+    write_parts(part_starts.size(), [&](std::size_t part, CsvBuffer& csv) {
+      const std::uint32_t start = part_starts[part];
       for (std::uint32_t index = start; index < std::min(start + part_size, users.end); ++index) {
         const auto user = to_id<UserId>(index);
         if (world.has_terminal(user)) format_user(user, csv);
@@ -345,8 +350,8 @@ void export_table(const Recording& recording, std::string_view table_name,
   if (users && table->header.find("user,") == std::string_view::npos) {
     throw InputError(fmt::format("--users: table '{}' has no user column", table_name));
   }
-  const ExportJob job{recording, users.value_or(UserSpan{0, recording.latest.network.user_count}),
-                      output};
+  const ExportJob job{recording,
+                      users.value_or(UserSpan{0, recording.latest.network.get_end_user()}), output};
   job.write_text(fmt::format("{}\n", table->header));
   table->write_rows(job);
 }

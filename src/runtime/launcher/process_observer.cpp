@@ -58,13 +58,7 @@ Metrics ProcessObserver::read_metrics(NodeAddress address) {
 }
 
 std::vector<std::uint32_t> ProcessObserver::count_min_rate_users(std::size_t population_index) {
-  const Population& population = deployment_.world.get_populations()[population_index];
-  const std::uint32_t users_per_host = deployment_.network.users_per_host;
-  std::vector<NodeAddress> terminal_hosts;
-  for (std::uint32_t index = population.first_user / users_per_host;
-       index * users_per_host < population.first_user + population.spec.count; ++index) {
-    terminal_hosts.push_back(to_address(to_id<TerminalHostId>(index)));
-  }
+  const std::vector<NodeAddress> terminal_hosts = deployment_.list_terminal_hosts(population_index);
   wire::NodeQuery query;
   query.set_population_index(population_index);
   std::vector<std::uint32_t> totals(deployment_.network.get_access_node_count());

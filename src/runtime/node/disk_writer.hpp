@@ -28,7 +28,8 @@ struct DiskFaults {
 /// appends to one file share a sync. Destruction discards the writes that have not started.
 class DiskWriter {
  public:
-  /// `backup_directory` takes the files for which `storage::is_backup_file` holds.
+  /// `backup_directory` takes the files for which `storage::is_backup_file` holds. No other
+  /// writer may use either directory, because all replacements share one temporary file.
   DiskWriter(std::filesystem::path directory, std::filesystem::path backup_directory);
   explicit DiskWriter(const std::filesystem::path& directory) : DiskWriter(directory, directory) {}
 

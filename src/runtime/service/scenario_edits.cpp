@@ -6,6 +6,7 @@
 
 #include "history/file_io.hpp"
 #include "runtime/network/keys.hpp"
+#include "scenario/customers.hpp"
 #include "scenario/network_update.hpp"
 
 namespace skylease::runtime {
@@ -92,6 +93,7 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
                                        : load_scenario(path, stored.run.start);
   loaded.revision = stored.revision;
   loaded.run.duration = stored.run.duration;
+  set_customer_host_count(loaded, get_customer_host_count(stored));
   if (loaded.faults.empty()) stored.faults.clear();
   remove_applied_gateways(stored, loaded);
   remove_applied_nodes(stored.satellites, loaded.satellites);

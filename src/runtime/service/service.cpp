@@ -76,6 +76,7 @@ void Service::start_nodes() {
   next_rotation_ = next_tick_ + options_.retention.segment_s * 1s;
   if (setup_.is_first_start || list_terminal_hosts().empty()) segment_start_ = next_tick_;
   segment_cpu_times_ = supervisor_.read_cpu_times();
+  has_recovered_terminals_ = setup_.is_first_start;
   open_control(/*knows_all_terminals=*/setup_.is_first_start);
 }
 
@@ -118,6 +119,7 @@ void Service::handle_tick() {
       executor_.restart_node(entry.first);
     }
     leaders_ready_time_ = infinite_time;
+    has_recovered_terminals_ = false;
   }
   if (!segment_start_ && has_service_resumed()) {
     segment_start_ = clock_.get_time();
@@ -143,10 +145,11 @@ bool Service::has_service_resumed() {
   if (running_host_count < host_count || ready_leader_count < deployment_.network.regions.size()) {
     return false;
   }
-  if (!control_->knows_all_terminals()) {
+  if (!has_recovered_terminals_) {
     for (const NodeAddress host : list_terminal_hosts()) {
       if (!recover_external_terminals(deployment_, observer_, host)) return false;
     }
+    has_recovered_terminals_ = true;
     control_->confirm_terminal_recovery();
   }
   leaders_ready_time_ = std::min(leaders_ready_time_, clock_.get_time());

@@ -81,7 +81,8 @@ class Service : private LauncherBase {
   OperatorSocket socket_;
   MemoryMonitor memory_;
   bool is_stop_requested_ = false;
-  bool is_segment_intact_ = true;  ///< False after an I/O error in the current segment.
+  bool has_recovered_terminals_ = false;  ///< Since the last start of any terminal host.
+  bool is_segment_intact_ = true;         ///< False after an I/O error in the current segment.
   Time next_tick_{};
   Time next_rotation_{};
   /// Absent after a restart of terminal hosts, until their users are served again.

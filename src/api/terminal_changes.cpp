@@ -1,0 +1,206 @@
+#include "api/terminal_changes.hpp"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "api/terminal_stream.hpp"
+#include "core/errors.hpp"
+
+namespace skylease::api {
+namespace {
+
+/// Indexes into the changes of one request.
+using Indexes = std::vector<std::size_t>;
+
+template <typename Element>
+std::vector<std::span<Element>> split_into_queries(std::span<Element> elements) {
+  std::vector<std::span<Element>> parts;
+  for (; !elements.empty(); elements = elements.subspan(parts.back().size())) {
+    parts.push_back(
+        elements.first(std::min<std::size_t>(elements.size(), max_terminals_per_query)));
+  }
+  return parts;
+}
+
+bool is_creation(const wire::TerminalChange& change) {
+  return !change.commands().empty() && change.commands(0).has_create_terminal();
+}
+
+/// Returns the index of the change that assigns each name. Rejects repeated names and users.
+std::map<std::string, std::size_t> index_names(const std::vector<wire::TerminalChange>& changes) {
+  std::map<std::string, std::size_t> indexes;
+  std::set<std::uint32_t> users;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const wire::TerminalChange& change = changes[index];
+    if (!is_creation(change) && !users.insert(change.user()).second) {
+      throw InputError(
+          fmt::format("terminals[{}].user = {}: occurs twice in the batch", index, change.user()));
+    }
+    for (const wire::HostQuery& command : change.commands()) {
+      if (command.set_name().empty() || indexes.emplace(command.set_name(), index).second) continue;
+      throw InputError(fmt::format("terminals[{}].name = \"{}\": occurs twice in the batch", index,
+                                   command.set_name()));
+    }
+  }
+  return indexes;
+}
+
+ChangeResult to_result(const wire::TerminalChange& change, const wire::HostAnswer& answer) {
+  if (answer.conflict().empty() && !change.commands().empty()) return answer.snapshots(0);
+  if (const auto error = find_missing_terminal_error(answer.snapshots(0))) return *error;
+  if (!answer.conflict().empty()) return HttpError(HttpStatus::conflict, answer.conflict());
+  return answer.snapshots(0);
+}
+
+/// Its functions can run concurrently for disjoint indexes.
+struct ChangeSender {
+  /// Sends changes of one host, or creations of one population.
+  void send_changes(Indexes pending) {
+    try {
+      const wire::TerminalChange& first = changes[pending.front()];
+      if (is_creation(first))
+        return create_terminals(first.commands(0).create_terminal().population_index(), pending);
+      const wire::HostAnswer answer = view.query_host(make_query(first.user(), pending));
+      for (auto result = answer.results().begin(); const std::size_t index : pending) {
+        results[index] = to_result(changes[index], *result++);
+      }
+    } catch (const runtime::UnavailableError& error) {
+      fail_changes(pending, HttpError(HttpStatus::unavailable, error.what()));
+    }
+  }
+
+  void fail_changes(const Indexes& indexes, const HttpError& error) {
+    for (const std::size_t index : indexes) results[index] = error;
+  }
+
+  wire::HostQuery make_query(std::uint32_t host_user, const Indexes& indexes) const {
+    wire::HostQuery query;
+    query.set_user(host_user);
+    for (const std::size_t index : indexes)
+      *query.mutable_change_terminals()->add_changes() = changes[index];
+    return query;
+  }
+
+  void create_terminals(std::uint32_t population_index, Indexes& pending) {
+    if (!view.get_control().knows_all_terminals()) {
+      throw runtime::UnavailableError(
+          "after a restart, no identifier is issued until every region has a leader");
+    }
+    const std::vector<PopulationSpec>& populations = view.get_deployment().scenario.populations;
+    if (population_index == default_population_index) {
+      population_index =
+          std::ranges::find_if(populations, &PopulationSpec::external) - populations.begin();
+      if (view.get_network().customer_host_count > 0) {
+        create_in_population(population_index, pending);
+        population_index = populations.size() - 1;
+      }
+    }
+    create_in_population(population_index, pending);
+    const Population& population = view.get_deployment().world.get_populations()[population_index];
+    fail_changes(pending,
+                 HttpError(HttpStatus::conflict,
+                           fmt::format("all {} identifiers of population \"{}\" are used or on "
+                                       "other machines; --customer-hosts adds identifiers",
+                                       population.get_end_user() - population.first_user,
+                                       population.spec.name)));
+  }
+
+  /// Fills the hosts of a pool in order, and the customer hosts evenly.
+  void create_in_population(std::uint32_t population_index, Indexes& pending) {
+    const Population& population = view.get_deployment().world.get_populations()[population_index];
+    std::multimap<std::uint32_t, std::uint32_t> ranges_by_load;
+    for (const NodeAddress host : view.list_local_hosts(population_index)) {
+      const std::uint32_t range =
+          std::max(view.get_network().get_first_user(host.index), population.first_user);
+      ranges_by_load.emplace(
+          population.spec.customer_host_count > 0 ? issued_users.get_next_user(range) - range : 0,
+          range);
+    }
+    for (const auto& [load, range] : ranges_by_load) {
+      if (!pending.empty()) create_in_range(population_index, range, pending);
+    }
+  }
+
+  /// Leaves those in `pending` for which the range has no identifier.
+  void create_in_range(std::uint32_t population_index, std::uint32_t range, Indexes& pending) {
+    wire::HostQuery query = make_query(range, pending);
+    const std::uint32_t min_user = issued_users.get_next_user(range);
+    for (wire::TerminalChange& change : *query.mutable_change_terminals()->mutable_changes()) {
+      wire::TerminalCreation& creation = *change.mutable_commands(0)->mutable_create_terminal();
+      creation.set_population_index(population_index);
+      creation.set_min_user(min_user);
+    }
+    const wire::HostAnswer answer = view.query_host(query);
+    const int created_count = static_cast<int>(
+        std::ranges::count(answer.results(), 1, &wire::HostAnswer::snapshots_size));
+    if (created_count == 0) return;
+    issued_users.record_user(range, answer.results(created_count - 1).snapshots(0).user());
+    for (int index = 0; index < created_count; ++index)
+      results[pending[index]] = answer.results(index).snapshots(0);
+    pending.erase(pending.begin(), pending.begin() + created_count);
+  }
+
+  ClusterView& view;
+  IssuedUsers& issued_users;
+  const std::vector<wire::TerminalChange>& changes;
+  std::vector<ChangeResult> results = std::vector<ChangeResult>(changes.size());
+};
+
+}  // namespace
+
+std::vector<wire::UserSnapshot> find_named_terminals(ClusterView& view,
+                                                     std::span<const std::string> names) {
+  std::vector<wire::UserSnapshot> snapshots;
+  for (const std::span<const std::string> part : split_into_queries(names)) {
+    wire::HostQuery query;
+    query.mutable_find_names()->mutable_names()->Add(part.begin(), part.end());
+    for (const std::uint32_t host_user : view.list_external_host_users()) {
+      query.set_user(host_user);
+      const wire::HostAnswer answer = view.query_host(query);
+      snapshots.insert(snapshots.end(), answer.snapshots().begin(), answer.snapshots().end());
+    }
+  }
+  return snapshots;
+}
+
+std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& registry,
+                                        const std::vector<wire::TerminalChange>& changes) {
+  ChangeSender sender{view, registry.issued_users, changes};
+  const std::map<std::string, std::size_t> name_indexes = index_names(changes);
+  std::vector<std::string> names;
+  names.reserve(name_indexes.size());
+  for (const auto& [name, index] : name_indexes) names.push_back(name);
+  const NameLocks::Guard guard(registry.name_locks, names);
+  for (const wire::UserSnapshot& owner : find_named_terminals(view, names)) {
+    const std::size_t index = name_indexes.at(owner.name());
+    if (!is_creation(changes[index]) && changes[index].user() == owner.user()) continue;
+    sender.results[index] = HttpError(
+        HttpStatus::conflict,
+        fmt::format("name = \"{}\": user {} already has this name", owner.name(), owner.user()));
+  }
+
+  std::map<std::pair<bool, std::uint32_t>, Indexes> groups;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    if (std::holds_alternative<HttpError>(sender.results[index])) continue;
+    const wire::TerminalChange& change = changes[index];
+    const std::uint32_t population_or_host =
+        is_creation(change)
+            ? change.commands(0).create_terminal().population_index()
+            : to_index(view.get_network().get_terminal_host(to_id<UserId>(change.user())));
+    groups[{is_creation(change), population_or_host}].push_back(index);
+  }
+  // Concurrent queries share the disk writes of a host, and wait for a silent host only once.
+  std::vector<std::future<void>> completions;
+  for (const auto& [key, indexes] : groups) {
+    for (const std::span<const std::size_t> part : split_into_queries(std::span(indexes))) {
+      completions.push_back(
+          std::async(completions.empty() ? std::launch::deferred : std::launch::async,
+                     &ChangeSender::send_changes, &sender, Indexes(part.begin(), part.end())));
+    }
+  }
+  for (std::future<void>& completion : completions) completion.get();
+  return std::move(sender.results);
+}
+
+}  // namespace skylease::api

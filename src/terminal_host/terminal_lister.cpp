@@ -1,0 +1,78 @@
+#include "terminal_host/terminal_lister.hpp"
+
+namespace skylease::terminal_host {
+namespace {
+
+/// Bounds the time for which a query with a selective filter blocks the host.
+constexpr int max_filtered_terminals_per_page = 4096;
+
+}  // namespace
+
+std::int64_t TerminalLister::take_change_number() {
+  return last_change_number_ = std::max(last_change_number_ + 1, context_.get_time().count());
+}
+
+void TerminalLister::mark_changed(UserId user) {
+  const std::size_t index = users_.get_index(user);
+  if (index >= entries_.size()) entries_.resize(index + 1);
+  Entry& entry = entries_[index];
+  entry.change_number = entry.link_change_number = take_change_number();
+  entry.hashes = watcher_.hash_snapshot(user);
+}
+
+void TerminalLister::detect_changes(UserId user) {
+  const std::size_t index = users_.get_index(user);
+  if (index >= entries_.size() || entries_[index].change_number == 0) return;
+  Entry& entry = entries_[index];
+  const SnapshotHashes previous = std::exchange(entry.hashes, watcher_.hash_snapshot(user));
+  if (previous == entry.hashes) return;
+  entry.link_change_number = take_change_number();
+  if (previous.admission != entry.hashes.admission) entry.change_number = entry.link_change_number;
+}
+
+bool TerminalLister::matches_listing(UserId user, const wire::TerminalListing& listing) const {
+  const wire::ExternalTerminal& settings = *external_terminals_.find_settings(user);
+  const bool lists_changes = listing.changed_after() > 0;
+  if (lists_changes &&
+      entries_[users_.get_index(user)].fleet_change_number > listing.changed_after())
+    return true;
+  return (!settings.is_deleted() || lists_changes) &&
+         (listing.fleet().empty() || listing.fleet() == settings.fleet()) &&
+         (listing.state().empty() || listing.state() == watcher_.get_state(user));
+}
+
+wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
+                                                const wire::TerminalListing& listing) const {
+  wire::HostAnswer answer;
+  std::uint32_t index = users_.get_index(first_user);
+  for (int filtered_count = 0;
+       index < entries_.size() && filtered_count < max_filtered_terminals_per_page &&
+       std::cmp_less(answer.snapshots_size(), listing.max_count());
+       ++index) {
+    const Entry& entry = entries_[index];
+    const std::int64_t number =
+        listing.includes_link_changes() ? entry.link_change_number : entry.change_number;
+    if (number <= listing.changed_after()) continue;
+    ++filtered_count;
+    if (const UserId user = users_.get_user(index); matches_listing(user, listing)) {
+      *answer.add_snapshots() = watcher_.make_snapshot(user, context_.get_time());
+    }
+  }
+  answer.mutable_page()->set_next_user(users_.first_user +
+                                       (index < entries_.size() ? index : users_.user_count));
+  answer.mutable_page()->set_change_number(last_change_number_);
+  return answer;
+}
+
+wire::HostAnswer TerminalLister::find_names(const wire::TerminalNames& names) const {
+  wire::HostAnswer answer;
+  answer.mutable_page();
+  for (const std::string& name : names.names()) {
+    if (const std::optional<UserId> user = external_terminals_.find_user(name)) {
+      *answer.add_snapshots() = watcher_.make_snapshot(*user, context_.get_time());
+    }
+  }
+  return answer;
+}
+
+}  // namespace skylease::terminal_host

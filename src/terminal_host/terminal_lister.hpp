@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "terminal_host/user_watcher.hpp"
+
+namespace skylease::terminal_host {
+
+/// Lists the external terminals of a host, or those that changed after a *change number*. It stores
+/// only the number of each terminal's last change, so a slow reader costs no memory and cannot miss
+/// a final state. A number is at least the time in microseconds, so it rises across restarts.
+class TerminalLister {
+ public:
+  TerminalLister(terminal::UserRange users, const ExternalTerminals& external_terminals,
+                 const UserWatcher& watcher, NodeContext& context)
+      : users_(users),
+        external_terminals_(external_terminals),
+        watcher_(watcher),
+        context_(context) {}
+
+  /// Call after an external terminal was added, or changed by a command.
+  void mark_changed(UserId user);
+  /// Call after `mark_changed` if the terminal can have left a fleet.
+  void mark_fleet_changed(UserId user) {
+    entries_[users_.get_index(user)].fleet_change_number = last_change_number_;
+  }
+  /// Call after each review. Ignores the users that were never marked.
+  void detect_changes(UserId user);
+  /// Returns the next page from `first_user` on. It can be empty before the last one.
+  wire::HostAnswer list_terminals(UserId first_user, const wire::TerminalListing& listing) const;
+  wire::HostAnswer find_names(const wire::TerminalNames& names) const;
+
+ private:
+  struct Entry {
+    std::int64_t change_number = 0;  ///< Ignores links. 0 for a user without an external terminal.
+    std::int64_t link_change_number = 0;  ///< Of any change.
+    SnapshotHashes hashes;
+    std::int64_t fleet_change_number = 0;
+  };
+
+  std::int64_t take_change_number();
+  bool matches_listing(UserId user, const wire::TerminalListing& listing) const;
+
+  terminal::UserRange users_;
+  const ExternalTerminals& external_terminals_;
+  const UserWatcher& watcher_;
+  NodeContext& context_;
+  std::vector<Entry> entries_;  ///< By the index of a user, up to the last external terminal.
+  std::int64_t last_change_number_ = 1;
+};
+
+}  // namespace skylease::terminal_host
