@@ -153,6 +153,11 @@ class BenchmarkSuite:
             self.run_scheduler(self.seeds[-1], "--policy", policy)
         self.run_scheduler(self.seeds[-1], "--max-links", 1)
 
+    def compare_policies(self):
+        names = ["cruise"] if self.options.quick else ["fleet", "cruise", "monsoon", "zanthe-peak"]
+        self.run_script("compare_policies.py", *(f"scenarios/{name}.toml" for name in names),
+                        "--program", self.program, "--seed", self.seeds[0])
+
     def measure_failover(self):
         self.run_script("failover/compare_failover.py", "--program", self.program,
                         "--kills", 3 if self.options.quick else 100)
@@ -210,6 +215,7 @@ def summarize_control_traffic(directory):
 PARTS = {
     "components": BenchmarkSuite.measure_components,
     "scheduler": BenchmarkSuite.measure_scheduler,
+    "policies": BenchmarkSuite.compare_policies,
     "admission-accuracy": BenchmarkSuite.measure_admission_accuracy,
     "admission-burst": BenchmarkSuite.measure_admission_rate,
     "zanthe-faults": BenchmarkSuite.compare_with_baseline,

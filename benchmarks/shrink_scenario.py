@@ -1,6 +1,8 @@
 """Makes a cheap copy of a scenario, with fewer users and access nodes."""
 
 import tomllib
+from pathlib import Path
+from typing import Any
 
 from scale_scenario import format_value
 
@@ -26,10 +28,20 @@ def merge_file(path, scenario, merged_paths):
         scenario.setdefault(name, []).extend(section)
 
 
+def load_scenario(path: Path) -> dict[str, Any]:
+    """Returns the sections of the file at `path` and of those that it includes."""
+    scenario: dict[str, Any] = {}
+    merge_file(path.resolve(), scenario, set())
+    return scenario
+
+
+def format_scenario(scenario: dict[str, Any]) -> str:
+    return "".join(f"{name} = {format_value(section)}\n" for name, section in scenario.items())
+
+
 def shrink_scenario(path, user_fraction):
     """Returns the TOML text of a copy that ends soon after its first fault."""
-    scenario = {}
-    merge_file(path.resolve(), scenario, set())
+    scenario = load_scenario(path)
     for population in scenario["populations"]:
         for key in population.keys() & {"count", "vehicles"}:
             population[key] = max(1, round(population[key] * user_fraction))
@@ -46,4 +58,4 @@ def shrink_scenario(path, user_fraction):
             if "satellite:" in str(fault["target"]):
                 fault["target"] = f"busiest:{scenario['populations'][-1]['name']}"
         scenario["run"]["duration_s"] = round(first_fault_s + RECOVERY_S)
-    return "".join(f"{name} = {format_value(section)}\n" for name, section in scenario.items())
+    return format_scenario(scenario)

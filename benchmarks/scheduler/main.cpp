@@ -25,7 +25,7 @@ constexpr Epoch epochs_per_second = 1s / epoch_duration;
 struct Options {
   std::filesystem::path scenario_path = "scenarios/zanthe.toml";
   std::optional<std::uint64_t> seed;
-  std::string policy = "price";
+  std::string policy = "joint";
   std::optional<int> max_links;
   std::vector<std::string> tunables;
   int steady_duration_s = 30;

@@ -123,9 +123,13 @@ PlanSample sample_plan(const scheduler::Planner& planner, const World& world,
                        const Network& network, Epoch epoch, double fade_margin_db) {
   CoverageCache coverage(network);
   PlanSample sample;
+  std::vector<std::int64_t> cap_units(network.get_access_node_count() * beams_per_satellite);
   const auto add_user = [&](const UserState& user, const std::vector<BeamOption>& options,
                             double rate_bps) {
     if (user.get_offered_rate_bps() == 0) return;
+    for (const PlannedLink& link : user.links) {
+      cap_units[get_beam_key(link)] += link.lease.cap_units;
+    }
     // Only the minimums that the plan meets are floors, which keeps the problem feasible.
     const bounds::RateRange range{rate_bps >= user.terms.min_rate_bps ? user.terms.min_rate_bps : 0,
                                   user.get_offered_rate_bps()};
@@ -139,6 +143,10 @@ PlanSample sample_plan(const scheduler::Planner& planner, const World& world,
         find_safe_options(user.satellite_loss_db + margin_db, view, options), range);
   };
   visit_covered_users(planner, world, network, epoch, add_user);
+  for (const std::int64_t units : cap_units) {
+    sample.used_beam_count += units > 0;
+    sample.full_beam_count += units >= units_per_beam;
+  }
   return sample;
 }
 
@@ -182,6 +190,8 @@ void print_plan_quality(const PlanSample& sample) {
   const auto to_mean_kbps = [&](double sum) { return std::exp(sum / rates_bps.size()) / 1e3; };
   fmt::print("active users         {}, of which {} unserved\n", rates_bps.size(),
              std::ranges::count(rates_bps, 0));
+  fmt::print("used beams           {}, of which {} full\n", sample.used_beam_count,
+             sample.full_beam_count);
   fmt::print("geometric mean rate  {:.2f} kbit/s\n", to_mean_kbps(log_sum));
   for (const auto& [name, bound] : {std::pair("true channel", true_bound.get()),
                                     {"safe modulations", safe_bound.get()},

@@ -10,6 +10,8 @@ namespace skylease::benchmarks {
 struct PlanSample {
   std::vector<double> rates_bps;
   double offered_bps = 0;
+  int used_beam_count = 0;
+  int full_beam_count = 0;  ///< Beams whose caps leave no unit idle.
   bounds::AllocationProblem true_problem;
   /// With the modulations that hold throughout the planner's view, at the reported losses.
   bounds::AllocationProblem safe_problem;

@@ -131,6 +131,10 @@ bool ShareBalancer::update_levels(const PlanLevelGetter& get_plan_level) {
   return drifted;
 }
 
+int ShareBalancer::get_headroom_units() const {
+  return std::min<int>(entries_.size() - unused_indexes_.size(), headroom_units);
+}
+
 void ShareBalancer::follow_levels(bool review_all) {
   if (review_all) {
     for (Entry& entry : entries_) enforce_tolerance(entry);
@@ -143,7 +147,9 @@ void ShareBalancer::follow_levels(bool review_all) {
     shrink_targets(fraction);
   }
   if (target_sum_ <
-      std::min<std::int64_t>(cap_sum_ + copy_target_sum_, units_per_beam - max_unused_units)) {
+      std::min<std::int64_t>(
+          cap_sum_ + copy_target_sum_,
+          units_per_beam - get_headroom_units() * max_unused_units / headroom_units)) {
     grow_targets();
   }
 }
@@ -181,7 +187,8 @@ std::vector<ShareBalancer::Entry*> ShareBalancer::rank_entries(PriorityGetter ge
 // Both corrections overshoot the share: a few large changes replace many small ones.
 void ShareBalancer::shrink_targets(float share_fraction) {
   const auto get_excess = [&](const Entry& entry) {
-    return entry.target_units - clamp_units(get_share(entry) * share_fraction, entry.request);
+    const float level = levels_.at(entry.request.region).current * share_fraction;
+    return entry.target_units - clamp_units(scale_level(level, entry.request), entry.request);
   };
   const auto get_priority = [&](const Entry& entry) {
     return get_excess(entry) > 0 ? entry.target_units / get_share(entry) : 0;
@@ -189,14 +196,14 @@ void ShareBalancer::shrink_targets(float share_fraction) {
   int goal_units = units_per_beam;
   for (Entry* entry : rank_entries(get_priority)) {
     if (target_sum_ <= goal_units) break;
-    if (!entry->changed) goal_units = units_per_beam - headroom_units;
+    if (!entry->changed) goal_units = units_per_beam - get_headroom_units();
     set_target(*entry, entry->target_units -
                            std::min<std::int64_t>(get_excess(*entry), target_sum_ - goal_units));
   }
 }
 
 void ShareBalancer::grow_targets() {
-  constexpr int goal_units = units_per_beam - headroom_units;
+  const int goal_units = units_per_beam - get_headroom_units();
   const auto get_limit = [&](const Entry& entry) {
     const bool plan_binds = levels_.at(entry.request.region).current < water_level_.get_level();
     const float fraction = plan_binds ? 1 : 1 + tolerance_ / 2;

@@ -95,6 +95,8 @@ class ShareBalancer {
   float get_share(const Entry& entry) const;
   /// Returns true if a level has drifted from its value at the last review.
   bool update_levels(const PlanLevelGetter& get_plan_level);
+  /// A beam with few requests keeps less headroom, because correcting all of them is cheap.
+  int get_headroom_units() const;
   void follow_levels(bool review_all);
   void enforce_tolerance(Entry& entry);
   /// Returns the entries for which `get_priority` is positive: changed ones first, since another

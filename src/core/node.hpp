@@ -104,7 +104,7 @@ class Node {
 struct NodeOptions {
   NodeAddress address;
   Tunables tunables;
-  std::string policy = "price";
+  std::string policy = "joint";
   /// True only for the explicit first start of a cluster, never for a restart.
   bool first_start = false;
   DiskImage disk;

@@ -56,6 +56,14 @@ struct Candidate {
   bool can_hold_link() const { return !avoided && visible_epochs > max_handover_lead_epochs; }
 };
 
+/// The rate per price. A new link is discounted if its satellite forces another link change soon.
+inline float score_by_price(const Candidate& candidate) {
+  constexpr float link_cost_epochs = 60;
+  const auto visible_epochs = static_cast<float>(candidate.visible_epochs);
+  const float discount = candidate.link ? 1 : visible_epochs / (visible_epochs + link_cost_epochs);
+  return candidate.get_share_rate_bps() * discount;
+}
+
 /// Where many satellites are in view, `all_nodes` is a sample unless the user needs more.
 enum class SearchScope : std::uint8_t {
   linked_nodes,

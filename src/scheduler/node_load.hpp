@@ -23,6 +23,17 @@ struct LeaseChange {
   std::optional<Lease> after;
 };
 
+/// A lease whose user also has traffic on other beams. At a level L its fair share is
+/// `clamp(weight * L - other_units, 0, max_units)`, which its cap follows at the user's next
+/// review.
+struct SplitLease {
+  UserId user{};
+  float weight = 1;
+  float cap_units = 0;
+  float other_units = 0;  ///< The user's rate on other beams, in units of this one.
+  float max_units = 0;    ///< The rest of its demand.
+};
+
 struct BeamLoad {
   /// Returns the units that no floor of any region holds. Negative if floors exceed the beam.
   int get_free_floor_units() const {
@@ -33,6 +44,7 @@ struct BeamLoad {
   int copy_units = 0;  ///< What the shared protection copies would take of the idle units.
   std::uint16_t planned_level_units = 0;  ///< As last sent. 0: not sent yet.
   WaterLevel water;
+  std::vector<SplitLease> splits;  ///< These leases also count in `water`.
 };
 
 class NodeLoad {
@@ -50,12 +62,19 @@ class NodeLoad {
   void replace_lease(UserId user, const Lease& before, const Lease& after) {
     queue_change(user, before, after);
     count_lease(before, -1);
+    if (before.cap_units > 0) erase_split(before.beam, user);
     count_lease(after, 1);
   }
   void release_lease(UserId user, const Lease& lease) {
     if (status == NodeStatus::disconnected) return;
     queue_change(user, lease, std::nullopt);
     count_lease(lease, -1);
+    if (lease.cap_units > 0) erase_split(lease.beam, user);
+  }
+  /// Describes the lease that `split.user` has on `beam`, until that lease changes.
+  void set_split(BeamIndex beam, const SplitLease& split) {
+    erase_split(beam, split.user);
+    if (split.other_units > 0) beams_[beam].splits.push_back(split);
   }
   /// Beams that `loads` does not name have no foreign load.
   void set_foreign_loads(std::span<const ForeignLoad> loads);
@@ -88,6 +107,10 @@ class NodeLoad {
     __builtin_prefetch(changes_.data() +
                        std::min(changes_.size() + prefetch_distance, changes_.capacity()));
     changes_.emplace_back(user, before, after);
+  }
+
+  void erase_split(BeamIndex beam, UserId user) {
+    std::erase_if(beams_[beam].splits, [&](const SplitLease& split) { return split.user == user; });
   }
 
   void count_lease(const Lease& lease, int sign) {

@@ -12,6 +12,7 @@
 #include "core/token_bucket.hpp"
 #include "core/user_index_map.hpp"
 #include "scheduler/fast_path.hpp"
+#include "scheduler/joint_allocator.hpp"
 #include "scheduler/review_schedule.hpp"
 #include "scheduler/user_queue.hpp"
 
@@ -123,6 +124,8 @@ class Planner {
   /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
   int plan_user(UserIndex index);
   int plan_with_allocator(UserState& user);
+  /// Returns nothing, and changes no lease, if the user needs the general allocator.
+  std::optional<int> plan_jointly(UserState& user);
   bool is_dwell_over(const UserState& user) const;
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
@@ -146,6 +149,7 @@ class Planner {
   std::vector<NodeLoad> nodes_;
   CandidateFinder finder_;
   FastPath fast_path_{tunables_, policy_, finder_, nodes_};
+  JointAllocator joint_allocator_{tunables_, policy_, nodes_};
   std::vector<Epoch> needed_until_epochs_;
   std::set<AccessNodeId> needed_nodes_;  ///< Those for which `needs_node` is true.
   Epoch sweep_phase_ = 0;

@@ -66,7 +66,8 @@ void Planner::add_user(const TerminalReport& report, std::uint64_t report_versio
                    .terms = terms,
                    .phase = phase,
                    .inherited = report_version == 0,
-                   .last_move_epoch = epoch_};
+                   .last_move_epoch = epoch_,
+                   .last_search_epoch = static_cast<std::uint32_t>(epoch_)};
   enter_tile(users_[index], report.tile);
   store_report(index, report, report_version, uplink_node);
   if (phase == UserPhase::reserving &&

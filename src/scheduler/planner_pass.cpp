@@ -104,7 +104,9 @@ int Planner::plan_user(UserIndex index) {
   if (awaits_first_report(user)) return plan_unreported_user(user);
   if (fast_path_.try_change_cap(user)) return 0;
   user.tile_table->update_view(coverage_, epoch_);
-  if (!fast_path_.try_plan_user(user, is_dwell_over(user), epoch_, result_.pass)) {
+  const bool may_move =
+      (joint_allocator_.accepts_user(user) && !user.inherited) || is_dwell_over(user);
+  if (!fast_path_.try_plan_user(user, may_move, epoch_, result_.pass)) {
     return plan_with_allocator(user);
   }
   user.inherited = false;
@@ -135,6 +137,8 @@ int Planner::plan_with_allocator(UserState& user) {
     }
   }
 
+  if (const std::optional<int> delay = plan_jointly(user)) return *delay;
+
   // Most changes fit the links that the user has, which are a tenth of the beams in view.
   std::span<Candidate> candidates;
   Allocation allocation{.robust = false};
@@ -158,6 +162,26 @@ int Planner::plan_with_allocator(UserState& user) {
   return in_handover ? retry_epochs : choose_review_delay(user, allocation.validity);
 }
 
+std::optional<int> Planner::plan_jointly(UserState& user) {
+  if (!joint_allocator_.accepts_user(user)) return std::nullopt;
+  auto candidates = finder_.find_candidates(user, SearchScope::linked_nodes, epoch_);
+  std::optional<JointAllocation> allocation = joint_allocator_.allocate_links(user, candidates);
+  if (!allocation || allocation->links.size() < user.links.size() ||
+      user.get_search_age(epoch_) >= allocation->search_epochs) {
+    candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
+    allocation = joint_allocator_.allocate_links(user, candidates);
+    if (!allocation) return std::nullopt;
+    user.last_search_epoch = epoch_ - (allocation->awaits_new_link ? tunables_.dwell_epochs : 0);
+  }
+  PlannedLinks links = allocation->links;
+  mark_unconfirmed_links(user, links);
+  const bool in_handover = keep_links_until_confirmed(user, candidates, links);
+  replace_links(user, links);
+  joint_allocator_.record_split(user, *allocation);
+  if (in_handover || allocation->awaits_new_link) return retry_epochs;
+  return std::min(choose_review_delay(user, allocation->validity), allocation->review_epochs);
+}
+
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
   if (user.get_offered_rate_bps() == 0 || (allocation.uncontended && policy_.follows_load))
     return false;
@@ -165,8 +189,8 @@ bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allo
 }
 
 bool Planner::is_dwell_over(const UserState& user) const {
-  return std::min<Epoch>(static_cast<std::uint32_t>(epoch_ - user.last_search_epoch),
-                         epoch_ - user.last_move_epoch) >= tunables_.dwell_epochs;
+  return std::min(user.get_search_age(epoch_), epoch_ - user.last_move_epoch) >=
+         tunables_.dwell_epochs;
 }
 
 void Planner::plan_reservation(UserState& user) {

@@ -92,6 +92,9 @@ struct alignas(64) UserState {
   bool avoids_node(AccessNodeId node, Epoch epoch) const {
     return epoch < avoid_until_epoch && std::ranges::count(avoided_nodes, node) > 0;
   }
+  Epoch get_search_age(Epoch epoch) const {
+    return static_cast<std::uint32_t>(epoch - last_search_epoch);
+  }
   bool has_minimum() const { return terms.min_rate_bps > 0; }
   std::uint32_t get_offered_rate_bps() const { return std::max(demand_bps, terms.min_rate_bps); }
 };

@@ -7,15 +7,16 @@ namespace skylease {
 namespace {
 
 constexpr auto step_levels = [] {
-  std::array<int, WaterLevel::step_count> levels{};
+  std::array<int, WaterLevel::cursor_step_count> levels{};
   double level = 0;
-  for (int& entry : levels) {
-    entry = std::min(static_cast<int>(level), units_per_beam);
+  for (int step = 0; step < WaterLevel::cursor_step_count; ++step) {
+    if (step < WaterLevel::step_count) level = std::min<double>(level, units_per_beam);
+    levels[step] = static_cast<int>(level);
     level = level < 16 ? level + 1 : level * 1.148;
   }
   return levels;
 }();
-static_assert(step_levels.back() == units_per_beam &&
+static_assert(step_levels[WaterLevel::step_count - 1] == units_per_beam &&
               step_levels[WaterLevel::step_count - 2] < units_per_beam);
 
 /// Maps a unit count to the lowest step whose level is at least that count.
@@ -68,7 +69,7 @@ inline void WaterLevel::add_breakpoint(int units, int weight, int sign) {
   }
 }
 
-void WaterLevel::flush_breakpoints() {
+void WaterLevel::flush_breakpoints() const {
   for (const auto [units, weight] : pending_breakpoints_) {
     const int level = (std::abs(units) + std::abs(weight) - 1) / std::abs(weight);
     Bucket& bucket = buckets_[steps_by_units[level]];
@@ -127,6 +128,34 @@ void WaterLevel::update_level() {
     newcomer_share_ +=
         (upper_level - newcomer_share_) * (units_per_beam - total) / (upper_total - total);
   }
+}
+
+WaterLevel::Cursor::Cursor(const WaterLevel& water)
+    : water_(water), step_(water.step_), below_(water.below_) {
+  water.flush_breakpoints();
+}
+
+int WaterLevel::Cursor::get_level() const { return step_levels[step_]; }
+
+std::int64_t WaterLevel::Cursor::get_use() const { return water_.get_use(step_, below_); }
+
+bool WaterLevel::Cursor::move_up() {
+  if (step_ + 1 == cursor_step_count) return false;
+  if (++step_ < step_count) {
+    below_.count += water_.buckets_[step_].count;
+    below_.sum += water_.buckets_[step_].sum;
+  }
+  return true;
+}
+
+bool WaterLevel::Cursor::move_down() {
+  if (step_ == 0) return false;
+  if (step_ < step_count) {
+    below_.count -= water_.buckets_[step_].count;
+    below_.sum -= water_.buckets_[step_].sum;
+  }
+  --step_;
+  return true;
 }
 
 }  // namespace skylease

@@ -17,6 +17,10 @@ namespace skylease {
 class WaterLevel {
  public:
   static constexpr int step_count = 64;
+  /// A `Cursor` continues above a whole beam, because a user's rate on other beams can exceed one.
+  static constexpr int cursor_step_count = step_count + 20;
+
+  class Cursor;
 
   /// Requires `0 <= floor_units <= cap_units <= units_per_beam` and `weight >= 1`.
   void add_lease(int floor_units, int cap_units, int weight = 1) {
@@ -59,7 +63,7 @@ class WaterLevel {
 
   void add_breakpoint(int units, int weight, int sign);
   std::int64_t get_use(int step, const Bucket& below) const;
-  void flush_breakpoints();
+  void flush_breakpoints() const;
   void update_level();
 
   float level_ = units_per_beam;
@@ -76,7 +80,25 @@ class WaterLevel {
   std::unique_ptr<Bucket[]> buckets_ = std::make_unique<Bucket[]>(step_count);
   /// Breakpoints that `below_` has and `buckets_` lacks. A beam with many idle units does
   /// not read its buckets, so it updates them in batches, whose cache misses overlap.
-  scheduler::InlineVector<Breakpoint, 15> pending_breakpoints_;
+  mutable scheduler::InlineVector<Breakpoint, 15> pending_breakpoints_;
+};
+
+/// Reads the use of a beam step by step, from its level. Any change of the beam invalidates it.
+class WaterLevel::Cursor {
+ public:
+  explicit Cursor(const WaterLevel& water);
+
+  int get_level() const;
+  /// Returns the units that all leases would take at `get_level()`.
+  std::int64_t get_use() const;
+  /// These return false, and do not move, at the last step.
+  bool move_up();
+  bool move_down();
+
+ private:
+  const WaterLevel& water_;
+  int step_;
+  Bucket below_;
 };
 
 }  // namespace skylease

@@ -23,7 +23,7 @@ std::vector<std::string> find_failures(const Scenario& scenario) {
 
 TEST(ShippedScenariosTest, FullSizeScenariosHaveTheStatedCounts) {
   for (const std::string name : {"zanthe", "zanthe-faults", "setting-storm", "double-grant",
-                                 "reconnect-flood", "overload", "zanthe-10x"}) {
+                                 "reconnect-flood", "overload", "zanthe-peak", "zanthe-10x"}) {
     SCOPED_TRACE(name);
     const Scenario scenario = load_shipped_scenario(name);
     const std::size_t scale = name == "zanthe-10x" ? 10 : 1;

@@ -36,7 +36,7 @@ inline std::optional<UtcTime> find_start_time(const std::optional<HostOptions>& 
 
 struct LaunchOptions {
   std::filesystem::path output_directory;
-  std::string policy = "price";
+  std::string policy = "joint";
   std::size_t cpu_group_size = 4;   ///< See cpu_placement.hpp. 0 sets no CPU affinity.
   std::optional<HostOptions> host;  ///< Absent: all nodes run here, on the loopback interface.
   /// Called once on the launcher's thread, when the nodes run and time 0 has passed.
