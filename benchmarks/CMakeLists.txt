@@ -16,3 +16,6 @@ add_executable(scheduler_benchmark ${scheduler_sources})
 target_include_directories(scheduler_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(scheduler_benchmark PRIVATE
   CLI11::CLI11 skylease_bounds skylease_protocol skylease_scenario skylease_scheduler)
+
+add_executable(prepare_region prepare_region.cpp)
+target_link_libraries(prepare_region PRIVATE CLI11::CLI11 skylease_runtime)

@@ -27,7 +27,7 @@ def format_value(value):
     return json.dumps(value)
 
 
-def make_tables(size, ramp_s):
+def make_tables(size, ramp_s, satellite_count=None):
     """Returns the arrays of tables of the scaled scenario, by name."""
     def scale_count(table, key):
         table[key] = max(1, round(table[key] * size / SOURCE_SIZE))
@@ -38,8 +38,10 @@ def make_tables(size, ramp_s):
             entries += source.get(name, [])
 
     (shell,) = tables["shells"]
+    source_satellite_count = shell["satellites"]
     scale_count(shell, "satellites")
-    ideal_plane_count = shell["planes"] * (size / SOURCE_SIZE) ** 0.5
+    shell["satellites"] = satellite_count or shell["satellites"]
+    ideal_plane_count = shell["planes"] * (shell["satellites"] / source_satellite_count) ** 0.5
     divisors = [count for count in range(1, 1000) if shell["satellites"] % count == 0]
     shell["planes"] = min(divisors, key=lambda count: abs(count - ideal_plane_count))
 
@@ -58,18 +60,21 @@ def make_tables(size, ramp_s):
     return tables
 
 
+def format_scenario(tables):
+    lines = [f"include = {format_value([str(SCENARIO_DIRECTORY / 'base/run.toml')])}"]
+    for name, entries in tables.items():
+        for table in entries:
+            lines += ["", f"[[{name}]]", *(f"{key} = {format_value(table[key])}" for key in table)]
+    return "\n".join(lines)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("size", type=float, metavar="SIZE")
     parser.add_argument("--ramp-s", type=float, default=SOURCE_RAMP_S,
                         help="seconds over which the users arrive (default: %(default)s)")
     arguments = parser.parse_args()
-    print(f"include = {format_value([str(SCENARIO_DIRECTORY / 'base/run.toml')])}")
-    for name, entries in make_tables(arguments.size, arguments.ramp_s).items():
-        for table in entries:
-            print(f"\n[[{name}]]")
-            for key, value in table.items():
-                print(f"{key} = {format_value(value)}")
+    print(format_scenario(make_tables(arguments.size, arguments.ramp_s)))
 
 
 if __name__ == "__main__":

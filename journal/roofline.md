@@ -32,6 +32,38 @@ per epoch. A process that wakes has cold caches, which inflates the other rows t
 take 0.04, and most of the rest finds the peer and its replay filter. This is the cost of one process per satellite.
 [edge-cpu.md](edge-cpu.md) has the changes that reduced the wake-ups.
 
+## Work on that table
+
+The machine was saturated by other jobs throughout, so the table was not measured again. The targets of 6 cores and 4 GiB are missed.
+
+| Row | Change or trial | Result |
+|---|---|---|
+| Sockets | Datagrams for one node of the same machine share a packet | 7.5 million packets for 12.1 million datagrams in 24 s of `zanthe`. That run was overloaded, which fills packets. In the count below, 29% of the datagrams followed one to the same node |
+| Authentication | A hash table of peers instead of a binary search over all endpoints | The search had 1.1% of the access nodes' samples and 1.5% of the gateways' |
+| History | zlib's CRC-32, and varints written through a pointer | Not measured alone; the bytes are the same |
+| Terminal logic | [Prefetching](host-peaks.md) | Within the noise |
+| Memory allocation | jemalloc, mimalloc or tcmalloc, preloaded | 60 fault-search seeds, two runs: 0 to 6% faster. One simulation of 2 million users took 14% less CPU time with jemalloc. Not adopted: the heap reserve, trimming and huge pages rely on glibc. No caller has over 5% of the allocator's time |
+| Wake-ups | Not tried: a second socket for messages that can wait for the next map | It trades latency for CPU time, and needs an idle machine to judge |
+
+Memory is 2.0 GiB each for access nodes, controllers and terminal hosts. A heap profile of a simulation, with jemalloc's size classes:
+
+| Owner | MiB |
+|---|---|
+| Terminals; their links; vehicles | 821; 775; 399, with unused capacity |
+| Ledgers of 50 replicas; Raft logs; planners | 553; 383; 487, with unused capacity |
+| Links, allocations and leases of access nodes | 417 |
+
+Each access-node process also has 0.6 MiB outside its heap, 0.8 GiB in all: orbits, and the data of 18 shared libraries.
+A terminal now frees the slot of a third link after a handover, which is 136 bytes. Reaching 4 GiB needs a smaller node program
+or a fork server, and narrower times and epochs in links and terminals.
+
+## `check`
+
+A profile of one check of 2 million users gives the time that 32 idle cores would need: each interval's CPU time over its active
+threads. It fell from 5.9 to 3.1 s, and the part with under 16 threads from 3.7 to 0.4 s, at 89 and 87 core-seconds. The reports are
+byte-identical. The bounds now read the demand themselves and start first, the control plane's files are read in parallel, and few
+shortfalls are still spread over all threads. A parallel price iteration was rejected, because it would change the bound's rounding.
+
 ## UDP segmentation offload
 
 `socket_benchmark`, CPU microseconds to send and receive one datagram of 600 bytes, one run:
