@@ -17,9 +17,10 @@ namespace skylease {
 inline constexpr Duration relay_path_lifetime = 30s;
 
 /// Returns the factor by which idle renewals and persistent retries on relay paths are slowed. It
-/// is 1 below 3,000 satellites. Without it, retries alone overload a large network.
+/// is 1 below 3,000 satellites. Without it, retries alone overload a large network. It is at most
+/// 8, because idle sessions must be renewed within a lease, and retries must meet the deadlines.
 inline int get_backoff_factor(const Network& network) {
-  return std::max(1, static_cast<int>(network.get_satellite_count() / 1500));
+  return std::clamp(static_cast<int>(network.get_satellite_count() / 1500), 1, 8);
 }
 
 /// The access legs at one instant, computed on demand. Only a satellite that does not see the

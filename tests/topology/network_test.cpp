@@ -256,6 +256,13 @@ TEST(RelayPaths, FollowInterSatelliteLinks) {
               1);
 }
 
+TEST(RelayPaths, BackoffStopsGrowingBeforeIdleRenewalsOutlastALease) {
+  for (const auto& [satellite_count, expected] : {std::pair(2999, 1), {12'000, 8}, {42'000, 8}}) {
+    EXPECT_EQ(get_backoff_factor({.satellites = std::vector<Satellite>(satellite_count)}),
+              expected);
+  }
+}
+
 TEST(RelayPaths, RankTwoZonesFirst) {
   const Network network = make_global_network();
   for (std::size_t cell = 0; cell < network.cells.size(); ++cell) {
