@@ -1,4 +1,4 @@
-# Scrapes a cluster that was started with --http-port 8470 --token-file monitoring/api.token.
+# Scrapes a cluster that was started with --http-port 8470 --read-token-file monitoring/api.token.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

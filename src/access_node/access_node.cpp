@@ -84,6 +84,11 @@ class AccessNode final : public Node, public BeamInspector {
     return std::min(next, next_beacon_time_);
   }
 
+  void set_token_keys(const TokenKey& key,
+                      std::span<const SecondaryTokenKey> secondary_keys) override {
+    claims_.set_token_keys(key, secondary_keys);
+  }
+
   void set_draining(bool is_draining) override {
     if (std::exchange(shared_.draining, is_draining) == is_draining) return;
     // A session without leases sends no heartbeats that could carry the change.

@@ -23,7 +23,8 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
     if (lease && !lease->tentative) return Rank{};
   }
   const auto token = std::ranges::find(tokens, claim.user, &AdmissionToken::user);
-  if (token == tokens.end() || !is_token_valid(token_key_, *token, status.next_map_epoch)) {
+  if (token == tokens.end() ||
+      !is_token_valid(token_key_, *token, status.next_map_epoch, secondary_keys_)) {
     return std::nullopt;
   }
   const bool is_minimum = claim.is_minimum();

@@ -26,6 +26,11 @@ class ClaimService {
   ClaimService(const Identity& self, const TokenKey& token_key, LinkTable& links)
       : self_(self), token_key_(token_key), links_(links) {}
 
+  void set_token_keys(const TokenKey& key, std::span<const SecondaryTokenKey> secondary_keys) {
+    token_key_ = key;
+    secondary_keys_.assign(secondary_keys.begin(), secondary_keys.end());
+  }
+
   /// Returns false, and changes nothing, if `request` is malformed.
   bool handle_request(TerminalHostId host, const wire::ClaimRequest& request,
                       const NodeStatus& status);
@@ -44,6 +49,7 @@ class ClaimService {
 
   Identity self_;
   TokenKey token_key_;
+  std::vector<SecondaryTokenKey> secondary_keys_;
   LinkTable& links_;
   std::map<TerminalHostId, Time> request_times_;  ///< The highest of each host.
   /// Requests whose sender assumes a map that this node has not sent yet.

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration prediction_interval = 10s;
 
 Json locate_access_node(const Network& network, AccessNodeId node, Time time) {
+  const Lifetime& lifetime = network.is_satellite(node) ? network.get_satellite(node).lifetime
+                                                        : network.get_cell(node).lifetime;
+  if (!lifetime.contains(get_epoch(time))) return {};
   if (!network.is_satellite(node)) return encode_position(network.get_cell(node).position);
   const auto state =
       propagate_orbit(network.get_satellite(node).get_orbit(time), network.start, time);

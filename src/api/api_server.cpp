@@ -25,9 +25,9 @@ std::string make_url(const std::string& address, std::uint16_t port) {
 
 /// The routes and caches for one version of the deployment.
 struct Service {
-  Service(const std::shared_ptr<runtime::ClusterControl>& control, const Token& token,
+  Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
           TerminalRegistry& registry)
-      : view(control), router(token) {
+      : view(control), router(tokens) {
     router.add_route("GET", "/v1", [this](const RouteRequest&) {
       return make_json_response(router.list_routes());
     });
@@ -51,14 +51,14 @@ class ApiServer {
   ~ApiServer();
 
   void start_serving(const std::shared_ptr<runtime::ClusterControl>& control);
+  fs::path rotate_token(bool is_read_only, Duration grace_period);
 
  private:
   HttpResponse handle_request(const HttpRequest& request);
   void publish_endpoint();
 
   fs::path directory_;
-  fs::path token_path_;
-  Token token_;
+  TokenStore tokens_;
   std::string url_;
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
@@ -71,8 +71,7 @@ class ApiServer {
 
 ApiServer::ApiServer(const fs::path& output_directory, const ApiOptions& options)
     : directory_(fs::current_path() / output_directory),
-      token_path_(options.token_file),
-      token_(token_path_.empty() ? Token::generate_token() : Token::read_file(token_path_)) {
+      tokens_(directory_, options.token_file, options.read_token_file) {
   const std::optional<std::uint16_t> port = server_->bind_port(options.address, options.port);
   if (!port) {
     throw InputError(
@@ -96,40 +95,47 @@ void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& co
   publish_endpoint();
 }
 
+fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
+  const Access access = is_read_only ? Access::read_only : Access::full;
+  tokens_.rotate_token(access, grace_period);
+  return tokens_.get_path(access);
+}
+
 HttpResponse ApiServer::handle_request(const HttpRequest& request) {
   std::unique_lock lock(service_mutex_);
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, token_, *registry_);
+    service_ = std::make_shared<Service>(control_, tokens_, *registry_);
   const std::shared_ptr<Service> service = service_;
   lock.unlock();
   HttpResponse response = service->router.handle_request(request);
   if (response.read_chunk) {
-    // A stream refers to its service, and so keeps it alive.
-    response.read_chunk = [stream = std::pair(service, response.read_chunk)](
+    // A stream refers to its service, and so keeps it alive. It ends with its token.
+    response.read_chunk = [this, authorization = request.authorization,
+                           stream = std::pair(service, response.read_chunk)](
                               const DisconnectWaiter& wait_for_disconnect) {
-      return stream.second(wait_for_disconnect);
+      return tokens_.find_access(authorization) ? stream.second(wait_for_disconnect) : std::nullopt;
     };
   }
   return response;
 }
 
 void ApiServer::publish_endpoint() {
-  if (token_path_.empty()) {
-    token_path_ = created_paths_.emplace_back(directory_ / "api.token");
-    token_.write_file(token_path_);
-  }
+  created_paths_ = tokens_.write_generated_files();
+  const std::string token_path = tokens_.get_path(Access::full);
   // Clients poll for this file, and must not read a part of it.
   const fs::path temporary_path = directory_ / "api.json.tmp";
   history::write_file(
       temporary_path,
-      serialize_json(
-          {{"version", 1}, {"url", url_}, {"token_file", fs::absolute(token_path_).string()}}));
+      serialize_json({{"version", 1},
+                      {"url", url_},
+                      {"token_file", token_path},
+                      {"read_token_file", tokens_.get_path(Access::read_only).string()}}));
   fs::rename(temporary_path, created_paths_.emplace_back(directory_ / "api.json"));
 
   // A redirected stream is a log file, which others may be able to read.
-  const std::string fragment = ::isatty(STDERR_FILENO) ? "#token=" + token_.get_text() : "";
-  runtime::print_line(
-      fmt::format("dashboard: {}/{} (token in {})", url_, fragment, token_path_.string()));
+  const std::string fragment =
+      ::isatty(STDERR_FILENO) ? "#token=" + tokens_.get_token(Access::full).get_text() : "";
+  runtime::print_line(fmt::format("dashboard: {}/{} (token in {})", url_, fragment, token_path));
 }
 
 }  // namespace
@@ -138,6 +144,7 @@ runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::Lau
                                       const ApiOptions& options) {
   if (options.is_disabled) return runtime::launch_cluster(deployment, launch);
   ApiServer server(launch.output_directory, options);
+  launch.rotate_token = std::bind_front(&ApiServer::rotate_token, &server);
   launch.start_handler = [&server, next_handler = launch.start_handler](const auto& control) {
     server.start_serving(control);
     if (next_handler) next_handler(control);

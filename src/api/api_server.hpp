@@ -14,10 +14,11 @@ struct ApiOptions {
   std::string address = "127.0.0.1";
   std::uint16_t port = 0;            ///< 0: the system chooses.
   std::filesystem::path token_file;  ///< Empty: a new token is written to the output directory.
+  std::filesystem::path read_token_file;  ///< Likewise.
 };
 
 /// As `runtime::launch_cluster`, and serves HTTP from time 0 until the cluster stops. Meanwhile
-/// `api.json` in the output directory holds the URL and the path of the token file. Throws
+/// `api.json` in the output directory holds the URL and the paths of the token files. Throws
 /// InputError, before any node starts, for a bad token file or a port that cannot be bound.
 runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::LaunchOptions launch,
                                       const ApiOptions& options);

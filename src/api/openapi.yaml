@@ -333,7 +333,10 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer}
+    token:
+      type: http
+      scheme: bearer
+      description: With the read-only token, any method but GET fails with status 403.
 
   parameters:
     User: {name: user, in: path, required: true, schema: {type: integer, minimum: 0}}

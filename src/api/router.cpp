@@ -76,11 +76,16 @@ HttpResponse Router::dispatch_request(const HttpRequest& request) const {
   if (request.method == "GET") {
     if (std::optional<HttpResponse> asset = find_asset(request.path)) return std::move(*asset);
   }
-  if (!token_.matches_header(request.authorization)) {
+  const std::optional<Access> access = tokens_.find_access(request.authorization);
+  if (!access) {
     HttpResponse response = make_error_response(
         HttpStatus::unauthorized, "the header `Authorization: Bearer TOKEN` is missing or wrong");
     response.headers["WWW-Authenticate"] = "Bearer";
     return response;
+  }
+  if (access != Access::full && request.method != "GET") {
+    throw HttpError(HttpStatus::forbidden,
+                    fmt::format("method {}: the read-only token permits only GET", request.method));
   }
   const std::vector<std::string> segments = split_path(request.path);
   std::vector<std::string_view> methods;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "api/http.hpp"
-#include "api/token.hpp"
+#include "api/token_store.hpp"
 
 namespace skylease::api {
 
@@ -18,13 +18,15 @@ struct RouteRequest {
   std::uint32_t get_index(const std::string& name, std::uint32_t count) const;
 };
 
-/// Serves assets to anybody, and routes to callers with the token.
+/// Serves assets to anybody, and GET routes to callers with any token, and all to those with the
+/// full one.
 class Router {
  public:
   /// Can throw HttpError, InputError (400) and runtime::UnavailableError (503).
   using Handler = std::function<HttpResponse(const RouteRequest&)>;
 
-  explicit Router(Token token) : token_(std::move(token)) {}
+  /// `tokens` must outlive the router.
+  explicit Router(const TokenStore& tokens) : tokens_(tokens) {}
 
   /// `path` is an OpenAPI path template, such as `/v1/users/{user}`.
   void add_route(std::string method, std::string path, Handler handler);
@@ -40,7 +42,7 @@ class Router {
 
   HttpResponse dispatch_request(const HttpRequest& request) const;
 
-  Token token_;
+  const TokenStore& tokens_;
   std::vector<Route> routes_;
 };
 

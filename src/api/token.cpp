@@ -1,6 +1,5 @@
 #include "api/token.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium/utils.h>
 
@@ -35,8 +34,7 @@ Token Token::read_file(const std::filesystem::path& path) {
 }
 
 void Token::write_file(const std::filesystem::path& path) const {
-  std::filesystem::remove(path);
-  runtime::write_all(runtime::open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0600), text_ + "\n");
+  runtime::store_private_file(path, text_ + "\n");
 }
 
 bool Token::matches_header(std::string_view authorization) const {

@@ -13,6 +13,8 @@ inline void add_api_options(CLI::App& command, api::ApiOptions& options) {
   command.add_option("--http-port", options.port, "Their TCP port; by default, any free port");
   command.add_option("--token-file", options.token_file,
                      "File of mode 0600 with the API token; by default, a new token in api.token");
+  command.add_option("--read-token-file", options.read_token_file,
+                     "The same for the read-only token; by default, a new token in api.read-token");
   command.add_flag("--no-http", options.is_disabled, "Serve no dashboard, API or metrics");
 }
 

@@ -11,6 +11,8 @@ void add_run_command(CLI::App& app, ExitStatus& exit_status);
 void add_lifecycle_commands(CLI::App& app, ExitStatus& exit_status);
 void add_maintenance_commands(CLI::App& app);
 void add_apply_command(CLI::App& app);
+void add_backup_commands(CLI::App& app);
+void add_rotation_commands(CLI::App& app);
 void add_node_commands(CLI::App& app);
 void add_simulate_command(CLI::App& app, ExitStatus& exit_status);
 void add_capacity_command(CLI::App& app);

@@ -24,6 +24,8 @@ ExitStatus run_command_line(int argument_count, char** arguments) {
   add_lifecycle_commands(app, exit_status);
   add_maintenance_commands(app);
   add_apply_command(app);
+  add_backup_commands(app);
+  add_rotation_commands(app);
   add_node_commands(app);
 
   try {

@@ -85,6 +85,16 @@ class Controller final : public Node, private raft::Host {
 
   const Ledger& get_ledger() const { return ledger_; }
 
+  void set_token_keys(const TokenKey& key,
+                      std::span<const SecondaryTokenKey> /*secondary_keys*/) override {
+    options_.token_key = key;
+  }
+
+  void raise_term(Term min_term) {
+    replica_.raise_term(min_term, environment_.get_time());
+    update_leadership();
+  }
+
   std::string describe_status() const { return replica_.describe_status(); }
 
   std::optional<LeaderAudit> audit_users() const {
@@ -286,6 +296,10 @@ class Controller final : public Node, private raft::Host {
 
 std::string describe_replica_status(const Node& node) {
   return dynamic_cast<const controller::Controller&>(node).describe_status();
+}
+
+void raise_replica_term(Node& node, Term min_term) {
+  dynamic_cast<controller::Controller&>(node).raise_term(min_term);
 }
 
 const controller::Ledger& get_replica_ledger(const Node& node) {

@@ -18,6 +18,8 @@ std::unique_ptr<Node> make_controller(const Network& network, NodeOptions option
 
 // `node` is a result of `make_controller`. See `raft::Replica` for both functions.
 std::string describe_replica_status(const Node& node);
+/// See `raft::Replica::raise_term`.
+void raise_replica_term(Node& node, Term min_term);
 void force_replica_recovery(Node& node, Term min_term, bool is_voting);
 /// Returns the entries that the replica `node` has applied.
 const controller::Ledger& get_replica_ledger(const Node& node);

@@ -15,8 +15,8 @@ namespace skylease::operations {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, key, name, is_local, is_running, has_answered, faults,
                                    metrics, region, status)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, scenario, time_s, time, is_resuming, launcher_pid,
-                                   nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, scenario, time_s, time, is_resuming,
+                                   is_rotating_keys, hosts_without_new_key, launcher_pid, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, time_s, targets)
 
 namespace {
@@ -153,6 +153,24 @@ void ClusterClient::update_network(const Scenario& scenario, Epoch first_epoch) 
   send_operator_request(directory_, {{"command", "update_network"},
                                      {"epoch", first_epoch},
                                      {"scenario", serialize_scenario(scenario)}});
+}
+
+std::vector<std::string> ClusterClient::rotate_keys() const {
+  send_operator_request(directory_, {{"command", "rotate_keys"}});
+  ClusterState cluster;
+  wait_for([&]() -> std::optional<std::string> {
+    cluster = describe_cluster(directory_, {{"keys", json::array()}});
+    if (cluster.is_rotating_keys && cluster.hosts_without_new_key.empty())
+      return "the nodes are changing keys";
+    return std::nullopt;
+  });
+  return cluster.hosts_without_new_key;
+}
+
+std::string ClusterClient::rotate_token(bool is_read_only, Duration grace_period) const {
+  return send_operator_request(directory_, {{"command", "rotate_token"},
+                                            {"is_read_only", is_read_only},
+                                            {"grace_s", to_seconds(grace_period)}});
 }
 
 void ClusterClient::stop_cluster() const {

@@ -38,6 +38,8 @@ struct ClusterState {
   double time_s = 0;
   std::string time;          ///< `run.start` plus `time_s`, in RFC 3339.
   bool is_resuming = false;  ///< Terminal hosts have restarted, and their users are not served yet.
+  bool is_rotating_keys = false;
+  std::vector<std::string> hosts_without_new_key;
   int launcher_pid = 0;
   Nodes nodes;
 };
@@ -80,6 +82,10 @@ class ClusterClient {
   /// Stops the replicas, and sets their disks aside.
   void retire_replicas(std::span<const NodeState> replicas) const;
   void update_network(const Scenario& scenario, Epoch first_epoch) const;
+  /// Returns once the rotation is complete, or with the hosts on which it must still be started.
+  std::vector<std::string> rotate_keys() const;
+  /// Returns the path of the token's file.
+  std::string rotate_token(bool is_read_only, Duration grace_period) const;
   /// Returns once the launcher has exited.
   void stop_cluster() const;
 

@@ -113,6 +113,8 @@ Json summarize_status(const ClusterState& cluster) {
           {"nodes_down", std::move(down)},
           {"nodes_draining", std::move(draining)},
           {"faults", std::move(faults)},
+          {"rotating_keys", cluster.is_rotating_keys},
+          {"hosts_without_new_key", cluster.hosts_without_new_key},
           {"regions", std::move(regions)}};
 }
 
@@ -134,7 +136,8 @@ std::string render_status(const Json& status) {
              users["admitted"].dump(), users["refused"].dump(), users["minimums_served"].dump(),
              users["minimums"].dump(), node_count - status["nodes_down"].size(), node_count) +
          render_list("Down", status["nodes_down"]) +
-         render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) + "\n" +
+         render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +
+         render_list("Hosts without the new key", status["hosts_without_new_key"]) + "\n" +
          render_regions(status["regions"]);
 }
 

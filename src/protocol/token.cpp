@@ -2,6 +2,7 @@
 
 #include <sodium/crypto_shorthash_siphash24.h>
 
+#include <algorithm>
 #include <bit>
 #include <limits>
 
@@ -42,8 +43,13 @@ AdmissionToken sign_token(const TokenKey& key, AdmissionToken token) {
   return token;
 }
 
-bool is_token_valid(const TokenKey& key, const AdmissionToken& token, Epoch epoch) {
-  return epoch < token.expiry_epoch && sign_token(key, token).tag == token.tag;
+bool is_token_valid(const TokenKey& key, const AdmissionToken& token, Epoch epoch,
+                    std::span<const SecondaryTokenKey> secondary_keys) {
+  const auto has_signed = [&](const SecondaryTokenKey& secondary) {
+    return epoch < secondary.end_epoch && sign_token(secondary.key, token).tag == token.tag;
+  };
+  return epoch < token.expiry_epoch && (sign_token(key, token).tag == token.tag ||
+                                        std::ranges::any_of(secondary_keys, has_signed));
 }
 
 }  // namespace skylease

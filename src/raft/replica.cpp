@@ -249,6 +249,11 @@ void Replica::force_recovery(Term min_term, bool is_voting, Time now) {
   state_->finish_event(now);
 }
 
+void Replica::raise_term(Term min_term, Time now) {
+  state_->raise_term(min_term, now);
+  state_->finish_event(now);
+}
+
 std::pair<Term, std::uint64_t> Replica::get_last_position() const {
   const LogPosition position = state_->member.get_log().get_last_position();
   return {position.term, position.index};

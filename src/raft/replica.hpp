@@ -70,6 +70,8 @@ class Replica {
   void resign_leadership(Time now);
   /// Adds `delay` to this member's election timeout, so that others are elected in preference.
   void set_candidacy_delay(Duration delay);
+  /// Has the effect of a message of `min_term`, and so is always safe.
+  void raise_term(Term min_term, Time now);
   /// Lets a group without a quorum continue, at the risk of losing committed entries. The term
   /// becomes at least `min_term`, a lost log counts as an old one, and `is_voting` is taken on
   /// trust. Exactly a majority may vote, and it must include the most up-to-date log.

@@ -132,6 +132,7 @@ class ScenarioUpdater {
 
   void delay_retirements() {
     std::vector<Lifetime*> lifetimes;
+    lifetimes.reserve(scenario_.satellites.size() + scenario_.ground_cells.size());
     for (Satellite& satellite : scenario_.satellites) lifetimes.push_back(&satellite.lifetime);
     for (GroundCell& cell : scenario_.ground_cells) lifetimes.push_back(&cell.lifetime);
     std::set<Epoch, std::greater<>> first_epochs;

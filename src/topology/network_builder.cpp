@@ -49,6 +49,7 @@ void add_subscribers(Network& network, std::vector<TileSubscribers> subscribers,
 /// Numbers the added access nodes by revision, so that an update changes no earlier identifier.
 void number_added_nodes(Network& network) {
   std::vector<std::pair<std::uint32_t, bool>> revisions;  // With true for a cell.
+  revisions.reserve(network.get_access_node_count());
   for (const Satellite& satellite : network.satellites)
     revisions.emplace_back(satellite.revision, false);
   for (const GroundCell& cell : network.cells) revisions.emplace_back(cell.revision, true);

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 
@@ -132,6 +133,13 @@ class Cluster:
 
     def wait_until_time(self, time_s):
         wait_until(lambda: self.get_status()["time_s"] >= time_s)
+
+    def sum_final_metric(self, name):
+        """Returns the sum over all node processes that have stopped in order."""
+        values = [float(value) for path in self.directory.glob("logs/*.log")
+                  for value in re.findall(rf" {name}=(\S+)", path.read_text())]
+        assert values
+        return sum(values)
 
     def check_safety(self, *other_directories):
         """Returns the report of each window. A loaded machine can break the other promises."""

@@ -32,7 +32,7 @@ def query_prometheus(cluster, tmp_path):
     configuration = tmp_path / "prometheus.yml"
     configuration.write_text(text.replace("8470", str(cluster.address[1])).replace(": 5s", ": 2s"))
     shutil.copy(MONITORING / "alerts.yml", tmp_path)
-    shutil.copy(cluster.token_path, tmp_path)
+    shutil.copy(cluster.token_path.with_name("api.read-token"), tmp_path / "api.token")
     run_promtool("check", "config", configuration)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"

@@ -435,12 +435,16 @@ def make_hosts(program, tmp_path):
         }
 
 
-def test_hosts_start_together_and_a_machine_can_be_replaced(make_hosts):
-    hosts = make_hosts(time.time() + 8)
+def start_hosts(hosts):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         statuses = list(executor.map(Cluster.start_cluster, hosts.values()))
     assert all(status["serving"] for status in statuses)
     hosts["edge"].wait_until_healthy()
+
+
+def test_hosts_start_together_and_a_machine_can_be_replaced(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
     hosts["a"].run_command("drain", "host:a")
     hosts["a"].run_command("down")
     shutil.rmtree(hosts["a"].directory)
@@ -448,6 +452,52 @@ def test_hosts_start_together_and_a_machine_can_be_replaced(make_hosts):
     hosts["edge"].wait_until_healthy()
     (report,) = hosts["edge"].check_safety(*(hosts[name].directory for name in "abc"))
     assert report["valid"] and report["admissions"]["admitted"] == USER_COUNT
+
+
+def test_hosts_rotate_keys_and_are_restored_from_backups(make_hosts, tmp_path):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    assert "holds the key in use" in edge.read_error("rotate-keys")
+    (tmp_path / "key").write_bytes(os.urandom(32))
+    assert edge.run_command("rotate-keys")["hosts_without_new_key"] == ["a", "b", "c"]
+    hosts["a"].run_command("rotate-keys")
+    hosts["a"].run_command("down")  # It must still use the old key afterwards.
+    hosts["a"].start_cluster()
+    edge.wait_until_healthy()
+    for name in "bc":
+        assert edge.get_status()["rotating_keys"]
+        hosts[name].run_command("rotate-keys")
+    wait_until(lambda: not any(host.get_status()["rotating_keys"] for host in hosts.values()))
+    edge.wait_until_healthy()
+    for host in hosts.values():
+        host.run_command("down")
+        assert host.sum_final_metric("transport_forged_total") == 0
+    start_hosts(hosts)
+
+    (tmp_path / "cells.csv").write_text("name,lat,lon\nharbour,0,10.05\n")
+    epoch = edge.get_status()["epoch"] + 3000
+    for name, host in hosts.items():
+        host.run_command("apply", "--cells", tmp_path / "cells.csv", "--epoch", epoch)
+        host.run_command("backup", "--output", tmp_path / "backups" / name)
+    hosts["c"].run_command("down")
+    shutil.rmtree(hosts["c"].directory)
+    arguments = ("restore", tmp_path / "backups/edge", "--replace-host")
+    assert "no such host" in hosts["c"].read_error(*arguments, "z")
+    hosts["c"].run_command(*arguments, "c")
+    assert not list(hosts["c"].directory.glob("*/terminal-host-*"))
+    assert hosts["c"].start_cluster()["node_count"] == edge.get_status()["node_count"]
+    edge.wait_until_healthy()
+
+    old_term = edge.get_region()["term"]
+    for name, host in hosts.items():
+        host.run_command("down")
+        shutil.rmtree(host.directory)
+        host.run_command("restore", tmp_path / "backups" / name)
+    start_hosts(hosts)
+    assert edge.get_region()["term"] > old_term
+    edge.wait_until_time(edge.get_status()["time_s"] + 1)
+    edge.check_safety(*(hosts[name].directory for name in "abc"))
 
 
 def test_hosts_operate_a_month_after_time_zero(make_hosts, tmp_path):

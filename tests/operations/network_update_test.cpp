@@ -20,7 +20,7 @@ using testing::IsEmpty;
 class NetworkUpdateTest : public testing::Test {
  protected:
   NetworkChanges apply_update(const NetworkUpdate& update) {
-    const NetworkChanges changes = update_scenario(scenario, network, update, 0s);
+    NetworkChanges changes = update_scenario(scenario, network, update, 0s);
     scenario = deserialize_scenario(serialize_scenario(scenario));
     network = make_network(scenario, world);
     return changes;

@@ -109,14 +109,15 @@ class Terminal:
 class Client:
     """One cluster's API. `transport` reaches the routes that have no method here."""
 
-    def __init__(self, url: str, token: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+    def __init__(self, url: str, token: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        """A `token` that is a Path is read for each request, and so follows rotations."""
         self.transport = Transport(url, token, timeout_s)
 
     @classmethod
     def from_directory(cls, directory: str | Path) -> "Client":
         """Reads the URL and token from the output or state directory of a running cluster."""
         endpoint = json.loads(Path(directory, "api.json").read_bytes())
-        return cls(endpoint["url"], Path(endpoint["token_file"]).read_text().strip())
+        return cls(endpoint["url"], Path(endpoint["token_file"]))
 
     def create_terminal(
         self,

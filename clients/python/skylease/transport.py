@@ -7,6 +7,7 @@ from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
+from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
 from .models import Json
@@ -46,14 +47,18 @@ def _read_error(response: HTTPResponse) -> ApiError:
 class Transport:
     """Opens one connection per request, so it is thread-safe. Ignores proxy settings."""
 
-    def __init__(self, url: str, token: str, timeout_s: float) -> None:
+    def __init__(self, url: str, token: str | Path, timeout_s: float) -> None:
         self._url = urlsplit(url.rstrip("/"))
         if self._url.scheme not in ("http", "https"):
             raise ValueError(f"url {url!r}: expected the scheme http or https")
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._token = token
         self._timeout_s = timeout_s
         self._request_permits = threading.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._wait_permits = threading.Semaphore(MAX_CONCURRENT_WAITS)
+
+    def _make_headers(self) -> dict[str, str]:
+        token = self._token.read_text().strip() if isinstance(self._token, Path) else self._token
+        return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
     @contextmanager
     def open_response(
@@ -63,7 +68,7 @@ class Transport:
         with closing(connection_type(self._url.netloc, timeout=self._timeout_s)) as connection:
             text = json.dumps(body, allow_nan=False, ensure_ascii=False)
             payload = None if body is None else text.encode()
-            connection.request(method, self._url.path + path, payload, self._headers)
+            connection.request(method, self._url.path + path, payload, self._make_headers())
             with connection.getresponse() as response:
                 if response.status >= 300:
                     raise _read_error(response)

@@ -18,6 +18,7 @@ constexpr std::string_view network_name = "network.bin";
 constexpr std::string_view world_name = "world.bin";
 constexpr std::string_view config_name = "config.bin";
 constexpr std::string_view keys_name = "keys";
+constexpr std::string_view previous_keys_name = "previous.keys";
 constexpr std::string_view faults_name = "faults";
 
 template <typename Message>
@@ -170,8 +171,30 @@ void ClusterDirectory::write_credential(NodeAddress node, wire::Credential crede
 wire::Credential ClusterDirectory::read_credential(NodeAddress node) const {
   return read_message<wire::Credential>(
       get_credential_path(node), [](const wire::Credential& credential) {
-        return credential.pair_keys().size() == credential.peer_node_keys_size() * key_bytes;
+        const std::size_t byte_count = credential.peer_node_keys_size() * key_bytes;
+        return credential.pair_keys().size() == byte_count &&
+               (credential.secondary_pair_keys().empty() ||
+                credential.secondary_pair_keys().size() == byte_count);
       });
+}
+
+void ClusterDirectory::store_previous_keys(wire::PreviousKeys keys) const {
+  keys.set_version(file_version);
+  store_private_file(get_cluster_path() / previous_keys_name, keys.SerializeAsString());
+}
+
+wire::PreviousKeys ClusterDirectory::read_previous_keys() const {
+  const fs::path path = get_cluster_path() / previous_keys_name;
+  if (!fs::exists(path)) return {};
+  return read_message<wire::PreviousKeys>(path, [](const wire::PreviousKeys& keys) {
+    return keys.run_key().size() == keys.token_key().size();
+  });
+}
+
+bool ClusterDirectory::is_derived_entry(const fs::path& path) const {
+  return std::ranges::any_of(
+      std::array{network_name, world_name, config_name, keys_name, faults_name},
+      [&](std::string_view name) { return path == get_cluster_path() / name; });
 }
 
 void ClusterDirectory::remove_temporary_files() const {

@@ -52,6 +52,12 @@ class ClusterDirectory : public OutputDirectory {
   wire::ClusterConfig read_config() const;
   void write_credential(NodeAddress node, wire::Credential credential) const;
   wire::Credential read_credential(NodeAddress node) const;
+  /// Returns once the keys are durable.
+  void store_previous_keys(wire::PreviousKeys keys) const;
+  /// The result is empty before the first rotation.
+  wire::PreviousKeys read_previous_keys() const;
+  /// Whether each start of a launcher creates the file or directory `path` anew.
+  bool is_derived_entry(const std::filesystem::path& path) const;
 
   void create_temporary_directories() const;
   /// Removes the keys, captures and disk copies, which a finished run does not need.

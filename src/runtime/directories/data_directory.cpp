@@ -1,5 +1,6 @@
 #include "runtime/directories/data_directory.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -7,7 +8,9 @@
 #include <map>
 
 #include "history/file_io.hpp"
+#include "runtime/system/child_process.hpp"
 #include "runtime/system/posix.hpp"
+#include "runtime/system/run_clock.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -26,12 +29,33 @@ std::map<std::string, FileVersion> list_files(const fs::path& directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     struct stat status {};
     const std::string name = entry.path().filename();
-    if (name != temporary_file_name && ::stat(entry.path().c_str(), &status) == 0) {
+    if (name != temporary_file_name && ::stat(entry.path().c_str(), &status) == 0 &&
+        S_ISREG(status.st_mode)) {
       files[name] = {status.st_ino, status.st_size};
     }
   }
   return files;
 }
+
+using FileVersions = std::map<fs::path, FileVersion>;
+
+/// Returns nothing if a file has been removed or replaced.
+std::optional<std::vector<FileDescriptor>> open_versions(const FileVersions& versions) {
+  std::vector<FileDescriptor> files;
+  for (const auto& [path, version] : versions) {
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0 && errno == ENOENT) return std::nullopt;
+    files.emplace_back(check_system_call(descriptor, path.string()));
+    struct stat status {};
+    check_system_call(::fstat(descriptor, &status), path.string());
+    if (status.st_ino != version.inode) return std::nullopt;
+  }
+  return files;
+}
+
+constexpr auto has_same_inode = [](const auto& left, const auto& right) {
+  return left.second.inode == right.second.inode;
+};
 
 void recreate_directory(const fs::path& directory) {
   fs::remove_all(directory);
@@ -69,9 +93,6 @@ void copy_data_directory(const fs::path& directory, const fs::path& copy) {
     const bool was_stable = files == list_files(directory);
     if (!was_stable || !std::ranges::all_of(files, link_file)) continue;
     // Appends since the listing do not matter, but a replacement does.
-    const auto has_same_inode = [](const auto& left, const auto& right) {
-      return left.second.inode == right.second.inode;
-    };
     if (std::ranges::equal(files, list_files(directory), has_same_inode)) return;
   }
 }
@@ -86,5 +107,41 @@ void revert_data_directory(const fs::path& directory, const fs::path& copy) {
 }
 
 void erase_data_directory(const fs::path& directory) { recreate_directory(directory); }
+
+// An open inode is not reused and only grows, so two equal listings held at every instant between
+// them.
+void visit_consistent_files(std::span<const fs::path> directories,
+                            const std::function<bool(const fs::path&)>& is_included,
+                            Duration timeout,
+                            const std::function<void(const fs::path&, std::string_view)>& visit) {
+  const auto list_versions = [&] {
+    FileVersions versions;
+    for (const fs::path& directory : directories) {
+      for (const auto& [name, version] : list_files(directory)) {
+        if (is_included(directory / name)) versions[directory / name] = version;
+      }
+    }
+    return versions;
+  };
+  constexpr std::size_t spare_file_count = 64;
+  FileVersions versions = list_versions();
+  require_open_file_limit(versions.size() + spare_file_count);
+  const auto clock = RunClock::from_current_time(Time::zero());
+  do {
+    const auto files = open_versions(versions);
+    const FileVersions opened = std::exchange(versions, list_versions());
+    if (!files || !std::ranges::equal(opened, versions, has_same_inode) ||
+        versions != list_versions())
+      continue;
+    for (auto file = files->begin(); const auto& [path, version] : versions) {
+      const std::string contents =
+          history::read_file(fmt::format("/proc/self/fd/{}", file++->get()));
+      visit(path, std::string_view(contents).substr(0, version.size));
+    }
+    return;
+  } while (clock.get_time() < timeout);
+  throw std::runtime_error(
+      fmt::format("timeout after {} s: the nodes write without a pause", to_seconds(timeout)));
+}
 
 }  // namespace skylease::runtime

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <span>
 #include <string_view>
 
 #include "core/node.hpp"
@@ -22,5 +24,13 @@ void copy_data_directory(const std::filesystem::path& directory, const std::file
 void revert_data_directory(const std::filesystem::path& directory,
                            const std::filesystem::path& copy);
 void erase_data_directory(const std::filesystem::path& directory);
+
+/// Calls `visit(path, contents)` for the files in `directories` that `is_included` accepts, as they
+/// all were at one instant, even while `DiskWriter`s change them. Throws `std::runtime_error` if it
+/// finds no instant without a write within `timeout`.
+void visit_consistent_files(
+    std::span<const std::filesystem::path> directories,
+    const std::function<bool(const std::filesystem::path&)>& is_included, Duration timeout,
+    const std::function<void(const std::filesystem::path&, std::string_view)>& visit);
 
 }  // namespace skylease::runtime

@@ -1,10 +1,12 @@
 #include "runtime/directories/state_directory.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include "core/errors.hpp"
 #include "deployment/deployment.hpp"
+#include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
 #include "runtime/network/keys.hpp"
@@ -18,22 +20,12 @@ namespace {
 namespace fs = std::filesystem;
 
 /// In version 1, terminal hosts had other files, which they convert when they start. Version 3
-/// added drains.
+/// added drains and restores.
 constexpr std::uint32_t state_version = 3;
 constexpr const char* state_name = "state.bin";
+constexpr const char* token_key_name = "token.key";
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
-
-wire::ServiceState read_state(const fs::path& path) {
-  wire::ServiceState state;
-  if (!state.ParseFromString(history::read_file(path)) || state.version() < 1 ||
-      state.version() > state_version || !state.has_start_time_us()) {
-    throw InputError(
-        fmt::format("{}: not a state file of version 1 to {}", path.string(), state_version));
-  }
-  state.set_version(state_version);
-  return state;
-}
 
 /// Removes what a first start left that failed before any node ran.
 void discard_failed_start(const ClusterDirectory& directory) {
@@ -53,14 +45,34 @@ void discard_failed_start(const ClusterDirectory& directory) {
 
 bool is_launcher_running(const fs::path& root) { return is_file_locked(get_lock_path(root)); }
 
+fs::path get_state_path(const fs::path& root) {
+  return ClusterDirectory(root).get_cluster_path() / state_name;
+}
+
+wire::ServiceState read_state(const fs::path& path) {
+  wire::ServiceState state;
+  if (!state.ParseFromString(history::read_file(path)) || state.version() < 1 ||
+      state.version() > state_version || !state.has_start_time_us()) {
+    throw InputError(
+        fmt::format("{}: not a state file of version 1 to {}", path.string(), state_version));
+  }
+  state.set_version(state_version);
+  return state;
+}
+
+Term get_term_bound(Time now) { return (now + startup_duration + 1s).count(); }
+
 StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_path,
                                const std::optional<HostOptions>& host)
     : directory_(root) {
-  const fs::path state_path = directory_.get_cluster_path() / state_name;
+  const fs::path state_path = get_state_path(root);
   std::error_code error;
   if (scenario_path.empty() && !fs::exists(state_path, error)) {
     throw InputError(fmt::format("--state {} holds no cluster; a first start needs a scenario file",
                                  root.string()));
+  }
+  if (fs::exists(root / backup_manifest_name, error)) {
+    throw InputError(fmt::format("--state {} is a backup; use `skylease restore`", root.string()));
   }
   if (fs::create_directories(root, error); error) {
     throw InputError(fmt::format("--state {}: {}", root.string(), error.message()));
@@ -71,6 +83,11 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
   }
   if (fs::exists(state_path)) {
     state_ = read_state(state_path);
+    lock_identity();
+    if (is_restored()) {
+      const Time now = std::chrono::floor<Duration>(opening_time_) - get_start_time();
+      state_.set_min_term(get_term_bound(std::max(now, Time::zero())));
+    }
     if (!scenario_path.empty()) check_scenario_file(scenario_path);
     directory_.remove_temporary_files();
     directory_.create_temporary_directories();
@@ -140,16 +157,35 @@ void StateDirectory::store_scenario(const Scenario& scenario) const {
   writer.wait_until_idle();
 }
 
-Key StateDirectory::load_or_store_token_key(const Key& new_key) const {
-  const fs::path path = directory_.get_cluster_path() / "token.key";
-  if (!fs::exists(path)) {
-    const fs::path temporary_path = path.string() + ".new";
-    write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_SYNC, 0600),
-              std::string(new_key.begin(), new_key.end()));
-    fs::rename(temporary_path, path);
-    sync_path(path.parent_path());
+/// Two copies of one cluster would grant the same units. The lock is the name of an abstract
+/// socket, because the copies share no directory.
+void StateDirectory::lock_identity() {
+  const std::string name =
+      "skylease-" + compute_digest(fmt::format("{} {} {}", state_.scenario_digest(),
+                                               state_.start_time_us(), state_.host_name()));
+  sockaddr_un address{AF_UNIX};
+  name.copy(&address.sun_path[1], name.size());
+  identity_lock_ =
+      FileDescriptor(check_system_call(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int result =
+      ::bind(identity_lock_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
+  if (result < 0 && errno == EADDRINUSE) {
+    throw InputError(fmt::format(
+        "--state {}: a copy of this cluster is running from another directory; stop it first",
+        directory_.get_root().string()));
   }
+  check_system_call(result, "bind");
+}
+
+Key StateDirectory::load_or_store_token_key(const Key& new_key) const {
+  const fs::path path = directory_.get_cluster_path() / token_key_name;
+  if (!fs::exists(path)) store_token_key(new_key);
   return parse_key(history::read_file(path), path.string());
+}
+
+void StateDirectory::store_token_key(const Key& key) const {
+  store_private_file(directory_.get_cluster_path() / token_key_name,
+                     std::string(key.begin(), key.end()));
 }
 
 bool StateDirectory::is_first_start(const std::optional<HostOptions>& host) const {
@@ -179,6 +215,7 @@ void StateDirectory::record_start(const std::string& host_name, UtcTime start_ti
   state_.set_version(state_version);
   state_.set_host_name(host_name);
   state_.set_start_time_us(start_time.time_since_epoch().count());
+  lock_identity();
   sync_path(directory_.get_root() / "data");
   write_state();
   wait_until_synced();

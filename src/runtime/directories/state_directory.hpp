@@ -13,8 +13,19 @@
 
 namespace skylease::runtime {
 
+/// Distinguishes a backup from a state directory.
+inline constexpr const char* backup_manifest_name = "backup.json";
+
 /// Whether a launcher is using the state directory `root`.
 bool is_launcher_running(const std::filesystem::path& root);
+
+std::filesystem::path get_state_path(const std::filesystem::path& root);
+/// Throws InputError if the file is missing, damaged or of a newer version.
+wire::ServiceState read_state(const std::filesystem::path& path);
+
+/// Exceeds every term of the cluster so far, whichever disks are lost: an election takes more
+/// microseconds than it adds to the term.
+Term get_term_bound(Time now);
 
 /// A launcher's exclusive use of a state directory.
 class StateDirectory {
@@ -33,6 +44,13 @@ class StateDirectory {
 
   /// Returns the stored key of admission tokens. If there is none, it first stores `new_key`.
   Key load_or_store_token_key(const Key& new_key) const;
+  void store_token_key(const Key& key) const;
+
+  /// True from a `restore` until `complete_restore`.
+  bool is_restored() const { return state_.is_restored(); }
+  void complete_restore() { state_.set_is_restored(false); }
+  /// Exceeds every term before the last `restore`, or is 0.
+  Term get_min_term() const { return state_.min_term(); }
 
   /// False until the first call of `record_start` in this directory.
   bool has_started() const { return state_.has_start_time_us(); }
@@ -54,11 +72,13 @@ class StateDirectory {
  private:
   void check_scenario_file(const std::filesystem::path& path);
   void reject_edits(const std::filesystem::path& path) const;
+  void lock_identity();
   void write_state();
 
   ClusterDirectory directory_;
   std::chrono::system_clock::time_point opening_time_ = std::chrono::system_clock::now();
   FileDescriptor lock_;
+  FileDescriptor identity_lock_;
   wire::ServiceState state_;
   std::optional<DiskWriter> writer_;
 };

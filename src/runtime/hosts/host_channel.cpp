@@ -20,12 +20,12 @@ HostChannel::HostChannel(asio::io_context& io, const RunClock& clock, const File
               check_system_call(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0), "fcntl")),
       endpoints_(std::move(endpoints)),
       own_index_(own_index),
-      key_(derive_key(run_key, "launchers")),
       bundling_(bundling),
       receive_buffer_(max_udp_payload_bytes),
       clock_samples_(endpoints_.size()),
       heartbeats_(endpoints_.size()),
       probe_timer_(io, clock, [this] { return send_clock_probes(); }) {
+  set_keys({&run_key, 1}, {});
   socket_.non_blocking(true);
   receive_messages();
   probe_timer_.schedule_call(clock_.get_time());
@@ -37,11 +37,18 @@ void HostChannel::send_observation(std::size_t host_index, const wire::Observati
   send_message(host_index, std::move(message));
 }
 
+void HostChannel::set_keys(std::span<const Key> run_keys, wire::KeyStatus status) {
+  keys_.clear();
+  for (const Key& run_key : run_keys) keys_.push_back(derive_key(run_key, "launchers"));
+  own_key_status_ = std::move(status);
+}
+
 std::string HostChannel::seal_message(wire::HostMessage message) const {
   message.set_version(message_version);
   message.set_sender_host_index(own_index_);
+  *message.mutable_key_status() = own_key_status_;
   std::string bytes = message.SerializeAsString();
-  append_tag(key_, bytes);
+  append_tag(keys_.front(), bytes);
   return bytes;
 }
 
@@ -67,13 +74,15 @@ void HostChannel::receive_messages() {
 }
 
 void HostChannel::handle_datagram(std::string_view bytes) {
-  const std::optional<std::string_view> body = verify_tag(key_, bytes);
+  std::optional<std::string_view> body;
+  for (auto key = keys_.begin(); key != keys_.end() && !body; ++key) body = verify_tag(*key, bytes);
   wire::HostMessage message;
   if (!body || !message.ParseFromArray(body->data(), body->size()) ||
       message.version() != message_version || message.sender_host_index() >= endpoints_.size()) {
     return;
   }
   const std::size_t sender = message.sender_host_index();
+  key_statuses_[sender] = message.key_status();
   const Time now = clock_.get_time();
   if (message.has_observation()) {
     handler_(sender, message.observation());

@@ -34,6 +34,13 @@ class HostChannel {
   void set_observation_handler(ObservationHandler handler) { handler_ = std::move(handler); }
   void send_observation(std::size_t host_index, const wire::Observation& observation);
 
+  /// The first of `run_keys` signs. Every later message carries `status`.
+  void set_keys(std::span<const Key> run_keys, wire::KeyStatus status);
+  /// Returns the status in the host's last message, or an empty one.
+  const wire::KeyStatus& get_key_status(std::size_t host_index) {
+    return key_statuses_[host_index];
+  }
+
   /// Probes tell the other hosts that this host's nodes were running at `time`.
   void set_heartbeat(Time time) { heartbeats_[own_index_] = time; }
   /// Includes the heartbeats of earlier launchers of this host, as returned by the other hosts.
@@ -65,7 +72,9 @@ class HostChannel {
   asio::ip::udp::socket socket_;
   std::vector<Endpoint> endpoints_;
   std::size_t own_index_;
-  Key key_;
+  std::vector<Key> keys_;
+  wire::KeyStatus own_key_status_;
+  std::map<std::size_t, wire::KeyStatus> key_statuses_;
   HostBundling* bundling_;
   ObservationHandler handler_;
   std::vector<char> receive_buffer_;

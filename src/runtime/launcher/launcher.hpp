@@ -41,6 +41,9 @@ struct LaunchOptions {
   std::optional<HostOptions> host;  ///< Absent: all nodes run here, on the loopback interface.
   /// Called once on the launcher's thread, when the nodes run and time 0 has passed.
   std::function<void(std::shared_ptr<ClusterControl>)> start_handler;
+  /// Replaces the API's full or read-only token, and returns the path of its file. Empty without an
+  /// API.
+  std::function<std::filesystem::path(bool is_read_only, Duration grace_period)> rotate_token;
   /// Set for a cluster that keeps running, whose `LaunchResult` is empty. See
   /// runtime/service/service.hpp.
   StateDirectory* state = nullptr;

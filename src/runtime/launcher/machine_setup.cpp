@@ -133,10 +133,7 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   const std::string scenario = options.state ? options.state->get_scenario_digest()
                                              : serialize_scenario(deployment.scenario);
   const std::string start_time = format_utc_time(options.host->start_time);
-  // Machines that disagree on any of these values cannot exchange a datagram.
-  setup.run_key = derive_key(read_key_file(options.host->key_file),
-                             fmt::format("run {} {} {} {}", start_time, options.host->base_port,
-                                         options.policy, scenario));
+  setup.run_key = derive_run_key(options, scenario);
   const std::string run_identity =
       fmt::format("1:{:02x}", fmt::join(derive_key(setup.run_key, "identity"), ""));
 
@@ -174,6 +171,13 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
 
 }  // namespace
 
+Key derive_run_key(const LaunchOptions& options, std::string_view scenario) {
+  // Machines that disagree on any of these values cannot exchange a datagram.
+  return derive_key(read_key_file(options.host->key_file),
+                    fmt::format("run {} {} {} {}", format_utc_time(options.host->start_time),
+                                options.host->base_port, options.policy, scenario));
+}
+
 MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options) {
   const ClusterDirectory directory(options.output_directory);
   MachineSetup setup;
@@ -188,10 +192,10 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
     setup.endpoints = set_up_loopback(deployment, setup);
     if (!options.state) directory.create_exclusively(serialize_scenario(deployment.scenario));
   }
-  setup.token_key = derive_key(setup.run_key, "admission tokens");
+  Key token_key = derive_token_key(setup.run_key);
   // Without a key file, each start has another run key, and stored tokens must stay valid.
-  if (options.state && !options.host)
-    setup.token_key = options.state->load_or_store_token_key(setup.token_key);
+  if (options.state && !options.host) token_key = options.state->load_or_store_token_key(token_key);
+  setup.keys = KeyRing(setup.run_key, token_key, directory.read_previous_keys());
   directory.write_network(deployment.network);
   directory.write_world(deployment.scenario);
   std::vector<NodeAddress> local_nodes;
@@ -229,11 +233,10 @@ void write_peer_files(const Deployment& deployment, const LaunchOptions& options
       make_cluster_config(options.policy, deployment.scenario.tunables, setup.endpoints);
   if (setup.host && setup.host->bundling)
     config.set_forwarder_port(setup.host->bundling->get_outbound_port());
+  if (options.state) config.set_min_term(options.state->get_min_term());
   directory.write_config(std::move(config));
   for (const NodeAddress node : local_nodes) {
-    wire::Credential credential = derive_credential(setup.run_key, node, deployment.nodes);
-    if (holds_token_key(node.role)) credential.set_token_key(setup.token_key.data(), key_bytes);
-    directory.write_credential(node, std::move(credential));
+    directory.write_credential(node, setup.keys.make_credential(node, deployment.nodes));
   }
 }
 

@@ -7,7 +7,7 @@
 #include "runtime/launcher/launcher.hpp"
 #include "runtime/launcher/launcher_journal.hpp"
 #include "runtime/launcher/supervisor.hpp"
-#include "runtime/network/keys.hpp"
+#include "runtime/network/key_ring.hpp"
 
 namespace skylease::runtime {
 
@@ -23,8 +23,8 @@ struct HostSetup {
 
 struct MachineSetup {
   std::uint32_t ipv4_address = 0;
-  Key run_key{};
-  Key token_key{};
+  Key run_key{};  ///< At the start of the launcher.
+  KeyRing keys;
   EndpointMap endpoints;
   SocketMap sockets;
   std::size_t local_node_count = 0;
@@ -33,6 +33,9 @@ struct MachineSetup {
   std::optional<HostSetup> host;
 };
 
+/// Reads the key file of `options.host`. `scenario` identifies the scenario.
+Key derive_run_key(const LaunchOptions& options, std::string_view scenario);
+inline Key derive_token_key(const Key& run_key) { return derive_key(run_key, "admission tokens"); }
 /// Binds this machine's sockets, and then writes the files that its nodes read.
 MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options);
 /// Adds the nodes that `deployment` has gained to `setup`, and returns the local ones' sockets.

@@ -12,6 +12,17 @@ std::nullopt_t count_rejection(std::uint64_t& counter) {
 
 }  // namespace
 
+void Authenticator::set_credential(wire::Credential credential) {
+  options_.credential = std::move(credential);
+  for (auto& [node_key, old_peer] : std::exchange(peers_, {})) {
+    if (Peer* const peer = find_peer(parse_node_key(node_key).value())) {
+      old_peer.key = peer->key;
+      old_peer.secondary_key = peer->secondary_key;
+      *peer = std::move(old_peer);
+    }
+  }
+}
+
 std::optional<std::string> Authenticator::seal_datagram(NodeAddress next_hop,
                                                         const Envelope& envelope, Time arrival,
                                                         std::string_view payload) {
@@ -29,7 +40,10 @@ std::optional<Datagram> Authenticator::open_datagram(std::string_view bytes, Tim
 
   const std::optional<NodeAddress> sender = find_previous_hop(datagram->envelope, options_.address);
   Peer* const peer = sender ? find_peer(*sender) : nullptr;
-  if (!peer || !verify_tag(peer->key, bytes)) return count_rejection(counters_.forged);
+  const bool is_authentic =
+      peer && (verify_tag(peer->key, bytes) ||
+               (peer->secondary_key && verify_tag(*peer->secondary_key, bytes)));
+  if (!is_authentic) return count_rejection(counters_.forged);
 
   if (datagram->arrival < options_.min_arrival || datagram->arrival > now + max_arrival_lead) {
     return count_rejection(counters_.out_of_window);
@@ -50,7 +64,8 @@ Authenticator::Peer* Authenticator::find_peer(NodeAddress address) {
   if (const auto found = peers_.find(node_key); found != peers_.end()) return &found->second;
   const std::optional<Key> key = find_pair_key(options_.credential, address);
   if (!key) return nullptr;
-  return &peers_.emplace(node_key, Peer{*key, options_.first_sequence}).first->second;
+  Peer peer{*key, find_secondary_pair_key(options_.credential, address), options_.first_sequence};
+  return &peers_.emplace(node_key, std::move(peer)).first->second;
 }
 
 }  // namespace skylease::runtime

@@ -33,8 +33,8 @@ class Authenticator {
   Authenticator(Options options, TransportCounters& counters)
       : options_(std::move(options)), counters_(counters) {}
 
-  /// `credential` adds peers, and changes no key.
-  void set_credential(wire::Credential credential) { options_.credential = std::move(credential); }
+  /// Peers that `credential` still has keep their sequence numbers and replay filters.
+  void set_credential(wire::Credential credential);
 
   /// Returns nothing if the node has no key for `next_hop`.
   std::optional<std::string> seal_datagram(NodeAddress next_hop, const Envelope& envelope,
@@ -46,6 +46,7 @@ class Authenticator {
  private:
   struct Peer {
     Key key{};
+    std::optional<Key> secondary_key;
     std::uint64_t next_sequence = 0;
     ReplayFilter replay_filter;
     /// When the peer's token bucket is full again.

@@ -56,6 +56,16 @@ bool are_adjacent_roles(Role role, Role peer) {
   return false;
 }
 
+std::optional<Key> find_peer_key(const wire::Credential& credential, const std::string& keys,
+                                 NodeAddress peer) {
+  const auto& peers = credential.peer_node_keys();
+  const auto found = std::lower_bound(peers.begin(), peers.end(), to_filter_key(peer));
+  if (keys.empty() || found == peers.end() || *found != to_filter_key(peer)) return std::nullopt;
+  Key key{};
+  std::copy_n(keys.data() + (found - peers.begin()) * key_bytes, key_bytes, key.begin());
+  return key;
+}
+
 }  // namespace
 
 Key generate_key() { return generate_random_value<Key>(); }
@@ -119,13 +129,11 @@ wire::Credential derive_credential(const Key& run_key, NodeAddress node,
 }
 
 std::optional<Key> find_pair_key(const wire::Credential& credential, NodeAddress peer) {
-  const auto& peers = credential.peer_node_keys();
-  const auto found = std::lower_bound(peers.begin(), peers.end(), to_filter_key(peer));
-  if (found == peers.end() || *found != to_filter_key(peer)) return std::nullopt;
-  Key key{};
-  std::copy_n(credential.pair_keys().data() + (found - peers.begin()) * key_bytes, key_bytes,
-              key.begin());
-  return key;
+  return find_peer_key(credential, credential.pair_keys(), peer);
+}
+
+std::optional<Key> find_secondary_pair_key(const wire::Credential& credential, NodeAddress peer) {
+  return find_peer_key(credential, credential.secondary_pair_keys(), peer);
 }
 
 void append_tag(const Key& key, std::string& message) {

@@ -207,7 +207,10 @@ void NodeLoop::handle_commands(Node& node) {
       rotate_history(node, command.next_history_path());
     } else if (command.reload_network()) {
       resources_.reload_network();
+      resources_.reload_peers(node);
       node.handle_network_change();
+    } else if (command.reload_keys()) {
+      resources_.reload_peers(node);
     } else if (command.has_force_recovery()) {
       const wire::ForcedRecovery& recovery = command.force_recovery();
       force_replica_recovery(node, recovery.min_term(), recovery.is_voting());

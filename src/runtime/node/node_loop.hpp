@@ -27,6 +27,7 @@ class NodeLoop final : public NodeContext {
     DiskWriter* disk;          ///< Null except for a controller or terminal host.
     ControlChannel* launcher;  ///< Null for a node that runs alone.
     std::function<void()> reload_network;
+    std::function<void(Node&)> reload_peers;  ///< Their endpoints and all keys.
   };
 
   NodeLoop(const Resources& resources, const wire::NodeConditions& conditions);

@@ -9,10 +9,12 @@
 #include <csignal>
 #include <thread>
 
+#include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/directories/data_directory.hpp"
+#include "runtime/network/key_ring.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
 #include "runtime/node/node_loop.hpp"
@@ -129,6 +131,8 @@ void run_node_process(const NodeProcessOptions& options) {
         parse_key(credential.token_key(), "the token_key that the launcher wrote");
   }
   const std::unique_ptr<DiskWriter> disk = open_disk(directory, node_options);
+  const Term min_term =
+      address.role == Role::controller && !node_options.disk.empty() ? config.min_term() : 0;
   HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
 
   std::unique_ptr<ControlChannel> launcher;
@@ -142,20 +146,26 @@ void run_node_process(const NodeProcessOptions& options) {
   const RunClock clock = make_clock(options, start);
   const Time min_arrival = options.first_start ? Time::min() : clock.get_time();
   Transport transport(network, std::move(socket),
-                      {{address, std::move(credential), get_first_sequence(), min_arrival},
+                      {{address, credential, get_first_sequence(), min_arrival},
                        std::move(config),
                        directory.get_capture_path(address),
                        launcher.get()});
   const std::size_t reserve_bytes = get_reserve_bytes(network, address);
   const auto reload_network = [&] {
     adopt_network_update(directory.read_network(address), network);
-    transport.update_peers(directory.read_config(), directory.read_credential(address));
     if (reserve_bytes == 0) ::malloc_trim(0);
   };
+  const auto reload_peers = [&](Node& node) {
+    wire::Credential updated = directory.read_credential(address);
+    load_token_keys(updated, node);
+    transport.update_peers(directory.read_config(), std::move(updated));
+  };
   NodeLoop loop({address.role, network, clock, transport, history, signals.get(), disk.get(),
-                 launcher.get(), reload_network},
+                 launcher.get(), reload_network, reload_peers},
                 start.conditions());
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
+  load_token_keys(std::exchange(credential, {}), *node);
+  if (min_term > 0) raise_replica_term(*node, min_term);
   // Returns the memory that parsing used, which would otherwise stay resident in every process.
   ::malloc_trim(0);
   const std::jthread heap_reserver = reserve_heap(reserve_bytes);

@@ -107,6 +107,7 @@ void Service::remove_retired_nodes(Time now) {
   schedule_.end_faults(
       retired, [](FaultAction) { return true; }, now);
   state_.record_drains(retired, /*is_drained=*/false);
+  are_keys_published_ = false;  // Their peers must drop their keys.
   if (control_) control_->publish_deployment(deployment_);
 }
 

@@ -34,7 +34,9 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
       options_(options),
       state_(*options.state),
       segments_(directory_, options.retention),
-      socket_(io_, directory_.get_root()) {}
+      socket_(io_, directory_.get_root()) {
+  if (host_channel_) host_channel_->set_keys(setup_.keys.list_run_keys(), setup_.keys.get_status());
+}
 
 void Service::run_cluster() {
   start_nodes();
@@ -108,6 +110,7 @@ void Service::handle_tick() {
   state_.record_time(now);
   remove_retired_nodes(now);
   observer_.discard_observations(now - observation_lifetime);
+  advance_key_rotation();
   const bool restarts_hosts = !host_restart_times_.empty() &&
                               std::ranges::all_of(host_restart_times_, [&](const auto& each) {
                                 return each.second <= now;
@@ -121,8 +124,8 @@ void Service::handle_tick() {
     leaders_ready_time_ = infinite_time;
     has_recovered_terminals_ = false;
   }
-  if (!segment_start_ && has_service_resumed()) {
-    segment_start_ = clock_.get_time();
+  if ((!segment_start_ || state_.is_restored()) && has_service_resumed()) {
+    segment_start_ = segment_start_.value_or(clock_.get_time());
     progress_.print_timed_line("service has resumed");
   }
   next_tick_ = now + (segment_start_ ? tick_interval : starting_tick_interval);
@@ -152,8 +155,21 @@ bool Service::has_service_resumed() {
     has_recovered_terminals_ = true;
     control_->confirm_terminal_recovery();
   }
+  if (state_.is_restored()) complete_restore();
   leaders_ready_time_ = std::min(leaders_ready_time_, clock_.get_time());
   return unserved_user_count == 0 || clock_.get_time() >= leaders_ready_time_ + max_resume_duration;
+}
+
+/// The backups of several machines are of different instants, so a ledger can lack an admission
+/// that its terminal holds.
+void Service::complete_restore() {
+  state_.complete_restore();
+  if (!options_.host) return;
+  for (const PopulationSpec& population : deployment_.scenario.populations) {
+    schedule_.add_fault(
+        {.action = FaultAction::rerequest, .target = {"population:" + population.name}},
+        clock_.get_time());
+  }
 }
 
 void Service::restart_failed_nodes() {

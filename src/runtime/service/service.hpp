@@ -38,6 +38,7 @@ class Service : private LauncherBase {
   void stop_nodes();
   void handle_tick();
   bool has_service_resumed();
+  void complete_restore();
   void restart_failed_nodes();
   Duration advance_backoff(NodeAddress node);
   void rotate_history();
@@ -66,6 +67,14 @@ class Service : private LauncherBase {
   void require_local_nodes(const NodeSet& nodes) const;
   Json list_names(const NodeSet& nodes) const;
 
+  // These are in key_rotation.cpp.
+  Json rotate_token(const Json& request);
+  Json rotate_keys(const Json& request);
+  void advance_key_rotation();
+  void publish_keys();
+  /// Returns the other hosts that lack the newest key or, if `needs_switch`, do not sign with it.
+  std::set<std::string> list_lagging_hosts(bool needs_switch);
+
   // These are in network_changes.cpp.
   Json update_network(const Json& request);
   /// Stores `updated`, makes the running nodes reload, and starts the added ones.
@@ -83,6 +92,8 @@ class Service : private LauncherBase {
   bool is_stop_requested_ = false;
   bool has_recovered_terminals_ = false;  ///< Since the last start of any terminal host.
   bool is_segment_intact_ = true;         ///< False after an I/O error in the current segment.
+  bool are_keys_published_ = true;        ///< The nodes' credentials are up to date.
+  Time old_key_end_ = infinite_time;
   Time next_tick_{};
   Time next_rotation_{};
   /// Absent after a restart of terminal hosts, until their users are served again.

@@ -14,10 +14,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-/// Exceeds every term of the cluster so far, whichever disks are lost: an election adds at most 10
-/// to the term, and takes more than 10 microseconds.
-Term get_term_bound(Time now) { return (now + startup_duration + 1s).count(); }
-
 }  // namespace
 
 Json Service::handle_request(const Json& request) {
@@ -25,7 +21,8 @@ Json Service::handle_request(const Json& request) {
       {"describe", &Service::describe_cluster}, {"inject_fault", &Service::inject_fault},
       {"end_faults", &Service::end_faults},     {"drain", &Service::drain_nodes},
       {"restart", &Service::restart_nodes},     {"recover", &Service::recover_replicas},
-      {"retire", &Service::retire_replicas},    {"update_network", &Service::update_network}};
+      {"retire", &Service::retire_replicas},    {"update_network", &Service::update_network},
+      {"rotate_keys", &Service::rotate_keys},   {"rotate_token", &Service::rotate_token}};
   const std::string command = request.at("command");
   Json result;
   if (command == "stop") {
@@ -69,6 +66,8 @@ Json Service::describe_cluster(const Json& request) {
           {"time_s", to_seconds(now)},
           {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
           {"is_resuming", !segment_start_},
+          {"is_rotating_keys", setup_.keys.is_rotating()},
+          {"hosts_without_new_key", list_lagging_hosts(/*needs_switch=*/false)},
           {"launcher_pid", ::getpid()},
           {"nodes", std::move(nodes)}};
 }

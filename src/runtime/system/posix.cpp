@@ -21,6 +21,16 @@ void sync_path(const std::filesystem::path& path) {
   check_system_call(::fsync(file.get()), path.native());
 }
 
+void store_private_file(const std::filesystem::path& path, std::string_view bytes) {
+  const std::filesystem::path temporary_path = path.string() + ".new";
+  std::filesystem::remove(temporary_path);
+  const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, 0600);
+  write_all(file, bytes);
+  check_system_call(::fdatasync(file.get()), temporary_path.string());
+  std::filesystem::rename(temporary_path, path);
+  sync_path(path.parent_path());
+}
+
 FileDescriptor try_lock_file(const std::filesystem::path& path) {
   FileDescriptor file = open_file(path, O_RDWR | O_CREAT);
   struct flock lock = {.l_type = F_WRLCK};

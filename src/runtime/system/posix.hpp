@@ -46,6 +46,8 @@ class FileDescriptor {
 FileDescriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 void write_all(const FileDescriptor& file, std::string_view bytes);
 void sync_path(const std::filesystem::path& path);
+/// Replaces `path` atomically and durably with a file of mode 0600.
+void store_private_file(const std::filesystem::path& path, std::string_view bytes);
 /// Creates `path` if needed. The result holds its lock, or is empty if another descriptor does.
 FileDescriptor try_lock_file(const std::filesystem::path& path);
 bool is_file_locked(const std::filesystem::path& path);

@@ -1,0 +1,95 @@
+#include "runtime/network/key_ring.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/token.hpp"
+#include "runtime/test_cluster.hpp"
+
+namespace skylease::runtime {
+namespace {
+
+/// Returns the keys before a rotation and after each of its steps, as a restart would load them.
+std::vector<KeyRing> list_rotation_steps() {
+  KeyRing keys({1}, {2});
+  std::vector steps{keys};
+  keys.begin_rotation({3}, {4});
+  steps.emplace_back(Key{3}, Key{4}, keys.get_previous_keys());
+  keys.switch_keys();
+  steps.emplace_back(Key{3}, Key{4}, keys.get_previous_keys());
+  keys.finish_rotation(0s);
+  steps.emplace_back(Key{3}, Key{4}, keys.get_previous_keys());
+  return steps;
+}
+
+struct TokenVerifier : Node {
+  explicit TokenVerifier(const KeyRing& keys) {
+    load_token_keys(keys.make_credential(satellite, test_nodes), *this);
+  }
+
+  void handle_message(const Envelope& /*envelope*/, std::string_view /*payload*/) override {}
+  void handle_timer() override {}
+  Time get_next_timer() const override { return infinite_time; }
+  void set_token_keys(const TokenKey& signing_key, std::span<const SecondaryTokenKey> keys) final {
+    key = signing_key;
+    secondary_keys.assign(keys.begin(), keys.end());
+  }
+
+  bool accepts_token(const KeyRing& signer, Time now) const {
+    const AdmissionToken token =
+        sign_token(TokenVerifier(signer).key, {.expiry_epoch = UINT32_MAX});
+    return is_token_valid(key, token, get_epoch(now), secondary_keys);
+  }
+
+  TokenKey key{};
+  std::vector<SecondaryTokenKey> secondary_keys;
+};
+
+TEST(KeyRingTest, NodesAtAdjacentStepsCommunicateAndTheOldKeyEnds) {
+  const std::vector<KeyRing> steps = list_rotation_steps();
+  TransportCounters counters;
+  Authenticator sender{make_authentication(host), counters};
+  Authenticator receiver{make_authentication(satellite), counters};
+  for (int sender_step = 0; sender_step < 4; ++sender_step) {
+    sender.set_credential(steps[sender_step].make_credential(host, test_nodes));
+    for (int receiver_step = 0; receiver_step < 4; ++receiver_step) {
+      receiver.set_credential(steps[receiver_step].make_credential(satellite, test_nodes));
+      const bool is_expected = sender_step < 2 ? receiver_step < 3 : receiver_step > 0;
+      EXPECT_EQ(
+          receiver.open_datagram(*sender.seal_datagram(satellite, uplink, 0s, "x"), 0s).has_value(),
+          is_expected)
+          << sender_step << " " << receiver_step;
+      EXPECT_EQ(TokenVerifier(steps[receiver_step]).accepts_token(steps[sender_step], 0s),
+                sender_step < 2 || receiver_step > 0);
+    }
+  }
+}
+
+TEST(KeyRingTest, NewCredentialKeepsTheReplayFilterAndDropsRetiredPeers) {
+  const KeyRing keys = list_rotation_steps()[1];
+  TransportCounters counters;
+  Authenticator sender{make_authentication(host), counters};
+  Authenticator receiver{make_authentication(satellite), counters};
+  const std::string bytes = *sender.seal_datagram(satellite, uplink, 0s, "x");
+  ASSERT_TRUE(receiver.open_datagram(bytes, 0s));
+  receiver.set_credential(keys.make_credential(satellite, test_nodes));
+  EXPECT_FALSE(receiver.open_datagram(bytes, 0s));
+  EXPECT_EQ(counters.replayed, 1);
+  receiver.set_credential(keys.make_credential(satellite, std::array{satellite, gateway}));
+  EXPECT_FALSE(receiver.open_datagram(*sender.seal_datagram(satellite, uplink, 0s, "x"), 0s));
+}
+
+TEST(KeyRingTest, EachOldTokenKeyLastsOneTokenLifetime) {
+  const std::vector<KeyRing> steps = list_rotation_steps();
+  KeyRing keys = steps.back();
+  keys.begin_rotation({5}, {6});
+  keys.switch_keys();
+  keys.finish_rotation(1min);
+  const TokenVerifier verifier(keys);
+  EXPECT_TRUE(verifier.accepts_token(steps.front(), token_lifetime - 1s));
+  EXPECT_FALSE(verifier.accepts_token(steps.front(), token_lifetime));
+  EXPECT_TRUE(verifier.accepts_token(steps.back(), token_lifetime));
+  EXPECT_TRUE(keys.make_credential(host, test_nodes).secondary_token_keys().empty());
+}
+
+}  // namespace
+}  // namespace skylease::runtime
