@@ -24,3 +24,5 @@ A retirement is a setting: passes are clipped to the node's lifetime, so planner
 **Under load.** `benchmarks/operate_under_load.py` on the demo without its faults (20,000 users, 1,224 processes, a 32-core
 machine with a load average near 60) replaced 120 satellites and 2 cells, moved 3 gateways, rotated the keys and took a backup.
 None of 1,533 handovers of minimums had a gap. The only lost epoch was the start of the rain, before the first command.
+With 150,000 users in three regions, all promises held too, but 21 of 41,324 handovers had a gap. Minimums lost service only at the
+start of the rain, and for one epoch (301 users) at the periodic history rotation, which took the terminal hosts 83 to 204 ms.

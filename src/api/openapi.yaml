@@ -373,7 +373,7 @@ components:
     Origin: {type: string, enum: [plan, protection, restore]}
     Integers: {type: array, items: {type: integer}}
     Position:
-      description: "[lat_deg, lon_deg]; null for a satellite whose orbit cannot be propagated"
+      description: "[lat_deg, lon_deg]; null for a node that is out of service or cannot be propagated"
       type: array
       nullable: true
       items: {type: number}
