@@ -24,7 +24,7 @@ struct JointAllocation {
 
 class JointAllocator {
  public:
-  JointAllocator(const Tunables& tunables, const Policy& policy, std::span<NodeLoad> nodes)
+  JointAllocator(const Tunables& tunables, const Policy& policy, std::vector<NodeLoad>& nodes)
       : tunables_(tunables), policy_(policy), nodes_(nodes) {}
 
   /// True if the policy plans jointly, and `user` is a served best-effort user with demand.
@@ -41,7 +41,7 @@ class JointAllocator {
 
   const Tunables& tunables_;
   const Policy& policy_;
-  std::span<NodeLoad> nodes_;
+  std::vector<NodeLoad>& nodes_;
   /// Those of the last call of `allocate_links`; members only to reuse their memory.
   std::vector<BeamSupply> supplies_;
   std::vector<NodeOption> options_;
