@@ -15,7 +15,7 @@ constexpr double cap_tolerance = 0.02;
 constexpr int beam_review_epochs = 3;
 constexpr int min_review_epochs = 5;
 /// A user that is reviewed more often than this also searches more often than `dwell_epochs`.
-constexpr int full_dwell_review_epochs = 20;
+constexpr int full_dwell_review_epochs = 30;
 
 bool has_required_links(const UserState& user, const LinkSet& links) {
   return std::ssize(links) >= user.get_required_link_count();

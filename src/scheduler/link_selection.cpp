@@ -4,11 +4,10 @@ namespace skylease::scheduler {
 namespace {
 
 /// These are utilities per `move_hysteresis`. See journal/joint-planning.md.
-constexpr double replacement_cost = 0.6;
-constexpr double addition_cost = 0.7;
+constexpr double link_cost = 0.9;
 /// A link that stays in view saves a later change, and can carry traffic once prices have moved.
 constexpr double view_value = 0.6;
-constexpr double price_value = 0.35;
+constexpr double price_value = 0.7;
 /// The remaining view at which a link has half of those values.
 constexpr int half_value_epochs = 1500;
 
@@ -93,12 +92,12 @@ std::optional<LinkChange> LinkSelector::find_best_change(const LinkSet& links) c
   };
 
   if (links.size() < user_.terms.max_links) {
-    try_new_links(links, present, addition_cost * tunables_.move_hysteresis);
+    try_new_links(links, present, link_cost * tunables_.move_hysteresis);
     return best;
   }
   // The fewer links remain, the more of the user's traffic a replacement puts at risk.
   const double cost =
-      replacement_cost * tunables_.move_hysteresis * max_links_per_user / user_.terms.max_links;
+      link_cost * tunables_.move_hysteresis * max_links_per_user / user_.terms.max_links;
   for (const NodeOption* removed : links) {
     LinkSet kept_links;
     std::ranges::remove_copy(links, std::back_inserter(kept_links), removed);

@@ -122,7 +122,7 @@ TEST_P(JointAllocatorTest, ReleasesTheLeastUsefulLinkBeforeItAddsABetterOne) {
 }
 
 TEST_P(JointAllocatorTest, ReplacesALinkOnlyByOneThatStaysInViewLongEnough) {
-  add_load({130, 130, 130, 100});
+  add_load({140, 140, 140, 100});
   UserState user = make_user(0, {0, 1, 2});
   visible_epochs[3] = 100;
   ASSERT_TRUE(plan_user(user, SearchScope::all_nodes));
