@@ -71,7 +71,7 @@ class JointAllocatorTest : public testing::TestWithParam<std::string> {
   }
 
   Tunables tunables;
-  std::array<NodeLoad, node_count> nodes;
+  std::vector<NodeLoad> nodes = std::vector<NodeLoad>(node_count);
   std::array<int, node_count> visible_epochs{};
   JointAllocator allocator{tunables, get_policy(GetParam()), nodes};
 };
