@@ -21,6 +21,9 @@ def main():
         count = math.ceil(len(admitted_ms) * share)
         elapsed_s = (admitted_ms[count - 1] - start_ms) / 1e3
         print(f"{share:4.0%} {elapsed_s:.2f} s after the first request: {count / elapsed_s:,.0f}/s")
+    margin = len(admitted_ms) // 20
+    elapsed_s = (admitted_ms[-1 - margin] - admitted_ms[margin]) / 1e3
+    print(f"from 5% to 95%: {(len(admitted_ms) - 2 * margin) / elapsed_s:,.0f}/s")
 
 
 if __name__ == "__main__":

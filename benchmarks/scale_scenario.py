@@ -8,6 +8,7 @@ import pathlib
 import tomllib
 
 SCENARIO_DIRECTORY = pathlib.Path(__file__).resolve().parent.parent / "scenarios"
+SOURCE_FILES = ("base/sites-10x.toml", "base/users.toml", "base/cities.toml", "zanthe-10x.toml")
 SOURCE_SIZE = 10
 SOURCE_RAMP_S = 10
 LISTED_GATEWAY_COUNT = 40
@@ -33,7 +34,7 @@ def make_tables(size, ramp_s, satellite_count=None):
         table[key] = max(1, round(table[key] * size / SOURCE_SIZE))
 
     tables = {name: [] for name in ("shells", "gateways", "ground_cells", "populations", "fades")}
-    for source in map(read_scenario, ("base/users.toml", "base/cities.toml", "zanthe-10x.toml")):
+    for source in map(read_scenario, SOURCE_FILES):
         for name, entries in tables.items():
             entries += source.get(name, [])
 
@@ -46,7 +47,7 @@ def make_tables(size, ramp_s, satellite_count=None):
     shell["planes"] = min(divisors, key=lambda count: abs(count - ideal_plane_count))
 
     listed_gateways, city_gateways = tables["gateways"]
-    listed_gateways["path"] = str(SCENARIO_DIRECTORY / listed_gateways["path"])
+    listed_gateways["path"] = str(SCENARIO_DIRECTORY / "base" / listed_gateways["path"])
     city_gateways["filter"]["max_count"] = round(LISTED_GATEWAY_COUNT * (size - 1))
     if city_gateways["filter"]["max_count"] <= 0:
         tables["gateways"].pop()

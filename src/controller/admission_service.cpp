@@ -12,7 +12,8 @@ using scheduler::UserPhase;
 constexpr Epoch min_rate_answer_delay_epochs = 4;
 /// A transferred user keeps its leases this long, so that the new region's begin before they end.
 constexpr Epoch departure_epochs = 30;
-constexpr std::size_t prefetch_distance = 3;
+constexpr std::size_t prefetch_distance = 8;
+constexpr int users_per_deadline_check = 1024;
 
 }  // namespace
 
@@ -41,23 +42,52 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
 }
 
 void AdmissionService::process_queues(Time deadline) {
-  while (has_queued_users() && environment_.get_time() < deadline) process_next_user();
+  const auto repeat_step = [this](bool (AdmissionService::*step)()) {
+    int count = 0;
+    while (count < users_per_deadline_check && (this->*step)()) ++count;
+    return count > 0;
+  };
+  for (bool has_progress = true; has_progress && environment_.get_time() < deadline;) {
+    has_progress = repeat_step(&AdmissionService::try_submit_next_user);
+    loads_.get_forecast().flush_commands();
+    has_progress |= repeat_step(&AdmissionService::try_apply_next_verdict);
+  }
 }
 
-void AdmissionService::process_next_user() {
+bool AdmissionService::try_submit_next_user() {
+  if (!has_unsubmitted_users() || loads_.get_forecast().is_full()) return false;
   if (!unregistered_users_.empty()) {
     if (unregistered_users_.size() > prefetch_distance) {
       environment_.ledger.prefetch_entry(unregistered_users_[prefetch_distance]);
     }
     register_load(unregistered_users_.front());
-    return unregistered_users_.pop_front();
-  }
-  if (ranks_.has_due_review()) return send_token(ranks_.review_next_user(epoch_));
-  if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
-    proposals_.prefetch_proposal(*later);
-  }
-  if (try_decide_admission(proposals_.get_proposal(newcomers_.get_next_user())))
+    unregistered_users_.pop_front();
+  } else if (ranks_.has_due_review()) {
+    if (const std::optional<UserId> user = ranks_.start_next_review()) send_token(*user);
+  } else {
+    if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
+      proposals_.prefetch_proposal(*later);
+    }
+    const Proposal& proposal = proposals_.get_proposal(newcomers_.get_next_user());
+    loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
     newcomers_.pop_user();
+  }
+  return true;
+}
+
+bool AdmissionService::try_apply_next_verdict() {
+  const std::optional<ForecastCommand> result = loads_.take_verdict();
+  if (!result) return false;
+  if (const auto later = loads_.get_forecast().find_later_user(prefetch_distance)) {
+    proposals_.prefetch_proposal(*later);
+    loads_.prefetch_index(*later);
+  }
+  if (result->kind == ForecastCommand::Kind::review) {
+    send_token(ranks_.finish_review(result->verdict.admitted, epoch_));
+  } else {
+    decide_admission(proposals_.get_proposal(result->user), result->verdict);
+  }
+  return true;
 }
 
 void AdmissionService::register_load(UserId id) {
@@ -152,21 +182,17 @@ void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
   if (entry && is_ended(*entry)) planner_.remove_user(user);
 }
 
-bool AdmissionService::try_decide_admission(Proposal& proposal) {
+void AdmissionService::decide_admission(Proposal& proposal, const AdmissionVerdict& verdict) {
   LedgerEntry& entry = proposal.entry;
-  const std::optional<AdmissionVerdict> verdict =
-      loads_.try_add_user(entry, proposal.report.satellite_loss_db, epoch_);
-  if (!verdict) return false;
-  entry.state = verdict->admitted ? LedgerState::admitted : LedgerState::refused;
-  entry.reason = verdict->reason;
+  entry.state = verdict.admitted ? LedgerState::admitted : LedgerState::refused;
+  entry.reason = verdict.reason;
   entry.set_admission(epoch_, entry.tile);
-  if (!verdict->admitted || entry.terms.min_rate_bps == 0) {
+  if (!verdict.admitted || entry.terms.min_rate_bps == 0) {
     proposals_.release_proposal(entry.user);
   } else {
     planner_.add_user(proposal.report, proposal.report_version, *proposal.uplink_node, entry.terms,
                       UserPhase::reserving);
   }
-  return true;
 }
 
 const LedgerEntry* AdmissionService::find_unapplied_entry(UserId user) {

@@ -27,12 +27,16 @@ class AdmissionService {
   /// Takes over an entry that an earlier leader decided. A later entry of the user replaces it.
   void load_entry(const LedgerEntry& entry);
 
-  /// Adds loaded users to the forecast, and then decides the queued newcomers, until `deadline`.
-  /// Neither happens in a message handler, where a burst would delay Raft's acknowledgements.
+  /// Takes over a served user that the planner had before the term began.
+  void adopt_user(UserId user) { unregistered_users_.push_back(user); }
+
+  /// Passes loaded users and then newcomers to the forecast, and applies its verdicts, until
+  /// `deadline`. None of that happens in a message handler, where a burst would delay Raft's
+  /// acknowledgements.
   void process_queues(Time deadline);
   bool has_unregistered_users() const { return !unregistered_users_.empty(); }
   bool has_queued_users() const {
-    return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
+    return has_unsubmitted_users() || loads_.get_forecast().get_pending_verdict_count() > 0;
   }
 
   void handle_request(const AdmissionRequest& request, const RequestOrigin& origin);
@@ -66,10 +70,15 @@ class AdmissionService {
   void serve_unapplied_admission(UserId user);
   /// Requires that the planner has the user.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
-  void process_next_user();
+  bool has_unsubmitted_users() const {
+    return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
+  }
+  /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
+  bool try_submit_next_user();
+  /// Returns false if the forecast has no further verdict yet.
+  bool try_apply_next_verdict();
   void register_load(UserId id);
-  /// Returns false if the decision needs another call.
-  bool try_decide_admission(Proposal& proposal);
+  void decide_admission(Proposal& proposal, const AdmissionVerdict& verdict);
   /// Removes the leases of a transferred user when they are due. Returns false until then.
   bool try_end_departure(const Departure& departure);
   /// Repeats the acknowledgement of a served user, unless its entry is about to change.

@@ -38,17 +38,20 @@ std::vector<TileLoad> ForeignTileLoads::get_loads() const {
   return loads;
 }
 
-void BorderPublisher::publish_loads() {
+std::vector<RegionMessage> BorderPublisher::make_messages() {
+  std::vector<RegionMessage> messages;
   ++revision_;
   for (std::size_t index = 0; index < sent_loads_.size(); ++index) {
     const auto region = to_id<RegionId>(index);
-    if (region != environment_.region && (revision_ + index) % publish_interval_epochs == 0) {
-      publish_to_region(region, (revision_ + index) % repair_interval_epochs == 0);
+    if (region != region_ && (revision_ + index) % publish_interval_epochs == 0) {
+      append_messages(region, (revision_ + index) % repair_interval_epochs == 0, messages);
     }
   }
+  return messages;
 }
 
-void BorderPublisher::publish_to_region(RegionId region, bool complete) {
+void BorderPublisher::append_messages(RegionId region, bool complete,
+                                      std::vector<RegionMessage>& messages) {
   auto& sent = sent_loads_[to_index(region)];
   std::vector<TileLoad> rows;
   for (const TileLoad& load : forecast_.get_border_loads(region)) {
@@ -57,10 +60,9 @@ void BorderPublisher::publish_to_region(RegionId region, bool complete) {
 
   wire::Message message;
   wire::BorderLoads& body = *message.mutable_border_loads();
-  body.set_term(environment_.replica.get_term());
+  body.set_term(term_);
   body.set_revision(revision_);
-  split_rows(rows, *body.mutable_tile_loads(),
-             [&] { environment_.send_to_region(region, message); });
+  split_rows(rows, *body.mutable_tile_loads(), [&] { messages.emplace_back(region, message); });
 }
 
 }  // namespace controller

@@ -29,20 +29,22 @@ class ForeignTileLoads {
   boost::unordered_flat_map<TileId, Entry> entries_;
 };
 
+using RegionMessage = std::pair<RegionId, wire::Message>;
+
 class BorderPublisher {
  public:
-  BorderPublisher(const Environment& environment, const CapacityForecast& forecast)
-      : environment_(environment),
-        forecast_(forecast),
-        sent_loads_(environment.network.regions.size()) {}
+  BorderPublisher(const Network& network, RegionId region, Term term,
+                  const CapacityForecast& forecast)
+      : region_(region), term_(term), forecast_(forecast), sent_loads_(network.regions.size()) {}
 
-  /// Sends changed loads to some regions in turn, and now and then all loads, to repair losses.
-  void publish_loads();
+  /// Returns changed loads for some regions in turn, and now and then all loads, to repair losses.
+  std::vector<RegionMessage> make_messages();
 
  private:
-  void publish_to_region(RegionId region, bool complete);
+  void append_messages(RegionId region, bool complete, std::vector<RegionMessage>& messages);
 
-  const Environment& environment_;
+  RegionId region_;
+  Term term_;
   const CapacityForecast& forecast_;
   std::uint64_t revision_ = 0;
   std::vector<boost::unordered_flat_map<TileId, TileLoad>> sent_loads_;

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/border_exchange.hpp"
 #include "controller/gateway_monitor.hpp"
 #include "controller/leadership.hpp"
 #include "controller/overdue_responder.hpp"
 #include "controller/peer_router.hpp"
 #include "controller/succession.hpp"
+#include "controller/warm_planner.hpp"
 
 namespace skylease {
 namespace controller {
@@ -15,6 +17,7 @@ namespace {
 constexpr Duration clock_sample_interval = 1s;
 constexpr Duration urgent_clock_sample_interval = 50ms;
 constexpr Duration status_log_interval = 5s;
+constexpr Duration preload_interval = 5ms;
 
 class Controller final : public Node, private raft::Host {
  public:
@@ -53,11 +56,16 @@ class Controller final : public Node, private raft::Host {
       gateways_.send_probes();
       succession_.check_gateway_contact();
       succession_.send_deferred_notice();
+      succession_.balance_load(!leadership_ || leadership_->is_busy());
     }
     if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
     update_leadership();
     if (leadership_ && now >= leadership_->get_next_timer()) leadership_->handle_timer();
+    if (needs_warm_planner() && now >= next_preload_time_) {
+      warm_planner_.continue_loading(get_epoch(clock_.get_time()) - 1);
+      next_preload_time_ = now + preload_interval;
+    }
     if (now >= next_clock_sample_time_) sample_clock(now);
     if (now >= next_status_log_time_) {
       if (!replica_.is_voting() || !replica_.get_leader())
@@ -69,6 +77,7 @@ class Controller final : public Node, private raft::Host {
   Time get_next_timer() const override {
     return std::min({replica_.get_next_timer(), next_clock_sample_time_,
                      gateways_.get_next_probe_time(),
+                     needs_warm_planner() ? next_preload_time_ : infinite_time,
                      leadership_ ? leadership_->get_next_timer() : infinite_time});
   }
 
@@ -81,6 +90,7 @@ class Controller final : public Node, private raft::Host {
 
   void handle_network_change() override {
     if (leadership_) leadership_->handle_network_change();
+    warm_planner_.clear();
   }
 
   const Ledger& get_ledger() const { return ledger_; }
@@ -120,6 +130,8 @@ class Controller final : public Node, private raft::Host {
             {"last_leader_term", last_leader_term_},
             {"ledger_entries", ledger_.get_entries().size()},
             {"served_users", leadership_ ? leadership_->get_user_count() : 0},
+            {"preloaded_users", warm_planner_.get_user_count()},
+            {"load_handovers_total", counters.load_handovers},
             {"malformed_messages_total", counters.malformed_messages},
             {"dropped_uplinks_total", counters.dropped_uplinks},
             {"timeout_refusals_total", counters.timeout_refusals},
@@ -147,18 +159,26 @@ class Controller final : public Node, private raft::Host {
   void apply_entry(std::string_view batch) override {
     if (!is_leadership_current()) leadership_.reset();
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
+    for (const LedgerEntry& entry : entries) ledger_.prefetch_index(entry.user);
     if (leadership_) leadership_->prefetch_commits(entries);
     for (const LedgerEntry& entry : entries) {
       ledger_.store_entry(entry);
       if (leadership_) leadership_->handle_commit(entry);
+      warm_planner_.handle_commit(entry);
     }
   }
 
-  bool prepare_snapshot() override { return ledger_.continue_snapshot(); }
+  /// Raft then copies the whole snapshot in one call, which must not precede a periodic pass.
+  bool prepare_snapshot() override {
+    if (leadership_ && !leadership_->can_encode_snapshot()) return false;
+    return ledger_.continue_snapshot() && (!leadership_ || leadership_->has_time_before_pass());
+  }
+
   std::string save_snapshot() override { return ledger_.finish_snapshot(); }
 
   void load_snapshot(std::string_view snapshot) override {
     leadership_.reset();
+    warm_planner_.clear();
     ledger_ = {};
     if (!snapshot.empty()) apply_entry(snapshot);
   }
@@ -198,6 +218,8 @@ class Controller final : public Node, private raft::Host {
     }
     const Time before = clock_.get_time();
     clock_.handle_message(envelope, message);
+    // A planner's epoch cannot move back.
+    if (clock_.get_time() < before - epoch_duration / 2) warm_planner_.clear();
     // A leader's plans and timers depend on the epoch, so a step of its clock ends its term.
     if (leadership_ && clock_.is_calibrating() &&
         std::chrono::abs(clock_.get_time() - before) > epoch_duration) {
@@ -249,6 +271,10 @@ class Controller final : public Node, private raft::Host {
   /// A candidate loads its users and reads the leases back during the vote.
   bool needs_leadership() const { return replica_.is_leader() || replica_.is_candidate(); }
 
+  bool needs_warm_planner() const {
+    return !leadership_ && clock_settled_ && warm_planner_.needs_loading();
+  }
+
   void update_leadership() {
     if (replica_.is_leader() && clock_settled_) last_leader_term_ = replica_.get_term();
     if (is_leadership_current()) return;
@@ -256,7 +282,9 @@ class Controller final : public Node, private raft::Host {
     // Coverage depends on the time, which can still step until the clock is first synchronized.
     clock_settled_ = clock_settled_ || clock_.is_synchronized();
     if (!needs_leadership() || !clock_settled_) return;
-    leadership_ = std::make_unique<Leadership>(environment_, clock_);
+    // The vote requests must not wait for the preparation of the term.
+    environment_.context.flush_messages();
+    leadership_ = std::make_unique<Leadership>(environment_, clock_, warm_planner_.take_planner());
     leadership_->set_foreign_loads(foreign_loads_.get_loads());
   }
 
@@ -283,12 +311,14 @@ class Controller final : public Node, private raft::Host {
   Succession succession_;
   OverdueResponder overdue_responder_;
   ForeignTileLoads foreign_loads_;
+  WarmPlanner warm_planner_{environment_};
   std::unique_ptr<Leadership> leadership_;
   Term last_leader_term_ = 0;
   bool clock_settled_ = false;
   std::uint64_t clock_sample_count_ = 0;
   Time next_clock_sample_time_;
   Time next_status_log_time_;
+  Time next_preload_time_ = environment_.get_time();
 };
 
 }  // namespace

@@ -13,7 +13,8 @@ void DownlinkQueue::add_answer(AccessNodeId node, const Answer& answer) {
 }
 
 void DownlinkQueue::flush_messages(
-    Duration backlog, const std::function<void(AccessNodeId, const wire::Message&)>& send_message) {
+    const Backlog& backlog,
+    const std::function<void(AccessNodeId, const wire::Message&)>& send_message) {
   for (const auto& entry : pending_) {
     wire::Message message;
     wire::Downlink& downlink = *message.mutable_downlink();
@@ -23,7 +24,8 @@ void DownlinkQueue::flush_messages(
       downlink.set_region(to_index(environment_.region));
       downlink.set_term(environment_.replica.get_term());
       downlink.set_terminal_host(to_index(entry.first.second));
-      downlink.set_backlog_ms(backlog / 1ms);
+      downlink.set_backlog_ms(backlog.total / 1ms);
+      downlink.set_request_backlog_ms(backlog.requests / 1ms);
       send_message(entry.first.first, message);
       downlink.Clear();
       byte_count = 0;

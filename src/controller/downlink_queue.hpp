@@ -8,13 +8,19 @@
 
 namespace skylease::controller {
 
+/// Estimates of how long the leader needs for the work that it has queued.
+struct Backlog {
+  Duration total{};
+  Duration requests{};
+};
+
 class DownlinkQueue {
  public:
   explicit DownlinkQueue(const Environment& environment) : environment_(environment) {}
 
   void add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id);
   void add_answer(AccessNodeId node, const Answer& answer);
-  void flush_messages(Duration backlog,
+  void flush_messages(const Backlog& backlog,
                       const std::function<void(AccessNodeId, const wire::Message&)>& send_message);
 
  private:

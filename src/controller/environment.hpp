@@ -22,6 +22,7 @@ struct Counters {
   std::uint64_t plan_bytes = 0;
   std::uint64_t session_resets = 0;
   std::uint64_t transfers = 0;
+  std::uint64_t load_handovers = 0;
 };
 
 struct Environment {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/warm_planner.hpp"
+
 namespace skylease::controller {
 namespace {
 
@@ -19,28 +21,46 @@ constexpr Duration time_per_queued_user = 8us;
 constexpr std::size_t max_duplicated_user_count = 256;
 constexpr std::size_t max_unapplied_entry_count = 64;
 constexpr Duration stall_threshold = 150ms;
+/// A leader whose passes take whole epochs still answers requests.
+constexpr Duration min_slice_duration = 500us;
+/// Behind a backlog, receipts and answers wait this long, so that they fill their datagrams.
+constexpr Duration burst_downlink_interval = 20ms;
+constexpr std::size_t burst_proposal_count = 20'000;
+constexpr Duration max_snapshot_deferral = 10s;
 
 }  // namespace
 
-Leadership::Leadership(Environment& environment, const EpochClock& clock)
+Leadership::Leadership(Environment& environment, const EpochClock& clock,
+                       std::unique_ptr<scheduler::Planner> warm_planner)
     : environment_(environment),
       clock_(clock),
       term_(environment.replica.get_term()),
       epoch_(get_epoch(clock.get_time() - planning_offset)),
-      planner_(environment.network, environment.options.tunables,
-               scheduler::get_policy(environment.options.policy), environment.region, epoch_),
-      loads_(environment),
+      is_warm_(warm_planner != nullptr),
+      owned_planner_(is_warm_ ? std::move(warm_planner) : make_planner(environment, epoch_)),
+      forecast_(environment, epoch_),
+      loads_(environment, forecast_),
       proposals_(environment),
       downlinks_(environment),
       admissions_(environment, planner_, loads_, proposals_, downlinks_),
       transfers_(environment, proposals_),
-      borders_(environment, loads_.get_forecast()),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
       sessions_(environment, planner_),
       fencer_(environment, loads_, sessions_),
-      inherited_users_(environment.ledger.list_users()),
+      inherited_users_(is_warm_ ? adopt_warm_planner() : environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
   begin_epoch(epoch_);
+}
+
+std::vector<UserId> Leadership::adopt_warm_planner() {
+  planner_.restart_at(epoch_);
+  std::vector<UserId> departing_users;
+  for (const LedgerEntry& entry : environment_.ledger.get_entries()) {
+    if (entry.state == LedgerState::admitted) admissions_.adopt_user(entry.user);
+    if (entry.state == LedgerState::transferring || entry.state == LedgerState::transferred)
+      departing_users.push_back(entry.user);
+  }
+  return departing_users;
 }
 
 bool Leadership::handle_node_message(AccessNodeId node, GatewayId gateway,
@@ -118,11 +138,12 @@ void Leadership::load_users(Time deadline) {
       replica.is_leader() &&
       (replica.is_voting() || replica.list_unapplied_entries().size() <= max_unapplied_entry_count);
   if (users_loaded_)
-    spdlog::info("leading term {} with {} users", term_, planner_.get_user_count());
+    spdlog::info("leading term {} with {} users, {} ms after the vote began", term_,
+                 planner_.get_user_count(), (environment_.get_time() - start_time_) / 1ms);
 }
 
 void Leadership::set_foreign_loads(std::span<const TileLoad> loads) {
-  loads_.get_forecast().set_foreign_loads(loads);
+  forecast_.set_foreign_loads(loads);
 }
 
 void Leadership::handle_timer() {
@@ -137,17 +158,44 @@ void Leadership::handle_timer() {
   sessions_.update_sessions(users_loaded_ ? environment_.get_time() + budget : Time::min());
   run_pass(periodic);
   record_.compute_us += (environment_.get_time() - started).count();
+  environment_.context.flush_messages();
   if (periodic) record_epoch(started);
+  if (!sessions_.is_settling() && !std::exchange(has_settled_, true))
+    spdlog::info("read the leases {} ms after the vote began", (started - start_time_) / 1ms);
 
-  if (users_loaded_) uplinks_.process_queue(environment_.get_time() + admission_slice_duration);
-  if (can_admit()) admissions_.process_queues(environment_.get_time() + admission_slice_duration);
+  if (users_loaded_) uplinks_.process_queue(get_slice_deadline(admission_slice_duration));
+  if (can_admit()) admissions_.process_queues(get_slice_deadline(admission_slice_duration));
   proposals_.flush_proposals();
   flush_downlinks();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
-  if (users_loaded_) advance_forecast(periodic);
+  if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_);
+  forecast_.finish_batches();
+  if (!is_busy()) last_idle_time_ = started;
   if (users_loaded_ && !periodic) fencer_.handle_timer(epoch_);
   next_timer_ = std::min(std::max(started + get_tick_interval(), environment_.get_time()),
-                         clock_.to_local_time(get_epoch_start(epoch_ + 1) + planning_offset));
+                         get_next_pass_time());
+}
+
+Time Leadership::get_next_pass_time() const {
+  return clock_.to_local_time(get_epoch_start(epoch_ + 1) + planning_offset);
+}
+
+Time Leadership::get_slice_deadline(Duration duration) const {
+  const Time now = environment_.get_time();
+  return std::clamp(get_next_pass_time(), now + min_slice_duration, now + duration);
+}
+
+bool Leadership::is_busy() const {
+  return !can_admit() || admissions_.has_unregistered_users() ||
+         proposals_.size() >= burst_proposal_count;
+}
+
+bool Leadership::can_encode_snapshot() const {
+  return !is_busy() || environment_.get_time() >= last_idle_time_ + max_snapshot_deferral;
+}
+
+bool Leadership::has_time_before_pass() const {
+  return get_next_pass_time() - environment_.get_time() >= epoch_duration / 2;
 }
 
 std::optional<LeaderAudit> Leadership::audit_users() const {
@@ -166,15 +214,21 @@ std::optional<LeaderAudit> Leadership::audit_users() const {
 
 Duration Leadership::get_tick_interval() const {
   const bool is_loading =
-      users_loaded_ ? uplinks_.has_queued_batches() : loaded_entry_count_ < inherited_users_.size();
+      users_loaded_ ? uplinks_.has_due_batches() : loaded_entry_count_ < inherited_users_.size();
   if (is_loading) return 0ms;
   return can_admit() && admissions_.has_queued_users() ? admission_slice_duration : tick_interval;
 }
 
 void Leadership::flush_downlinks() {
-  const Duration backlog =
-      time_per_queued_user * (uplinks_.estimate_queued_row_count() + proposals_.size() +
-                              planner_.get_queued_review_count());
+  const Duration request_time =
+      time_per_queued_user * (uplinks_.estimate_queued_row_count() + proposals_.size());
+  // A leader with an incomplete ledger discards new requests, so it needs their repeats.
+  const bool postpones_repeats = request_time >= epoch_duration && environment_.replica.is_ready();
+  const Backlog backlog{request_time + time_per_queued_user * planner_.get_queued_review_count(),
+                        postpones_repeats ? request_time : 0us};
+  const Time now = environment_.get_time();
+  if (postpones_repeats && now < last_downlink_time_ + burst_downlink_interval) return;
+  last_downlink_time_ = now;
   downlinks_.flush_messages(backlog, [&](AccessNodeId node, const wire::Message& message) {
     if (const NodeSession* session = sessions_.find_session(node)) session->send_message(message);
   });
@@ -182,13 +236,6 @@ void Leadership::flush_downlinks() {
 
 bool Leadership::can_admit() const {
   return users_loaded_ && !(sessions_.is_settling() && sessions_.has_responsive_node());
-}
-
-void Leadership::advance_forecast(bool periodic) {
-  CapacityForecast& forecast = loads_.get_forecast();
-  const bool has_spare_time = planner_.get_user_count() == 0 && !forecast.is_window_complete();
-  if (periodic || has_spare_time) forecast.advance_epoch(epoch_);
-  if (periodic) borders_.publish_loads();
 }
 
 void Leadership::begin_epoch(Epoch epoch) {

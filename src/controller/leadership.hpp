@@ -4,7 +4,6 @@
 
 #include "controller/admission_service.hpp"
 #include "controller/advance_fencer.hpp"
-#include "controller/border_exchange.hpp"
 #include "controller/controller.hpp"
 #include "controller/pass_schedule.hpp"
 #include "controller/session_table.hpp"
@@ -16,7 +15,9 @@ namespace skylease::controller {
 
 class Leadership {
  public:
-  Leadership(Environment& environment, const EpochClock& clock);
+  /// `warm_planner` is null, or has the ledger's served users.
+  Leadership(Environment& environment, const EpochClock& clock,
+             std::unique_ptr<scheduler::Planner> warm_planner);
 
   /// These two return false if `message` is malformed, or of a kind that the sender cannot send.
   bool handle_node_message(AccessNodeId node, GatewayId gateway, const wire::Message& message);
@@ -36,29 +37,42 @@ class Leadership {
 
   Term get_term() const { return term_; }
   std::size_t get_user_count() const { return planner_.get_user_count(); }
+  /// True while the leader takes over the region or works on a burst of requests.
+  bool is_busy() const;
+  /// True unless it has been busy for a short time.
+  bool can_encode_snapshot() const;
+  /// True if a call of some tens of milliseconds would not delay the periodic pass.
+  bool has_time_before_pass() const;
   std::optional<LeaderAudit> audit_users() const;
 
  private:
+  /// Returns the users that `load_users` must load although the planner is warm.
+  std::vector<UserId> adopt_warm_planner();
   void load_users(Time deadline);
   Duration get_tick_interval() const;
   void flush_downlinks();
   bool can_admit() const;
-  void advance_forecast(bool periodic);
+  Time get_next_pass_time() const;
+  /// Returns the end of a slice of `duration` that starts now, and ends before the periodic pass.
+  Time get_slice_deadline(Duration duration) const;
   void begin_epoch(Epoch epoch);
   void run_pass(bool periodic);
   void record_epoch(Time started);
 
   Environment& environment_;
   const EpochClock& clock_;
+  Time start_time_ = environment_.get_time();
   Term term_;
   Epoch epoch_;
-  scheduler::Planner planner_;
+  bool is_warm_;
+  std::unique_ptr<scheduler::Planner> owned_planner_;
+  scheduler::Planner& planner_ = *owned_planner_;
+  ForecastWorker forecast_;
   LoadRegistry loads_;
   ProposalQueue proposals_;
   DownlinkQueue downlinks_;
   AdmissionService admissions_;
   TransferService transfers_;
-  BorderPublisher borders_;
   UplinkIntake uplinks_;
   SessionTable sessions_;
   AdvanceFencer fencer_;
@@ -70,6 +84,9 @@ class Leadership {
   bool users_loaded_ = false;
   scheduler::PassNumber pass_ = 0;
   Time next_timer_;
+  Time last_idle_time_ = start_time_;
+  Time last_downlink_time_ = start_time_;
+  bool has_settled_ = false;
   /// Accumulates the passes since the last periodic one.
   EpochRecord record_;
 };

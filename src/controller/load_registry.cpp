@@ -2,9 +2,10 @@
 
 namespace skylease::controller {
 
-LoadRegistry::LoadRegistry(const Environment& environment)
-    : forecast_(environment.network, environment.options.tunables, environment.region),
-      cells_(environment.network) {
+using Kind = ForecastCommand::Kind;
+
+LoadRegistry::LoadRegistry(const Environment& environment, ForecastWorker& forecast)
+    : forecast_(forecast), cells_(environment.network) {
   for (const TileSubscribers& entry : environment.network.subscribers) {
     if (environment.network.get_tile_region(entry.tile) == environment.region)
       mark_populated(entry.tile);
@@ -22,25 +23,32 @@ AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) {
   return entry.moving ? load : cells_.assign_cell(load, {entry.lat_deg, entry.lon_deg});
 }
 
-std::optional<AdmissionVerdict> LoadRegistry::try_add_user(const LedgerEntry& entry,
-                                                           float satellite_loss_db, Epoch epoch) {
+void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_loss_db) {
   AdmissionLoad load = make_load(entry);
   load.rain_loss_db = satellite_loss_db - load.loss_db;
-  if (loads_.contains(entry.user)) return forecast_.try_evaluate_request(load, epoch);
-  const std::optional<AdmissionVerdict> verdict = forecast_.try_admit_request(load, epoch);
-  if (verdict && verdict->admitted) {
-    loads_.insert_value(entry.user, load);
-    mark_populated(load.tile);
-  }
-  return verdict;
+  push_command(Kind::admit, entry.user, load);
 }
 
-void LoadRegistry::add_user(const LedgerEntry& entry) { add_load(entry.user, make_load(entry)); }
+bool LoadRegistry::request_review(UserId user) {
+  if (!loads_.contains(user)) return false;
+  push_command(Kind::review, user, loads_.get_value(user));
+  return true;
+}
 
-void LoadRegistry::add_load(UserId user, const AdmissionLoad& load) {
-  if (loads_.contains(user)) return;
-  loads_.insert_value(user, load);
-  forecast_.add_load(load);
+std::optional<ForecastCommand> LoadRegistry::take_verdict() {
+  const std::optional<ForecastCommand> command = forecast_.take_verdict();
+  if (!command || command->kind != Kind::admit || !command->verdict.admitted) return command;
+  remove_user(command->user);
+  loads_.insert_value(command->user, command->load);
+  mark_populated(command->load.tile);
+  return command;
+}
+
+void LoadRegistry::add_user(const LedgerEntry& entry) {
+  if (loads_.contains(entry.user)) return;
+  const AdmissionLoad load = make_load(entry);
+  loads_.insert_value(entry.user, load);
+  push_command(Kind::add, entry.user, load);
   mark_populated(load.tile);
 }
 
@@ -49,16 +57,16 @@ void LoadRegistry::update_user(UserId user, TileId tile, float satellite_loss_db
   AdmissionLoad& load = loads_.get_value(user);
   const float rain_loss_db = satellite_loss_db - load.loss_db;
   if (load.tile == tile && load.rain_loss_db == rain_loss_db) return;
-  forecast_.remove_load(load);
+  push_command(Kind::remove, user, load);
   if (load.tile != tile) load.cell.reset();
   load.tile = tile;
   load.rain_loss_db = rain_loss_db;
-  forecast_.add_load(load);
+  push_command(Kind::add, user, load);
   mark_populated(load.tile);
 }
 
 void LoadRegistry::remove_user(UserId user) {
-  if (loads_.contains(user)) forecast_.remove_load(loads_.take_value(user));
+  if (loads_.contains(user)) push_command(Kind::remove, user, loads_.take_value(user));
 }
 
 void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch) {
@@ -71,15 +79,11 @@ void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch) {
     AdmissionLoad& load = loads_.get_value(entry->user);
     const AdmissionLoad located = make_load(*entry);
     if (located.tile != load.tile || located.cell == load.cell) continue;
-    forecast_.remove_load(load);
+    push_command(Kind::remove, entry->user, load);
     load.cell = located.cell;
     load.cell_snr_db = located.cell_snr_db;
-    forecast_.add_load(load);
+    push_command(Kind::add, entry->user, load);
   }
-}
-
-bool LoadRegistry::is_admissible(UserId user, Epoch epoch) {
-  return !loads_.contains(user) || forecast_.is_admissible(loads_.get_value(user), epoch);
 }
 
 }  // namespace skylease::controller

@@ -3,7 +3,7 @@
 
 #include <bitset>
 
-#include "controller/environment.hpp"
+#include "controller/forecast_worker.hpp"
 #include "controller/user_table.hpp"
 #include "forecast/cells.hpp"
 
@@ -11,17 +11,18 @@ namespace skylease::controller {
 
 class LoadRegistry {
  public:
-  explicit LoadRegistry(const Environment& environment);
+  LoadRegistry(const Environment& environment, ForecastWorker& forecast);
 
-  /// Adds the user's load if the verdict admits it. Returns nothing if it needs another call.
-  std::optional<AdmissionVerdict> try_add_user(const LedgerEntry& entry, float satellite_loss_db,
-                                               Epoch epoch);
+  /// Asks for a verdict. The user has a load once `take_verdict` has returned one that admits it.
+  void request_admission(const LedgerEntry& entry, float satellite_loss_db);
+  /// Asks whether the user's load would now be admitted in its tile. Returns false if it has none.
+  bool request_review(UserId user);
+  /// Returns the next verdict that the forecast has reached, in the order of the requests.
+  std::optional<ForecastCommand> take_verdict();
   void add_user(const LedgerEntry& entry);
   /// These two have no effect on a user without a load.
   void update_user(UserId user, TileId tile, float satellite_loss_db);
   void remove_user(UserId user);
-  /// Returns false if the user has a load that would now be refused in its tile.
-  bool is_admissible(UserId user, Epoch epoch);
 
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
   void reassign_cells(const Ledger& ledger, Epoch epoch);
@@ -31,15 +32,18 @@ class LoadRegistry {
   }
   /// Returns the tile groups that have had a subscriber or a load. The list only grows.
   std::span<const std::uint32_t> get_populated_groups() const { return populated_groups_; }
+  void prefetch_index(UserId user) const { loads_.prefetch_index(user); }
   bool contains(UserId user) const { return loads_.contains(user); }
-  CapacityForecast& get_forecast() { return forecast_; }
+  ForecastWorker& get_forecast() const { return forecast_; }
 
  private:
   AdmissionLoad make_load(const LedgerEntry& entry);
-  void add_load(UserId user, const AdmissionLoad& load);
   void mark_populated(TileId tile);
+  void push_command(ForecastCommand::Kind kind, UserId user, const AdmissionLoad& load) {
+    forecast_.push_command({kind, user, load});
+  }
 
-  CapacityForecast forecast_;
+  ForecastWorker& forecast_;
   forecast::CellLocator cells_;
   UserTable<AdmissionLoad> loads_;
   std::vector<UserId> users_to_reassign_;

@@ -11,7 +11,10 @@ bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
   const auto requests = decode_rows<OverdueRequest>(uplink.overdue_requests());
   const auto host = to_id<TerminalHostId>(uplink.terminal_host());
   if (uplink.region() != to_index(environment_.region) || !requests) return false;
+  for (const OverdueRequest& request : *requests) environment_.ledger.prefetch_index(request.user);
+  for (const OverdueRequest& request : *requests) environment_.ledger.prefetch_entry(request.user);
   std::vector<Answer> answers;
+  answers.reserve(requests->size());
   for (const OverdueRequest& request : *requests) {
     if (!environment_.is_user_of_host(request.user, host)) return false;
     if (const std::optional<Answer> answer = find_answer(request)) answers.push_back(*answer);

@@ -30,16 +30,34 @@ void RankReviewer::queue_review(const TerminalReport& report) {
   if (reports_.insert_or_assign(report.user, report).second) queue_.push_back(report.user);
 }
 
-UserId RankReviewer::review_next_user(Epoch epoch) {
+const LedgerEntry* RankReviewer::find_stable_entry(UserId user) const {
+  const LedgerEntry* entry = environment_.ledger.find_entry(user);
+  return entry && entry->state == LedgerState::admitted && !proposals_.contains(user) ? entry
+                                                                                      : nullptr;
+}
+
+std::optional<UserId> RankReviewer::start_next_review() {
   const TerminalReport report = reports_.extract(queue_.front()).mapped();
   queue_.pop_front();
   const UserId user = report.user;
   const TileId tile = get_destination_tile(report);
-  const LedgerEntry* committed = environment_.ledger.find_entry(user);
-  if (!committed || committed->state != LedgerState::admitted || proposals_.contains(user))
-    return user;
+  const LedgerEntry* committed = find_stable_entry(user);
+  if (!committed) return user;
   loads_.update_user(user, tile, report.satellite_loss_db);
-  if (is_in_admission_area(*committed, tile) || loads_.is_admissible(user, epoch)) return user;
+  if (is_in_admission_area(*committed, tile) || !loads_.request_review(user)) return user;
+  started_reviews_.push_back({report, committed->admission_epoch});
+  reviewed_users_.insert(user);
+  return std::nullopt;
+}
+
+UserId RankReviewer::finish_review(bool fits, Epoch epoch) {
+  const auto [report, admission_epoch] = started_reviews_.front();
+  started_reviews_.pop_front();
+  const UserId user = report.user;
+  reviewed_users_.extract(user);
+  const LedgerEntry* committed = find_stable_entry(user);
+  if (fits || !committed || committed->admission_epoch != admission_epoch) return user;
+  const TileId tile = get_destination_tile(report);
   LedgerEntry entry = *committed;
   entry.reason = AdmissionReason::no_capacity;
   // The new rank is below that of every user who is in `tile` when this one enters it.

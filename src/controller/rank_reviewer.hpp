@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "controller/load_registry.hpp"
 #include "controller/proposal_queue.hpp"
@@ -18,18 +19,33 @@ class RankReviewer {
   /// for a token for another tile.
   void handle_report(const TerminalReport& report);
   void queue_review(const TerminalReport& report);
-  bool contains(UserId user) const { return reports_.contains(user); }
+  bool contains(UserId user) const {
+    return reports_.contains(user) || reviewed_users_.contains(user);
+  }
   bool has_due_review() const { return !queue_.empty() && !proposals_.is_full(); }
-  /// Moves the next user's load, and proposes a new admission epoch if the load does not fit.
-  /// Returns that user.
-  UserId review_next_user(Epoch epoch);
+  /// Moves the next user's load, and asks the forecast whether it fits. Returns the user if its
+  /// review needs no verdict.
+  std::optional<UserId> start_next_review();
+  /// Takes the verdict of the oldest started review, and proposes a new admission epoch if the load
+  /// does not fit. Returns the user.
+  UserId finish_review(bool fits, Epoch epoch);
 
  private:
+  struct StartedReview {
+    TerminalReport report;
+    std::uint32_t admission_epoch = 0;
+  };
+
+  /// Returns null unless the user is admitted and no proposal is about to change its entry.
+  const LedgerEntry* find_stable_entry(UserId user) const;
+
   Environment& environment_;
   LoadRegistry& loads_;
   ProposalQueue& proposals_;
   std::deque<UserId> queue_;
   std::map<UserId, TerminalReport> reports_;  ///< The latest of each user in `queue_`.
+  std::deque<StartedReview> started_reviews_;
+  std::multiset<UserId> reviewed_users_;  ///< Of `started_reviews_`.
 };
 
 }  // namespace skylease::controller

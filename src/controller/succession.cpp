@@ -33,7 +33,39 @@ void Succession::check_gateway_contact() {
   }
 }
 
+void Succession::balance_load(bool is_leader_busy) {
+  const Time now = environment_.get_time();
+  if (now < next_load_sample_time_) return;
+  next_load_sample_time_ = now + load_sample_interval;
+  const std::optional<MachineLoad> load = environment_.context.measure_machine_load();
+  raft::Replica& replica = environment_.replica;
+  if (!replica.is_leader()) balancer_.clear_samples();
+  const std::optional<std::size_t> leader_index = replica.get_leader();
+  if (!load || !leader_index) return;
+  const auto percent = static_cast<std::uint32_t>(100 * load->unavailable_share);
+  if (replica.is_leader()) {
+    const auto successor = balancer_.add_leader_sample(*load, is_leader_busy, now);
+    if (!successor || !replica.transfer_leadership(*successor, now)) return;
+    balancer_.record_transfer(now);
+    ++environment_.counters.load_handovers;
+    spdlog::info(
+        "{}% of this machine's CPU capacity is unavailable; handing leadership to replica {}",
+        percent, *successor);
+  } else if (replica.is_voting() && !replica.is_disk_failing() && gateways_.has_stable_contact() &&
+             !is_draining_) {
+    wire::Message message;
+    message.mutable_successor_load()->set_unavailable_percent(percent);
+    peers_.send_message(*leader_index, message);
+  }
+}
+
 bool Succession::handle_message(std::size_t member_index, const wire::Message& message) {
+  if (message.has_successor_load()) {
+    balancer_.add_follower_sample(member_index,
+                                  message.successor_load().unavailable_percent() / 100.0,
+                                  environment_.get_time());
+    return true;
+  }
   if (message.has_successor_query() && gateways_.has_stable_contact() && !is_draining_) {
     peers_.send_message(member_index, make_offer());
   }

@@ -1,7 +1,9 @@
-// A replica's part in moving the leadership to one that reaches gateways and access nodes.
+// A replica's part in moving the leadership to one that reaches gateways and access nodes, or
+// that has a better machine.
 #pragma once
 
 #include "controller/gateway_monitor.hpp"
+#include "controller/leader_balancer.hpp"
 #include "controller/peer_router.hpp"
 #include "core/token_bucket.hpp"
 
@@ -14,7 +16,9 @@ class Succession {
 
   /// Ranks an isolated replica last, and makes an isolated leader search for a successor.
   void check_gateway_contact();
-  /// Returns false unless `message` is a SuccessorQuery or a SuccessorOffer.
+  /// Measures the machine's load if that is due. A follower reports it, and a leader can hand over.
+  void balance_load(bool is_leader_busy);
+  /// Returns false unless `message` is a SuccessorQuery, a SuccessorOffer or a SuccessorLoad.
   bool handle_message(std::size_t member_index, const wire::Message& message);
   /// On a follower, offers to serve `node`, and tells the leader that `node` does not hear it.
   void handle_hello(AccessNodeId node, GatewayId gateway, const wire::Hello& hello);
@@ -37,6 +41,8 @@ class Succession {
   Environment& environment_;
   PeerRouter& peers_;
   const GatewayMonitor& gateways_;
+  LeaderBalancer balancer_{environment_.options.address.index};
+  Time next_load_sample_time_ = Time::min();
   bool is_draining_ = false;
   std::optional<DeferredNotice> deferred_notice_;
   Time last_leader_time_ = Time::min();

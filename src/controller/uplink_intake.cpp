@@ -6,8 +6,14 @@ namespace skylease::controller {
 namespace {
 
 constexpr std::size_t typical_row_bytes = 28;
+constexpr std::size_t max_rows_per_batch =
+    max_payload_bytes / std::tuple_size_v<RowCodec<AdmissionRequest>::Values>;
 /// The host has repeated the rows of an older batch. This bounds the queue.
 constexpr Duration batch_lifetime = 2 * timing::max_request_period;
+/// A receipt lets the host postpone that repeat until the requests are overdue.
+constexpr Duration received_batch_lifetime = timing::overdue_request_age;
+/// Requests wait this long for room among the proposals, before new users are refused.
+constexpr Duration max_room_wait = 1s;
 
 }  // namespace
 
@@ -36,8 +42,7 @@ bool UplinkIntake::handle_uplink(AccessNodeId node, const wire::Uplink& uplink) 
     downlinks_.add_receipt(node, source.host, outline.batch_id());
   }
   expire_batches();
-  queue_.push_back({source, environment_.get_time() + batch_lifetime, users_loaded_,
-                    outline.SerializeAsString()});
+  queue_.push_back({source, environment_.get_time(), users_loaded_, outline.SerializeAsString()});
   queued_byte_count_ += queue_.back().bytes.size();
   return true;
 }
@@ -51,15 +56,23 @@ bool UplinkIntake::apply_only_reports(Source source, const wire::UplinkBatchOutl
 }
 
 void UplinkIntake::expire_batches() {
-  for (; !queue_.empty() && queue_.front().expiry <= environment_.get_time(); queue_.pop_front()) {
+  const auto is_expired = [now = environment_.get_time()](const QueuedBatch& batch) {
+    return now >= batch.arrival + (batch.has_receipt ? received_batch_lifetime : batch_lifetime);
+  };
+  for (; !queue_.empty() && is_expired(queue_.front()); queue_.pop_front()) {
     queued_byte_count_ -= queue_.front().bytes.size();
     ++environment_.counters.dropped_uplinks;
   }
 }
 
+bool UplinkIntake::has_due_batches() const {
+  return !queue_.empty() && (proposals_.has_room(max_rows_per_batch) ||
+                             environment_.get_time() >= queue_.front().arrival + max_room_wait);
+}
+
 void UplinkIntake::process_queue(Time deadline) {
   users_loaded_ = true;
-  for (; has_queued_batches() && environment_.get_time() < deadline; queue_.pop_front()) {
+  for (; has_due_batches() && environment_.get_time() < deadline; queue_.pop_front()) {
     const QueuedBatch& batch = queue_.front();
     queued_byte_count_ -= batch.bytes.size();
     if (!apply_batch(batch.source, batch.bytes, batch.has_receipt)) {
@@ -94,6 +107,11 @@ void UplinkIntake::apply_requests(std::span<const AdmissionRequest> requests,
   for (const AdmissionRequest& request : requests) {
     environment_.ledger.prefetch_index(request.report.user);
     proposals_.prefetch_index(request.report.user);
+  }
+  for (const AdmissionRequest& request : requests) {
+    environment_.ledger.prefetch_entry(request.report.user);
+    proposals_.prefetch_proposal(request.report.user);
+    planner_.prefetch_users({&request.report, 1});
   }
   for (const AdmissionRequest& request : requests) admissions_.handle_request(request, origin);
 }

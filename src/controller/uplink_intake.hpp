@@ -19,7 +19,7 @@ class UplinkIntake {
   bool handle_uplink(AccessNodeId node, const wire::Uplink& uplink);
   /// Applies waiting batches until `deadline`. Call it in every tick once the users are loaded.
   void process_queue(Time deadline);
-  bool has_queued_batches() const { return !queue_.empty(); }
+  bool has_due_batches() const;
   std::size_t estimate_queued_row_count() const;
 
  private:
@@ -30,7 +30,7 @@ class UplinkIntake {
 
   struct QueuedBatch {
     Source source;
-    Time expiry{};
+    Time arrival{};
     bool has_receipt = false;
     std::string bytes;
   };

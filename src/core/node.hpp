@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -42,6 +43,12 @@ struct DiskWrite {
   std::string data;
 };
 
+/// Fractions of the CPU capacity of a node's machine, from 0 to 1.
+struct MachineLoad {
+  double unavailable_share = 0;  ///< Used by any process, or lost to other virtual machines.
+  double own_share = 0;          ///< Used by this node.
+};
+
 /// What a runtime offers to a node. No call blocks or calls back into the node.
 class NodeContext {
  public:
@@ -57,6 +64,13 @@ class NodeContext {
   virtual Duration get_input_delay() { return Duration::zero(); }
   /// Sends one datagram of at most `max_payload_bytes`. It can be lost, delayed or reordered.
   virtual void send_message(const Envelope& envelope, std::string_view payload) = 0;
+  /// Sends the datagrams that would otherwise wait for the end of the current call.
+  virtual void flush_messages() {}
+  /// Runs `task` after all earlier ones: on another thread, or in the simulator within this call.
+  /// It must not throw, and can outlive the node. The network does not change while it runs.
+  virtual void start_task(const std::function<void()>& task) { task(); }
+  /// Returns the mean since the previous call. Simulated nodes have no machine.
+  virtual std::optional<MachineLoad> measure_machine_load() { return std::nullopt; }
   /// Writes complete in order of submission, each once it is synced. After a failed append the
   /// file can end in a part of its data.
   virtual void submit_write(DiskWrite write) = 0;

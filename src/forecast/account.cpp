@@ -21,12 +21,14 @@ constexpr std::size_t max_cached_tile_count = 256;
 
 /// A tile keeps quota that it does not use for this long after a survey.
 constexpr Epoch chunk_lifetime_epochs = 150;
+constexpr double max_chunk_fraction = 0.25;
 
 /// Adds a chunk for later requests. Chunks shrink with the free capacity, so little quota is unused
 /// when the beams become full.
 double get_target_quota(double required, double limit) {
   const double free_capacity = std::max(0.0, limit - required);
-  return required + std::max(free_capacity / 1024, std::min(required / 4, free_capacity / 8));
+  return required +
+         std::max(free_capacity / 1024, std::min(max_chunk_fraction * required, free_capacity / 8));
 }
 
 Efficiency get_efficiency(const UnitProfile& profile, double derating = 1) {
@@ -104,15 +106,25 @@ double TileAccount::get_shortfall() const {
   return shortfall;
 }
 
+double TileAccount::get_released_load(Constraint constraint) const {
+  const Quota& quota = get_quota(constraint);
+  const double required = get_required(constraint);
+  const double kept_load = required > 0 ? std::max((1 + max_chunk_fraction) * required,
+                                                   get_target_quota(required, quota.limit))
+                                        : 0;
+  return std::max(0.0, quota.get_held_load() - kept_load);
+}
+
 void TileAccount::trim_quotas(Epoch epoch) {
   const SatelliteLoad load = demand.get_satellite_load();
   for (const Constraint constraint : all_constraints) {
     Quota& quota = quotas[to_index(constraint)];
     const double required = get_required(constraint, load);
-    const bool keeps_chunk = epoch < quota.survey_epoch + chunk_lifetime_epochs;
+    const bool keeps_chunk = required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
     const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
     if (target >= quota.reserved) continue;
     quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
+    quota.trimmed += quota.reserved - target;
     quota.reserved = target;
   }
 }

@@ -13,14 +13,19 @@ namespace skylease::forecast {
 struct Quota {
   /// Sets `limit` from the tile's `capacity` on empty beams and the ledgers' `free_capacity`.
   void update_limit(double capacity, double free_capacity);
+  /// Returns the most that any ledger holds for the tile.
+  double get_held_load() const { return reserved + trimmed; }
 
   double reserved = 0;
+  /// Given up since the last complete rebuild, so some ledgers still hold it.
+  double trimmed = 0;
   /// The part of `reserved` that did not fit. It is not available to later requests.
   double overdraft = 0;
   /// The greatest load that fitted at `survey_epoch`.
   double limit = 0;
   Epoch survey_epoch = std::numeric_limits<Epoch>::min();
   Efficiency efficiency{};
+  bool may_have_room = false;  ///< Much load has been released since `survey_epoch`.
 };
 
 /// The worst geometry of a tile over the window.
@@ -45,6 +50,8 @@ struct TileAccount {
   }
   /// Returns the most by which `demand` may exceed a quota, or 0.
   double get_shortfall() const;
+  /// Returns the held load beyond the demand and its largest chunk.
+  double get_released_load(Constraint constraint) const;
   /// Gives up unused quota. The ledgers regain it when they are rebuilt.
   void trim_quotas(Epoch epoch);
 

@@ -6,7 +6,7 @@
 #include "forecast/backlog.hpp"
 #include "forecast/foreign_blocks.hpp"
 #include "forecast/local_sampler.hpp"
-#include "forecast/rebuilder.hpp"
+#include "forecast/rebuild_cycle.hpp"
 
 namespace skylease {
 namespace {
@@ -18,7 +18,8 @@ using forecast::TileAccount;
 
 /// A tile that was found full refuses without another survey for this long.
 constexpr Epoch refusal_lifetime_epochs = 20;
-constexpr Epoch min_rebuild_cycle_epochs = 20;
+/// That time ends when this fraction of the region's users has left.
+constexpr double mass_release_fraction = 0.05;
 /// Unreserved load nearby may be this fraction of a tile's spare capacity. A neighbour shares only
 /// some of the tile's beams, but takes failure headroom from them too.
 constexpr double tolerated_backlog_fraction = 1.0 / 3;
@@ -56,6 +57,10 @@ class CapacityForecast::Implementation {
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch,
                                                        Evaluation evaluation) {
     if (!advance_window(epoch)) return std::nullopt;
+    if (rebuilds_.is_urgent()) {
+      rebuilds_.continue_cycle(epoch_, max_request_work);
+      return std::nullopt;
+    }
     request_work_ = 0;
     may_scan_ = evaluation != Evaluation::query_without_scan;
     if (may_scan_) is_scan_blocking_ = false;
@@ -65,9 +70,9 @@ class CapacityForecast::Implementation {
     const AdmissionVerdict verdict = load.terms.min_rate_bps > 0
                                          ? evaluate_minimum(index, load, fits_cell)
                                          : evaluate_best_effort(index, load, fits_cell);
-    const bool is_decided = request_work_ < max_request_work;
+    const bool is_decided = request_work_ < max_request_work && !rebuilds_.is_urgent();
     if (is_decided && verdict.admitted && evaluation == Evaluation::admission) {
-      handle_own_demand_change(index);
+      handle_own_demand_change(index, 1);
     } else {
       update_demand(account, load, -1);
     }
@@ -77,7 +82,7 @@ class CapacityForecast::Implementation {
   void update_load(const AdmissionLoad& load, int sign) {
     const std::uint32_t index = find_account(load.tile);
     update_demand(accounts_[index], load, sign);
-    handle_own_demand_change(index);
+    handle_own_demand_change(index, sign);
   }
 
   void advance_epoch(Epoch epoch) {
@@ -90,14 +95,7 @@ class CapacityForecast::Implementation {
     work = std::min(work, max_work_per_epoch / 2);
     const std::size_t max_work =
         epoch_ < overload_end_epoch_ ? max_work_per_overloaded_epoch : max_work_per_epoch;
-    while (work < max_work && (rebuilder_ || start_next_rebuild())) {
-      work += rebuilder_->continue_rebuild(accounts_, max_work - work);
-      if (rebuilder_->is_finished()) {
-        rebuilder_.reset();
-        // Paces the rebuilds of a region that has few tiles.
-        work += window_.get_samples()[remaining_rebuild_count_].satellite_count / 4;
-      }
-    }
+    rebuilds_.continue_cycle(epoch_, max_work - work);
   }
 
   std::vector<TileLoad> get_border_loads(RegionId neighbour) {
@@ -173,7 +171,19 @@ class CapacityForecast::Implementation {
     return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
   }
 
-  void handle_own_demand_change(std::uint32_t index) {
+  void update_user_count(int sign) {
+    user_count_ += sign;
+    peak_user_count_ = std::max(peak_user_count_, user_count_);
+    // An update of a load removes and adds it.
+    if (user_count_ + 1 >= (1 - mass_release_fraction) * peak_user_count_) return;
+    peak_user_count_ = user_count_;
+    for (TileAccount& account : accounts_) {
+      for (Quota& quota : account.quotas) quota.may_have_room = true;
+    }
+  }
+
+  void handle_own_demand_change(std::uint32_t index, int sign) {
+    update_user_count(sign);
     TileAccount& account = accounts_[index];
     // A user who awaits a transfer loads a tile that its new region reports.
     if (!std::exchange(account.had_own_load, true) &&
@@ -184,7 +194,7 @@ class CapacityForecast::Implementation {
   }
 
   void handle_demand_change(std::uint32_t index) {
-    needs_rebuild_ = true;
+    rebuilds_.handle_demand_change();
     const TileAccount& account = accounts_[index];
     backlog_.update_entry({account.centre, static_cast<float>(account.get_shortfall()), index});
   }
@@ -233,14 +243,15 @@ class CapacityForecast::Implementation {
   /// Returns true if the tile's demand fits under `constraint`; its quota then covers the demand.
   bool try_reserve(std::uint32_t index, Constraint constraint) {
     TileAccount& account = accounts_[index];
-    const Quota& quota = account.quotas[to_index(constraint)];
+    Quota& quota = account.quotas[to_index(constraint)];
     const SatelliteLoad load = account.demand.get_satellite_load();
     if (quota.survey_epoch >= window_.get_samples().front().epoch) {
       const double required = account.get_required(constraint, load);
       if (required <= std::min(quota.reserved, quota.limit)) {
         return true;
       }
-      if (required > quota.limit && epoch_ < quota.survey_epoch + refusal_lifetime_epochs) {
+      if (required > quota.limit && !quota.may_have_room &&
+          epoch_ < quota.survey_epoch + refusal_lifetime_epochs) {
         return false;
       }
     }
@@ -248,12 +259,14 @@ class CapacityForecast::Implementation {
     do {
       if (request_work_ >= max_request_work) return false;
       surveyor_.survey_tile(account, epoch_);
+      quota.may_have_room = false;
       if (uses_scans) freeze_unscanned_quota(account);
       if (account.get_required(constraint, load) > quota.limit) {
         if (constraint == Constraint::minimums &&
             quota.limit < account.outlook.surviving_capacity) {
           overload_end_epoch_ = epoch_ + refusal_lifetime_epochs;
         }
+        rebuilds_.handle_refusal(beam_reach_, account, constraint, epoch_);
         return false;
       }
     } while (reserve_for_competitors(index, load) ||
@@ -311,9 +324,7 @@ class CapacityForecast::Implementation {
     surveyor_.grow_quotas(accounts_[index]);
     local_sampler_.record_growth(accounts_[index], quota.reserved - previous_reserved);
     handle_demand_change(index);
-    if (rebuilder_) {
-      rebuilder_->update_account(accounts_, index);
-    }
+    rebuilds_.handle_quota_growth(index);
   }
 
   /// Returns false while the window is incomplete.
@@ -340,7 +351,7 @@ class CapacityForecast::Implementation {
     local_sampler_.clear();
     handle_sample_change();
     if (change == forecast::ForecastWindow::Change::restarted) {
-      remaining_rebuild_count_ = 0;
+      rebuilds_.cancel_cycle();
       for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
         accounts_[index].quotas = {};
         handle_demand_change(index);
@@ -350,25 +361,7 @@ class CapacityForecast::Implementation {
 
   void handle_sample_change() {
     surveyor_.clear_link_cache();
-    // A new cycle starts with the newest sample, which has no quotas after a roll.
-    rebuilder_.reset();
-    remaining_rebuild_count_ = window_.get_samples().size();
-  }
-
-  bool start_next_rebuild() {
-    if (remaining_rebuild_count_ == 0) {
-      if (!needs_rebuild_ || epoch_ < next_cycle_epoch_) {
-        return false;
-      }
-      needs_rebuild_ = false;
-      next_cycle_epoch_ = epoch_ + min_rebuild_cycle_epochs;
-      remaining_rebuild_count_ = window_.get_samples().size();
-      for (TileAccount& account : accounts_) {
-        account.trim_quotas(epoch_);
-      }
-    }
-    rebuilder_.emplace(window_.get_samples()[--remaining_rebuild_count_]);
-    return true;
+    rebuilds_.handle_sample_change();
   }
 
   const Network& network_;
@@ -389,13 +382,12 @@ class CapacityForecast::Implementation {
   forecast::Backlog backlog_;
   forecast::LocalSampler local_sampler_{network_, window_, accounts_};
 
-  std::optional<forecast::LedgerRebuilder> rebuilder_;
-  std::size_t remaining_rebuild_count_ = 0;
-  Epoch next_cycle_epoch_ = std::numeric_limits<Epoch>::min();
+  forecast::RebuildCycle rebuilds_{window_, accounts_};
+  int user_count_ = 0;
+  int peak_user_count_ = 0;  ///< Since the last mass release.
   Epoch overload_end_epoch_ = std::numeric_limits<Epoch>::min();
   Epoch scan_delay_epochs_ = 0;
   bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
-  bool needs_rebuild_ = false;
   bool is_window_complete_ = false;
   bool may_scan_ = true;          ///< In the current call of `try_evaluate_request`.
   std::size_t request_work_ = 0;  ///< In the current call of `try_evaluate_request`.

@@ -44,6 +44,9 @@ class Planner {
   Planner(const Planner&) = delete;
   Planner& operator=(const Planner&) = delete;
 
+  /// Makes a planner that has only had users added and removed act as if it was created in `epoch`.
+  void restart_at(Epoch epoch);
+
   /// Adds an absent user. `phase` is `reserving`, which ends in a `reserved` or a
   /// `reservation_failed` event, or `admitted`. `report_version` is 0 if `report` is a stored one.
   void add_user(const TerminalReport& report, std::uint64_t report_version,
@@ -142,6 +145,7 @@ class Planner {
   const Tunables& tunables_;
   const Policy& policy_;
   Epoch epoch_;
+  Epoch first_epoch_ = epoch_;
   PassResult result_;
   Random random_{0};
 

@@ -45,6 +45,11 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
     const auto& table = tiles_[entry.tile] = std::make_unique<TileTable>(entry.tile);
     table->population = 1;
   }
+  restart_at(epoch);
+}
+
+void Planner::restart_at(Epoch epoch) {
+  epoch_ = first_epoch_ = epoch;
   // Computing every view of a wide region would block a new leader for longer than an election.
   // A sample finds nearly all access nodes, and the first sweep finds the others.
   for (const auto& [tile, table] : tiles_ | std::views::take(initial_tile_count)) {

@@ -101,6 +101,10 @@ int Planner::plan_unreported_user(UserState& user) {
 int Planner::plan_user(UserIndex index) {
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
+  if (user.last_move_epoch < first_epoch_) {
+    user.last_move_epoch = first_epoch_;
+    user.last_search_epoch = static_cast<std::uint32_t>(first_epoch_);
+  }
   if (awaits_first_report(user)) return plan_unreported_user(user);
   if (fast_path_.try_change_cap(user)) return 0;
   user.tile_table->update_view(coverage_, epoch_);

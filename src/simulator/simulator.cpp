@@ -75,7 +75,9 @@ SimulationResult simulate_deployment(const Deployment& deployment,
   const auto node_factory = [&](NodeOptions node_options, NodeContext& context) {
     node_options.tunables = scenario.tunables;
     node_options.policy = options.policy;
-    return make_node(deployment.network, &deployment.world, std::move(node_options), context);
+    NodeContext& node_context =
+        options.wrap_context ? options.wrap_context(node_options.address, context) : context;
+    return make_node(deployment.network, &deployment.world, std::move(node_options), node_context);
   };
   VirtualCluster cluster(
       {deployment.network, node_factory, scenario.run.seed, options.output_directory,

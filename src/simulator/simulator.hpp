@@ -20,6 +20,8 @@ struct SimulationOptions {
   std::function<void(simulator::VirtualCluster&)> inspect_cluster;
   simulator::ProcessingModel get_processing_time;
   simulator::StallModel get_run_time;
+  /// If set, returns the context that a starting node gets in place of the simulator's.
+  std::function<NodeContext&(NodeAddress, NodeContext&)> wrap_context;
 };
 
 struct SimulationResult {

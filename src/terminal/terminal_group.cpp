@@ -190,7 +190,7 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
   if (downlink.term() == terms_[downlink.region()]) {
     admissions_.set_leader_backlog(region, downlink.backlog_ms() * 1ms);
     for (const std::uint64_t batch_id : downlink.received_batch_ids()) {
-      uplink_.handle_receipt(node, batch_id);
+      uplink_.handle_receipt(node, batch_id, downlink.request_backlog_ms() * 1ms);
     }
   }
   terminals_.prefetch_terminals(*answers, &Answer::user);

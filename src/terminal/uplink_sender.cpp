@@ -73,14 +73,46 @@ void UplinkSender::enqueue_terminal(Terminal& terminal, RowClass row_class, Prio
   report.queued = std::max(report.queued, priority);
 }
 
+void UplinkSender::schedule_repeat(Terminal& terminal, Time time) {
+  terminal.admission.next_transmission = time;
+  repeats_[time].push_back(terminal.user);
+}
+
+/// The leader has queued the request, so a repeat would only lengthen its backlog. The first
+/// overdue transmission is never postponed.
+void UplinkSender::postpone_repeat(Terminal& terminal, Duration request_backlog) {
+  const AdmissionState& admission = terminal.admission;
+  const Time time = std::min(clock_.get_time() + request_backlog,
+                             admission.first_transmission + timing::overdue_request_age);
+  if (admission.awaits_answer && time > admission.next_transmission)
+    schedule_repeat(terminal, time);
+}
+
+void UplinkSender::begin_term(RegionId region) {
+  regions_[region].window_rows = max_window_rows;
+  next_flush_ = clock_.get_time();
+  mean_receipt_delay_ = {};
+  for (const auto& [time, users] : repeats_) {
+    for (const UserId user : users) {
+      Terminal& terminal = terminals_.get_terminal(user);
+      const AdmissionState& admission = terminal.admission;
+      const Time regular_time = admission.last_transmission + timing::request_repeat_interval;
+      if (admission.region == region && admission.next_transmission == time && regular_time < time)
+        schedule_repeat(terminal, regular_time);
+    }
+  }
+}
+
 // A repeat has a deadline, so it does not wait for a review. It does wait for the input that
 // preceded it, which can contain the answer.
 void UplinkSender::enqueue_repeats() {
-  for (; !repeats_.empty() && repeats_.front().first <= clock_.get_input_time();
-       repeats_.pop_front()) {
-    Terminal& terminal = terminals_.get_terminal(repeats_.front().second);
-    if (terminal.admission.next_transmission == repeats_.front().first) {
-      enqueue_terminal(terminal, classify_row(terminal, true), Priority::routine);
+  while (!repeats_.empty() && repeats_.begin()->first <= clock_.get_input_time()) {
+    const auto due = repeats_.extract(repeats_.begin());
+    terminals_.prefetch_terminals(due.mapped());
+    for (const UserId user : due.mapped()) {
+      Terminal& terminal = terminals_.get_terminal(user);
+      if (terminal.admission.next_transmission == due.key())
+        enqueue_terminal(terminal, classify_row(terminal, true), Priority::routine);
     }
   }
 }
@@ -183,7 +215,7 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   std::optional<AdmissionRequest> request;
   if (is_request) {
     request = admissions_.transmit_request(terminal, report);
-    repeats_.emplace_back(terminal.admission.next_transmission, terminal.user);
+    schedule_repeat(terminal, terminal.admission.next_transmission);
   }
   ++(is_request ? request_count_ : report_count_);
 
@@ -249,7 +281,8 @@ void UplinkSender::send_batch(Destination destination, Batch& batch) {
                                   std::move(batch.users), batch.repeated_rows});
 }
 
-void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
+void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
+                                  Duration request_backlog) {
   const bool is_late = !sent_batches_.contains(batch_id);
   const auto entry = (is_late ? expired_batches_ : sent_batches_).extract(batch_id);
   if (!entry) return;
@@ -267,6 +300,8 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id) {
     Terminal& terminal = terminals_.get_terminal(user);
     if (radio_.has_signal(user, node, clock_.get_current_epoch())) {
       reporter_.handle_report_receipt(terminal);
+      if (request_backlog > 0us && terminal.admission.first_transmission <= entry.mapped().sent)
+        postpone_repeat(terminal, request_backlog);
     } else if (terminal.report.batch_id == batch_id && !is_late) {
       repeat_report(terminal);
     }

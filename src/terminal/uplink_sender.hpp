@@ -36,13 +36,9 @@ class UplinkSender {
 
   /// Queues the terminal if a request or report is due, or schedules a review for when one is.
   void schedule_transmission(Terminal& terminal);
-  void handle_receipt(AccessNodeId node, std::uint64_t batch_id);
-  /// A new leader has no backlog, and needs the reports at once.
-  void begin_term(RegionId region) {
-    regions_[region].window_rows = max_window_rows;
-    next_flush_ = clock_.get_time();
-    mean_receipt_delay_ = {};
-  }
+  void handle_receipt(AccessNodeId node, std::uint64_t batch_id, Duration request_backlog);
+  /// A new leader has no backlog, and needs the reports and requests at once.
+  void begin_term(RegionId region);
   /// Call it at least once per tick, and at `get_next_timer()`.
   void handle_timer();
   Time get_next_timer() const;
@@ -108,6 +104,8 @@ class UplinkSender {
 
   static RowClass classify_row(const Terminal& terminal, bool is_request);
   void enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority);
+  void schedule_repeat(Terminal& terminal, Time time);
+  void postpone_repeat(Terminal& terminal, Duration request_backlog);
   void enqueue_repeats();
   bool flush_queues(std::initializer_list<RowClass> row_classes);
   void send_slice();
@@ -132,8 +130,9 @@ class UplinkSender {
   /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
   TokenBucket partial_batches_{96, 40ms};
   std::map<RegionId, RegionQueues> regions_;
-  /// When each transmitted request is due again, in ascending order.
-  std::deque<std::pair<Time, UserId>> repeats_;
+  /// When each transmitted request is due again. A user's `next_transmission` names its valid
+  /// entry.
+  std::map<Time, std::vector<UserId>> repeats_;
   bool may_have_due_rows_ = false;
   Time next_request_flush_ = initial_time;
   Time next_flush_ = initial_time;

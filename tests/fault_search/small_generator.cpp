@@ -166,6 +166,7 @@ class SmallGenerator : ScenarioWriter {
     add_line("protection_grants = {}", random_.draw_bernoulli(0.5));
     // A draw here would change the scenario of every recorded seed.
     add_line("beacon_link_count = {}", 1 + user_count_ % 3 * 50);
+    add_line("warm_follower_user_count = {}", user_count_ % 5 < 2 ? 0 : 250'000);
     add_line("copy_level_units = {}", user_count_ % 4 == 0 ? 10'000 : 100);
     if (random_.draw_bernoulli(0.5)) {
       return;

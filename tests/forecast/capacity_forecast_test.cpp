@@ -109,6 +109,34 @@ TEST(CapacityForecast, NeighbourGetsCapacityOnlyAfterItIsReleased) {
   EXPECT_GT(fixture.admit_until_refused(neighbour), capacity * 2 / 3);
 }
 
+TEST(CapacityForecast, AdmitsAsFastAfterAMassReleaseAsTheFirstTime) {
+  for (const double radius_km : {60, 300}) {
+    for (const std::uint32_t min_rate_bps : {0, 2'000'000}) {
+      Fixture fixture;
+      fixture.forecast =
+          CapacityForecast(fixture.network, {.best_effort_floor_kbps = 2000}, RegionId{0});
+      const std::vector<TileId> tiles = find_tiles_within(to_position(city), radius_km);
+      Random random(1);
+      // The two waves use alternate tiles, so the second cannot take over the quotas of the first.
+      const auto admit_wave = [&](std::size_t parity) {
+        std::vector<AdmissionLoad> loads;
+        for (int user = 0; user < 6000; ++user) {
+          const AdmissionLoad load{tiles[random.draw_index(tiles.size() / 2) * 2 + parity],
+                                   {min_rate_bps}};
+          if (fixture.evaluate_request(load).admitted)
+            fixture.forecast.add_load(loads.emplace_back(load));
+          fixture.advance_epochs(user % 2000 == 0 ? 1 : 0);
+        }
+        return loads;
+      };
+      const std::vector<AdmissionLoad> first_wave = admit_wave(0);
+      for (const AdmissionLoad& load : first_wave) fixture.forecast.remove_load(load);
+      EXPECT_GT(admit_wave(1).size(), first_wave.size() * 9 / 10)
+          << radius_km << " km, min_rate_bps " << min_rate_bps;
+    }
+  }
+}
+
 TEST(CapacityForecast, NewLeaderCountsRecoveredLoadsAtOnce) {
   const AdmissionLoad load = make_load({1'000'000});
   const int capacity = Fixture().admit_until_refused(load);

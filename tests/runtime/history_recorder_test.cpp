@@ -24,12 +24,12 @@ class HistoryRecorderTest : public testing::Test {
   /// No later write runs until the result is set or destroyed.
   std::promise<void> stall_output() {
     std::promise<void> stall;
-    thread.submit_write(0, [end = stall.get_future().share()] { end.wait(); });
+    thread.submit_task(0, [end = stall.get_future().share()] { end.wait(); });
     return stall;
   }
 
   void wait_for_output() {
-    thread.wait_for_write(thread.submit_write(0, [] {}));
+    thread.wait_for_task(thread.submit_task(0, [] {}));
   }
 
   std::vector<std::uint64_t> read_sequences(const char* name, Role role = Role::access_node) {
@@ -50,7 +50,7 @@ class HistoryRecorderTest : public testing::Test {
   }
 
   TemporaryDirectory directory;
-  OutputThread thread{max_backlog_bytes};
+  TaskThread thread{max_backlog_bytes};
   HistoryRecorder recorder{thread, Role::access_node, directory.get_path() / "first"};
   std::uint64_t plan_count = 0;
 };
@@ -94,8 +94,8 @@ TEST_F(HistoryRecorderTest, StalledDiskBlocksNoCallAndLosesNoRow) {
 
 TEST_F(HistoryRecorderTest, FullBacklogBlocksUntilTheDiskResumes) {
   std::promise<void> stall = stall_output();
-  thread.submit_write(max_backlog_bytes, [] {});
-  auto submission = std::async(std::launch::async, [&] { thread.submit_write(1, [] {}); });
+  thread.submit_task(max_backlog_bytes, [] {});
+  auto submission = std::async(std::launch::async, [&] { thread.submit_task(1, [] {}); });
   EXPECT_EQ(submission.wait_for(20ms), std::future_status::timeout);
   stall.set_value();
   submission.get();

@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <poll.h>
 
+#include <latch>
+
 #include "deployment/time_window.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher.pb.h"
@@ -58,6 +60,29 @@ class TransportTest : public testing::Test {
   EndpointMap endpoints;
   wire::NodeConditions conditions;
 };
+
+TEST_F(TransportTest, PartialBatchDoesNotOvertakeThoseOfTheSenderThread) {
+  UdpSocket sender(std::move(sockets[controller]));
+  UdpSocket receiver(std::move(sockets[gateway]));
+  std::vector<std::string> sent;
+  {
+    std::latch queued(1);
+    TaskThread thread;
+    thread.submit_task(0, [&] { queued.wait(); });
+    sender.set_sender_thread(thread);
+    while (sent.size() < 2 * UdpSocket::batch_size + 1)
+      sender.queue_datagram({endpoints[gateway], sent.emplace_back(std::to_string(sent.size()))});
+    sender.flush_datagrams();
+    EXPECT_THAT(receiver.receive_batch(), IsEmpty());
+    queued.count_down();
+  }
+  std::vector<std::string> received;
+  for (pollfd input{receiver.get_descriptor(), POLLIN}; received.size() < sent.size();) {
+    ASSERT_EQ(::poll(&input, 1, 60'000), 1);
+    for (const std::string_view bytes : receiver.receive_batch()) received.emplace_back(bytes);
+  }
+  EXPECT_THAT(received, testing::UnorderedElementsAreArray(sent));
+}
 
 TEST_F(TransportTest, RelayedMessageHasTheConfiguredDelayAndOutlivesItsSender) {
   wire::RelayCondition& relay_condition = *conditions.add_relay();

@@ -22,11 +22,12 @@ std::vector<std::string> find_failures(const Scenario& scenario) {
 }
 
 TEST(ShippedScenariosTest, FullSizeScenariosHaveTheStatedCounts) {
-  for (const std::string name : {"zanthe", "zanthe-faults", "setting-storm", "double-grant",
-                                 "reconnect-flood", "overload", "zanthe-peak", "zanthe-10x"}) {
+  for (const std::string name :
+       {"zanthe", "zanthe-faults", "setting-storm", "double-grant", "reconnect-flood", "overload",
+        "zanthe-peak", "zanthe-10x", "zanthe-10x-hotspots"}) {
     SCOPED_TRACE(name);
     const Scenario scenario = load_shipped_scenario(name);
-    const std::size_t scale = name == "zanthe-10x" ? 10 : 1;
+    const std::size_t scale = name.starts_with("zanthe-10x") ? 10 : 1;
     EXPECT_EQ(make_world(scenario).get_user_count(), 2'000'000 * scale);
     EXPECT_EQ(scenario.satellites.size(), 1200 * scale);
     EXPECT_EQ(scenario.ground_cells.size(), 300 * scale);

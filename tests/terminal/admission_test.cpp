@@ -50,6 +50,20 @@ TEST_F(Admission, RepeatsARequestAtAFixedIntervalAndToTheSameRegion) {
   EXPECT_EQ(requests.back().region, RegionId{0});
 }
 
+TEST_F(Admission, ABacklogOfRequestsPostponesRepeatsUntilTheyAreOverdue) {
+  request_backlog = 1s;
+  run_until(2100ms);
+  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 250ms, 1250ms, 1750ms, 2000ms));
+}
+
+TEST_F(Admission, ANewLeaderGetsPostponedRequestsAtOnce) {
+  request_backlog = 1s;
+  run_until(700ms);
+  deliver_message(make_downlink(AccessNodeId{0}, {.term = 2}));
+  run_until(800ms);
+  EXPECT_THAT(get_request_times(), ElementsAre(0ms, 250ms, testing::Ge(700ms)));
+}
+
 TEST_F(Admission, IgnoresATimeoutRefusalThatFollowsTheAcknowledgement) {
   send_answer({.user = user, .sequence = 1});
   send_answer({user, 1, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 500});

@@ -190,6 +190,7 @@ class GroupFixture : public testing::Test {
   bool returns_receipts = true;
   Term receipt_term = 1;
   Duration leader_backlog{};
+  Duration request_backlog{};
   std::vector<Transmission<TerminalReport>> reports;
   std::vector<Transmission<AdmissionRequest>> requests;
   std::vector<Transmission<Claim>> claims;
@@ -219,7 +220,8 @@ class GroupFixture : public testing::Test {
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts) {
       deliver_message(make_downlink(
-          decoded.node, {{decoded.batch_id}, {}, receipt_term, region, leader_backlog}));
+          decoded.node,
+          {{decoded.batch_id}, {}, receipt_term, region, leader_backlog, request_backlog}));
     }
   }
 };

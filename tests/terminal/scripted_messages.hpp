@@ -69,6 +69,7 @@ struct DownlinkContent {
   Term term = 1;
   RegionId region{};
   Duration backlog{};
+  Duration request_backlog{};
 };
 
 inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& content) {
@@ -77,6 +78,7 @@ inline SentMessage make_downlink(AccessNodeId node, const DownlinkContent& conte
   downlink.set_region(to_index(content.region));
   downlink.set_term(content.term);
   downlink.set_backlog_ms(content.backlog / 1ms);
+  downlink.set_request_backlog_ms(content.request_backlog / 1ms);
   for (const std::uint64_t id : content.batch_ids) downlink.add_received_batch_ids(id);
   for (const Answer& answer : content.answers) append_answer(downlink, answer);
   return {{to_address(node), to_address(TerminalHostId{0})}, message.SerializeAsString()};

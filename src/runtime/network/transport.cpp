@@ -18,6 +18,8 @@ namespace {
 /// The launcher keeps a datagram with a longer delay, so that it outlives its receiver too.
 constexpr Duration max_receiver_delay = 500ms;
 constexpr Duration max_gateway_delay = 100ms;
+/// Sending this much takes about 10 ms, for which a heartbeat can wait.
+constexpr std::size_t max_unsent_bytes = 2 << 20;
 
 /// Moves the delay of the hop after a gateway to the hop before it. The total is unchanged.
 Duration get_relay_adjustment(const Envelope& envelope, NodeAddress sender) {
@@ -53,6 +55,8 @@ Transport::Transport(const Network& network, UdpSocket socket, Options options)
       initial_drop_count_(socket_.read_drop_count()),
       authenticator_(std::move(options.authentication), counters_),
       impairments_(network, address_, generate_seed()) {
+  if (address_.role == Role::controller)
+    socket_.set_sender_thread(sender_thread_.emplace(max_unsent_bytes));
   if (options.config.forwarder_port() != 0) {
     socket_.set_forwarder(
         {INADDR_LOOPBACK, static_cast<std::uint16_t>(options.config.forwarder_port())});

@@ -81,6 +81,8 @@ class Transport {
   std::filesystem::path capture_path_;
   ControlChannel* launcher_;
   UdpSocket socket_;
+  /// Of a controller, whose event loop would spend a quarter of a burst in `sendmmsg`.
+  std::optional<TaskThread> sender_thread_;
   std::uint32_t initial_drop_count_;
   TransportCounters counters_;
   Authenticator authenticator_;

@@ -22,6 +22,29 @@ sockaddr_in to_socket_address(Endpoint endpoint) {
   return {AF_INET, htons(endpoint.port), {htonl(endpoint.ipv4_address)}};
 }
 
+/// Returns the number of packets that the kernel did not accept.
+std::size_t send_batch(int descriptor, std::vector<OutgoingDatagram>& packets) {
+  std::array<sockaddr_in, UdpSocket::batch_size> addresses;
+  std::array<iovec, UdpSocket::batch_size> slots;
+  std::array<mmsghdr, UdpSocket::batch_size> headers;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    addresses[index] = to_socket_address(packets[index].destination);
+    slots[index] = {packets[index].bytes.data(), packets[index].bytes.size()};
+    headers[index] = {.msg_hdr = {.msg_name = &addresses[index],
+                                  .msg_namelen = sizeof(sockaddr_in),
+                                  .msg_iov = &slots[index],
+                                  .msg_iovlen = 1}};
+  }
+  std::size_t error_count = 0;
+  for (std::size_t index = 0; index < packets.size();) {
+    const int count = ::sendmmsg(descriptor, &headers[index], packets.size() - index, MSG_DONTWAIT);
+    // An error, such as a full buffer or a missing route, is the loss of one datagram.
+    if (count <= 0) ++error_count;
+    index += std::max(count, 1);
+  }
+  return error_count;
+}
+
 }  // namespace
 
 std::string to_string(Endpoint endpoint) {
@@ -122,25 +145,20 @@ void UdpSocket::queue_packet(OutgoingDatagram packet) {
 }
 
 void UdpSocket::send_packets() {
-  std::array<sockaddr_in, batch_size> addresses;
-  std::array<iovec, batch_size> slots;
-  std::array<mmsghdr, batch_size> headers;
-  for (std::size_t index = 0; index < outgoing_.size(); ++index) {
-    addresses[index] = to_socket_address(outgoing_[index].destination);
-    slots[index] = {outgoing_[index].bytes.data(), outgoing_[index].bytes.size()};
-    headers[index] = {.msg_hdr = {.msg_name = &addresses[index],
-                                  .msg_namelen = sizeof(sockaddr_in),
-                                  .msg_iov = &slots[index],
-                                  .msg_iovlen = 1}};
+  for (; !sent_batches_.empty() && sender_thread_->is_complete(sent_batches_.front().sequence);
+       sent_batches_.pop_front()) {
+    send_error_count_ += sent_batches_.front().error_count;
   }
-  for (std::size_t index = 0; index < outgoing_.size();) {
-    const int count =
-        ::sendmmsg(socket_.get(), &headers[index], outgoing_.size() - index, MSG_DONTWAIT);
-    // An error, such as a full buffer or a missing route, is the loss of one datagram.
-    if (count <= 0) ++send_error_count_;
-    index += std::max(count, 1);
+  if (outgoing_.empty()) return;
+  if (!sender_thread_ || (outgoing_.size() < batch_size && sent_batches_.empty())) {
+    send_error_count_ += send_batch(socket_.get(), outgoing_);
+    return outgoing_.clear();
   }
-  outgoing_.clear();
+  SentBatch& batch = sent_batches_.emplace_back(SentBatch{std::exchange(outgoing_, {})});
+  outgoing_.reserve(batch_size);
+  batch.sequence = sender_thread_->submit_task(
+      batch.packets.size() * max_datagram_bytes,
+      [this, &batch] { batch.error_count = send_batch(socket_.get(), batch.packets); });
 }
 
 std::uint32_t UdpSocket::read_drop_count() const {

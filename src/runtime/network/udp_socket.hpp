@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 
 #include "runtime/network/datagram.hpp"
 #include "runtime/system/posix.hpp"
+#include "runtime/system/task_thread.hpp"
 
 namespace skylease::runtime {
 
@@ -44,6 +46,10 @@ class UdpSocket {
   /// From now on, datagrams to other machines go in bundles to `forwarder`.
   void set_forwarder(Endpoint forwarder);
 
+  /// From now on, `thread` sends full batches, and those that follow while it has any. It must
+  /// finish its tasks before this socket is destroyed or moved.
+  void set_sender_thread(TaskThread& thread) { sender_thread_ = &thread; }
+
   int get_descriptor() const { return socket_.get(); }
 
   /// The result is valid until the next call. Fewer than `batch_size` datagrams mean that the
@@ -58,6 +64,12 @@ class UdpSocket {
   std::uint32_t read_drop_count() const;
 
  private:
+  struct SentBatch {
+    std::vector<OutgoingDatagram> packets;
+    TaskThread::Sequence sequence = 0;
+    std::size_t error_count = 0;
+  };
+
   void queue_packet(OutgoingDatagram packet);
   void queue_bundle();
   /// Adds `datagram` to the last queued packet for its destination, if there is one with room.
@@ -71,6 +83,9 @@ class UdpSocket {
   OutgoingDatagram bundle_;  ///< Its port is 0 without a forwarder.
   std::unique_ptr<char[]> receive_buffer_;
   std::vector<OutgoingDatagram> outgoing_;
+  TaskThread* sender_thread_ = nullptr;
+  /// Those given to `sender_thread_`. The thread that allocated the packets frees them.
+  std::list<SentBatch> sent_batches_;
   std::uint64_t send_error_count_ = 0;
 };
 

@@ -11,19 +11,19 @@ namespace {
 /// spdlog's asynchronous logger would add another thread to each of thousands of processes.
 class ForwardingSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
-  ForwardingSink(OutputThread& thread, spdlog::sink_ptr destination)
+  ForwardingSink(TaskThread& thread, spdlog::sink_ptr destination)
       : thread_(thread), destination_(std::move(destination)) {}
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
-    thread_.submit_write(sizeof(spdlog::details::log_msg_buffer) + message.payload.size(),
-                         [sink = destination_, copy = spdlog::details::log_msg_buffer(message)] {
-                           sink->log(copy);
-                         });
+    thread_.submit_task(sizeof(spdlog::details::log_msg_buffer) + message.payload.size(),
+                        [sink = destination_, copy = spdlog::details::log_msg_buffer(message)] {
+                          sink->log(copy);
+                        });
   }
   void flush_() override {}
 
-  OutputThread& thread_;
+  TaskThread& thread_;
   spdlog::sink_ptr destination_;
 };
 
@@ -31,7 +31,7 @@ spdlog::sink_ptr& get_default_sink() { return spdlog::default_logger_raw()->sink
 
 }  // namespace
 
-BackgroundLogging::BackgroundLogging(OutputThread& thread) : original_sink_(get_default_sink()) {
+BackgroundLogging::BackgroundLogging(TaskThread& thread) : original_sink_(get_default_sink()) {
   get_default_sink() = std::make_shared<ForwardingSink>(thread, original_sink_);
 }
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/common.h>
 
-#include "runtime/node/output_thread.hpp"
+#include "runtime/system/task_thread.hpp"
 
 namespace skylease::runtime {
 
@@ -10,7 +10,7 @@ namespace skylease::runtime {
 /// construction or destruction.
 class BackgroundLogging {
  public:
-  explicit BackgroundLogging(OutputThread& thread);
+  explicit BackgroundLogging(TaskThread& thread);
   BackgroundLogging(const BackgroundLogging&) = delete;
   BackgroundLogging& operator=(const BackgroundLogging&) = delete;
   ~BackgroundLogging();

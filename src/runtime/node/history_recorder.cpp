@@ -46,7 +46,7 @@ class HistoryRecorder::File {
   std::atomic<bool> has_failed_ = false;
 };
 
-HistoryRecorder::HistoryRecorder(OutputThread& thread, Role role, const std::filesystem::path& path)
+HistoryRecorder::HistoryRecorder(TaskThread& thread, Role role, const std::filesystem::path& path)
     : thread_(thread), role_(role), file_(std::make_shared<File>(path)) {
   file_->append_bytes(std::exchange(encoded_rows_, {}));
 }
@@ -61,13 +61,13 @@ void HistoryRecorder::write_due_rows(Time now, bool has_timer) {
   const bool should_wait = has_fencing_rows && thread_.is_complete(last_sequence_);
   writer_.flush();
   submit_encoded_rows();
-  if (should_wait) thread_.wait_for_write(last_sequence_, fencing_row_timeout);
+  if (should_wait) thread_.wait_for_task(last_sequence_, fencing_row_timeout);
 }
 
 void HistoryRecorder::rotate_file(std::filesystem::path path) {
   writer_.close();
   submit_encoded_rows();
-  rotation_sequence_ = thread_.submit_write(0, [file = file_] { file->close_descriptor(); });
+  rotation_sequence_ = thread_.submit_task(0, [file = file_] { file->close_descriptor(); });
   previous_file_ = std::exchange(file_, std::make_shared<File>(std::move(path)));
   writer_ = HistoryWriter(&encoded_rows_);
 }
@@ -79,14 +79,14 @@ bool HistoryRecorder::is_failing() const {
 void HistoryRecorder::close_file() {
   writer_.close();
   submit_encoded_rows();
-  thread_.wait_for_write(last_sequence_);
+  thread_.wait_for_task(last_sequence_);
   if (file_->has_failed()) throw std::runtime_error(file_->get_error());
 }
 
 void HistoryRecorder::submit_encoded_rows() {
   const std::size_t byte_count = encoded_rows_.size();
   if (byte_count == 0) return;
-  last_sequence_ = thread_.submit_write(
+  last_sequence_ = thread_.submit_task(
       byte_count,
       [file = file_, bytes = std::exchange(encoded_rows_, {})] { file->append_bytes(bytes); });
 }

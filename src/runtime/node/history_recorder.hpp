@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "history/history_writer.hpp"
-#include "runtime/node/output_thread.hpp"
+#include "runtime/system/task_thread.hpp"
 
 namespace skylease::runtime {
 
@@ -13,7 +13,7 @@ namespace skylease::runtime {
 class HistoryRecorder {
  public:
   /// Creates or truncates `path` before it returns.
-  HistoryRecorder(OutputThread& thread, Role role, const std::filesystem::path& path);
+  HistoryRecorder(TaskThread& thread, Role role, const std::filesystem::path& path);
   HistoryRecorder(const HistoryRecorder&) = delete;
   HistoryRecorder& operator=(const HistoryRecorder&) = delete;
 
@@ -37,15 +37,15 @@ class HistoryRecorder {
 
   void submit_encoded_rows();
 
-  OutputThread& thread_;
+  TaskThread& thread_;
   Role role_;
   std::shared_ptr<File> file_;
   std::shared_ptr<File> previous_file_ = file_;
   std::string encoded_rows_;
   HistoryWriter writer_{&encoded_rows_};
   Time next_flush_time_ = Time::min();
-  OutputThread::Sequence last_sequence_ = 0;
-  OutputThread::Sequence rotation_sequence_ = 0;
+  TaskThread::Sequence last_sequence_ = 0;
+  TaskThread::Sequence rotation_sequence_ = 0;
 };
 
 }  // namespace skylease::runtime

@@ -68,6 +68,11 @@ void NodeLoop::send_message(const Envelope& envelope, std::string_view payload) 
   resources_.transport.send_message(envelope, payload, get_record_time());
 }
 
+void NodeLoop::start_task(const std::function<void()>& task) {
+  if (!task_thread_) task_thread_.emplace();
+  last_task_ = task_thread_->submit_task(0, task);
+}
+
 void NodeLoop::submit_write(DiskWrite write) {
   SKYLEASE_ASSERT(resources_.disk != nullptr);
   resources_.disk->submit_write(std::move(write));
@@ -206,6 +211,7 @@ void NodeLoop::handle_commands(Node& node) {
     } else if (command.has_next_history_path()) {
       rotate_history(node, command.next_history_path());
     } else if (command.reload_network()) {
+      if (task_thread_) task_thread_->wait_for_task(last_task_);
       resources_.reload_network();
       resources_.reload_peers(node);
       node.handle_network_change();

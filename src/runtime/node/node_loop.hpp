@@ -10,6 +10,7 @@
 #include "runtime/network/transport.hpp"
 #include "runtime/node/disk_writer.hpp"
 #include "runtime/node/history_recorder.hpp"
+#include "runtime/system/machine_load.hpp"
 #include "runtime/system/run_clock.hpp"
 
 namespace skylease::runtime {
@@ -39,6 +40,9 @@ class NodeLoop final : public NodeContext {
   Time get_record_time() override { return resources_.clock.get_time(); }
   Duration get_input_delay() override { return get_record_time() - input_time_; }
   void send_message(const Envelope& envelope, std::string_view payload) override;
+  void flush_messages() override { resources_.transport.flush_output(get_record_time()); }
+  void start_task(const std::function<void()>& task) override;
+  std::optional<MachineLoad> measure_machine_load() override { return load_meter_.measure_load(); }
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
   RecordSink& get_history() override { return resources_.history.get_writer(); }
@@ -68,6 +72,9 @@ class NodeLoop final : public NodeContext {
   Resources resources_;
   Duration clock_offset_;  ///< The node's clock minus true time.
   Random random_;
+  MachineLoadMeter load_meter_;
+  std::optional<TaskThread> task_thread_;  ///< Starts with the first task.
+  TaskThread::Sequence last_task_ = 0;
   Time next_trim_time_ =
       from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
   Time socket_empty_time_ = get_record_time();

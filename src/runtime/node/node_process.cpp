@@ -113,7 +113,7 @@ void run_node_process(const NodeProcessOptions& options) {
   ::prctl(PR_SET_NAME,
           fmt::format("skylease-{}", node_command_names[to_index(address.role)]).c_str());
 
-  OutputThread output_thread(max_output_backlog_bytes);
+  TaskThread output_thread(max_output_backlog_bytes);
   const BackgroundLogging logging(output_thread);
 
   const ClusterDirectory directory(options.output_directory);

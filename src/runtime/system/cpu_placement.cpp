@@ -14,9 +14,9 @@ std::ptrdiff_t get_replica_rank(const Network& network, NodeAddress node) {
 
 }  // namespace
 
-std::vector<int> list_allowed_cpus() {
+std::vector<int> list_allowed_cpus(pid_t process) {
   cpu_set_t allowed{};
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) < 0) return {};
+  if (::sched_getaffinity(process, sizeof allowed, &allowed) < 0) return {};
   std::vector<int> cpus;
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);

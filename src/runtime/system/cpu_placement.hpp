@@ -15,7 +15,7 @@ namespace skylease::runtime {
 using CpuPlacement = std::map<NodeAddress, cpu_set_t>;
 
 /// Returns the CPUs that this process may use.
-std::vector<int> list_allowed_cpus();
+std::vector<int> list_allowed_cpus(pid_t process = 0);
 
 /// Divides `cpus` into groups of at least `group_size`, and distributes each role of the sorted
 /// `nodes` evenly over them. The result is empty if `group_size` is 0 or there is only one group.

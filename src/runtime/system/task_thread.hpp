@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <limits>
 #include <mutex>
 #include <thread>
 
@@ -10,25 +11,24 @@
 
 namespace skylease::runtime {
 
-/// Runs a node's history and log writes in order, so that a stalled disk does not stop its event
-/// loop. Thread-safe. Destruction
-/// waits for the submitted writes.
-class OutputThread {
+/// Runs tasks in order, so that a stalled disk or a long computation does not stop a node's event
+/// loop. Thread-safe. Destruction waits for the submitted tasks.
+class TaskThread {
  public:
-  /// Numbers the writes from 1.
+  /// Numbers the tasks from 1.
   using Sequence = std::uint64_t;
 
-  explicit OutputThread(std::size_t max_backlog_bytes);
+  explicit TaskThread(std::size_t max_backlog_bytes = std::numeric_limits<std::size_t>::max());
 
-  /// `write` holds `byte_count` bytes and must not throw. Blocks while earlier writes hold
+  /// `task` holds `byte_count` bytes and must not throw. Blocks while earlier tasks hold
   /// `max_backlog_bytes`.
-  Sequence submit_write(std::size_t byte_count, std::function<void()> write);
+  Sequence submit_task(std::size_t byte_count, std::function<void()> task);
   bool is_complete(Sequence sequence);
-  void wait_for_write(Sequence sequence);
-  void wait_for_write(Sequence sequence, Duration timeout);
+  void wait_for_task(Sequence sequence);
+  void wait_for_task(Sequence sequence, Duration timeout);
 
  private:
-  struct Write {
+  struct Task {
     std::size_t byte_count = 0;
     std::function<void()> function;
   };
@@ -38,7 +38,7 @@ class OutputThread {
   std::size_t max_backlog_bytes_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<Write> writes_;
+  std::deque<Task> tasks_;
   std::size_t backlog_bytes_ = 0;
   Sequence submitted_count_ = 0;
   Sequence completed_count_ = 0;

@@ -1,0 +1,149 @@
+#include "controller/forecast_worker.hpp"
+
+#include <atomic>
+#include <future>
+
+#include "controller/border_exchange.hpp"
+
+namespace skylease::controller {
+namespace {
+
+constexpr std::size_t commands_per_batch = 1024;
+/// Keeps the task thread busy during the longest planning pass.
+constexpr std::size_t max_started_batch_count = 64;
+
+}  // namespace
+
+struct ForecastWorker::Batch {
+  std::vector<TileLoad> foreign_loads;
+  std::vector<ForecastCommand> commands;
+  bool has_verdicts = false;
+  bool is_periodic = false;
+  std::vector<RegionMessage> messages;
+  std::future<void> completion;
+  std::size_t taken_count = 0;  ///< Of `commands`.
+};
+
+/// The leader's thread accesses only the atomic members.
+struct ForecastWorker::SharedState {
+  SharedState(const Environment& environment, Epoch first_epoch)
+      : forecast(environment.network, environment.options.tunables, environment.region),
+        borders(environment.network, environment.region, environment.replica.get_term(), forecast),
+        epoch(first_epoch) {}
+
+  /// Returns false if the command needs another call.
+  bool try_run_command(ForecastCommand& command) {
+    switch (command.kind) {
+      case ForecastCommand::Kind::add:
+        forecast.add_load(command.load);
+        return true;
+      case ForecastCommand::Kind::remove:
+        forecast.remove_load(command.load);
+        return true;
+      case ForecastCommand::Kind::review:
+        command.verdict.admitted = forecast.is_admissible(command.load, epoch);
+        return true;
+      case ForecastCommand::Kind::admit:
+        break;
+    }
+    const std::optional<AdmissionVerdict> verdict = forecast.try_admit_request(command.load, epoch);
+    if (verdict) command.verdict = *verdict;
+    return verdict.has_value();
+  }
+
+  void run_batch(Batch& batch) {
+    while (!is_cancelled && !forecast.is_window_complete()) forecast.advance_epoch(epoch);
+    forecast.set_foreign_loads(batch.foreign_loads);
+    for (ForecastCommand& command : batch.commands) {
+      while (!is_cancelled && !try_run_command(command)) {
+      }
+    }
+    if (is_cancelled || !batch.is_periodic) return;
+    forecast.advance_epoch(epoch);
+    batch.messages = borders.make_messages();
+  }
+
+  CapacityForecast forecast;
+  BorderPublisher borders;
+  std::atomic<Epoch> epoch;
+  std::atomic<bool> is_cancelled = false;
+};
+
+ForecastWorker::ForecastWorker(const Environment& environment, Epoch epoch)
+    : environment_(environment),
+      state_(std::make_shared<SharedState>(environment, epoch)),
+      open_batch_(std::make_shared<Batch>()) {
+  start_batch();
+}
+
+ForecastWorker::~ForecastWorker() { state_->is_cancelled = true; }
+
+void ForecastWorker::push_command(const ForecastCommand& command) {
+  open_batch_->commands.push_back(command);
+  open_batch_->has_verdicts |= command.has_verdict();
+  pending_verdict_count_ += command.has_verdict();
+  if (open_batch_->commands.size() < commands_per_batch) return;
+  start_batch();
+  open_batch_->commands.reserve(commands_per_batch);
+}
+
+void ForecastWorker::set_foreign_loads(std::span<const TileLoad> loads) {
+  std::ranges::copy(loads, std::back_inserter(open_batch_->foreign_loads));
+}
+
+void ForecastWorker::begin_epoch(Epoch epoch) {
+  state_->epoch = epoch;
+  finish_batches();
+  if (std::exchange(has_periodic_batch_, true)) return;
+  open_batch_->is_periodic = true;
+  start_batch();
+}
+
+void ForecastWorker::flush_commands() {
+  if (open_batch_->has_verdicts) start_batch();
+}
+
+bool ForecastWorker::is_full() const { return started_batches_.size() >= max_started_batch_count; }
+
+void ForecastWorker::start_batch() {
+  const std::shared_ptr<Batch> batch = std::exchange(open_batch_, std::make_shared<Batch>());
+  // The future owns the task's function, so that function must not own the batch.
+  const auto task =
+      std::make_shared<std::packaged_task<void(SharedState&, Batch&)>>(&SharedState::run_batch);
+  batch->completion = task->get_future();
+  started_batches_.push_back(batch);
+  environment_.context.start_task([task, state = state_, batch] { (*task)(*state, *batch); });
+}
+
+bool ForecastWorker::finish_batches() {
+  for (; !started_batches_.empty(); started_batches_.pop_front()) {
+    Batch& batch = *started_batches_.front();
+    if (batch.completion.valid()) {
+      if (batch.completion.wait_for(0s) != std::future_status::ready) return false;
+      batch.completion.get();
+      for (const auto& [region, message] : batch.messages)
+        environment_.send_to_region(region, message);
+      has_periodic_batch_ &= !batch.is_periodic;
+    }
+    for (; batch.has_verdicts && batch.taken_count < batch.commands.size(); ++batch.taken_count) {
+      if (batch.commands[batch.taken_count].has_verdict()) return true;
+    }
+  }
+  return false;
+}
+
+std::optional<ForecastCommand> ForecastWorker::take_verdict() {
+  if (!finish_batches()) return std::nullopt;
+  --pending_verdict_count_;
+  Batch& batch = *started_batches_.front();
+  return batch.commands[batch.taken_count++];
+}
+
+std::optional<UserId> ForecastWorker::find_later_user(std::size_t distance) const {
+  if (started_batches_.empty()) return std::nullopt;
+  const Batch& batch = *started_batches_.front();
+  const std::size_t index = batch.taken_count + distance;
+  return index < batch.commands.size() ? std::optional(batch.commands[index].user) : std::nullopt;
+}
+
+}  // namespace skylease::controller
