@@ -62,7 +62,7 @@ void prepare_region(const Deployment& deployment, const LaunchOptions& options,
                     std::uint16_t discard_port) {
   const std::set<NodeAddress> nodes = select_nodes(deployment);
   require_open_file_limit(2 * nodes.size());
-  MachineSetup setup{.run_key = generate_key(), .token_key = generate_key()};
+  MachineSetup setup{.keys = KeyRing(generate_key(), generate_key())};
   for (const NodeAddress node : deployment.nodes)
     setup.endpoints[node] = {INADDR_LOOPBACK, discard_port};
   // On 127.0.0.1, another program could take a port before its node starts.
