@@ -14,3 +14,10 @@ satellites and probing gateways that do not run, which overstates their cost. It
 | An access node kept the endpoints of all 63,500 nodes | | Only those of its peers: 2.3 to 1.9 MiB each, or 22 GiB in all |
 | A host scanned the sessions of all satellites that it had ever used, several times per epoch | Erasing them would forget the last applied epoch | A list of the active ones |
 | Gateways, followers and hosts hold every orbit and key: about 10 MiB each, 65 GiB in all | A shared mapping needs a network without pointers | Not built |
+
+## With interference
+
+Those runs preceded the interference model. With its first version, `city` had eleven leaders and admitted 181,583 users, and `rural`
+admitted none. `compute_penalties` had 40 and 63% of the controllers' samples. `add_avoidance_periods`, which compares all pairs of
+satellites in view, had another 21% in `city`. Both run without a time slice. Penalties for only the satellites that the planner
+samples would bound the first; that was not built.
