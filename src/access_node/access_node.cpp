@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/container/flat_map.hpp>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "access_node/announcer.hpp"
 #include "access_node/claim_service.hpp"
@@ -173,7 +175,13 @@ class AccessNode final : public Node, public BeamInspector {
     const Duration earliness = clock_.get_max_lead() + std::max(get_advance(), lead - map_lead_);
     const std::vector<GrantChange> changes =
         shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
+
     announcer_.announce_epoch(epoch, lead, mode_, changes);
+    for (const FloorTable::Entry& entry : shared_.links.get_floors().list_prevailing_floors()) {
+      self_.context.get_history().add_record(
+          FloorRecord{epoch, entry.rank.user, self_.id, entry.held.unit_count, entry.held.beam,
+                      entry.held.cqi, entry.rank.kind == FloorKind::first_unit});
+    }
     has_announced_ |= mode_ != Announcer::Mode::silent && !announcer_.is_idle();
     for (auto& [region, session] : sessions_) session.handle_epoch();
 
@@ -190,11 +198,19 @@ class AccessNode final : public Node, public BeamInspector {
     update_mode();
   }
 
+  std::function<bool(UserId)> make_host_filter(TerminalHostId host) const {
+    return [this, host](UserId user) { return self_.network.get_terminal_host(user) == host; };
+  }
+
   void handle_silence(TerminalHostId host, int epoch_count) {
-    if (epoch_count == 0 || epoch_count % host_silence_epochs != 0) return;
-    shared_.links.handle_silence(
-        [&](UserId user) { return self_.network.get_terminal_host(user) == host; },
-        /*ends_claims=*/epoch_count > host_silence_epochs);
+    int& request_count = unanswered_map_counts_[host];
+    request_count = shared_.links.get_placement().has_waiters() ? request_count + 1 : 0;
+    if (request_count != max_unanswered_map_count &&
+        (epoch_count == 0 || epoch_count % host_silence_epochs != 0))
+      return;
+    silent_hosts_.insert(host);
+    shared_.links.handle_silence(make_host_filter(host),
+                                 /*ends_claims=*/epoch_count > host_silence_epochs);
   }
 
   ClaimService::NodeStatus get_status() const {
@@ -324,12 +340,14 @@ class AccessNode final : public Node, public BeamInspector {
   }
 
   bool handle_host_message(const Envelope& envelope, wire::Message& message) {
+    const auto host = to_id<TerminalHostId>(envelope.source.index);
+    unanswered_map_counts_.erase(host);
+    if (silent_hosts_.erase(host) > 0) shared_.links.end_silence(make_host_filter(host));
     if (message.has_time_response()) {
       handle_time_response(envelope, message);
       return true;
     }
     sample_host_clock(envelope.source);
-    const auto host = to_id<TerminalHostId>(envelope.source.index);
     if (message.has_uplink()) return handle_uplink(host, message);
     if (message.has_claim_request()) return handle_claims(host, message.claim_request());
     if (!message.has_map_segment() || message.map_segment().segment().sequence() != 0) return false;
@@ -370,6 +388,9 @@ class AccessNode final : public Node, public BeamInspector {
   GatewayPaths paths_;
   SharedState shared_;
   ClaimService claims_;
+  /// The maps that asked each host for a reply since its last message.
+  boost::container::flat_map<TerminalHostId, int> unanswered_map_counts_;
+  std::set<TerminalHostId> silent_hosts_;  ///< Their floors are demoted.
   std::map<RegionId, RegionSession> sessions_;
   Announcer announcer_;
   Epoch last_epoch_ = no_epoch;  ///< Of the last maps since the clock stepped.

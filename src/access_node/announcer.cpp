@@ -177,6 +177,9 @@ void Announcer::send_segments(TerminalHostId host, HostSession& session,
     const bool is_doubled = lead && now < session.loss_expiry && placement_.has_contended_beam();
     if (segment->sequence() > session.sent_sequence) {
       session.sent_sequence = segment->sequence();
+      body.set_reply_requested(lead && placement_.has_waiters() &&
+                               !session.map_end_sequences.empty() &&
+                               segment->sequence() == session.map_end_sequences.back());
       if (lead) body.set_lead_ms(static_cast<std::int32_t>(*lead / 1ms));
     }
     *body.mutable_segment() = std::move(*segment);

@@ -32,7 +32,7 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
       is_minimum ? get_required_units(token->min_rate_bps, claim.floor.cqi) : 1;
   if (claim.floor.unit_count > max_units) return std::nullopt;
   return Rank{is_minimum ? FloorKind::confirmed : FloorKind::first_unit, token->priority,
-              token->admission_epoch, claim.user};
+              std::max(token->admission_epoch, claim.arrival_epoch), claim.user};
 }
 
 bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest& request,
@@ -63,6 +63,9 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
     if (outcome != ClaimOutcome::granted || !claim.floor.is_empty()) {
       results.push_back({claim.user, outcome});
     }
+  }
+  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    if ((request.waiting_beam_mask() >> beam & 1) != 0) links_.note_waiter(beam);
   }
   // Behind a backlog, rooms would attract further claims and results would have timed out.
   const bool has_backlog = self_.context.get_input_delay() > room_lifetime;

@@ -55,6 +55,11 @@ void FloorTable::write_entry(UserId user, const Entry& entry) {
   updated_users_.push_back(user);
 }
 
+void FloorTable::hold_floor(const Rank& rank, Floor floor) {
+  sent_notices_.erase(rank.user);
+  write_entry(rank.user, {rank, floor});
+}
+
 bool FloorTable::request_floor(const Rank& rank, Floor floor,
                                std::optional<Epoch> preemption_epoch) {
   sent_notices_.erase(rank.user);
@@ -63,7 +68,9 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
     write_entry(rank.user, {rank, floor});
     return true;
   }
-  if (std::exchange(entry.rank, rank) != rank) write_entry(rank.user, entry);
+  // A copy stays one if the request fails.
+  if (entry.rank.kind != FloorKind::copy && std::exchange(entry.rank, rank) != rank)
+    write_entry(rank.user, entry);
 
   const int missing_units = floor.unit_count - get_entry_units(entry, floor.beam);
   int obtainable_units = get_free_units(floor.beam);
@@ -73,10 +80,20 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
       break;
     obtainable_units += unit_count;
   }
-  if (missing_units > std::max(obtainable_units, 0)) return false;
+  if (missing_units > std::max(obtainable_units, 0)) {
+    if (!entry.requested.is_empty()) write_entry(rank.user, {entry.rank, entry.held});
+    return false;
+  }
   write_entry(rank.user, {rank, entry.held, floor, preemption_epoch,
                           entry.is_guaranteed && missing_units <= 0});
   return true;
+}
+
+void FloorTable::guarantee_request(UserId user) {
+  Entry entry = get_entry(user);
+  entry.is_guaranteed = true;
+  if (entry.held.beam != entry.requested.beam) entry.held = {};
+  write_entry(user, entry);
 }
 
 void FloorTable::grant_request(UserId user) {
@@ -87,7 +104,14 @@ void FloorTable::grant_request(UserId user) {
 void FloorTable::demote_floor(UserId user) {
   Entry entry = get_entry(user);
   if (entry.rank.kind <= FloorKind::offered) return;
-  entry.rank.kind = FloorKind::offered;
+  entry.claimed_kind = std::exchange(entry.rank.kind, FloorKind::offered);
+  write_entry(user, entry);
+}
+
+void FloorTable::reinstate_floor(UserId user) {
+  Entry entry = get_entry(user);
+  if (entry.rank.kind != FloorKind::offered || entry.claimed_kind == FloorKind::none) return;
+  entry.rank.kind = entry.claimed_kind;
   write_entry(user, entry);
 }
 
@@ -194,8 +218,10 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
 std::vector<UserId> FloorTable::cut_held_floors() {
   std::vector<UserId> preempted_users;
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    beams_[beam].has_preemption = false;
     for (const auto& [user, kept_units] : list_cuts(beam, false)) {
       Entry entry = get_entry(user);
+      beams_[beam].has_preemption = true;
       entry.held.unit_count = kept_units;
       if (kept_units == 0) entry.held = {};
       write_entry(user, entry);
@@ -203,6 +229,19 @@ std::vector<UserId> FloorTable::cut_held_floors() {
     }
   }
   return preempted_users;
+}
+
+std::vector<FloorTable::Entry> FloorTable::list_prevailing_floors() const {
+  std::vector<Entry> entries;
+  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    if (!beams_[beam].has_preemption) continue;
+    for (const auto& [rank, unit_count] : beams_[beam].units_by_rank) {
+      const Entry& entry = entries_.at(rank.user);
+      if (rank.kind >= FloorKind::confirmed && entry.held.get_units_on_beam(beam) > 0)
+        entries.push_back(entry);
+    }
+  }
+  return entries;
 }
 
 std::vector<RankedUnits> FloorTable::list_lowest_ranks(BeamIndex beam) const {

@@ -28,19 +28,24 @@ class FloorTable {
     Floor requested;
     /// The first epoch in which `requested` may take the units of lower ranks.
     std::optional<Epoch> preemption_epoch;
-    bool is_guaranteed = false;  ///< No later request takes the room of `requested`.
+    bool is_guaranteed = false;                ///< No later request takes the room of `requested`.
+    FloorKind claimed_kind = FloorKind::none;  ///< Before a demotion.
   };
 
-  /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps the
-  /// link's floors, if the beam is full.
+  /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps only
+  /// the held floor, if the beam is full.
   bool request_floor(const Rank& rank, Floor floor, std::optional<Epoch> preemption_epoch);
   /// Makes sure that the next map has the requested floor. Its beam is reassignable, and it is due.
-  void guarantee_request(UserId user) { entries_.at(user).is_guaranteed = true; }
-  /// Makes the requested floor held now. The link has its units, and its beam has room.
-  void grant_request(UserId user);
+  /// A held floor on another beam ends now, so that waiters can claim its units for the same map.
+  void guarantee_request(UserId user);
+  /// Makes `floor` held now. The link has its units in the last map, so only requests can conflict
+  /// with it, and `take_notices` decides between them by rank.
+  void hold_floor(const Rank& rank, Floor floor);
   void release_floor(UserId user) { write_entry(user, {}); }
   /// Lowers a confirmed floor to the kind `offered`.
   void demote_floor(UserId user);
+  /// Undoes `demote_floor`, unless a plan has changed the floor since.
+  void reinstate_floor(UserId user);
 
   /// Drops the requests that higher ranks have since taken the room of. Returns those as `full`,
   /// and the coming preemptions that have changed. One that keeps all units cancels a notice.
@@ -63,6 +68,8 @@ class FloorTable {
   }
   /// Returns cumulative units in ascending order of rank: exact for the lowest ranks, then sampled.
   std::vector<RankedUnits> list_lowest_ranks(BeamIndex beam) const;
+  /// Returns the claimed floors of the beams on which the last `grant_requests` preempted.
+  std::vector<Entry> list_prevailing_floors() const;
   std::size_t get_request_count() const { return requesting_users_.size(); }
 
  private:
@@ -70,6 +77,7 @@ class FloorTable {
     std::map<Rank, int> units_by_rank;  ///< Held or requested, whichever is more.
     int unit_count = 0;                 ///< The sum of those.
     int held_unit_count = 0;
+    bool has_preemption = false;
   };
 
   /// A floor that does not fit its beam.
@@ -78,6 +86,7 @@ class FloorTable {
     int kept_units = 0;
   };
 
+  void grant_request(UserId user);
   void count_entry(const Entry& entry, int sign);
   void write_entry(UserId user, const Entry& entry);
   std::vector<Cut> list_cuts(BeamIndex beam, bool includes_requests) const;

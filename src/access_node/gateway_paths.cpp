@@ -142,7 +142,10 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
       round_trip > 2 * mean + epoch_duration) {
     loss_expiry_ = self_.context.get_time() + loss_memory;
   }
-  total_silence_.reset();
+  // A reply that a later round has overtaken says nothing about a cut that began since.
+  const Time sent = self_.context.get_time() - round_trip;
+  if (sent + epoch_duration / 2 > newest_answered_probe_) total_silence_.reset();
+  newest_answered_probe_ = std::max(newest_answered_probe_, sent);
   if (get_rank(gateway) <= get_rank(active_)) {
     activate_gateway(gateway);
   } else if (!candidate_ || get_rank(gateway) < get_rank(*candidate_)) {

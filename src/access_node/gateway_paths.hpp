@@ -73,6 +73,7 @@ class GatewayPaths {
   SilenceCounter total_silence_;
   /// The times of the calls of `send_probes` after the newest one that got a reply.
   std::vector<Time> unanswered_rounds_;
+  Time newest_answered_probe_ = Time::min();  ///< When it was sent.
   Time last_reply_time_{};
   Time last_gateway_time_ = infinite_time;
   bool has_unannounced_cut_ = false;

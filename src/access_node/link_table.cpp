@@ -73,9 +73,15 @@ void LinkTable::follow_plan(UserId user) {
 }
 
 void LinkTable::offer_planned_floor(UserId user, LinkState& state) {
+  // A handover holds a minimum twice, so it must not take units that a waiter is about to claim.
+  const Floor floor = state.planned_floor;
+  if (placement_.has_waiters(floor.beam) &&
+      floor.unit_count > floors_.get_entry(user).held.get_units_on_beam(floor.beam)) {
+    return;
+  }
   const Rank rank{.kind = state.is_planned_copy ? FloorKind::copy : FloorKind::offered,
                   .user = user};
-  state.is_preempted &= !floors_.request_floor(rank, state.planned_floor, std::nullopt);
+  state.is_preempted &= !floors_.request_floor(rank, floor, std::nullopt);
 }
 
 void LinkTable::expire_region(RegionId region) {
@@ -91,18 +97,16 @@ void LinkTable::expire_region(RegionId region) {
 
 ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
   const UserId user = claim.user;
+  const bool has_units =
+      placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count;
   if (claim.floor.is_empty()) {
     floors_.release_floor(user);
+  } else if (has_units) {
+    floors_.hold_floor(rank, claim.floor);
   } else {
     std::optional<Epoch> preemption_epoch;
     if (claim.preemption_delay_epochs) preemption_epoch = epoch + *claim.preemption_delay_epochs;
     if (!floors_.request_floor(rank, claim.floor, preemption_epoch)) return ClaimOutcome::full;
-    // The units of a floor that was released since the last map then need no quarantine.
-    if (floors_.get_entry(user).held.is_empty() && floors_.get_free_units(claim.floor.beam) >= 0 &&
-        placement_.count_added_units(user, claim.floor) <= 0 &&
-        placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count) {
-      floors_.grant_request(user);
-    }
   }
   updated_users_.push_back(user);
   LinkState& state = states_[user];
@@ -120,12 +124,17 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   state.claimed_share = claim.is_share() ? std::optional(claim.floor) : std::nullopt;
   state.is_recovery = claim.kind == ClaimKind::recovery;
   if (state.is_recovery) mismatch_epochs_[user] = 0;
+  if (claim.is_minimum() && has_units) return ClaimOutcome::guaranteed;
   if (claim.kind != ClaimKind::replacement || claim.preemption_delay_epochs > 1 ||
       !placement_.is_reassignable(claim.floor.beam)) {
     return ClaimOutcome::granted;
   }
   if (!floors_.get_entry(user).requested.is_empty()) floors_.guarantee_request(user);
   return ClaimOutcome::guaranteed;
+}
+
+void LinkTable::note_waiter(BeamIndex beam) {
+  if (floors_.get_free_units(beam) < shortage_threshold_units) placement_.note_waiter(beam);
 }
 
 void LinkTable::handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims) {
@@ -136,6 +145,12 @@ void LinkTable::handle_silence(const std::function<bool(UserId)>& is_silent, boo
     floors_.release_floor(user);
     state.claimed_share.reset();
     state.is_preempted = false;
+  }
+}
+
+void LinkTable::end_silence(const std::function<bool(UserId)>& was_silent) {
+  for (const auto& [user, state] : states_) {
+    if (was_silent(user)) floors_.reinstate_floor(user);
   }
 }
 
@@ -210,7 +225,8 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
   update_links();
   for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
     placement_.set_awaited_units(beam, floors_.get_awaited_units(beam));
-    if (floors_.get_free_units(beam) < contention_threshold_units) placement_.note_contention(beam);
+    if (floors_.get_free_units(beam) < contention_threshold_units || placement_.has_waiters(beam))
+      placement_.note_contention(beam);
   }
 
   claimed_regions_.clear();

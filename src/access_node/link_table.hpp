@@ -30,9 +30,12 @@ class LinkTable {
   void expire_region(RegionId region);
   /// `claim` is authorized, and was sent in `epoch`.
   ClaimOutcome apply_claim(const Claim& claim, const Rank& rank, Epoch epoch);
+  /// Notes that a suspended minimum could use `beam`.
+  void note_waiter(BeamIndex beam);
   /// Makes the floors of the users for which `is_silent` holds yield to all confirmed ones.
   /// `ends_claims` also ends what no lease covers.
   void handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims);
+  void end_silence(const std::function<bool(UserId)>& was_silent);
   std::vector<ClaimResult> take_notices(Epoch epoch) {
     return floors_.take_notices(epoch, placement_);
   }

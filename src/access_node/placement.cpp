@@ -38,6 +38,10 @@ void Placement::set_awaited_units(BeamIndex beam, int unit_count) {
   if (beams_[beam]) beams_[beam]->allocator.set_awaited_units(unit_count);
 }
 
+void Placement::note_waiter(BeamIndex beam) {
+  if (beams_[beam]) beams_[beam]->waiting_end = waiting_end_ = epoch_ + waiter_memory_epochs;
+}
+
 void Placement::note_contention(BeamIndex beam) {
   Beam& state = *beams_[beam];
   if (epoch_ > std::exchange(state.contention_end, epoch_ + contention_epochs))

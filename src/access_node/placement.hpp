@@ -45,6 +45,11 @@ class Placement {
   /// True if the beam has been contended for so long that no unit needs a quarantine.
   bool is_reassignable(BeamIndex beam) const;
   bool has_contended_beam() const;
+  bool has_waiters() const { return epoch_ < waiting_end_; }
+  void note_waiter(BeamIndex beam);
+  bool has_waiters(BeamIndex beam) const {
+    return beams_[beam] && epoch_ < beams_[beam]->waiting_end;
+  }
   FloorRoom compute_floor_room(BeamIndex beam) const;
   /// Returns how many of the available units the link of `user` takes if it gets `floor`.
   int count_added_units(UserId user, Floor floor) const;
@@ -95,6 +100,7 @@ class Placement {
     Epoch loads_expiry = 0;
     bool loads_changed = true;
     Epoch contention_start = 0;
+    Epoch waiting_end = 0;
     Epoch contention_end = 0;
     RenewalLimits limits;  ///< What the renewals of the grants were chosen for.
   };
@@ -109,6 +115,7 @@ class Placement {
   std::vector<GrantChange> take_changes();
 
   Tunables tunables_;
+  Epoch waiting_end_ = 0;  ///< The latest of all beams.
   Epoch epoch_ = 0;
   std::uint8_t max_renewal_epochs_ = UINT8_MAX;
   std::array<std::unique_ptr<Beam>, beams_per_satellite> beams_;

@@ -56,8 +56,8 @@ class RunAnalysis {
     compare_holdings();
     findings_.service.unserved_users_at_end += check_shortfalls(
         context_, needed_units_, std::move(shortfalls_), threading_, findings_.violations);
-    check_displacements(context_, needed_units_, held_units_, std::move(displacements_), threading_,
-                        findings_.violations);
+    check_displacements(context_, needed_units_, held_units_, observation_gaps_,
+                        std::move(displacements_), threading_, findings_.violations);
     findings_.unrecorded_access_nodes = find_unrecorded_access_nodes();
     findings_.audited_region_count = ledgers_.get_region_count();
     findings_.control_plane = std::move(control_plane_.measures);
@@ -96,6 +96,7 @@ class RunAnalysis {
     UnitHoldings::Writer holdings(holdings_);
     NeededUnitStore::Writer needed_units(needed_units_);
     HeldUnitStore::Writer held_units(held_units_);
+    ObservationGapStore::Writer observation_gaps(observation_gaps_);
     ServiceMeasures service(context_);
     ViolationLog violations;
     std::vector<Shortfall> shortfalls;
@@ -111,12 +112,14 @@ class RunAnalysis {
       collect_displacements(user, displacements, violations);
       add_needed_units(user, needed_units);
       add_held_units(user, drops, held_units);
+      add_observation_gaps(user, drops, observation_gaps);
       add_holdings(user.records.grants, holdings);
       service.add_user(user, drops);
     }
     holdings.flush_rows();
     needed_units.flush_rows();
     held_units.flush_rows();
+    observation_gaps.flush_rows();
     const std::scoped_lock lock(mutex_);
     findings_.violations.merge_log(violations);
     findings_.service.merge_measures(service);
@@ -153,6 +156,7 @@ class RunAnalysis {
   UnitHoldings holdings_;
   NeededUnitStore needed_units_;
   HeldUnitStore held_units_;
+  ObservationGapStore observation_gaps_;
   std::mutex mutex_;  ///< Guards `shortfalls_`, `displacements_` and `findings_`.
   std::vector<Shortfall> shortfalls_;
   std::vector<Displacement> displacements_;

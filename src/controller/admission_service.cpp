@@ -28,8 +28,9 @@ AdmissionService::AdmissionService(Environment& environment, scheduler::Planner&
       random_(environment.context.draw_random()) {}
 
 void AdmissionService::load_entry(const LedgerEntry& entry) {
-  // The redirect can have been lost with the previous leader, so the departure starts again.
-  const bool departs = entry.state == LedgerState::transferred;
+  // A departure starts again only for a user that is planned. Others are redirected when they
+  // report.
+  const bool departs = entry.state == LedgerState::transferred && planner_.find_user(entry.user);
   const bool needs_service = entry.is_served() || departs;
   // An entry of an earlier term can commit after its user has been planned or has reported.
   const scheduler::UserState* user = planner_.find_user(entry.user);

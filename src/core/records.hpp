@@ -99,6 +99,17 @@ struct PlanRecord {
   PlanResult result = PlanResult::accepted;
 };
 
+/// A claimed floor in a map that preempts a minimum on its beam. The access node records it.
+struct FloorRecord {
+  Epoch epoch = 0;
+  UserId user{};
+  AccessNodeId access_node{};
+  std::uint16_t unit_count = 0;
+  BeamIndex beam = 0;
+  Cqi cqi = 0;
+  bool is_first_unit = false;
+};
+
 /// One planning pass of a leader.
 struct EpochRecord {
   Epoch epoch = 0;  ///< The epoch that the plans are for.
@@ -151,6 +162,7 @@ class RecordSink {
   virtual void add_record(const LinkRecord& record) = 0;
   virtual void add_record(const GrantRecord& record) = 0;
   virtual void add_record(const PlanRecord& record) = 0;
+  virtual void add_record(const FloorRecord& record) = 0;
   virtual void add_record(const EpochRecord& record) = 0;
   virtual void add_record(const GeneratorLagRecord& record) = 0;
   virtual void add_record(const ExternalRecord& record) = 0;

@@ -55,6 +55,22 @@ constexpr bool is_between_maps(Time time) {
   return get_epoch(time - first_map_offset) != get_epoch(time - last_map_offset);
 }
 
+/// Returns the last epoch whose maps can precede a claim that is sent at `time`.
+constexpr Epoch get_last_unaffected_epoch(Time time) {
+  return get_epoch(time - first_map_offset) + 1;
+}
+
+/// Returns the first time after `time` at which all maps of an epoch have arrived.
+constexpr Time get_end_of_maps(Time time) {
+  return get_epoch_start(get_last_mapped_epoch(time)) + last_map_offset;
+}
+
+/// True if half of the time between two rounds of maps remains.
+constexpr bool is_soon_after_maps(Time time) {
+  return !is_between_maps(time) && time - get_epoch_start(get_last_mapped_epoch(time)) <
+                                       (first_map_offset + last_map_offset - epoch_duration) / 2;
+}
+
 /// A terminal replaces a floor this long before it stops working, which covers any quarantine.
 inline constexpr Epoch claim_lead_epochs = 6;
 /// Claims prefer a beam and modulation that work for this long.
@@ -63,6 +79,8 @@ inline constexpr Epoch preferred_claim_epochs = 20;
 inline constexpr Epoch next_tile_epochs = 20;
 /// A beam's grants last one epoch until it has not been contended for this long.
 inline constexpr Epoch contention_epochs = 20;
+/// A beam has waiters for this long after the query of a suspended minimum.
+inline constexpr Epoch waiter_memory_epochs = 5;
 /// Exceeds a radio round trip, so it is also the timeout of a first answer.
 inline constexpr Duration room_query_interval = 20ms;
 inline constexpr Duration room_lifetime = 5 * room_query_interval;
@@ -96,6 +114,8 @@ inline constexpr Duration max_recovery_delay = 380ms;
 inline constexpr Duration recovery_sweep_duration = 800ms;
 /// The floors of a host that is silent for this long yield to all others.
 inline constexpr int host_silence_epochs = 12;
+/// The same while a minimum waits, when every map asks for a reply.
+inline constexpr int max_unanswered_map_count = 5;
 
 /// An access node reports a link that has differed from its lease in this many maps. Most shares
 /// end sooner, because the terminal's own report makes the leader replace them.

@@ -26,6 +26,7 @@ enum class BlockType : std::uint8_t {
   external,
   ledger,
   names,
+  floors,
   opening_marker = 128,  ///< The rows before it repeat the state that the previous file ended in.
   closing_marker,  ///< The rows after it are still open, and the next file records them again.
 };

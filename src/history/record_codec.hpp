@@ -62,6 +62,15 @@ struct Schema<PlanRecord> {
 };
 
 template <>
+struct Schema<FloorRecord> {
+  static constexpr BlockType block_type = BlockType::floors;
+  static auto tie_columns(auto& row) {
+    return std::tie(row.epoch, row.user, row.access_node, row.unit_count, row.beam, row.cqi,
+                    row.is_first_unit);
+  }
+};
+
+template <>
 struct Schema<EpochRecord> {
   static constexpr BlockType block_type = BlockType::epochs;
   static auto tie_columns(auto& row) {

@@ -41,11 +41,13 @@ auto RowCodec<Claim>::encode_row(const Claim& row) -> Values {
           to_index(row.kind) + (row.weight - 1) * weight_factor,
           encode_floor(row.floor),
           row.cap_units,
-          row.preemption_delay_epochs ? *row.preemption_delay_epochs + 1U : 0U};
+          row.preemption_delay_epochs ? *row.preemption_delay_epochs + 1U : 0U,
+          row.arrival_epoch};
 }
 
 std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
-  const auto [user, region, kind_and_weight, floor_value, cap_units, preemption] = values;
+  const auto [user, region, kind_and_weight, floor_value, cap_units, preemption, arrival_epoch] =
+      values;
   const std::uint32_t kind = kind_and_weight % weight_factor;
   const std::uint32_t weight = kind_and_weight / weight_factor + 1;
   const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
@@ -59,6 +61,7 @@ std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
     return std::nullopt;
   if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
   claim.weight = weight;
+  claim.arrival_epoch = arrival_epoch;
   return claim;
 }
 

@@ -27,6 +27,8 @@ struct Claim {
   std::uint16_t cap_units = 0;
   /// If set, the floor may preempt lower ranks, this many epochs after the last mapped one.
   std::optional<std::uint8_t> preemption_delay_epochs;
+  /// Replaces an earlier admission epoch of the token. A lower rank needs no authentication.
+  std::uint32_t arrival_epoch = 0;
   std::uint8_t weight = 1;
 
   bool is_share() const { return kind == ClaimKind::share || kind == ClaimKind::recovery; }
@@ -59,7 +61,7 @@ struct RankedUnits {
 };
 
 SKYLEASE_DECLARE_ROW_CODEC(Floor, 1);
-SKYLEASE_DECLARE_ROW_CODEC(Claim, 6);
+SKYLEASE_DECLARE_ROW_CODEC(Claim, 7);
 SKYLEASE_DECLARE_ROW_CODEC(ClaimResult, 4);
 SKYLEASE_DECLARE_ROW_CODEC(RankedUnits, 5);
 

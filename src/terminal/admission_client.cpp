@@ -38,7 +38,7 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   // A report starts no transfer while a lowered rank is being committed, so it is repeated.
   if (admission.get_token() && token.admission_epoch > admission.token.admission_epoch) {
     terminal.mark_changed(Priority::routine);
-    terminal.has_new_rank = true;
+    admission.arrival_epoch = std::max(admission.arrival_epoch, token.admission_epoch);
   }
   admission.token = token;
   if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
@@ -53,10 +53,15 @@ void finish_request(AdmissionState& admission, Phase phase, Time next_transmissi
   admission.next_transmission = next_transmission;
 }
 
+bool is_from_before_restart(const AdmissionState& admission, const Answer& answer) {
+  return admission.sequence - answer.sequence >=
+         std::numeric_limits<decltype(admission.committed_mask)>::digits;
+}
+
 /// Returns false for a `commit_timeout` that a committed answer to the same request has overtaken.
 bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
   const std::uint32_t age = admission.sequence - answer.sequence;
-  if (age >= std::numeric_limits<decltype(admission.committed_mask)>::digits) return true;
+  if (is_from_before_restart(admission, answer)) return true;
   const unsigned bit = 1U << age;
   if (answer.reason == AdmissionReason::commit_timeout)
     return (admission.committed_mask & bit) == 0;
@@ -71,6 +76,17 @@ void postpone_request(AdmissionState& admission, Time retry_time) {
   finish_request(admission, Phase::requesting, retry_time);
   admission.has_timed_out = true;
   admission.last_answer_refused = true;
+}
+
+Answer make_current_answer(const Terminal& terminal) {
+  const AdmissionState& admission = terminal.admission;
+  Answer answer{.user = terminal.user,
+                .sequence = admission.sequence,
+                .reason = admission.reason,
+                .terms = admission.terms,
+                .token = admission.get_token()};
+  if (answer.token) answer.token->admission_epoch = admission.get_rank_epoch();
+  return answer;
 }
 
 }  // namespace
@@ -209,6 +225,10 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   AdmissionState& admission = terminal.admission;
   const bool is_decision =
       answer.kind == AnswerKind::admitted || answer.kind == AnswerKind::refused;
+  // After a restart, the terminal cannot tell whether a committed answer has overtaken such a
+  // timeout.
+  if (answer.reason == AdmissionReason::commit_timeout && is_from_before_restart(admission, answer))
+    return;
   if (is_decision && !try_accept_answer(admission, answer)) {
     return record_answer(answer, AdmissionEvent::voided);
   }
@@ -255,6 +275,14 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   reviews_.request_review(terminal.user, Priority::routine);
 }
 
+bool AdmissionClient::rank_by_arrival(Terminal& terminal) {
+  AdmissionState& admission = terminal.admission;
+  if (!admission.get_token() || admission.move_epoch <= admission.get_rank_epoch()) return false;
+  admission.arrival_epoch = admission.move_epoch;
+  record_answer(make_current_answer(terminal), AdmissionEvent::admitted);
+  return true;
+}
+
 void AdmissionClient::set_suspended(Terminal& terminal, bool is_suspended) {
   terminal.admission.suspended = is_suspended;
   record_answer({.user = terminal.user,
@@ -266,11 +294,7 @@ void AdmissionClient::set_suspended(Terminal& terminal, bool is_suspended) {
 
 void AdmissionClient::record_admission_state(const Terminal& terminal) {
   const AdmissionState& admission = terminal.admission;
-  Answer answer{.user = terminal.user,
-                .sequence = admission.sequence,
-                .reason = admission.reason,
-                .terms = admission.terms,
-                .token = admission.get_token()};
+  Answer answer = make_current_answer(terminal);
   if (admission.phase == Phase::released) return record_event(terminal, AdmissionEvent::released);
   if (admission.phase == Phase::admitted) record_answer(answer, AdmissionEvent::admitted);
   if (terminal.is_refused()) record_answer(answer, AdmissionEvent::refused);

@@ -39,6 +39,9 @@ class AdmissionClient {
   /// Returns the request that is due, records its transmission and sets `next_transmission`.
   AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
   void handle_answer(Terminal& terminal, RegionId sender, Answer answer);
+  /// Lowers the rank of a minimum that has met a shortage to the epoch in which it entered its tile
+  /// or a cell, so that it displaces nobody who was there before. Returns true if the rank fell.
+  bool rank_by_arrival(Terminal& terminal);
   /// Records that access nodes have no room for the minimum, or that it is served again.
   void set_suspended(Terminal& terminal, bool is_suspended);
   /// Records the rows from which a reader derives the current state without the earlier rows.

@@ -31,10 +31,14 @@ Epoch count_working_epochs(Radio& radio, UserId user, AccessNodeId node, Floor f
   return epoch_count;
 }
 
-std::uint64_t get_rate_bps(const Grant& grant) {
-  std::uint64_t unit_count = 0;
+std::uint16_t count_units(const Grant& grant) {
+  std::uint16_t unit_count = 0;
   for (const UnitRange& range : grant.ranges) unit_count += range.unit_count;
-  return unit_count * get_unit_rate_bps(grant.cqi);
+  return unit_count;
+}
+
+std::uint64_t get_rate_bps(const Grant& grant) {
+  return std::uint64_t{count_units(grant)} * get_unit_rate_bps(grant.cqi);
 }
 
 /// Returns a number of epochs for which `beams`, which support `cqi` now, continue to.

@@ -27,6 +27,7 @@ struct Assessment {
 
 /// Returns the rate of the units of `grant` at its modulation.
 std::uint64_t get_rate_bps(const Grant& grant);
+std::uint16_t count_units(const Grant& grant);
 /// Returns the units that carry `rate_bps`, up to a whole beam.
 std::uint16_t get_beam_units(std::uint32_t rate_bps, Cqi cqi);
 /// Returns for how many epochs after `epoch`, up to `claim_lead_epochs`, the channel supports the

@@ -28,10 +28,12 @@ void BeamSurvey::select_linked_beams(const Terminal& terminal) {
 
 bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
   beams_.clear();
+  if (clock_.get_time() + room_query_interval < resume_time_) return false;
   for (const AccessNodeId node : radio_.find_candidate_nodes(terminal.user))
     add_beams(terminal, node);
-  bool is_complete = true;
+  bool is_complete = clock_.get_time() >= resume_time_;
   for (const BeamOption& beam : beams_) {
+    if (terminal.admission.suspended) rooms_.note_waiter(beam.node, beam.beam);
     is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);
   }
   return is_complete;

@@ -25,6 +25,9 @@ class BeamSurvey {
   /// `epoch_count` epochs. A held link's beam of unknown room is presumed free, unless its map says
   /// that it is contended. The result is valid until the next call or claim.
   std::vector<BeamOption>& list_options(const Terminal& terminal, Epoch epoch_count);
+  /// Until `time`, no survey completes, because a claim could duplicate a floor that no map shows
+  /// yet.
+  void suspend_until(Time time) { resume_time_ = time; }
   bool has_beams() const { return !beams_.empty(); }
 
  private:
@@ -34,6 +37,7 @@ class BeamSurvey {
   Radio& radio_;
   const NodeTable& nodes_;
   RoomCache& rooms_;
+  Time resume_time_ = initial_time;
   std::vector<BeamOption> beams_;  ///< With the CQI of the next epoch.
   std::vector<BeamOption> options_;
 };

@@ -6,6 +6,7 @@
 
 #include "core/hash_tables.hpp"
 #include "core/timing.hpp"
+#include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -35,9 +36,31 @@ const Claim* ClaimState::find_claim(AccessNodeId node) const {
   return pending == claims.end() || pending->is_refused ? nullptr : &pending->claim;
 }
 
+Floor ClaimState::get_held_floor(const Link& link) const {
+  const Grant& grant = link.grant;
+  const auto pending = std::ranges::find(claims, link.node, &PendingClaim::node);
+  const bool is_minimum =
+      grant.floor.kind == FloorKind::offered || grant.floor.kind == FloorKind::confirmed;
+  const Floor mapped_floor = is_minimum ? grant.get_floor() : Floor{};
+  if (pending == claims.end()) return mapped_floor;
+  const Floor units{grant.beam, grant.cqi, count_units(grant)};
+  const Floor claimed = pending->claim.floor;
+  if (pending->claim.is_minimum() && !pending->is_refused &&
+      units.get_units_on_beam(claimed.beam) >= claimed.unit_count) {
+    return claimed;
+  }
+  if ((pending->is_granted || pending->is_refused) &&
+      link.version > get_last_unaffected_epoch(pending->request_time))
+    return mapped_floor;
+  Floor floor = pending->previous_floor;
+  floor.unit_count = std::min<int>(floor.unit_count, units.get_units_on_beam(floor.beam));
+  return floor;
+}
+
 void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim claim) {
   claim.user = terminal.user;
   claim.region = terminal.admission.region;
+  claim.arrival_epoch = terminal.admission.arrival_epoch;
   claim.weight = terminal.admission.terms.weight;
   spdlog::debug("user {} claims on node {}: kind {}, beam {}, CQI {}, floor {}, cap {}, delay {}",
                 to_index(claim.user), to_index(node), to_index(claim.kind), claim.floor.beam,
@@ -53,7 +76,10 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   claim_count_ += claim.kind != ClaimKind::release && !confirms_plan;
 
   const Floor held_floor = link ? link->grant.get_floor() : Floor{};
-  if (has_floor || !held_floor.is_empty()) next_flush_ = clock_.get_time();
+  if (has_floor || !held_floor.is_empty()) {
+    next_flush_ = clock_.get_time();
+    if (clock_.get_time() < loss_time_ + loss_memory) set_transmission_count(node, 2);
+  }
   if (link && link->grant.floor.contended) rooms_.request_room(node, held_floor.beam, claim.region);
   if (claim.preemption_delay_epochs) rooms_.request_room(node, claim.floor.beam, claim.region);
   const int added_units = claim.floor.unit_count - held_floor.get_units_on_beam(claim.floor.beam);
@@ -64,17 +90,24 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   const Duration share_timeout =
       congestion_.is_congested() ? granted_claim_timeout : share_claim_timeout;
   const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout);
-  auto& claims = states_[terminal.user].claims;
+  ClaimState& state = states_[terminal.user];
+  const Floor previous_floor = link && claim.is_minimum() ? state.get_held_floor(*link) : Floor{};
+  auto& claims = state.claims;
   const auto previous = std::ranges::find(claims, node, &PendingClaim::node);
   Epoch release_epoch = initial_epoch;
   if (previous != claims.end()) {
     release_epoch = previous->release_epoch;
     claims.erase(previous);
   }
-  if (!has_floor)
-    release_epoch = get_last_mapped_epoch(clock_.get_time()) + is_between_maps(clock_.get_time());
-  claims.push_back({node, claim, false, get_next_request_time(), expiry, false, release_epoch});
+  if (!has_floor) release_epoch = get_last_unaffected_epoch(clock_.get_time());
+  claims.push_back(
+      {node, claim, false, get_next_request_time(), expiry, false, release_epoch, previous_floor});
   reviews_.schedule_review(terminal.user, expiry);
+}
+
+void ClaimSender::set_transmission_count(AccessNodeId node, int min_count) {
+  int& count = queues_[node].transmission_count;
+  count = std::max(count, min_count);
 }
 
 ClaimState ClaimSender::update_state(const Terminal& terminal) {
@@ -86,6 +119,9 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
     const bool is_preempted = link && link->grant.floor.preempted &&
                               !pending.claim.floor.is_empty() &&
                               link->version > get_last_mapped_epoch(pending.request_time);
+    if (clock_.get_time() >= pending.expiry && !pending.claim.floor.is_empty() &&
+        !pending.is_granted && !pending.is_refused && nodes_.get_node(pending.node).is_announcing())
+      loss_time_ = clock_.get_time();
     return clock_.get_time() >= pending.expiry || is_preempted ||
            (get_last_mapped_epoch(clock_.get_time()) > pending.release_epoch &&
             is_shown_by_map(pending.claim, link));
@@ -93,7 +129,7 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
   erase_rows(state.notices, [&](const PreemptionNotice& notice) {
     const Link* link = terminal.find_link(notice.node);
     return get_last_mapped_epoch(clock_.get_time()) >= notice.epoch || !link ||
-           link->grant.floor.unit_count <= notice.kept_units;
+           state.get_held_floor(*link).unit_count <= notice.kept_units;
   });
   for (const PendingClaim& pending : state.claims) {
     reviews_.schedule_review(terminal.user, pending.expiry);
@@ -135,6 +171,8 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     erase_notice();
     states_[result.user].notices.push_back(
         {node, result.kept_units, reply.epoch() + result.delay_epochs});
+    if (result.kept_units < units_per_beam)
+      states_[result.user].preemption_epoch = reply.epoch() + result.delay_epochs;
     return reviews_.request_review(result.user, Priority::urgent);
   }
   const auto stored = states_.find(result.user);
@@ -143,9 +181,13 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // The node repeats a notice that still holds after the claim.
     const bool is_guaranteed = result.outcome == ClaimOutcome::guaranteed;
+    if (pending.guaranteed_epoch && result.outcome == ClaimOutcome::full)
+      stored->second.preemption_epoch = reply.epoch();
     pending.guaranteed_epoch = is_guaranteed ? std::optional(reply.epoch()) : std::nullopt;
     pending.is_granted = is_guaranteed || result.outcome == ClaimOutcome::granted;
     if (pending.is_granted) erase_notice();
+    if (is_guaranteed && pending.previous_floor.beam != pending.claim.floor.beam)
+      pending.previous_floor = {};
     // An unauthorized claim stays pending, so that it is not repeated at once.
     pending.is_refused = result.outcome == ClaimOutcome::full;
     pending.expiry =
@@ -155,15 +197,19 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   }
 }
 
-void ClaimSender::send_request(AccessNodeId node, std::span<const QueuedClaim> claims,
-                               const RoomQuery& query) {
+void ClaimSender::send_request(AccessNodeId node, const NodeQueue& queue) {
+  const RoomQuery& query = queue.query;
   wire::Message message;
+  const auto send_message = [&] {
+    for (int count = 0; count < queue.transmission_count; ++count)
+      sender_.send_message(node, message);
+  };
   wire::ClaimRequest& request = *message.mutable_claim_request();
   request.set_sent_us(request_time_.count());
   std::size_t byte_count = 0;
-  for (const auto& [claim, token] : claims) {
+  for (const auto& [claim, token] : queue.claims) {
     if (byte_count >= row_budget_bytes) {
-      sender_.send_message(node, message);
+      send_message();
       request.clear_claims();
       request.clear_tokens();
       byte_count = 0;
@@ -173,8 +219,9 @@ void ClaimSender::send_request(AccessNodeId node, std::span<const QueuedClaim> c
   }
   // The query is last, so that its answer counts all claims with this `sent_us`.
   request.set_beam_mask(query.beam_mask);
+  request.set_waiting_beam_mask(query.waiting_beam_mask);
   for (const RegionId region : query.regions) request.add_regions(to_index(region));
-  sender_.send_message(node, message);
+  send_message();
 }
 
 // A node that lacks CPU time looks like a failed one, and requests would keep it from catching up.
@@ -193,6 +240,7 @@ void ClaimSender::flush_requests() {
     return;
   for (auto& [node, query] : rooms_.take_queries()) {
     queues_[node].query.beam_mask |= query.beam_mask;
+    queues_[node].query.waiting_beam_mask |= query.waiting_beam_mask;
     queues_[node].query.regions.merge(query.regions);
   }
   if (queues_.empty()) return;
@@ -200,7 +248,7 @@ void ClaimSender::flush_requests() {
   request_time_ = get_next_request_time();
   for (auto& [node, queue] : std::exchange(queues_, {})) {
     if (try_count_request(node)) {
-      send_request(node, queue.claims, queue.query);
+      send_request(node, queue);
     } else {
       queues_[node] = std::move(queue);
     }

@@ -23,6 +23,7 @@ struct PendingClaim {
   bool is_granted = false;
   /// Maps up to this epoch can show a floor that an earlier release has ended.
   Epoch release_epoch = initial_epoch;
+  Floor previous_floor;                   ///< What the link holds until the node grants `claim`.
   std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
 };
 
@@ -38,9 +39,14 @@ struct PreemptionNotice {
 struct ClaimState {
   boost::container::small_vector<PendingClaim, 1> claims;  ///< At most one per access node.
   std::vector<PreemptionNotice> notices;
+  /// Of the latest notice, also if the terminal has since released that floor.
+  Epoch preemption_epoch = initial_epoch;
 
   /// Returns null if no claim on `node` is in flight or granted.
   const Claim* find_claim(AccessNodeId node) const;
+  /// Returns the floor for the minimum that `link` has in the next map unless it is preempted.
+  /// It differs from that of the last map by the claims that take effect at once.
+  Floor get_held_floor(const Link& link) const;
 };
 
 /// Sends the claims and room queries of a host in batches, and tracks each claim until a map shows
@@ -61,6 +67,8 @@ class ClaimSender {
 
   /// Sets the user and region of `claim`, and queues it.
   void send_claim(const Terminal& terminal, AccessNodeId node, Claim claim);
+  /// Sends the next requests to `node` several times, because a repeat would be too late.
+  void add_redundancy(AccessNodeId node) { set_transmission_count(node, 3); }
   /// Forgets what maps show or has expired, schedules the next review, and returns the rest.
   ClaimState update_state(const Terminal& terminal);
   /// Returns false if `reply` is malformed.
@@ -81,6 +89,7 @@ class ClaimSender {
   struct NodeQueue {
     std::vector<QueuedClaim> claims;
     RoomQuery query;
+    int transmission_count = 1;
   };
 
   /// The requests to one access node since its last reply or punctual map.
@@ -89,11 +98,12 @@ class ClaimSender {
     Time last_send_time{};
   };
 
+  void set_transmission_count(AccessNodeId node, int min_count);
   /// Returns false if a request to `node` must wait.
   bool try_count_request(AccessNodeId node);
   Time get_next_request_time() const { return std::max(clock_.get_time(), request_time_ + 1us); }
   void apply_result(AccessNodeId node, const wire::ClaimReply& reply, const ClaimResult& result);
-  void send_request(AccessNodeId node, std::span<const QueuedClaim> claims, const RoomQuery& query);
+  void send_request(AccessNodeId node, const NodeQueue& queue);
 
   const HostClock& clock_;
   const TerminalTable& terminals_;
@@ -107,6 +117,7 @@ class ClaimSender {
   boost::unordered_flat_map<AccessNodeId, UnansweredRequests> unanswered_requests_;
   Time request_time_ = initial_time;  ///< Of the last requests.
   Time next_flush_ = initial_time;
+  Time loss_time_ = initial_time;  ///< When a running node last left a claim unanswered.
   std::uint64_t claim_count_ = 0;
 };
 

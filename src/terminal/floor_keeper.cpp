@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
+#include <ranges>
 
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
@@ -49,12 +50,34 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
   if (proposal.is_empty() || proposal == view.link->grant.get_floor()) return false;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   const auto part_bps = std::min<std::uint32_t>(get_rate_bps(view.floor), min_rate_bps);
-  // A whole floor in place of a part leaves the other parts unneeded for an epoch.
+  // A whole floor in place of a part, or a change of beam, leaves units unneeded for an epoch.
   const bool may_grow = !view.link->grant.floor.contended;
+  if (!may_grow && proposal.beam != view.floor.beam && view.is_durable) return false;
   return ((may_grow && proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi)) ||
           proposal.unit_count == get_required_units(part_bps, proposal.cqi)) &&
          count_working_epochs(radio_, terminal.user, view.node, proposal,
                               get_last_mapped_epoch(clock_.get_time())) == claim_lead_epochs;
+}
+
+void FloorKeeper::update_ranks(Terminal& terminal) {
+  const std::uint32_t arrival_epoch = terminal.admission.arrival_epoch;
+  const ClaimState claims = claims_.update_state(terminal);
+  for (const PendingClaim& pending : claims.claims) {
+    if (pending.is_refused || !pending.claim.is_minimum() ||
+        pending.claim.arrival_epoch == arrival_epoch)
+      continue;
+    claims_.send_claim(terminal, pending.node, pending.claim);
+    claims_.add_redundancy(pending.node);
+  }
+  for (Link& link : terminal.links) {
+    const Floor floor = claims.get_held_floor(link);
+    if (floor.is_empty() ||
+        std::exchange(link.claimed_arrival_epoch, arrival_epoch) == arrival_epoch ||
+        claims.find_claim(link.node))
+      continue;
+    claim_floor(terminal, link.node, floor);
+    claims_.add_redundancy(link.node);
+  }
 }
 
 bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
@@ -66,34 +89,25 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
   const bool has_new_demand =
       std::exchange(terminal.claimed_demand_bps, terminal.demand_bps) != terminal.demand_bps &&
       std::ranges::none_of(floors, is_planned);
-  const bool has_new_rank = std::exchange(terminal.has_new_rank, false);
   bool has_claimed = false;
   for (const FloorView& view : floors) {
-    // A fade can end before the smaller floor that was claimed for it begins.
-    const Claim* claim = claims.find_claim(view.node);
-    if (claim && get_rate_bps(claim->floor) < view.unpreempted_bps && floors.is_served() &&
-        !floors.is_secured(true)) {
-      claim_floor(terminal, view.node, view.link->grant.get_floor());
-      has_claimed = true;
-    } else if (claim && has_new_rank) {
-      claims_.send_claim(terminal, view.node, *claim);
-    }
     // A refused claim counts, so that it is not repeated before the plan can have changed.
     const bool has_claim = std::ranges::count(claims.claims, view.node, &PendingClaim::node) > 0;
-    if (claim || (has_claim && !has_new_rank) || !view.link || !view.link->held) continue;
+    if (has_claim || !view.link) continue;
     const Grant& grant = view.link->grant;
     const bool is_outdated = grant.origin == GrantOrigin::restore &&
                              (has_new_demand || grant.region != terminal.admission.region);
-    const bool has_notice = view.floor != grant.get_floor();
+    const bool has_notice = view.floor != view.held_floor;
     if (!has_notice && is_acceptable(terminal, view, grant.floor.planned)) {
       claim_floor(terminal, view.node, grant.floor.planned);
-    } else if (view.unpreempted_bps > 0 && (grant.floor.kind == FloorKind::offered ||
-                                            has_new_rank || (is_outdated && !has_notice))) {
-      claim_floor(terminal, view.node, grant.get_floor());
+    } else if (view.expected_bps > 0 &&
+               (grant.floor.kind == FloorKind::offered || (is_outdated && !has_notice))) {
+      claim_floor(terminal, view.node, view.held_floor);
     } else if (const Floor floor = get_covered_floor(terminal, grant);
-               &view == &*floors.begin() && view.is_established() && !has_notice &&
-               floor.unit_count > view.floor.unit_count) {
-      // The largest part takes over its link's best-effort units, which frees those of other parts.
+               (&view == &*floors.begin() ||
+                get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps) &&
+               view.is_established() && !has_notice && floor.unit_count > view.floor.unit_count) {
+      // The part takes over its link's best-effort units, which frees those of other parts.
       claim_floor(terminal, view.node, floor);
     } else {
       continue;
@@ -103,25 +117,50 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
   return has_claimed;
 }
 
-// A plan or any floor can end a copy, so a minimum that has come to depend on one confirms it.
-bool FloorKeeper::confirm_copy(const Terminal& terminal, const ClaimState& claims) {
+// Copies, best-effort units and floors that the terminal has just given up can all come to carry
+// the minimum. Any of them can end with the next map, unless a claim makes them a floor.
+bool FloorKeeper::retain_units(const Terminal& terminal, const FloorSet& floors) {
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
-  const auto copy = std::ranges::find_if(terminal.links, [&](const Link& link) {
-    return link.held && link.grant.floor.kind == FloorKind::copy && !claims.find_claim(link.node) &&
-           !nodes_.get_node(link.node).has_failed(epoch) &&
-           count_working_epochs(radio_, terminal.user, link.node, link.grant.get_floor(), epoch) >
-               1;
-  });
-  if (copy == terminal.links.end()) return false;
-  claim_floor(terminal, copy->node, copy->grant.get_floor());
-  return true;
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  FloorParts parts;
+  for (const Link& link : terminal.links) {
+    const Floor floor = get_covered_floor(terminal, link.grant);
+    if (link.held && !floor.is_empty() && parts.size() < parts.capacity() &&
+        !nodes_.get_node(link.node).has_failed(epoch) &&
+        count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
+      parts.push_back({link.node, floor});
+    }
+  }
+  const auto get_added_bps = [&](const FloorPart& part) {
+    const FloorView* view = floors.find_floor(part.node);
+    return get_rate_bps(part.floor) - (view ? view->expected_bps : 0);
+  };
+  std::ranges::stable_sort(parts, std::greater{}, get_added_bps);
+  std::int64_t rate_bps = 0;
+  for (const FloorPart& part : parts) rate_bps += get_rate_bps(part.floor) - get_added_bps(part);
+  auto end = parts.begin();
+  while (end != parts.end() && rate_bps < min_rate_bps) rate_bps += get_added_bps(*end++);
+  if (rate_bps < min_rate_bps) return false;
+  for (const FloorPart& part : std::ranges::subrange(parts.begin(), end)) {
+    claim_floor(terminal, part.node, part.floor);
+    claims_.add_redundancy(part.node);
+  }
+  return end != parts.begin();
+}
+
+FloorSet FloorKeeper::update_floors(const Terminal& terminal) {
+  FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
+  if (terminal.get_token() && !floors.expects_service() && retain_units(terminal, floors))
+    floors = read_floors(terminal, claims_.update_state(terminal));
+  return floors;
 }
 
 // A planned floor is the leader's to remove, unless other minimums may need its units.
 void FloorKeeper::release_floor(const Terminal& terminal, const FloorView& view) {
   if (view.is_suspected) return;
-  if (!view.link || view.link->grant.origin == GrantOrigin::restore ||
-      view.link->grant.floor.contended || view.floor != view.link->grant.get_floor()) {
+  if (!view.link || (terminal.admission.suspended && view.link->held) ||
+      view.link->grant.origin == GrantOrigin::restore || view.link->grant.floor.contended ||
+      view.floor != view.link->grant.get_floor()) {
     claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
   }
 }
@@ -130,27 +169,44 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   std::int64_t rate_bps = 0;
   FloorParts parts;
-  for (const FloorView& view : floors) {
-    if (rate_bps >= min_rate_bps || parts.size() == terminal.admission.terms.max_links) break;
-    if (!view.is_established()) continue;
-    rate_bps += get_rate_bps(view.floor);
-    parts.push_back({view.node, view.floor});
+  const auto add_parts = [&](const auto& is_selected) {
+    for (const FloorView& view : floors | std::views::filter(is_selected)) {
+      if (rate_bps >= min_rate_bps || parts.size() == terminal.admission.terms.max_links) break;
+      rate_bps += get_rate_bps(view.floor);
+      parts.push_back({view.node, view.floor});
+    }
+  };
+  add_parts(std::mem_fn(&FloorView::is_established));
+  // On contended beams a floor is replaced only in its last epoch, so it counts until then.
+  if (std::ranges::all_of(floors, &FloorView::is_contended)) {
+    add_parts([](const FloorView& view) { return !view.is_durable && view.is_confirmed(); });
   }
   if (rate_bps < min_rate_bps) return;
   trim_parts(parts, min_rate_bps);
-  // A node that has just been suspected may be failing again.
-  Time trust_time = initial_time;
-  for (const FloorPart& part : parts) {
-    trust_time = std::max(trust_time, nodes_.get_node(part.node).alert_time + suspicion_duration);
-  }
+  if (std::ranges::equal(floors, parts, {}, &FloorView::floor, &FloorPart::floor)) return;
+  // A map that is still due can preempt another floor, and a release could then not be undone.
+  if (is_between_maps(clock_.get_time()))
+    return reviews_.schedule_review(terminal.user, get_end_of_maps(clock_.get_time()));
+  // A node that has just been suspected may be failing again. A missed probe alone does not justify
+  // contended units.
+  const auto get_trust_time = [&](const FloorView& view) {
+    Time time = initial_time;
+    for (const FloorPart& part : parts) {
+      const NodeState& node = nodes_.get_node(part.node);
+      time = std::max({time, node.overdue_end, view.is_contended() ? time : node.alert_time});
+    }
+    return time + suspicion_duration;
+  };
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
     if (part == parts.end()) {
       if (view.is_pending && view.unpreempted_bps > 0 && !view.is_guaranteed)
         continue;  // A plan may be moving the floor there.
-      if (clock_.get_time() < trust_time && view.working_bps > 0 &&
-          !view.link->grant.floor.contended) {
-        reviews_.schedule_review(terminal.user, trust_time);
+      if (clock_.get_time() < get_trust_time(view) && view.working_bps > 0) {
+        reviews_.schedule_review(terminal.user, get_trust_time(view));
+      } else if (view.working_epochs == 0 && !view.is_suspected && view.link &&
+                 view.link->grant.floor.kind == FloorKind::confirmed) {
+        claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
       } else {
         release_floor(terminal, view);
       }
@@ -184,19 +240,20 @@ void FloorKeeper::review_floors(Terminal& terminal) {
     if (!searches_.empty()) update_search(terminal, false);
     return;
   }
+  if (terminal.has_contended_floor()) admissions_.rank_by_arrival(terminal);
+  if (terminal.admission.arrival_epoch > 0 && terminal.get_token()) update_ranks(terminal);
   const ClaimState claims = claims_.update_state(terminal);
   FloorSet floors = read_floors(terminal, claims);
-  if (terminal.get_token() && accept_plans(terminal, claims, floors)) {
-    floors = read_floors(terminal, claims_.update_state(terminal));
-  }
-  if (terminal.get_token() && !floors.is_served() &&
-      confirm_copy(terminal, claims_.update_state(terminal))) {
-    floors = read_floors(terminal, claims_.update_state(terminal));
-  }
+  if ((terminal.get_token() && accept_plans(terminal, claims, floors)) || !floors.expects_service())
+    floors = update_floors(terminal);
   release_surplus(terminal, floors);
   const auto is_preempted = [](const Link& link) { return link.grant.floor.preempted; };
-  if (floors.is_served() || std::ranges::any_of(terminal.links, is_preempted)) {
-    set_suspended(terminal, !floors.is_served());
+  if (floors.is_served() && terminal.minimum_served) {
+    if (!is_between_maps(clock_.get_time())) set_suspended(terminal, false);
+    if (terminal.admission.suspended)
+      reviews_.schedule_review(terminal.user, get_end_of_maps(clock_.get_time()));
+  } else if (std::ranges::any_of(terminal.links, is_preempted)) {
+    set_suspended(terminal, true);
   }
   update_search(terminal, !floors.is_served() || !floors.is_secured(false));
 }
@@ -247,6 +304,19 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
   // floors for the same epoch, which is the first in which the present ones would not serve it.
   const bool is_simultaneous = std::ranges::none_of(parts, &FloorPart::needs_lead);
   if (is_simultaneous && floors.is_served()) return;
+  // A notice can change with every claim of another terminal. Following it with several claims
+  // would leave the terminal with more floors than it can use.
+  const auto is_new = [&](const FloorPart& part) {
+    const FloorView* view = floors.find_floor(part.node);
+    return !view || view->floor != part.floor;
+  };
+  if (is_simultaneous && floors.is_served_by_maps() &&
+      (std::ranges::count_if(parts, is_new) > 1 ||
+       std::ranges::any_of(floors, [](const FloorView& view) {
+         return view.is_guaranteed && view.floor != view.held_floor;
+       }))) {
+    return;
+  }
   // Between two maps the terminal does not know what it holds, so it can only add a whole floor.
   const bool is_uncertain = is_between_maps(clock_.get_time());
   if (is_uncertain &&
@@ -266,13 +336,19 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
     const FloorView* view = floors.find_floor(node);
     if (view && (view->floor == floor || !try_give_up(view->unpreempted_bps - get_rate_bps(floor))))
       continue;
+    // The node would otherwise keep the old beam's units until it builds the map.
+    if (view && view->is_contended() && view->held_floor.beam != floor.beam && !needs_floors)
+      release_floor(terminal, *view);
     claim_floor(terminal, node, floor,
                 preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt,
                 needs_floors && is_simultaneous ? ClaimKind::replacement : ClaimKind::minimum);
   }
+  // Other terminals need time to claim released units for the same map.
+  if (floors.is_served() || is_uncertain ||
+      (parts.empty() && !is_soon_after_maps(clock_.get_time())))
+    return;
   for (const FloorView& view : floors) {
-    if (!is_uncertain && !floors.is_served() &&
-        std::ranges::count(parts, view.node, &FloorPart::node) == 0 &&
+    if (std::ranges::count(parts, view.node, &FloorPart::node) == 0 &&
         try_give_up(view.unpreempted_bps)) {
       release_floor(terminal, view);
     }
@@ -287,23 +363,23 @@ void FloorKeeper::release_failing_floors(const Terminal& terminal) {
 
 void FloorKeeper::continue_search(Terminal& terminal, const Rank& rank, Search& search) {
   const Time now = clock_.get_time();
-  const FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
+  const FloorSet floors = update_floors(terminal);
   search.signature.reset();
   search.unserved_since = floors.is_served() ? infinite_time : std::min(search.unserved_since, now);
   if (now - suspension_timeout >= search.unserved_since) set_suspended(terminal, true);
   if (!floors.is_secured(false) && terminal.get_token()) {
     const std::optional<FloorParts> parts = choose_parts(terminal, rank, floors, search);
     if (!parts) return;
+    if (admissions_.rank_by_arrival(terminal))
+      return reviews_.request_review(terminal.user, Priority::urgent);
     claim_parts(terminal, floors, *parts);
   }
   if (std::ranges::count(floors, 0, &FloorView::working_epochs) > 0 && !is_between_maps(now))
     release_failing_floors(terminal);
   // No map will show the preemption of a floor that the terminal released on its notice.
-  const ClaimState claims = claims_.update_state(terminal);
-  for (const PreemptionNotice& notice : claims.notices) {
-    const Claim* claim = claims.find_claim(notice.node);
-    if (claim && claim->kind == ClaimKind::release && !floors.is_served())
-      set_suspended(terminal, true);
+  if (!terminal.minimum_served && !terminal.admission.suspended && !is_between_maps(now) &&
+      claims_.update_state(terminal).preemption_epoch >= get_last_mapped_epoch(now)) {
+    set_suspended(terminal, true);
   }
 }
 
@@ -326,9 +402,6 @@ std::optional<FloorParts> FloorKeeper::choose_parts(Terminal& terminal, const Ra
     if (parts.empty() && !floors.is_secured(true)) parts = find_preempting_floors(need, options);
     if (parts.empty()) {
       set_suspended(terminal, true);
-      parts = find_partial_floors(need, options);
-    }
-    if (parts.empty()) {
       search.signature = hash_search(terminal.report.tile, need, options);
       search.signature_expiry = now + suspension_timeout;
     }

@@ -52,10 +52,15 @@ class FloorKeeper {
   void claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
                    std::optional<Epoch> preemption_delay_epochs = std::nullopt,
                    ClaimKind kind = ClaimKind::minimum);
+  /// Claims every floor again that its access node knows with a higher rank.
+  void update_ranks(Terminal& terminal);
   /// Returns true if it sent a claim.
   bool accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors);
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
-  bool confirm_copy(const Terminal& terminal, const ClaimState& claims);
+  /// Returns true if it sent a claim.
+  bool retain_units(const Terminal& terminal, const FloorSet& floors);
+  /// Reads the floors, after claiming the units of the last maps that the minimum depends on.
+  FloorSet update_floors(const Terminal& terminal);
   void release_floor(const Terminal& terminal, const FloorView& view);
   void release_surplus(const Terminal& terminal, const FloorSet& floors);
   void update_search(const Terminal& terminal, bool needs_search);

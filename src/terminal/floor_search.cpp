@@ -65,7 +65,6 @@ class PartBuilder {
   }
 
   bool is_complete() const { return missing_bps_ <= 0; }
-  const FloorParts& get_parts() const { return parts_; }
   FloorParts get_complete_parts() const { return is_complete() ? parts_ : FloorParts{}; }
 
  private:
@@ -159,14 +158,6 @@ FloorParts find_preempting_floors(const FloorNeed& need, std::span<const BeamOpt
     best_key = key;
   }
   return best_parts.empty() ? split_over_best_beams(need, options, get_units) : best_parts;
-}
-
-FloorParts find_partial_floors(const FloorNeed& need, std::span<const BeamOption> options) {
-  PartBuilder builder(need);
-  builder.add_best_parts(options, need.max_part_count, get_own_units, get_unpreempted_units);
-  builder.add_best_parts(options, need.max_part_count, get_unpreempted_units,
-                         get_unpreempted_units);
-  return builder.get_parts();
 }
 
 }  // namespace skylease::terminal

@@ -55,8 +55,5 @@ FloorParts find_free_floors(const FloorNeed& need, std::span<const BeamOption> o
 /// Returns floors that carry `need` if they also take the units of lower ranks, or none. It prefers
 /// a beam on which the terminal has a floor, and then the lowest ranks.
 FloorParts find_preempting_floors(const FloorNeed& need, std::span<const BeamOption> options);
-/// Returns the terminal's floors, extended by free units. A waiting minimum holds these, so a freed
-/// unit goes to the first waiter instead of staying spare.
-FloorParts find_partial_floors(const FloorNeed& need, std::span<const BeamOption> options);
 
 }  // namespace skylease::terminal

@@ -1,6 +1,7 @@
 #include "terminal/floor_set.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "core/timing.hpp"
@@ -20,24 +21,17 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     return count_working_epochs(radio, terminal.user, node, floor, epoch);
   };
   for (const Link& link : terminal.links) {
-    const FloorKind kind = link.grant.floor.kind;
     const NodeState& node = nodes.get_node(link.node);
-    const Claim* claim = claims.find_claim(link.node);
-    const auto follows_release = [&](const PendingClaim& pending) {
-      return pending.node == link.node && pending.release_epoch >= epoch;
-    };
-    if ((kind != FloorKind::offered && kind != FloorKind::confirmed) || node.has_failed(epoch) ||
-        (claim && !claim->is_minimum()) || std::ranges::any_of(claims.claims, follows_release)) {
-      continue;
-    }
-    FloorView view{link.node, &link, link.grant.get_floor()};
+    const Floor held_floor = claims.get_held_floor(link);
+    if (held_floor.is_empty() || node.has_failed(epoch)) continue;
+    FloorView view{link.node, &link, held_floor, held_floor};
     view.working_epochs = count_epochs(link.node, view.floor);
     view.is_durable = view.working_epochs == claim_lead_epochs;
     view.is_suspected = !node.is_healthy();
     view.is_pending = link.start_epoch > epoch + 1;
     Floor next_floor = view.floor;
     for (const PreemptionNotice& notice : claims.notices) {
-      if (notice.node != link.node) continue;
+      if (notice.node != link.node || notice.kept_units >= held_floor.unit_count) continue;
       view.floor.unit_count = notice.kept_units;
       if (notice.epoch == epoch + 1) {
         next_floor = view.floor;
@@ -45,9 +39,13 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
         view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
       }
     }
+    view.is_renewed = node.renewed_epoch >= epoch;
+    const bool can_adopt =
+        link.held || (view.is_renewed && radio.has_signal(terminal.user, link.node, epoch));
+    if (can_adopt && view.working_epochs > 0) view.expected_bps = get_rate_bps(held_floor);
     if (link.held && view.working_epochs > 0) {
       view.working_bps = get_rate_bps(next_floor);
-      view.unpreempted_bps = get_rate_bps(link.grant.get_floor());
+      view.unpreempted_bps = get_rate_bps(held_floor);
     }
     views_.push_back(view);
   }
@@ -69,14 +67,19 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
       }
     }
     view->is_pending = true;
-    view->is_guaranteed = pending.guaranteed_epoch == epoch + 1;
-    view->is_durable = count_epochs(pending.node, view->floor) == claim_lead_epochs;
+    view->is_guaranteed = pending.guaranteed_epoch == epoch + 1 &&
+                          radio.has_signal(terminal.user, pending.node, epoch);
+    const Epoch epoch_count = count_epochs(pending.node, view->floor);
+    view->is_durable = epoch_count == claim_lead_epochs;
+    const std::int64_t claimed_bps = epoch_count > 0 ? get_rate_bps(pending.claim.floor) : 0;
+    view->expected_bps =
+        view->is_guaranteed ? claimed_bps : std::min(view->expected_bps, claimed_bps);
     view->is_suspected = is_monitored && node.is_serving() && !node.is_healthy();
   }
   std::ranges::stable_sort(views_, std::greater{}, [&](const FloorView& view) {
     return std::tuple(std::min<std::int64_t>(get_rate_bps(view.floor), terms_.min_rate_bps),
                       view.link && view.link->grant.origin == GrantOrigin::plan,
-                      view.link && !view.link->grant.floor.contended);
+                      view.link && !view.link->grant.floor.contended, view.link && view.link->held);
   });
 }
 
@@ -89,6 +92,14 @@ std::int64_t FloorSet::sum_rates(std::int64_t FloorView::*rate_bps) const {
   std::int64_t sum_bps = 0;
   for (const FloorView& view : views_) sum_bps += view.*rate_bps;
   return sum_bps;
+}
+
+bool FloorSet::expects_service() const {
+  boost::container::small_vector<std::int64_t, 4> rates_bps;
+  for (const FloorView& view : views_) rates_bps.push_back(view.expected_bps);
+  std::ranges::sort(rates_bps, std::greater{});
+  rates_bps.resize(terms_.max_links);
+  return std::reduce(rates_bps.begin(), rates_bps.end()) >= terms_.min_rate_bps;
 }
 
 bool FloorSet::is_secured(bool trusts_suspected_nodes) const {

@@ -16,21 +16,27 @@ struct FloorView {
   const Link* link = nullptr;  ///< Null until a map shows the link.
   /// What the link will hold after its pending claim or preemption.
   Floor floor;
-  /// What the floor of the last map carries in the next epoch, and for how many epochs it does.
+  Floor held_floor;  ///< See `ClaimState::get_held_floor`.
+  /// What `held_floor` carries in the next epoch, and for how many epochs it does.
   std::int64_t working_bps = 0;
   Epoch working_epochs = 0;
   /// The same if no preemption happens. A notice can prove void, so it justifies no release.
   std::int64_t unpreempted_bps = 0;
+  /// The same, with the pending claim and whether or not the terminal has adopted the link.
+  std::int64_t expected_bps = 0;
+  bool is_renewed = false;  ///< The last map of `node` has arrived.
   bool is_pending = false;
   bool is_guaranteed = false;  ///< The next map is certain to have the pending `floor`.
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
 
   /// True if the terminal can give up other floors for this one.
-  bool is_established() const {
-    return is_durable && !is_suspected &&
-           (is_pending ? is_guaranteed
-                       : working_bps > 0 && link->grant.floor.kind == FloorKind::confirmed);
+  bool is_established() const { return is_durable && is_confirmed(); }
+  bool is_contended() const { return link && link->grant.floor.contended; }
+  bool is_confirmed() const {
+    return !is_suspected && (is_pending ? is_guaranteed
+                                        : is_renewed && expected_bps > 0 &&
+                                              link->grant.floor.kind == FloorKind::confirmed);
   }
 };
 
@@ -50,6 +56,8 @@ class FloorSet {
   bool is_served_by_maps() const {
     return sum_rates(&FloorView::unpreempted_bps) >= terms_.min_rate_bps;
   }
+  /// True if the next maps will carry the minimum unless a floor is preempted.
+  bool expects_service() const;
   /// True if durable floors, pending ones included, carry the minimum within the link limit.
   bool is_secured(bool trusts_suspected_nodes) const;
   /// Returns the number of epochs, from the next one, for which the minimum is still served.

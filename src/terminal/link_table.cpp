@@ -81,6 +81,9 @@ LinkTable::LinkClass LinkTable::classify_link(const Terminal& terminal, const Li
   using enum LinkClass;
   const Grant& grant = link.grant;
   const bool is_own_region = grant.region == terminal.admission.region;
+  if (!link.has_units() && grant.origin == GrantOrigin::restore && grant.cqi > 0 &&
+      !nodes_.get_node(link.node).map_overdue)
+    return claimed_share;
   if (!link.has_units()) return is_own_region && grant.cqi > 0 ? reserving_standby : standby;
   const Epoch working_epochs = count_working_epochs(radio_, terminal.user, link.node,
                                                     grant.get_floor(), clock_.get_current_epoch());
@@ -107,7 +110,7 @@ Link& LinkTable::select_link_to_evict(Terminal& terminal) {
 }
 
 /// Only new units evict a link of the same rank; otherwise two such links would evict each other.
-/// No eviction takes a terminal under its minimum.
+/// A link that the minimum depends on is never evicted. Its floor is released first.
 bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_units) {
   if (has_free_slot(terminal)) return true;
   const RetentionRank rank = get_retention_rank(terminal, link);
@@ -122,8 +125,7 @@ bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_uni
   std::uint64_t rate_bps = 0;
   for (const Link& other : terminal.links) rate_bps += other.held ? get_working_bps(other) : 0;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
-  return rate_bps < min_rate_bps ||
-         rate_bps + get_working_bps(link) - get_working_bps(evicted) >= min_rate_bps;
+  return rate_bps < min_rate_bps || rate_bps - get_working_bps(evicted) >= min_rate_bps;
 }
 
 void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
@@ -183,6 +185,7 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
   if (link.held) {
     if (had_units && !link.has_units())
       recorder_.record_version(link, start_epoch, start_epoch, true);
+    if (had_units && terminal.admission.terms.min_rate_bps > 0) register_waiting_links(terminal);
     return;
   }
   if (end_reason == LinkEndReason::no_signal) return;
@@ -211,6 +214,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   shrink_if_sparse(node.users_with_units);
   expire_removals(node, clock_.get_time());
   node.removals.emplace_back(clock_.get_time(), terminal.user);
+  if (terminal.admission.terms.min_rate_bps > 0) register_waiting_links(terminal);
   reviews_.request_review(terminal.user, Priority::routine);
 }
 
@@ -249,8 +253,8 @@ void LinkTable::register_waiting_links(Terminal& terminal) {
     if (!link.held && can_adopt(terminal, link, false) &&
         find_end_reason(terminal, link) == LinkEndReason::none) {
       NodeState& node = nodes_.get_node(link.node);
-      if (link.has_units() && link.version_recorded &&
-          node.renewed_epoch > clock_.get_current_epoch()) {
+      if (link.has_units() && link.version_recorded && !node.map_overdue &&
+          nodes_.get_expiry_epoch(link) > clock_.get_current_epoch() + 1) {
         adopt_waiting_link(terminal, {link.node, std::max(node.renewed_epoch, link.version)});
       } else {
         node.waiting_users.insert(terminal.user);

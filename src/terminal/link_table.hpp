@@ -61,6 +61,7 @@ class LinkTable {
     standby,
     reserving_standby,
     failing_units,
+    claimed_share,
     copy,
     previous_region_units,
     own_region_units,

@@ -96,8 +96,8 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
     if (!part) part = parse_part(payload);  // Only the first payload is that of `segment`.
     apply_part(session, *std::exchange(part, std::nullopt));
   }
-  schedule_acknowledgement(
-      session, is_duplicate || reports_delay || session.stream.owes_urgent_acknowledgement());
+  schedule_acknowledgement(session, is_duplicate || reports_delay || segment.reply_requested() ||
+                                        session.stream.owes_urgent_acknowledgement());
   update_next_deadline(session);
   return true;
 }
@@ -122,6 +122,10 @@ bool MapReceiver::select_session(Session& session, const wire::MapSegment& segme
              .last_epoch = segment.session(),
              .last_map_time = clock_.get_running_time()};
   return true;
+}
+
+Time MapReceiver::get_resynchronization_time() const {
+  return get_end_of_maps(get_epoch_start(restart_epoch_ + max_lead_epochs));
 }
 
 /// A map that waited in this host's queue still shows that its node served.
@@ -330,6 +334,7 @@ void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_
   NodeState& node = nodes_.get_node(node_id);
   if (node.map_overdue == map_overdue && node.probe_missed == probe_missed) return;
   if (!node.map_overdue && !node.probe_missed) node.alert_time = clock_.get_time();
+  if (node.map_overdue && !map_overdue) node.overdue_end = clock_.get_time();
   node.map_overdue = map_overdue;
   node.probe_missed = probe_missed;
   alerted_nodes_.push_back(node_id);

@@ -44,6 +44,8 @@ class MapReceiver {
   Time get_next_timer() const;
   Time get_detection_start() const { return detection_start_; }
   /// Rejects the sessions that an earlier incarnation of this host can have joined.
+  /// Returns when the maps after a restart have shown the links that the terminals still have.
+  Time get_resynchronization_time() const;
   void note_restart() { restart_epoch_ = clock_.get_current_epoch(); }
   /// Treats no map as missing before `time`.
   void postpone_detection(Time time) { detection_start_ = std::max(detection_start_, time); }

@@ -14,15 +14,23 @@ constexpr Duration recent_report_age = 3s;
 constexpr Duration underserved_interval = 400ms;
 constexpr int max_backoff_exponent = 3;
 
-void update_location(Terminal& terminal, const Observation& observation) {
+void update_location(Terminal& terminal, const Observation& observation, Epoch epoch) {
   ReportState& report = terminal.report;
   if (observation.tile != report.tile || observation.next_tile != report.next_tile ||
       (observation.near_cell &&
        get_length(observation.position - report.position) >= position_report_distance_km)) {
     terminal.mark_changed(Priority::routine);
   }
-  if (observation.next_tile.value_or(observation.tile) != report.next_tile.value_or(report.tile))
+  if (observation.next_tile.value_or(observation.tile) != report.next_tile.value_or(report.tile)) {
     terminal.admission.handle_move();
+    // After a restart, a vehicle does not know when it entered its tile.
+    if (observation.moving || report.last_transmission != initial_time) {
+      terminal.admission.move_epoch =
+          std::max<Epoch>(observation.next_tile ? observation.next_tile_epoch : epoch, 0);
+    }
+  }
+  terminal.admission.move_epoch =
+      std::max<Epoch>(terminal.admission.move_epoch, observation.cell_entry_epoch);
   report.tile = observation.tile;
   report.next_tile = observation.next_tile;
 }
@@ -96,9 +104,8 @@ void Reporter::update_recovery(Terminal& terminal, const Assessment& assessment)
     return terminal.recovery_epoch.reset();
   }
   // A unit that waiting minimums could use is not held for a confirmation.
-  const bool is_contended = std::ranges::any_of(
-      terminal.links, [](const Link& link) { return link.grant.floor.contended; });
-  if (has_grant && !std::exchange(terminal.had_recovery_grant, true) && !is_contended) {
+  if (has_grant && !std::exchange(terminal.had_recovery_grant, true) &&
+      !terminal.has_contended_floor()) {
     terminal.recovery_epoch = epoch + grant_confirmation_epochs;
     reviews_.schedule_review(terminal.user, get_epoch_start(*terminal.recovery_epoch));
   } else if (has_grant || (terminal.had_recovery_grant &&
@@ -138,7 +145,7 @@ void Reporter::update_underserved(Terminal& terminal, const Assessment& assessme
 
 void Reporter::update_report(Terminal& terminal, const Observation& observation,
                              const Assessment& assessment) {
-  update_location(terminal, observation);
+  update_location(terminal, observation, clock_.get_current_epoch());
   update_loss(terminal, observation);
   update_recovery(terminal, assessment);
   update_underserved(terminal, assessment);
@@ -159,7 +166,7 @@ void Reporter::handle_report_receipt(Terminal& terminal) {
 TerminalReport Reporter::transmit_report(Terminal& terminal) {
   const Observation observation = radio_.get_observation(terminal.user);
   ReportState& report = terminal.report;
-  update_location(terminal, observation);
+  update_location(terminal, observation, clock_.get_current_epoch());
   update_loss(terminal, observation);
   update_lost_nodes(terminal);
   // A leader that has the first transmission of a request may ignore the state in a later one.

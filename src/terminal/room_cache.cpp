@@ -28,6 +28,7 @@ void RoomCache::request_room(AccessNodeId node, BeamIndex beam, RegionId region)
     entry.first_query_time = now;
   RoomQuery& query = queries_[node];
   query.beam_mask |= 1U << beam;
+  if (now < entry.waiter_time + room_lifetime) query.waiting_beam_mask |= 1U << beam;
   query.regions.insert(region);
 }
 

@@ -23,6 +23,7 @@ struct BeamRoom {
 
 struct RoomQuery {
   unsigned beam_mask = 0;
+  unsigned waiting_beam_mask = 0;  ///< The beams that a suspended minimum could use.
   boost::container::flat_set<RegionId> regions;
 };
 
@@ -39,6 +40,10 @@ class RoomCache {
   /// Queues a query if one is due. Returns true while the first answer can still be in flight.
   bool refresh_room(AccessNodeId node, BeamIndex beam, RegionId region);
   void request_room(AccessNodeId node, BeamIndex beam, RegionId region);
+  /// Makes the next queries say that a suspended minimum could use the beam.
+  void note_waiter(AccessNodeId node, BeamIndex beam) {
+    entries_[{node, beam}].waiter_time = clock_.get_time();
+  }
   void add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time);
   /// Returns false if `reply` is malformed.
   bool apply_reply(AccessNodeId node, const wire::ClaimReply& reply);
@@ -54,6 +59,7 @@ class RoomCache {
     Time reply_time = initial_time;
     Time first_query_time = initial_time;  ///< Of the current series of queries.
     Time last_query_time = initial_time;
+    Time waiter_time = initial_time;
     std::map<Time, int> claimed_units;  ///< By request time.
   };
 

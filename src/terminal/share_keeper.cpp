@@ -176,7 +176,8 @@ void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment
     // A claim that is about to fail still works until its replacement does.
     if (!kept_link && assessment.renewed_rate_bps > 0) return;
   } else if (terminal.is_admitted() && !assessment.has_link && terminal.report.underserved &&
-             !has_pending_claim(claims, std::mem_fn(&Claim::is_share))) {
+             !has_pending_claim(
+                 claims, [](const Claim& claim) { return claim.kind != ClaimKind::release; })) {
     claim_share(terminal, false);
   }
   if (std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {

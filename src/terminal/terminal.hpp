@@ -31,6 +31,7 @@ struct Link {
   Time start{};                 ///< Of the open `LinkRecord`.
   Epoch start_epoch = 0;        ///< Of the open `GrantRecord`s.
   Time min_end = initial_time;  ///< The units of the previous version are in use until then.
+  std::uint32_t claimed_arrival_epoch = 0;  ///< See `AdmissionState::arrival_epoch`.
   AccessNodeId node{};
   /// The terminal has adopted the link. Otherwise it waits for a signal or a free slot.
   bool held = false;
@@ -50,9 +51,13 @@ struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
   Time first_transmission = initial_time;  ///< Since the last answer.
   Time last_transmission = initial_time;
-  Time token_renewal_time = initial_time;  ///< From when an admitted terminal asks for a token.
+  Time token_renewal_time = initial_time;   ///< From when an admitted terminal asks for a token.
+  std::optional<Time> queued_release_time;  ///< See `TerminalGroup::release_admission`.
   AdmissionToken token;  ///< The newest of this admission. Read it with `get_token`.
   ServiceTerms terms;
+  std::uint32_t move_epoch = 0;  ///< When the terminal last entered a tile, or is about to.
+  /// The `move_epoch` at its last claim or contention. It ranks as an admission of that epoch.
+  std::uint32_t arrival_epoch = 0;
   std::uint32_t sequence = 0;
   /// Bit `i`: a committed answer to `sequence - i` has arrived.
   std::uint16_t committed_mask = 0;
@@ -71,6 +76,7 @@ struct AdmissionState {
   bool is_bound = false;
   bool has_queued_request = false;  ///< A request starts once the release is committed.
 
+  std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, arrival_epoch); }
   /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
   void handle_move() {
     if (terms.min_rate_bps > 0) token_renewal_time = initial_time;
@@ -124,8 +130,8 @@ struct Terminal {
   std::optional<Epoch> recovery_epoch;
   Time recovery_time = initial_time;          ///< When its last recovery started.
   Time first_unit_wait_start = initial_time;  ///< When the first unfinished recovery started.
-  std::uint32_t claimed_demand_bps = 0;       ///< The demand that the caps of its claims are for.
-  bool has_new_rank = false;  ///< Its floors were claimed with a token of higher rank.
+  /// The demand that the caps of its claims are for. A restart loses it.
+  std::optional<std::uint32_t> claimed_demand_bps = 0;
   bool had_recovery_grant = false;
   bool minimum_served = false;
   ServiceStatus service;
@@ -141,13 +147,16 @@ struct Terminal {
   bool is_active() const {
     return admission.phase != Phase::inactive && admission.phase != Phase::released;
   }
+  bool has_contended_floor() const {
+    return std::ranges::any_of(links, [](const Link& link) { return link.grant.floor.contended; });
+  }
   const Link* find_link(AccessNodeId node) const {
     const auto link = std::ranges::find(links, node, &Link::node);
     return link == links.end() ? nullptr : &*link;
   }
   std::optional<AdmissionToken> get_token() const { return admission.get_token(); }
   Rank get_rank(FloorKind kind) const {
-    return {kind, admission.token.priority, admission.token.admission_epoch, user};
+    return {kind, admission.token.priority, admission.get_rank_epoch(), user};
   }
   /// Returns the lowest rate at which the terminal counts as served.
   std::uint32_t get_required_rate_bps() const {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/errors.hpp"
+#include "core/timing.hpp"
 #include "protocol/answers.hpp"
 #include "terminal/persistence.hpp"
 
@@ -115,6 +116,7 @@ Terminal& TerminalGroup::begin_update(UserId user) {
 void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
   Terminal& terminal = begin_update(user);
+  start_queued_release(terminal);
   if (terminal.is_active()) return;
   terminal.admission.terms = terms;
   admissions_.start_request(terminal);
@@ -128,7 +130,16 @@ void TerminalGroup::repeat_request(UserId user) {
 void TerminalGroup::release_admission(UserId user) {
   Terminal& terminal = begin_update(user);
   if (std::exchange(terminal.admission.has_queued_request, false)) changes_.mark_changed(user);
-  if (terminal.is_active()) admissions_.start_release(terminal);
+  if (!terminal.is_active()) return;
+  // The release, a waiter's query and its claim must all precede the maps.
+  const Epoch epoch = get_last_unaffected_epoch(clock_.get_time() + 2 * room_query_interval);
+  terminal.admission.queued_release_time = get_epoch_start(epoch) + 1us;
+  if (!terminal.has_contended_floor()) start_queued_release(terminal);
+}
+
+void TerminalGroup::start_queued_release(Terminal& terminal) {
+  if (std::exchange(terminal.admission.queued_release_time, std::nullopt))
+    admissions_.start_release(terminal);
 }
 
 void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps) {
@@ -223,6 +234,13 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
 }
 
 void TerminalGroup::review_terminal(Terminal& terminal) {
+  if (terminal.admission.queued_release_time) {
+    const Time due_time = *terminal.admission.queued_release_time;
+    if (clock_.get_time() >= due_time)
+      start_queued_release(terminal);
+    else
+      reviews_.schedule_review(terminal.user, due_time);
+  }
   links_.drop_unusable_links(terminal);
   Assessment assessment;
   if (terminal.is_active()) {
@@ -324,7 +342,11 @@ void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileI
 void TerminalGroup::complete_restart() {
   read_clock();
   maps_.note_restart();
-  for (Terminal& terminal : terminals_.get_terminals()) admissions_.resume_terminal(terminal);
+  survey_.suspend_until(maps_.get_resynchronization_time());
+  for (Terminal& terminal : terminals_.get_terminals()) {
+    admissions_.resume_terminal(terminal);
+    terminal.claimed_demand_bps.reset();
+  }
   record_opening_rows();
 }
 

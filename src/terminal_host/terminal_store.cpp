@@ -13,7 +13,7 @@ namespace {
 
 using Operation = DiskWrite::Operation;
 
-constexpr Duration save_interval = 1s;
+constexpr Duration save_interval = epoch_duration;
 /// About six rows, so that the arrival of all users causes no snapshot.
 constexpr std::int64_t append_budget_bytes_per_user = 128;
 constexpr std::uint64_t removal_write_id = 0;

@@ -123,6 +123,12 @@ void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const 
     for (const GroundCell& cell : network_.cells) {
       const double outside_km = get_length(position - cell.position) - cell.radius_km;
       vehicle.near_cell |= outside_km <= cell_margin_km;
+      // The vehicle crossed no edge before the previous result expired.
+      if (outside_km <= 0 &&
+          !cell.covers_point(world_.get_position(
+              vehicle.user, std::max<Epoch>(vehicle.cell_expiry_epoch, 1) - 1))) {
+        vehicle.cell_entry_epoch = epoch;
+      }
       step_km = std::min(
           {step_km, std::abs(outside_km), std::max(outside_km - cell_margin_km, cell_step_km)});
     }

@@ -19,6 +19,7 @@ struct Vehicle {
   std::optional<TileId> next_tile;  ///< The tile from `tile_expiry_epoch` on.
   Epoch tile_expiry_epoch = expired;
   Epoch fade_expiry_epoch = expired;
+  Epoch cell_entry_epoch = 0;  ///< When it last moved into the coverage of a cell.
   Epoch cell_expiry_epoch = expired;
   Vec3 position;
   Epoch position_epoch = expired;

@@ -105,6 +105,8 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
   return {.position = tracker_.get_position(vehicle, epoch_),
           .tile = vehicle.tile,
           .next_tile = vehicle.next_tile,
+          .next_tile_epoch = vehicle.tile_expiry_epoch,
+          .cell_entry_epoch = vehicle.cell_entry_epoch,
           .satellite_loss_db = static_cast<float>(shadowing_db + vehicle.fade.rain_loss_db),
           .cell_loss_db = shadowing_db,
           .moving = vehicle.is_moving(),

@@ -262,8 +262,17 @@ TEST_F(ClaimTest, SilentHostLosesItsClaimsAndKeepsItsLeases) {
   radio_loss = 0;
   run_for(1s);
   EXPECT_EQ(get_units(0), 30);
-  EXPECT_EQ(get_grant(0).floor.kind, FloorKind::offered);
+  EXPECT_EQ(get_grant(0).floor.kind, FloorKind::confirmed);
   EXPECT_THAT(leader.rejections, IsEmpty());
+}
+
+TEST_F(ClaimTest, UnitsOfTheLastMapAreHeldAtOnceAgainstALowerRequest) {
+  send_claim(make_claim(2, units_per_beam, units_per_beam));
+  send_claim(make_claim(1, 30, 30));
+  EXPECT_THAT(take_results(),
+              ElementsAre(IsResult(2, granted), IsResult(1, guaranteed), IsResult(2, full)));
+  run_for(100ms);
+  EXPECT_EQ(get_grant(1).floor.unit_count, 30);
 }
 
 }  // namespace

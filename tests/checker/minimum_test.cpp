@@ -149,6 +149,28 @@ TEST_F(DisplacementTest, PreemptionByAHigherRankNeedsANoticeInTheFirstLostEpoch)
   EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
 }
 
+TEST_F(DisplacementTest, FloorsOfAnAccessNodeCountOnlyForHigherRanksThatCannotRecord) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  admit_user(2, units_per_beam * get_unit_rate_bps(granted_cqi));
+  AdmissionRecord& admission = admissions.back();
+  add_grant(2, cell_c, {10, end_epoch}, 0, units_per_beam);
+  floors = {{100, UserId{2}, AccessNodeId{cell_a}, units_per_beam, 0, granted_cqi}};
+  const auto count_displacements = [&] { return count_violations()["displaced_minimum"]; };
+  EXPECT_EQ(count_displacements(), 1);
+  FaultRecord& kill = add_fault("kill", Role::terminal_host, 1, 9900ms);
+  EXPECT_EQ(count_displacements(), 0);
+  EXPECT_EQ(count_exemptions()["unobserved_preemption"], 1);
+  kill.start = 8s;
+  EXPECT_EQ(count_displacements(), 1);
+  kill.start = 9900ms;
+  ++floors[0].cqi;
+  EXPECT_EQ(count_displacements(), 1);
+  --floors[0].cqi;
+  admission.admission_epoch = 50;
+  EXPECT_EQ(count_displacements(), 1);
+}
+
 TEST_F(DisplacementTest, RankIsPriorityThenLatestAdmissionEpoch) {
   revoke_grant();
   add_event(0, 10s, suspended);

@@ -128,6 +128,8 @@ RecordedRun PlantedHistoryTest::record_run() const {
   for (const auto& [incarnation, plans] : plans_by_incarnation) {
     files.push_back(write_rows({Role::access_node, cell_a}, incarnation, is_any_user, plans));
   }
+  if (!floors.empty())
+    files.push_back(write_rows({Role::access_node, cell_a}, 0, is_any_user, floors));
   for (const GrantRecord& grant : grants) {
     const NodeAddress node = to_address(grant.access_node);
     if (std::ranges::count(files, node, &RecordFile::node) == 0) files.push_back({node});

@@ -21,9 +21,10 @@ faults = [{ at_s = 1100, action = "kill", target = "controller:*", duration_s = 
 )";
 constexpr std::uint32_t first_convoy_user = 40;
 
-TEST(RankReviewerTest, OnlyUsersThatEnterAFullAreaLoseTheirRank) {
+TEST(RankReviewerTest, LeaderLowersOnlyTheRanksOfUsersThatEnterAFullArea) {
   const Deployment deployment(parse_scenario(scenario_toml));
   std::map<UserId, AdmissionRecord> last_rows;
+  std::map<UserId, Epoch> rank_epochs;
   int lowered_count = 0;
   int early_notice_count = 0;
   const auto check_row = [&](const AdmissionRecord& row) {
@@ -32,7 +33,13 @@ TEST(RankReviewerTest, OnlyUsersThatEnterAFullAreaLoseTheirRank) {
         std::exchange(last_rows.try_emplace(row.user, row).first->second, row);
     EXPECT_EQ(row.sequence, previous.sequence);
     EXPECT_LT(row.time - previous.time, 15min);
-    if (row.admission_epoch == previous.admission_epoch) return;
+    Epoch& rank_epoch = rank_epochs.try_emplace(row.user, row.admission_epoch).first->second;
+    if (row.admission_epoch <= rank_epoch) return;
+    rank_epoch = row.admission_epoch;
+    // A terminal lowers its own rank to the exact epoch of a tile change.
+    if (deployment.world.get_user_tile(row.user, rank_epoch - 1) !=
+        deployment.world.get_user_tile(row.user, rank_epoch))
+      return;
     EXPECT_GE(to_index(row.user), first_convoy_user);
     EXPECT_EQ(row.reason, AdmissionReason::no_capacity);
     const Epoch epoch = get_epoch(row.time);

@@ -60,7 +60,7 @@ TEST(Rows, ClaimSurvivesEncoding) {
 TEST(Rows, RejectsInconsistentAndOutOfRangeClaims) {
   const auto can_decode_claim = [](std::uint32_t kind, std::uint32_t cqi, std::uint32_t floor_units,
                                    std::uint32_t cap_units) {
-    return can_decode<Claim>({1, 0, kind, 16 * cqi + 256 * floor_units, cap_units, 0});
+    return can_decode<Claim>({1, 0, kind, 16 * cqi + 256 * floor_units, cap_units, 0, 0});
   };
   EXPECT_TRUE(can_decode_claim(2, 9, 10, 10));
   EXPECT_FALSE(can_decode_claim(4, 9, 10, 10));

@@ -120,15 +120,16 @@ TEST_F(Floors, RepeatsAClaimWithoutAResultAndChangesTheNodeAfterARefusal) {
   start_minimum();
   claim_outcome.reset();
   renew_links({1}, 6, 7);
-  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(1, minimum)));
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(1, minimum), IsClaim(1, minimum)));
   EXPECT_EQ(claims[1].time - claims[0].time, claim_result_timeout);
+  EXPECT_EQ(claims[2].time, claims[1].time) << "a claim is sent twice after a loss";
   claims.clear();
   rooms[1] = make_room(0);
   rooms[3] = make_room(500);
   claim_outcome = ClaimOutcome::granted;
   send_claim_reply(AccessNodeId{1}, {{user, ClaimOutcome::full}});
   renew_links({1}, 8, 8);
-  EXPECT_THAT(claims, ElementsAre(IsClaim(3, minimum)));
+  EXPECT_THAT(claims, ElementsAre(IsClaim(3, minimum), IsClaim(3, minimum)));
 }
 
 TEST_F(Floors, ClaimMovesIfItsNodeFailsBeforeTheGrant) {
@@ -170,7 +171,7 @@ TEST_F(Floors, ReleaseFollowsAFalseAlarmAndRepeatsUntilItTakesEffect) {
   send_map(0, 19);
   renew_links({0, 1}, 20, 40);
   ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(1, release), IsClaim(1, release)));
-  EXPECT_EQ(claims[1].time, claims[0].time + suspicion_duration);
+  EXPECT_EQ(claims[1].time, 680ms + suspicion_duration);
 }
 
 TEST_F(Floors, HandoverReleasesTheOldFloorOnlyAfterAMapConfirmsTheNewOne) {
@@ -300,19 +301,44 @@ TEST_F(Floors, PreemptsOnlyIfNeitherAWholeFloorNorPartsFit) {
   EXPECT_TRUE(claims[0].row.preemption_delay_epochs);
 }
 
-TEST_F(Floors, FreedUnitsGoToTheHighestWaitingRankAsAPartialFloor) {
+TEST_F(Floors, FreedUnitsGoToTheHighestWaitingRankOnlyAsAWholeFloor) {
   radio.beam_end_epoch = 0;
   rooms.fill(make_room(0));
   for (const UserId id : {other_user, user}) admit_user({.min_rate_bps = min_rate_bps}, 0, id);
   run_until(context.now + 100ms);
   EXPECT_EQ(group.get_metrics().at("suspensions_total"), 2);
-  rooms[2] = make_room(2);
-  send_claim_reply(AccessNodeId{2}, {});
-  rooms[2] = make_room(0);
-  run_until(context.now + 100ms);
+  for (const int free_units : {claimed_floor.unit_count - 1, +claimed_floor.unit_count}) {
+    EXPECT_THAT(claims, IsEmpty());
+    rooms[2] = make_room(free_units);
+    send_claim_reply(AccessNodeId{2}, {});
+    rooms[2] = make_room(0);
+    run_until(context.now + 100ms);
+  }
   ASSERT_THAT(claims, ElementsAre(IsClaim(2, minimum)));
   EXPECT_EQ(claims[0].row.user, user);
-  EXPECT_EQ(claims[0].row.floor.unit_count, 2);
+}
+
+TEST_F(Floors, CopyThatComesToCarryTheMinimumIsClaimedBeforeTheNextMap) {
+  start_minimum();
+  Grant copy = make_floor_grant(planned_floor, GrantOrigin::protection);
+  copy.floor = {};
+  send_map(1, 6, {{copy}});
+  send_map(0, 6, {{make_standby()}});
+  run_reviews();
+  ASSERT_THAT(claims, testing::AllOf(testing::SizeIs(3), testing::Each(IsClaim(1, minimum))));
+  EXPECT_EQ(claims[0].row.floor, planned_floor);
+}
+
+TEST_F(Floors, ContendedFloorIsReleasedOnceItsLastMappedEpochHasBegun) {
+  planned_grant.floor.contended = true;
+  start_minimum();
+  renew_links({0, 1}, 6, 6);
+  group.release_admission(user);
+  run_until(get_epoch_start(6));
+  EXPECT_EQ(get_last_event(), AdmissionEvent::admitted);
+  run_until(get_epoch_start(6) + 20ms);
+  EXPECT_EQ(get_last_event(), AdmissionEvent::released);
+  EXPECT_THAT(claims, ElementsAre(IsClaim(0, release)));
 }
 
 TEST_F(Floors, SlowSearchesContinueInTheNextTimerCallInOrderOfRank) {

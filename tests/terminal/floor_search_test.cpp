@@ -68,12 +68,6 @@ TEST(FloorSearch, UnitsOfAPendingPreemptionAreNotObtainable) {
   EXPECT_THAT(find_preempting_floors(make_need(41), options), IsEmpty());
 }
 
-TEST(FloorSearch, PartialFloorsExtendOwnPartsFirst) {
-  const std::vector options{make_option(0, 20), make_option(1, 2, 3), make_option(2, 30)};
-  EXPECT_THAT(find_partial_floors(make_need(100, 2), options),
-              ElementsAre(is_part(1, 5), is_part(2, 30)));
-}
-
 int get_usable_units(const BeamOption& option) {
   return option.own_units + std::max(option.free_units, 0);
 }

@@ -152,8 +152,11 @@ struct Occupancy {
 class DisplacementCheck {
  public:
   DisplacementCheck(const RunContext& context, const NeededUnitStore& needed_units,
-                    const HeldUnitStore& held_units)
-      : context_(context), spare_(needed_units), held_units_(held_units) {}
+                    const HeldUnitStore& held_units, const ObservationGapStore& gaps)
+      : context_(context),
+        spare_(needed_units),
+        held_units_(held_units),
+        unobserved_(context, gaps) {}
 
   void check_preemption(const Displacement& displacement, ViolationLog& log) {
     std::vector<std::string> parts;
@@ -162,6 +165,10 @@ class DisplacementCheck {
           find_occupancy(displacement, lost.beam, get_reuse_epochs(displacement));
       if (displacement.has_notice && occupancy.unit_count + lost.unit_count > units_per_beam) {
         return log.add_exemption(Exemption::preemption);
+      }
+      if (displacement.has_notice &&
+          count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam) {
+        return log.add_exemption(Exemption::unobserved_preemption);
       }
       parts.push_back(fmt::format(
           "{}, with {} units of version {} (origin {}), where higher ranks and first units held {} "
@@ -243,6 +250,27 @@ class DisplacementCheck {
     return {*peak, epochs.start + (peak - counts.begin())};
   }
 
+  /// Returns the units of higher ranks and first units in the first epoch of `displacement`, with
+  /// the floors that their terminals could not record.
+  int count_announced_units(const Displacement& displacement, BeamId beam,
+                            std::span<const UserId> excluded_users = {}) {
+    const Epoch epoch = displacement.epochs.start;
+    std::map<UserId, int> counts;
+    const auto add_rows = [&](std::span<const HeldUnits> rows) {
+      for (const HeldUnits& row : rows) {
+        if (row.epochs.contains(epoch) && row.rank.is_higher_than(displacement.rank))
+          counts[row.rank.user] = std::max(counts[row.rank.user], row.unit_count);
+      }
+    };
+    add_rows(load_held_units(beam, epoch));
+    add_rows(unobserved_.list_floors(beam, epoch));
+    counts.erase(displacement.rank.user);
+    for (const UserId user : excluded_users) counts.erase(user);
+    int unit_sum = 0;
+    for (const auto& [user, unit_count] : counts) unit_sum += unit_count;
+    return unit_sum;
+  }
+
   /// Returns the first grant of a later arrival without which, and others like it, `lost` would
   /// fit.
   std::optional<NeededUnits> find_later_arrival(const Displacement& displacement,
@@ -282,7 +310,10 @@ class DisplacementCheck {
       const int earlier_count = *std::max_element(
           earlier_counts.begin(), earlier_counts.begin() + (row->epochs.start - epochs.start) + 1);
       const int remaining_count = units_per_beam - earlier_count - lost.unit_count;
-      if (remaining_count >= 0 && remaining_count < later_counts[row->epochs.start]) return *row;
+      if (remaining_count >= 0 && remaining_count < later_counts[row->epochs.start] &&
+          count_announced_units(displacement, lost.beam, later_users) + lost.unit_count <=
+              units_per_beam)
+        return *row;
     }
     return std::nullopt;
   }
@@ -290,6 +321,7 @@ class DisplacementCheck {
   const RunContext& context_;
   SpareCapacity spare_;
   const HeldUnitStore& held_units_;
+  UnobservedFloors unobserved_;
   std::map<PartitionKey, std::vector<HeldUnits>> held_by_window_;
 };
 
@@ -312,15 +344,16 @@ void collect_displacements(const UserTimeline& user, std::vector<Displacement>& 
 }
 
 void check_displacements(const RunContext& context, const NeededUnitStore& needed_units,
-                         const HeldUnitStore& held_units, std::vector<Displacement> displacements,
-                         Threading threading, ViolationLog& log) {
+                         const HeldUnitStore& held_units, const ObservationGapStore& gaps,
+                         std::vector<Displacement> displacements, Threading threading,
+                         ViolationLog& log) {
   std::ranges::sort(displacements, {}, [](const Displacement& displacement) {
     return get_window_key(displacement.lost_beams.front().beam.node, displacement.epochs.start);
   });
   std::mutex mutex;
   run_batches(displacements.size(), displacements_per_task, threading,
               [&](std::size_t start, std::size_t end) {
-                DisplacementCheck check(context, needed_units, held_units);
+                DisplacementCheck check(context, needed_units, held_units, gaps);
                 ViolationLog task_log;
                 for (const Displacement& displacement :
                      std::span(displacements).first(end).subspan(start)) {

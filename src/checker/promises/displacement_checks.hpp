@@ -8,6 +8,7 @@
 #include "checker/measures/outages.hpp"
 #include "checker/promises/held_units.hpp"
 #include "checker/promises/needed_units.hpp"
+#include "checker/promises/unobserved_floors.hpp"
 #include "checker/promises/violations.hpp"
 
 namespace skylease::checker {
@@ -36,7 +37,8 @@ void collect_displacements(const UserTimeline& user, std::vector<Displacement>& 
                            ViolationLog& log);
 
 void check_displacements(const RunContext& context, const NeededUnitStore& needed_units,
-                         const HeldUnitStore& held_units, std::vector<Displacement> displacements,
-                         Threading threading, ViolationLog& log);
+                         const HeldUnitStore& held_units, const ObservationGapStore& gaps,
+                         std::vector<Displacement> displacements, Threading threading,
+                         ViolationLog& log);
 
 }  // namespace skylease::checker

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "history/history_reader.hpp"
 
 namespace skylease::checker {
@@ -9,6 +11,12 @@ namespace {
 
 /// Two regions list a user during its transfer.
 bool has_changed_region(const UserTimeline& user, EpochSpan epochs) {
+  // A fault can have delayed the transfer that an earlier move asked for.
+  std::set<RegionId> regions;
+  for (const GrantRecord& grant : user.records.grants) {
+    if (grant.end_epoch >= epochs.start) regions.insert(grant.region);
+  }
+  if (regions.size() > 1) return true;
   const auto spans = find_overlapping(user.channel.get_path().tile_spans, epochs);
   return std::ranges::adjacent_find(spans, std::not_equal_to(), [&](const TileSpan& span) {
            return user.context.network.get_tile_region(span.tile);

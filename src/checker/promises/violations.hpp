@@ -43,14 +43,21 @@ enum class Exemption : std::uint8_t {
   delayed_map,
   failed_replacement,
   preemption,
+  unobserved_preemption,
   cpu_late_map,
 };
 
 /// Indexed by `Exemption`.
-inline constexpr std::array<std::string_view, 9> exemption_names = {
-    "no_quorum",         "no_term",     "no_valid_token",     "idle_short_interruption",
-    "idle_link_removed", "delayed_map", "failed_replacement", "preemption",
-    "cpu_late_map"};
+inline constexpr std::array<std::string_view, 10> exemption_names = {"no_quorum",
+                                                                     "no_term",
+                                                                     "no_valid_token",
+                                                                     "idle_short_interruption",
+                                                                     "idle_link_removed",
+                                                                     "delayed_map",
+                                                                     "failed_replacement",
+                                                                     "preemption",
+                                                                     "unobserved_preemption",
+                                                                     "cpu_late_map"};
 
 struct Violation {
   Time time{};

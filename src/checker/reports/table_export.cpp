@@ -105,13 +105,19 @@ void format_row(const PlanRecord& row, CsvBuffer& csv) {
   csv.add_row(row.time, row.access_node, row.region, row.term, row.sequence, get_name(row.result));
 }
 
+void format_row(const FloorRecord& row, CsvBuffer& csv) {
+  csv.add_row(row.epoch, row.access_node, row.beam, row.user, row.unit_count,
+              row.unit_count * get_unit_rate_bps(std::min(row.cqi, max_cqi)), row.is_first_unit);
+}
+
 void format_row(const EpochRecord& row, CsvBuffer& csv) {
   csv.add_row(row.region, row.epoch, row.term, row.user_count, row.changed_count, row.compute_us,
               row.missed, row.deferred_count, row.settling_epochs);
 }
 
 template <typename Record>
-constexpr bool is_per_user = requires(Record row) { row.user; };
+constexpr bool is_per_user =
+    requires(Record row) { row.user; } && !std::is_same_v<Record, FloorRecord>;
 
 /// `segment` is null unless `files` belong to one of several exported segments.
 template <typename Record>
@@ -304,6 +310,8 @@ constexpr Table tables[] = {
      "rate_bps,origin,sent_ms,received_ms,adopted",
      export_records<GrantRecord>},
     {"plans", "time_ms,access_node,region,term,sequence,result", export_records<PlanRecord>},
+    {"floors", "epoch,access_node,beam,user,unit_count,rate_bps,first_unit",
+     export_records<FloorRecord>},
     {"epochs",
      "region,epoch,term,user_count,changed_count,compute_us,missed,deferred_count,settling_epochs",
      export_records<EpochRecord>},

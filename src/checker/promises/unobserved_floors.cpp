@@ -1,0 +1,90 @@
+#include "checker/promises/unobserved_floors.hpp"
+
+#include "history/history_reader.hpp"
+#include "radio/link_budget.hpp"
+
+namespace skylease::checker {
+namespace {
+
+/// A release, or a new session after a restart, reaches the access node within this time.
+constexpr Duration resynchronization_time = 1s;
+
+PartitionKey get_user_block(UserId user) { return to_index(user) / 4096; }
+UserId get_user(const ObservationGap& gap) { return gap.rank.user; }
+
+EpochSet find_gap_epochs(const UserTimeline& user, const std::vector<LinkDrop>& drops) {
+  const RunContext& context = user.context;
+  const TimeSpan run = {get_epoch_start(context.epochs.start), get_epoch_start(context.epochs.end)};
+  EpochSet epochs;
+  const auto add_gap = [&](Time start, Time last) {
+    epochs.add_span({get_epoch(start), get_epoch(std::min(last, run.end) + resynchronization_time)});
+  };
+  const NodeAddress host = to_address(context.network.get_terminal_host(user.id));
+  for (const TimeSpan stop : TimeSet(run) - context.connectivity.get_running_times(host)) {
+    // The floors of a silent host justify no preemption after 2 s.
+    add_gap(stop.start, std::min(stop.end, stop.start + restore_timeout - resynchronization_time));
+    add_gap(stop.end, stop.end);
+  }
+  for (const RelaySpec& relay : context.scenario.relay) {
+    if (relay.radio_loss > 0) add_gap(std::max(relay.start, run.start), relay.end);
+  }
+  for (const LinkDrop& drop : drops) add_gap(drop.time, drop.time);
+  for (const LinkRecord& link : user.records.links) {
+    if (link.end_reason == LinkEndReason::none || link.end_reason == LinkEndReason::removed) continue;
+    // The floors of a node that was paused or cut off return with it.
+    const auto operation = context.operating_times[to_index(link.access_node)].find_next_span(link.end);
+    if (operation) add_gap(std::max(link.end, operation->start), std::max(link.end, operation->start));
+  }
+  for (const EpochSpan usable : user.usable) add_gap(get_epoch_start(usable.end), get_epoch_start(usable.end));
+  return epochs & EpochSet(context.epochs);
+}
+
+}  // namespace
+
+void add_observation_gaps(const UserTimeline& user, const std::vector<LinkDrop>& drops,
+                          ObservationGapStore::Writer& writer) {
+  for (const EpochSpan epochs : find_gap_epochs(user, drops)) {
+    for (const RankSpan& ranked : find_overlapping(user.admission.ranks, epochs)) {
+      writer.add_row(get_user_block(user.id), {epochs.clip_to(ranked.epochs), ranked.rank, user.min_rate_bps});
+    }
+  }
+}
+
+void UnobservedFloors::load_window(AccessNodeId node, Epoch epoch) {
+  const PartitionKey key = get_window_key(node, epoch);
+  if (std::exchange(window_key_, key) == key) return;
+  window_rows_.clear();
+  for (const RecordFile& file : context_.history.files) {
+    if (file.node != to_address(node)) continue;
+    HistoryReader(file).visit_rows<FloorRecord>([&](const FloorRecord& row) {
+      if (get_window(epoch).contains(row.epoch)) window_rows_.push_back(row);
+    });
+  }
+  std::ranges::stable_sort(window_rows_, {}, &FloorRecord::epoch);
+}
+
+const ObservationGap* UnobservedFloors::find_gap(UserId user, Epoch epoch) {
+  const auto [block, is_new] = gaps_by_block_.try_emplace(get_user_block(user));
+  if (is_new) std::ranges::sort(block->second = gaps_.read_rows(block->first), {}, get_user);
+  for (const ObservationGap& gap : std::ranges::equal_range(block->second, user, {}, get_user)) {
+    if (gap.epochs.contains(epoch)) return &gap;
+  }
+  return nullptr;
+}
+
+std::vector<HeldUnits> UnobservedFloors::list_floors(BeamId beam, Epoch epoch) {
+  load_window(beam.node, epoch);
+  std::vector<HeldUnits> floors;
+  for (const FloorRecord& row : std::ranges::equal_range(window_rows_, epoch, {}, &FloorRecord::epoch)) {
+    if (row.beam != beam.index || row.cqi == 0 || row.cqi > max_cqi) continue;
+    const ObservationGap* gap = find_gap(row.user, epoch);
+    if (!gap) continue;
+    Rank rank = gap->rank;
+    if (row.is_first_unit) rank.priority = first_unit_priority;
+    const std::uint32_t max_units = row.is_first_unit ? 1 : get_required_units(gap->min_rate_bps, row.cqi);
+    floors.push_back({{epoch, epoch + 1}, rank, beam, static_cast<int>(std::min<std::uint32_t>(row.unit_count, max_units))});
+  }
+  return floors;
+}
+
+}  // namespace skylease::checker
