@@ -140,12 +140,13 @@ export class BeamPanel {
       plot.drawTickLabel(index + 0.5, index === 0 ? "slot 0" : String(index));
     }
     plot.fillRectangle(plot.xRange, plot.yRange, COLORS.background);
+    const markedRanges = this.ranges.filter(range => range.user === this.markedUser);
+    const opacity = markedRanges.length > 0 ? 0.6 : 1;
     for (const range of this.ranges) {
-      plot.context.globalAlpha = range.origin === "protection" ? 0.35 : 1;
+      plot.context.globalAlpha = opacity * (range.origin === "protection" ? 0.35 : 1);
       fillUnits(plot, range, getCategoryColor(range.user));
     }
     plot.context.globalAlpha = 1;
-    const markedRanges = this.ranges.filter(range => range.user === this.markedUser);
     for (const range of markedRanges) {
       fillUnits(plot, range, MARK_COLOR);
       const [x, y] = plot.toPixel(SLOT_COUNT, Math.floor(range.start / SLOT_COUNT) + 0.5);

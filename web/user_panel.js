@@ -7,6 +7,7 @@ import {addTooltip, formatRate, getTypedElement, removeRolePrefix, setText} from
 const MIN_SPAN_S = 20;
 const MAX_SPAN_S = 120;
 const RECONNECT_PAUSE_MS = 300;
+const LEGEND_MARGIN_PIXELS = 12;
 const MAX_LABEL_LENGTH = 12;
 /** @type {Record<string, string>} */
 const LINK_COLORS =
@@ -187,7 +188,7 @@ export class UserPanel {
           getLinkColor(link));
       }
     }
-    let legendX = plot.area.left;
+    let legendX = LEGEND_MARGIN_PIXELS;
     for (const [name, color] of Object.entries(LINK_COLORS)) {
       drawText(plot.context, `■ ${name}`, legendX, 8, "left", color);
       legendX += plot.context.measureText(`■ ${name}`).width + 10;

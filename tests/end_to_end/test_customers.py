@@ -84,7 +84,10 @@ def test_customer_moves_across_the_globe_and_reaches_the_history(cluster, run_sk
     assert [report["user_count"] for report in reports] == 2 * [GENERATED_USER_COUNT + 1]
     assert [report["populations"]["customers"]["admitted"] for report in reports] == [1, 0]
     arguments = ["explain", cluster.directory, "--json", "--user"]
-    assert json.loads(run_skylease(*arguments, terminal.user).stdout)["name"] == name
+    explanation = json.loads(run_skylease(*arguments, terminal.user).stdout)
+    assert explanation["name"] == name
+    [move] = [event for event in explanation["events"] if event["kind"] == "move"]
+    assert move["description"].startswith("to 0.0000, 110.0000, region ")
     moved = json.loads(run_skylease(*arguments, terminal.user, "--at", served.time_s).stdout)
     assert moved["lon_deg"] == pytest.approx(EAST["lon_deg"])
     assert "no such terminal" in run_skylease(*arguments, 9999, expected_status=2).stderr

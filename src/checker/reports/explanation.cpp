@@ -46,7 +46,23 @@ std::string describe_grant(const RunContext& context, const GrantRecord& grant) 
                      grant.adopted ? "" : "; discarded");
 }
 
+/// Adds the moves that an application has ordered.
+void add_move_events(const UserTimeline& user, std::vector<Event>& events) {
+  const World& world = user.context.world;
+  if (!world.is_external(user.id)) return;
+  for (Epoch epoch = user.context.epochs.start; epoch < user.context.epochs.end; ++epoch) {
+    const Vec3 position = world.get_position(user.id, epoch);
+    if (position == world.get_position(user.id, epoch - 1)) continue;
+    const LatLon angles = to_lat_lon(position);
+    events.push_back(
+        {to_time_span({epoch, epoch}), "move",
+         fmt::format("to {:.4f}, {:.4f}, region {}", angles.lat_deg, angles.lon_deg,
+                     to_index(user.context.network.get_tile_region(get_tile(position))))});
+  }
+}
+
 void add_recorded_events(const UserTimeline& user, std::vector<Event>& events) {
+  add_move_events(user, events);
   for (const AdmissionRecord& row : user.records.admissions) {
     events.push_back({{row.time, row.time},
                       "admission",
