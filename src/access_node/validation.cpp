@@ -29,6 +29,7 @@ std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& 
   std::vector<UserId> users = *removed_users;
   for (const auto& [user, lease] : *leases) {
     if (lease.beam >= self.network.get_beam_count(self.id) ||
+        (!lease.tentative && to_index(user) >= self.network.get_end_user()) ||
         (lease.reserve_units > 0 &&
          to_index(lease.protected_node) >= self.network.get_access_node_count())) {
       return std::nullopt;
@@ -37,7 +38,7 @@ std::optional<DecodedPlan> decode_plan(const Identity& self, const std::string& 
   }
   std::ranges::sort(users);
   if (std::ranges::adjacent_find(users) != users.end() ||
-      (!users.empty() && to_index(users.back()) >= self.network.get_end_user())) {
+      (!users.empty() && to_index(users.back()) >= 2 * self.network.get_end_user())) {
     return std::nullopt;
   }
   return DecodedPlan{std::move(*leases), std::move(*removed_users), std::move(*levels),

@@ -52,7 +52,8 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
         parameters.read_integer("first_user", 0, view.get_network().get_end_user()).value_or(0));
     query.mutable_list_terminals()->set_fleet(parameters.read_string("fleet"));
     query.mutable_list_terminals()->set_state(parameters.read_choice(
-        "admission", {"inactive", "requesting", "refused", "admitted", "suspended", "released"}));
+        "admission",
+        {"inactive", "requesting", "refused", "admitted", "suspended", "released", "changing"}));
     next_user = read_page(
         view, query, parameters.read_integer("limit", 1, max_page_size).value_or(default_page_size),
         snapshots);

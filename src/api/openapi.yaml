@@ -27,7 +27,10 @@ paths:
         - {$ref: "#/components/parameters/Fleet"}
         - name: admission
           in: query
-          schema: {type: string, enum: [inactive, requesting, refused, admitted, suspended, released]}
+          description: The value `changing` selects the terminals with `change_pending`
+          schema:
+            type: string
+            enum: [inactive, requesting, refused, admitted, suspended, released, changing]
         - {name: first_user, in: query, schema: {type: integer, minimum: 0, default: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: name, in: query, description: Excludes the other parameters, schema: {type: string}}
@@ -79,7 +82,9 @@ paths:
       summary: Request admission
       description: >-
         Returns before the network answers. After a refusal, the terminal repeats its request until
-        it is admitted or released. The first request fixes the terms; 409 for different ones.
+        it is admitted or released. For an admitted terminal, other terms replace all present ones
+        without a gap: `change_pending` is true until the answer, and a refusal keeps the old
+        terms and sets `change_refusal`.
       requestBody:
         content:
           application/json:
@@ -422,6 +427,11 @@ components:
         max_links: {type: integer, minimum: 1, maximum: 3, default: 3}
         protection: {type: string, enum: [shared, dedicated], default: shared}
         require_protection: {type: boolean, default: false}
+        priority: {type: integer, minimum: 0, maximum: 3, default: 0}
+        weight: {type: integer, minimum: 1, maximum: 16, default: 1}
+        max_rate_bps:
+          description: 0 for no limit, the default. Otherwise at least 1000 and min_rate_bps
+          allOf: [{$ref: "#/components/schemas/Rate"}]
 
     NewTerminal:
       type: object
@@ -517,6 +527,19 @@ components:
           type: string
           nullable: true
         min_rate_bps: {$ref: "#/components/schemas/Rate"}
+        max_rate_bps: {$ref: "#/components/schemas/Rate"}
+        priority: {type: integer}
+        weight: {type: integer}
+        max_links: {type: integer}
+        protection: {type: string, enum: [shared, dedicated]}
+        require_protection: {type: boolean}
+        change_pending:
+          description: A request for other terms awaits its answer. The terms here still apply
+          type: boolean
+        change_refusal:
+          description: Why the last request for other terms was refused, such as no_capacity
+          type: string
+          nullable: true
         demand_bps: {type: integer, format: int64}
         lat_deg: {$ref: "#/components/schemas/Latitude"}
         lon_deg: {$ref: "#/components/schemas/Longitude"}

@@ -47,7 +47,8 @@ wire::TerminalPosition read_position(const TableReader& body, const PopulationSp
 }
 
 void build_request_query(const TableReader& body, wire::HostQuery& query) {
-  body.check_keys({"min_rate_bps", "max_links", "protection", "require_protection"});
+  body.check_keys({"min_rate_bps", "max_links", "protection", "require_protection", "priority",
+                   "weight", "max_rate_bps"});
   wire::TerminalTerms& terms = *query.mutable_request_admission();
   terms.set_min_rate_bps(body.read_integer("min_rate_bps", rate_range_bps).value_or(0));
   terms.set_max_links(
@@ -55,6 +56,15 @@ void build_request_query(const TableReader& body, wire::HostQuery& query) {
   terms.set_dedicated_protection(body.read_enum<Protection>("protection", protection_names) ==
                                  Protection::dedicated);
   terms.set_require_protection(body.read_bool("require_protection").value_or(false));
+  terms.set_priority(body.read_integer("priority", {0, max_priority}).value_or(0));
+  terms.set_weight(body.read_integer("weight", {1, max_weight}).value_or(1));
+  terms.set_max_rate_bps(body.read_integer("max_rate_bps", rate_range_bps).value_or(0));
+  const auto lowest_limit_bps = std::max<std::int64_t>(terms.min_rate_bps(), lowest_min_rate_bps);
+  if (terms.max_rate_bps() > 0 && terms.max_rate_bps() < lowest_limit_bps) {
+    body.reject_key("max_rate_bps",
+                    fmt::format("expected at least {} with min_rate_bps = {}, or 0 for no limit",
+                                lowest_limit_bps, terms.min_rate_bps()));
+  }
   const bool is_best_effort =
       terms.min_rate_bps() == 0 && !terms.dedicated_protection() && !terms.require_protection();
   if (!is_best_effort && terms.min_rate_bps() < lowest_min_rate_bps) {

@@ -36,6 +36,10 @@ Json describe_link(const Network& network, const wire::LinkSnapshot& link) {
           {"ranges", std::move(ranges)}};
 }
 
+Json describe_reason(std::uint32_t reason) {
+  return reason == 0 ? Json() : Json(history::get_name(to_id<AdmissionReason>(reason)));
+}
+
 double round_to_microdegree(double angle_deg) { return std::round(angle_deg * 1e6) / 1e6; }
 
 }  // namespace
@@ -43,7 +47,7 @@ double round_to_microdegree(double angle_deg) { return std::round(angle_deg * 1e
 Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& snapshot) {
   const std::size_t population_index =
       deployment.world.get_population_index(to_id<UserId>(snapshot.user()));
-  const std::string_view reason = history::get_name(to_id<AdmissionReason>(snapshot.reason()));
+  const wire::TerminalTerms& terms = snapshot.terms();
   Json links = Json::array();
   for (const wire::LinkSnapshot& link : snapshot.links())
     links.push_back(describe_link(deployment.network, link));
@@ -53,8 +57,16 @@ Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& s
           {"fleet", encode_optional(snapshot.fleet())},
           {"population", deployment.scenario.populations[population_index].name},
           {"admission", snapshot.state()},
-          {"reason", encode_optional(reason)},
-          {"min_rate_bps", snapshot.min_rate_bps()},
+          {"reason", describe_reason(snapshot.reason())},
+          {"min_rate_bps", terms.min_rate_bps()},
+          {"max_rate_bps", terms.max_rate_bps()},
+          {"priority", terms.priority()},
+          {"weight", terms.weight()},
+          {"max_links", terms.max_links()},
+          {"protection", protection_names[terms.dedicated_protection()]},
+          {"require_protection", terms.require_protection()},
+          {"change_pending", snapshot.is_changing()},
+          {"change_refusal", describe_reason(snapshot.change_refusal())},
           {"demand_bps", snapshot.demand_bps()},
           {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
           {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},

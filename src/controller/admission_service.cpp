@@ -34,9 +34,10 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   const bool needs_service = entry.is_served() || departs;
   // An entry of an earlier term can commit after its user has been planned or has reported.
   const scheduler::UserState* user = planner_.find_user(entry.user);
-  const bool keeps_state = user && needs_service && user->terms == entry.terms &&
-                           (!user->links.empty() || user->report_version > 0);
+  const bool keeps_state =
+      user && needs_service && (!user->links.empty() || user->report_version > 0);
   if (early_users_.erase(entry.user) > 0 && keeps_state) unregistered_users_.push_back(entry.user);
+  if (keeps_state) changes_.apply_terms(entry);
   if (user && !keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
@@ -142,22 +143,21 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
     return proposals_.submit_proposal(proposal);
   }
   proposal.entry.sequence = request.sequence;
-  const bool changes_terms =
-      committed && committed->is_served() && committed->terms != request.terms;
+  proposal.entry.change_refusal = AdmissionReason::none;
+  const bool is_admitted = committed && committed->is_served();
+  proposal.is_change =
+      is_admitted && !request.release && !request.keeps_terms && committed->terms != request.terms;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
-  } else if (request.release || changes_terms) {
-    if (!request.release) {
-      // Other terms imply a release before the request, whose next transmission is then decided.
-      --proposal.entry.sequence;
-      proposal.uplink_node.reset();
-    }
+  } else if (request.release) {
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
-  } else if (committed && committed->is_served()) {
+  } else if (is_admitted && !(proposal.is_change && is_increase(committed->terms, request.terms))) {
+    if (proposal.is_change) proposal.entry.terms = request.terms;
+    if (proposal.entry.terms.min_rate_bps == 0) proposal.entry.reason = AdmissionReason::none;
     proposals_.submit_proposal(proposal);
-  } else if (proposals_.is_full()) {
+  } else if (!is_admitted && proposals_.is_full()) {
     ++environment_.counters.timeout_refusals;
     downlinks_.add_answer(origin.node, make_timeout_refusal(user, request.sequence, random_));
   } else {
@@ -185,6 +185,7 @@ void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
 
 void AdmissionService::decide_admission(Proposal& proposal, const AdmissionVerdict& verdict) {
   LedgerEntry& entry = proposal.entry;
+  if (proposal.is_change) return changes_.decide_increase(proposal, verdict, epoch_);
   entry.state = verdict.admitted ? LedgerState::admitted : LedgerState::refused;
   entry.reason = verdict.reason;
   entry.set_admission(epoch_, entry.tile);
@@ -254,24 +255,22 @@ void AdmissionService::send_token(UserId id) {
 }
 
 void AdmissionService::handle_planner_event(const UserEvent& event) {
-  switch (event.kind) {
-    case UserEvent::Kind::reservation_failed: {
-      stop_serving(event.user);
-      LedgerEntry& entry = proposals_.get_proposal(event.user).entry;
-      entry.state = LedgerState::refused;
-      entry.reason = AdmissionReason::no_capacity;
-      return proposals_.release_proposal(event.user);
-    }
-    case UserEvent::Kind::reserved_unprotected:
-      proposals_.get_proposal(event.user).entry.reason = AdmissionReason::unprotected;
-      return proposals_.release_proposal(event.user);
-    case UserEvent::Kind::reserved:
-      return proposals_.release_proposal(event.user);
+  Proposal& proposal = proposals_.get_proposal(environment_.network.get_reserving_user(event.user));
+  LedgerEntry& entry = proposal.entry;
+  if (event.kind == UserEvent::Kind::reservation_failed) {
+    if (proposal.is_change) return changes_.refuse_increase(proposal, AdmissionReason::no_capacity);
+    stop_serving(entry.user);
+    entry.state = LedgerState::refused;
+    entry.reason = AdmissionReason::no_capacity;
+  } else if (event.kind == UserEvent::Kind::reserved_unprotected) {
+    entry.reason = AdmissionReason::unprotected;
   }
+  proposals_.release_proposal(entry.user);
 }
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
+  if (proposal.is_change) finish_change(proposal);
   // The entry is a transfer or a lowered rank. A review that changes nothing sends the token.
   if (entry.state == LedgerState::admitted && !proposal.uplink_node && entry.terms.min_rate_bps > 0)
     ranks_.queue_review(proposal.report);
@@ -293,9 +292,9 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     return;
   }
   if (entry.state == LedgerState::admitted) {
-    // A user that returns within `departure_epochs` can have been admitted again on other terms.
-    if (user && user->terms != entry.terms) stop_serving(entry.user);
-    if (!planner_.find_user(entry.user)) {
+    // A user that returns within `departure_epochs` can have other terms.
+    if (user && user->terms != entry.terms) changes_.apply_terms(entry);
+    if (!user) {
       start_serving(proposal);
     } else if (proposal.uplink_node) {
       planner_.apply_report(proposal.report, proposal.report_version, *proposal.uplink_node);
@@ -310,6 +309,17 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     departures_.push_back({epoch_, entry.user, entry.transfer_count});
   }
   if (proposal.uplink_node) downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
+}
+
+void AdmissionService::finish_change(const Proposal& proposal) {
+  changes_.apply_terms(proposal.entry);
+  const scheduler::UserState* user = planner_.find_user(proposal.entry.user);
+  if (!user || !user->has_minimum() || !user->moving) return;
+  // No move is reviewed while its user has a proposal.
+  TerminalReport report = proposal.report;
+  report.tile = user->tile;
+  report.next_tile = user->next_tile == user->tile ? std::nullopt : std::optional(user->next_tile);
+  ranks_.queue_review(report);
 }
 
 void AdmissionService::begin_epoch(Epoch epoch) {

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
+#include "controller/change_service.hpp"
 #include "controller/downlink_queue.hpp"
 #include "controller/load_registry.hpp"
 #include "controller/newcomer_queue.hpp"
@@ -83,6 +84,7 @@ class AdmissionService {
   bool try_end_departure(const Departure& departure);
   /// Repeats the acknowledgement of a served user, unless its entry is about to change.
   void send_token(UserId id);
+  void finish_change(const Proposal& proposal);
   void start_serving(const Proposal& proposal);
   void stop_serving(UserId user);
   Answer make_answer(const LedgerEntry& entry);
@@ -94,6 +96,7 @@ class AdmissionService {
   DownlinkQueue& downlinks_;
   Random random_;
   RankReviewer ranks_{environment_, loads_, proposals_};
+  ChangeService changes_{environment_, planner_, loads_, proposals_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;

@@ -48,6 +48,10 @@ struct ForecastWorker::SharedState {
     }
     const std::optional<AdmissionVerdict> verdict = forecast.try_admit_request(command.load, epoch);
     if (verdict) command.verdict = *verdict;
+    if (verdict && !verdict->admitted && command.fallback_terms) {
+      command.load.terms = *command.fallback_terms;
+      forecast.add_load(command.load);
+    }
     return verdict.has_value();
   }
 

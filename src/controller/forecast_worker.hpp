@@ -23,6 +23,8 @@ struct ForecastCommand {
   UserId user{};
   AdmissionLoad load;
   AdmissionVerdict verdict;  ///< The result.
+  /// If set, a refused `admit` gives `load` these terms and adds it.
+  std::optional<ServiceTerms> fallback_terms;
 };
 
 /// Commands take effect in order. Only the tasks access the forecast, and no call waits for them.

@@ -26,7 +26,12 @@ AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) {
 void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_loss_db) {
   AdmissionLoad load = make_load(entry);
   load.rain_loss_db = satellite_loss_db - load.loss_db;
-  push_command(Kind::admit, entry.user, load);
+  ForecastCommand command{Kind::admit, entry.user, load};
+  if (loads_.contains(entry.user)) {
+    command.fallback_terms = loads_.get_value(entry.user).terms;
+    remove_user(entry.user);
+  }
+  forecast_.push_command(command);
 }
 
 bool LoadRegistry::request_review(UserId user) {
@@ -37,7 +42,9 @@ bool LoadRegistry::request_review(UserId user) {
 
 std::optional<ForecastCommand> LoadRegistry::take_verdict() {
   const std::optional<ForecastCommand> command = forecast_.take_verdict();
-  if (!command || command->kind != Kind::admit || !command->verdict.admitted) return command;
+  if (!command || command->kind != Kind::admit ||
+      (!command->verdict.admitted && !command->fallback_terms))
+    return command;
   remove_user(command->user);
   loads_.insert_value(command->user, command->load);
   mark_populated(command->load.tile);
@@ -63,6 +70,14 @@ void LoadRegistry::update_user(UserId user, TileId tile, float satellite_loss_db
   load.rain_loss_db = rain_loss_db;
   push_command(Kind::add, user, load);
   mark_populated(load.tile);
+}
+
+void LoadRegistry::change_terms(UserId user, const ServiceTerms& terms) {
+  if (!loads_.contains(user) || loads_.get_value(user).terms == terms) return;
+  AdmissionLoad& load = loads_.get_value(user);
+  push_command(Kind::remove, user, load);
+  load.terms = terms;
+  push_command(Kind::add, user, load);
 }
 
 void LoadRegistry::remove_user(UserId user) {

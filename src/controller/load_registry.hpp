@@ -14,14 +14,16 @@ class LoadRegistry {
   LoadRegistry(const Environment& environment, ForecastWorker& forecast);
 
   /// Asks for a verdict. The user has a load once `take_verdict` has returned one that admits it.
+  /// The request replaces a load that the user has, whose terms return after a refusal.
   void request_admission(const LedgerEntry& entry, float satellite_loss_db);
   /// Asks whether the user's load would now be admitted in its tile. Returns false if it has none.
   bool request_review(UserId user);
   /// Returns the next verdict that the forecast has reached, in the order of the requests.
   std::optional<ForecastCommand> take_verdict();
   void add_user(const LedgerEntry& entry);
-  /// These two have no effect on a user without a load.
+  /// These three have no effect on a user without a load.
   void update_user(UserId user, TileId tile, float satellite_loss_db);
+  void change_terms(UserId user, const ServiceTerms& terms);
   void remove_user(UserId user);
 
   /// After a cell was added or retired, charges a bounded number of users to their new cell.

@@ -16,6 +16,7 @@ struct Proposal {
   /// If positive, `entry` is unchanged, and its commit redirects the request with this number.
   std::uint32_t redirected_sequence = 0;
   bool is_released = false;  ///< The terminal has sent a release since this request.
+  bool is_change = false;    ///< An admitted user has requested other terms.
 };
 
 class ProposalQueue {

@@ -18,12 +18,14 @@ enum class AdmissionEvent : std::uint8_t {
   suspended,
   resumed,
   released,
-  voided  ///< A `commit_timeout` that arrived after the committed answer.
+  voided,     ///< A `commit_timeout` that arrived after the committed answer.
+  postponed,  ///< A `commit_timeout` for a change of terms. The user stays admitted.
 };
 
 /// `request` is recorded for every transmission, `released` when the user first sends its release,
 /// and the other events for every answer or notice received. A further `admitted` row with a later
-/// `admission_epoch` lowers the rank of a user that moved.
+/// `admission_epoch` lowers the rank of a user that moved. A `request` has the requested terms, and
+/// an `admitted` row those in force.
 struct AdmissionRecord {
   Time time{};
   UserId user{};
@@ -31,10 +33,15 @@ struct AdmissionRecord {
   std::uint32_t min_rate_bps = 0;
   AdmissionEvent event = AdmissionEvent::request;
   AdmissionReason reason = AdmissionReason::none;
-  /// Set on `admitted` rows. Rank is higher `priority`, then earlier `admission_epoch`, then lower
+  /// Rank is higher `priority`, then earlier `admission_epoch`, then lower
   /// `user`.
   std::uint8_t priority = 0;
   Epoch admission_epoch = 0;  ///< If 0, the checker uses the epoch of the acknowledgement.
+  std::uint32_t max_rate_bps = 0;
+  std::uint8_t weight = 1;
+  std::uint8_t max_links = 0;  ///< If 0, the checker uses this and `protection` from the scenario.
+  Protection protection = Protection::shared;
+  AdmissionReason change_refusal = AdmissionReason::none;  ///< As in `Answer`.
 };
 
 struct DemandRecord {

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "core/resources.hpp"
+#include "core/time.hpp"
 
 namespace skylease {
 
@@ -12,6 +13,8 @@ enum class Protection : std::uint8_t { shared, dedicated };
 
 inline constexpr int max_priority = 3;
 inline constexpr int max_weight = 16;
+/// A higher minimum or a lower link limit applies this many epochs after its acknowledgement.
+inline constexpr Epoch change_delay_epochs = 5;
 
 struct ServiceTerms {
   std::uint32_t min_rate_bps = 0;  ///< 0 for best effort.

@@ -78,9 +78,9 @@ std::uint32_t consume_file_header(std::string_view& input) {
   if (input.size() < file_magic.size() + sizeof(version)) return 0;
   if (!input.starts_with(file_magic)) throw FormatError("not a record file");
   std::memcpy(&version, input.data() + file_magic.size(), sizeof(version));
-  if (version == 0 || version > format_version) {
-    throw FormatError(
-        fmt::format("format version is {}, expected 1 to {}", version, format_version));
+  if (!std::has_single_bit(version) || version > format_version) {
+    throw FormatError(fmt::format("format version is {}, expected a power of two up to {}", version,
+                                  format_version));
   }
   input.remove_prefix(file_magic.size() + sizeof(version));
   return version;

@@ -10,7 +10,8 @@
 
 namespace skylease::history {
 
-inline constexpr std::uint32_t format_version = 2;
+/// A power of two, so that a flipped bit gives no other valid version.
+inline constexpr std::uint32_t format_version = 4;
 /// Bounds the time that the writer spends in one call.
 inline constexpr std::size_t max_block_rows = 1024;
 

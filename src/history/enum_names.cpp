@@ -18,6 +18,8 @@ std::string_view get_name(AdmissionEvent event) {
       return "released";
     case AdmissionEvent::voided:
       return "voided";
+    case AdmissionEvent::postponed:
+      return "postponed";
   }
   return "unknown";
 }

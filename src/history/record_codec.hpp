@@ -16,7 +16,7 @@
 namespace skylease::history {
 
 /// Gives the block type and the stored columns of a record type. A change to the columns needs a
-/// new `format_version`. Version 1 has the first `version_1_column_count` of them.
+/// new `format_version`. An earlier version N has the first `version_N_column_count` of them.
 template <typename Record>
 struct Schema;
 
@@ -25,7 +25,8 @@ struct Schema<AdmissionRecord> {
   static constexpr BlockType block_type = BlockType::admissions;
   static auto tie_columns(auto& row) {
     return std::tie(row.time, row.user, row.sequence, row.min_rate_bps, row.event, row.reason,
-                    row.priority, row.admission_epoch);
+                    row.priority, row.admission_epoch, row.max_rate_bps, row.weight, row.max_links,
+                    row.protection, row.change_refusal);
   }
 };
 
@@ -117,6 +118,11 @@ inline constexpr std::size_t version_1_column_count<EpochRecord> = 7;
 template <>
 inline constexpr std::size_t version_1_column_count<ExternalRecord> = 8;
 
+template <typename Record>
+inline constexpr std::size_t version_2_column_count = SIZE_MAX;
+template <>
+inline constexpr std::size_t version_2_column_count<AdmissionRecord> = 8;
+
 template <typename Field>
 std::uint64_t to_bits(Field field) {
   if constexpr (std::is_same_v<Field, Time>) {
@@ -189,6 +195,7 @@ void decode_rows(std::string_view payload, std::uint32_t file_version, std::span
   std::size_t column_index = 0;
   visit_columns<Record>([&](auto get_field) {
     if (file_version == 1 && column_index++ >= version_1_column_count<Record>) return;
+    if (file_version == 2 && column_index++ >= version_2_column_count<Record>) return;
     std::uint64_t bits = 0;
     for (Record& row : rows) {
       bits += consume_difference(payload);

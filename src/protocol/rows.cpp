@@ -109,18 +109,20 @@ std::optional<ServiceTerms> RowCodec<ServiceTerms>::decode_row(const Values& val
 }
 
 auto RowCodec<AdmissionRequest>::encode_row(const AdmissionRequest& row) -> Values {
-  return join_values(RowCodec<TerminalReport>::encode_row(row.report),
-                     join_values(std::array<std::uint32_t, 2>{row.sequence, row.release},
-                                 RowCodec<ServiceTerms>::encode_row(row.terms)));
+  return join_values(
+      RowCodec<TerminalReport>::encode_row(row.report),
+      join_values(
+          std::array<std::uint32_t, 2>{row.sequence, encode_flags(row.release, row.keeps_terms)},
+          RowCodec<ServiceTerms>::encode_row(row.terms)));
 }
 
 std::optional<AdmissionRequest> RowCodec<AdmissionRequest>::decode_row(const Values& values) {
   const auto [head, tail] = split_values<5>(values);
-  const auto [sequence, release, min_rate_bps, max_rate_bps, options] = tail;
+  const auto [sequence, flags, min_rate_bps, max_rate_bps, options] = tail;
   const auto report = RowCodec<TerminalReport>::decode_row(head);
   const auto terms = RowCodec<ServiceTerms>::decode_row({min_rate_bps, max_rate_bps, options});
-  if (!report || !terms || sequence == 0 || release > 1) return std::nullopt;
-  return AdmissionRequest{*report, sequence, release != 0, *terms};
+  if (!report || !terms || sequence == 0 || flags > encode_flags(true, true)) return std::nullopt;
+  return AdmissionRequest{*report, sequence, (flags & 1) != 0, *terms, (flags & 2) != 0};
 }
 
 auto RowCodec<OverdueRequest>::encode_row(const OverdueRequest& row) -> Values {

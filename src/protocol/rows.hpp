@@ -17,12 +17,14 @@ struct AdmissionRequest {
   std::uint32_t sequence = 0;  ///< Positive.
   bool release = false;
   ServiceTerms terms;
+  /// `terms` can be out of date, so they replace no terms that are in force.
+  bool keeps_terms = false;
 };
 
 struct OverdueRequest {
   UserId user{};
   std::uint32_t sequence = 0;
-  bool is_admitted = false;  ///< The terminal has an acknowledgement, so it must not be refused.
+  bool is_admitted = false;  ///< It repeats an acknowledged request, so it must not be refused.
 };
 
 enum class AnswerKind : std::uint8_t { admitted, refused, released, redirected };

@@ -3,22 +3,39 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "scenario/names.hpp"
+#include "scenario/service_section.hpp"
 #include "scenario/site_source.hpp"
 #include "world/hilbert_curve.hpp"
 
 namespace skylease::input {
 namespace {
 
+std::optional<double> read_rate_kbps(const Record& record, std::string_view key) {
+  if (record.get_text(key).empty()) return std::nullopt;
+  const double rate_kbps = record.get_number(key, rate_range_kbps);
+  if (rate_kbps > 0 && rate_kbps < 1) record.reject_field(key, "expected 0, or at least 1");
+  return rate_kbps;
+}
+
+std::optional<int> read_integer(const Record& record, std::string_view key, const Interval& range) {
+  if (record.get_text(key).empty()) return std::nullopt;
+  const double value = record.get_number(key, range);
+  if (value != std::floor(value)) record.reject_field(key, "expected an integer");
+  return static_cast<int>(value);
+}
+
 ListedUser read_user(const Record& record) {
-  ListedUser user{read_label_field(record, "name")};
-  if (record.get_text("min_rate_kbps").empty()) return user;
-  const double rate_kbps = record.get_number("min_rate_kbps", rate_range_kbps);
-  if (rate_kbps > 0 && rate_kbps < 1)
-    record.reject_field("min_rate_kbps", "expected 0, or at least 1");
-  user.min_rate_kbps = rate_kbps;
+  ListedUser user{read_label_field(record, "name"), read_rate_kbps(record, "min_rate_kbps"),
+                  read_rate_kbps(record, "max_rate_kbps"),
+                  read_integer(record, "priority", priority_range),
+                  read_integer(record, "share_weight", share_weight_range)};
+  if (const auto problem =
+          find_rate_limit_problem(user.min_rate_kbps.value_or(0), user.max_rate_kbps.value_or(0)))
+    record.reject_field("max_rate_kbps", *problem);
   return user;
 }
 
@@ -59,12 +76,12 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
   SiteFile file = read_site_source(table, FeatureUse::users, skipped);
   std::vector<Feature>& features = file.features;
   const bool has_points = !features.front().is_line;
-  const bool has_minimums = has_points && has_field(features, "min_rate_kbps");
+  const bool has_terms = has_points && has_service_terms(features, table);
   const bool has_unweighted_points = has_points && !has_field(features, "weight");
   // A `count` that includes skipped records still matches, so that those never reject the file.
   const bool count_matches = spec.count >= features.size() &&
                              spec.count <= features.size() + skipped.size() - first_skipped_index;
-  if (has_minimums || (has_unweighted_points && spec.count == 0)) {
+  if (has_terms || (has_unweighted_points && spec.count == 0)) {
     if (spec.count != 0 && !count_matches) {
       table.reject_key("count", fmt::format("the file has the field min_rate_kbps, so each of its "
                                             "{} records is one user; remove this key",
@@ -76,15 +93,21 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
   } else if (has_unweighted_points && spec.count == features.size() && !table.has_key("vehicles")) {
     add_users(table, features, spec, skipped);
   } else {
+    for (const char* key : {"priority", "max_rate_kbps"}) {
+      if (!has_field(features, key)) continue;
+      scenario.warnings.push_back(fmt::format(
+          "{}: {}: the field {} is unused, because the records are places or routes and not users",
+          table.format_location("path"), *table.read_string("path"), key));
+    }
     add_places_and_routes(features, spec);
   }
-  if ((has_minimums || has_unweighted_points) && !file.unused_numeric_fields.empty()) {
+  if ((has_terms || has_unweighted_points) && !file.unused_numeric_fields.empty()) {
     scenario.warnings.push_back(fmt::format(
         "{}: {}: unused numeric fields: \"{}\"{}", table.format_location("path"),
         *table.read_string("path"), fmt::join(file.unused_numeric_fields, "\", \""),
-        has_minimums ? ""
-                     : "; all records get equal numbers of users and equal minimums unless "
-                       "columns.weight or columns.min_rate_kbps names a field"));
+        has_terms ? ""
+                  : "; all records get equal numbers of users and equal minimums unless "
+                    "columns.weight or columns.min_rate_kbps names a field"));
   }
 }
 

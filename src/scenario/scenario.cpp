@@ -21,6 +21,7 @@ Scenario read_scenario(const TextFile& file, const std::filesystem::path& direct
   read_gateways(documents, scenario);
   read_ground_cells(documents, scenario);
   read_populations(documents, scenario);
+  read_service_changes(documents, scenario);
   read_fades(documents, scenario);
 
   const auto require_entry = [&](const auto& entries, const std::string& section) {

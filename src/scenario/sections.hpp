@@ -16,6 +16,7 @@ void read_element_files(const Documents& documents, Scenario& scenario, std::opt
 void read_gateways(const Documents& documents, Scenario& scenario);
 void read_ground_cells(const Documents& documents, Scenario& scenario);
 void read_populations(const Documents& documents, Scenario& scenario);
+void read_service_changes(const Documents& documents, Scenario& scenario);
 void read_fades(const Documents& documents, Scenario& scenario);
 /// Reads `[[hosts]]`, `[[faults]]` and `[[relay]]`, which refer to nodes by name.
 void read_deployment(const Documents& documents, Scenario& scenario);

@@ -29,7 +29,10 @@ BOOST_DESCRIBE_STRUCT(LatLon, (), (lat_deg, lon_deg))
 BOOST_DESCRIBE_STRUCT(Interval, (), (low, high))
 BOOST_DESCRIBE_STRUCT(Area, (), (centre, radius_km))
 BOOST_DESCRIBE_STRUCT(Place, (), (position, weight))
-BOOST_DESCRIBE_STRUCT(ListedUser, (), (name, min_rate_kbps))
+BOOST_DESCRIBE_STRUCT(ListedUser, (), (name, min_rate_kbps, max_rate_kbps, priority, weight))
+BOOST_DESCRIBE_STRUCT(ServiceChange, (),
+                      (at_s, share, min_rate_kbps, max_rate_kbps, priority, weight, max_links,
+                       protection, require_protection))
 BOOST_DESCRIBE_STRUCT(CircularOrbit, (),
                       (altitude_km, inclination_deg, node_longitude_deg, argument_of_latitude_deg))
 BOOST_DESCRIBE_STRUCT(ElementSet, (),
@@ -44,9 +47,9 @@ BOOST_DESCRIBE_STRUCT(GroundCell, (), (name, position, radius_km, lifetime, revi
 BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                       (name, kind, count, external, area, places, routes, spread_km, speed_kmh,
                        heading_deg, vehicle_count, min_rate_share, min_rate_kbps, protection,
-                       require_protection, max_links, demand_kbps, demand_distribution,
-                       pareto_shape, activity, activity_start_s, on_s, off_s, arrival_s,
-                       departure_s, listed_users, customer_host_count))
+                       require_protection, max_links, priority, weight, max_rate_kbps, changes,
+                       demand_kbps, demand_distribution, pareto_shape, activity, activity_start_s,
+                       on_s, off_s, arrival_s, departure_s, listed_users, customer_host_count))
 BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_kmh, heading_deg))
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
@@ -66,7 +69,8 @@ BOOST_DESCRIBE_STRUCT(Scenario, (),
 
 using nlohmann::json;
 
-/// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves and customers.
+/// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves, customers,
+/// service classes and service changes.
 constexpr int format_version = 3;
 
 template <typename Value, template <typename...> typename Template>

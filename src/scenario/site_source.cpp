@@ -71,6 +71,12 @@ void check_site_keys(const TableReader& table, KeyList entry_keys) {
   if (!table.has_key("path")) table.forbid_keys(file_keys, "this key requires `path`");
 }
 
+bool has_service_terms(std::span<const Feature> features, const TableReader& table) {
+  return has_field(features, "min_rate_kbps") ||
+         (!table.has_key("count") &&
+          (has_field(features, "priority") || has_field(features, "max_rate_kbps")));
+}
+
 void reject_unusable_file(const TableReader& table, std::span<const SkippedRecord> skipped) {
   if (skipped.empty()) table.reject_key("path", "the file has no records");
   table.reject_key("path", "no record is usable:\n" + summarize_skipped_records(skipped, 1));
@@ -90,8 +96,9 @@ SiteFile read_site_source(const TableReader& table, FeatureUse use,
     table.reject_key("path", error.what());
   }
   std::vector<Feature>& features = file.features;
-  const bool has_places =
-      use == FeatureUse::users && std::ranges::none_of(features, &Feature::is_line);
+  const bool has_places = use == FeatureUse::users &&
+                          std::ranges::none_of(features, &Feature::is_line) &&
+                          !has_service_terms(features, table);
   if (has_places || filter.max_count || filter.weight != weight_range)
     parse_weights(features, skipped);
   remove_unusable_features(use, features, skipped);

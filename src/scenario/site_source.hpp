@@ -26,4 +26,7 @@ void check_site_keys(const TableReader& table, KeyList entry_keys);
 SiteFile read_site_source(const TableReader& table, FeatureUse use,
                           std::vector<SkippedRecord>& skipped);
 
+/// True if each point of the population `table` is one user with its own terms, and no place.
+bool has_service_terms(std::span<const Feature> features, const TableReader& table);
+
 }  // namespace skylease::input

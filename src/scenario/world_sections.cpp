@@ -3,6 +3,7 @@
 #include "scenario/names.hpp"
 #include "scenario/population_file.hpp"
 #include "scenario/sections.hpp"
+#include "scenario/service_section.hpp"
 #include "scenario/site_source.hpp"
 
 namespace skylease::input {
@@ -68,17 +69,12 @@ void read_service(const TableReader& table, PopulationSpec& spec) {
   }
 }
 
-void read_link_terms(const TableReader& table, PopulationSpec& spec) {
-  assign_present(spec.protection, table.read_enum<Protection>("protection", protection_names));
-  assign_present(spec.require_protection, table.read_bool("require_protection"));
-  assign_present(spec.max_links, table.read_integer("max_links", {1, max_links_per_user}));
-}
-
 PopulationSpec read_population_defaults(const Documents& documents) {
   PopulationSpec defaults;
   for (const TableReader& table : documents.get_sections("population_defaults")) {
-    table.check_keys({"protection", "require_protection", "max_links"});
-    read_link_terms(table, defaults);
+    table.check_keys(add_terms_keys({}));
+    read_terms(table, defaults);
+    check_rate_limit(table, 0, defaults.max_rate_kbps);
   }
   return defaults;
 }
@@ -122,30 +118,27 @@ void read_populations(const Documents& documents, Scenario& scenario) {
   NameRegistry names;
   std::int64_t user_count = 0;
   for (const TableReader& table : documents.get_entries("populations")) {
-    check_site_keys(table, {"name",
-                            "kind",
-                            "count",
-                            "external",
-                            "area",
-                            "route",
-                            "spread_km",
-                            "speed_kmh",
-                            "heading_deg",
-                            "vehicles",
-                            "min_rate_share",
-                            "min_rate_kbps",
-                            "protection",
-                            "require_protection",
-                            "max_links",
-                            "demand_kbps",
-                            "demand_distribution",
-                            "pareto_shape",
-                            "activity",
-                            "activity_start_s",
-                            "on_s",
-                            "off_s",
-                            "arrival_s",
-                            "departure_s"});
+    check_site_keys(table, add_terms_keys({"name",
+                                           "kind",
+                                           "count",
+                                           "external",
+                                           "area",
+                                           "route",
+                                           "spread_km",
+                                           "speed_kmh",
+                                           "heading_deg",
+                                           "vehicles",
+                                           "min_rate_share",
+                                           "min_rate_kbps",
+                                           "demand_kbps",
+                                           "demand_distribution",
+                                           "pareto_shape",
+                                           "activity",
+                                           "activity_start_s",
+                                           "on_s",
+                                           "off_s",
+                                           "arrival_s",
+                                           "departure_s"}));
     PopulationSpec& spec = scenario.populations.emplace_back(defaults);
     spec.name = names.read_name(table, "users");
     assign_present(spec.kind, table.read_enum<UserKind>("kind", user_kind_names));
@@ -163,7 +156,9 @@ void read_populations(const Documents& documents, Scenario& scenario) {
     if (spec.external) continue;
     read_movement(table, spec);
     read_service(table, spec);
-    read_link_terms(table, spec);
+    read_terms(table, spec);
+    if (table.has_key("max_rate_kbps"))
+      check_rate_limit(table, spec.min_rate_share > 0 ? spec.min_rate_kbps : 0, spec.max_rate_kbps);
     read_traffic(table, spec);
   }
 }

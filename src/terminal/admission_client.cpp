@@ -36,8 +36,10 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   AdmissionState& admission = terminal.admission;
   if (get_version(token) < get_version(admission.token)) return false;
   // A report starts no transfer while a lowered rank is being committed, so it is repeated.
-  if (admission.get_token() && token.admission_epoch > admission.token.admission_epoch) {
+  if (admission.get_token() && (token.admission_epoch > admission.token.admission_epoch ||
+                                token.priority != admission.token.priority)) {
     terminal.mark_changed(Priority::routine);
+    terminal.has_new_priority |= token.priority != admission.token.priority;
     admission.arrival_epoch = std::max(admission.arrival_epoch, token.admission_epoch);
   }
   admission.token = token;
@@ -45,7 +47,30 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   return true;
 }
 
+/// Adopts the terms of an acknowledgement that arrived in `epoch`.
+void adopt_terms(Terminal& terminal, const ServiceTerms& terms, Epoch epoch) {
+  AdmissionState& admission = terminal.admission;
+  if (admission.terms == terms) return;
+  admission.transitional_min_rate_bps =
+      std::min(admission.get_owed_rate_bps(epoch), terms.min_rate_bps);
+  admission.change_end_epoch = std::max<Epoch>(epoch + change_delay_epochs, 0);
+  if (terms.max_links < admission.terms.max_links && epoch >= admission.link_limit_epoch)
+    admission.link_limit_epoch = admission.change_end_epoch;
+  admission.terms = terms;
+  terminal.mark_changed(Priority::routine);
+}
+
+/// An earlier request has been admitted, so the current one changes its terms.
+void continue_as_change(AdmissionState& admission) {
+  admission.phase = Phase::admitted;
+  admission.is_changing = true;
+  admission.requested_terms = admission.terms;
+  admission.has_timed_out = false;
+  admission.last_answer_refused = false;
+}
+
 void finish_request(AdmissionState& admission, Phase phase, Time next_transmission) {
+  admission.is_changing = false;
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.has_timed_out = false;
@@ -72,6 +97,8 @@ bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
 
 /// The request can still commit, so it keeps its sequence number and region.
 void postpone_request(AdmissionState& admission, Time retry_time) {
+  if (admission.is_changing && std::exchange(admission.awaits_answer, false))
+    admission.next_transmission = retry_time;
   if (admission.phase != Phase::requesting || !admission.awaits_answer) return;
   finish_request(admission, Phase::requesting, retry_time);
   admission.has_timed_out = true;
@@ -81,10 +108,13 @@ void postpone_request(AdmissionState& admission, Time retry_time) {
 Answer make_current_answer(const Terminal& terminal) {
   const AdmissionState& admission = terminal.admission;
   Answer answer{.user = terminal.user,
-                .sequence = admission.sequence,
+                .sequence = admission.is_changing || admission.get_token()
+                                ? admission.min_valid_sequence
+                                : admission.sequence,
                 .reason = admission.reason,
                 .terms = admission.terms,
-                .token = admission.get_token()};
+                .token = admission.get_token(),
+                .change_refusal = admission.change_refusal};
   if (answer.token) answer.token->admission_epoch = admission.get_rank_epoch();
   return answer;
 }
@@ -92,31 +122,36 @@ Answer make_current_answer(const Terminal& terminal) {
 }  // namespace
 
 void AdmissionClient::record_event(const Terminal& terminal, AdmissionEvent event) {
-  context_.get_history().add_record(AdmissionRecord{clock_.get_time(), terminal.user,
-                                                    terminal.admission.sequence,
-                                                    terminal.admission.terms.min_rate_bps, event});
+  record_answer({.user = terminal.user,
+                 .sequence = terminal.admission.sequence,
+                 .terms = terminal.admission.get_requested_terms()},
+                event);
 }
 
 void AdmissionClient::record_answer(const Answer& answer, AdmissionEvent event) {
-  AdmissionRecord record{clock_.get_time(),         answer.user, answer.sequence,
-                         answer.terms.min_rate_bps, event,       answer.reason};
-  if (event == AdmissionEvent::admitted && answer.token) {
-    record.priority = answer.token->priority;
-    record.admission_epoch = answer.token->admission_epoch;
-  }
-  context_.get_history().add_record(record);
+  const ServiceTerms& terms = answer.terms;
+  const bool has_rank = event == AdmissionEvent::admitted && answer.token;
+  context_.get_history().add_record(AdmissionRecord{
+      clock_.get_time(), answer.user, answer.sequence, terms.min_rate_bps, event, answer.reason,
+      terms.priority, has_rank ? answer.token->admission_epoch : 0, terms.max_rate_bps,
+      terms.weight, terms.max_links, terms.protection, answer.change_refusal});
 }
 
 void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   AdmissionState& admission = terminal.admission;
   ++admission.sequence;
-  admission.token = {};
-  admission.token_renewal_time = initial_time;
+  admission.is_changing = phase == Phase::admitted;
+  if (!admission.is_changing) {
+    admission.min_valid_sequence = admission.sequence;
+    admission.token = {};
+    admission.token_renewal_time = initial_time;
+    admission.suspended = false;
+  }
+  admission.change_refusal = AdmissionReason::none;
   admission.has_timed_out = false;
   admission.committed_mask <<= 1;
   admission.phase = phase;
   admission.awaits_answer = false;
-  admission.suspended = false;
   changes_.mark_request_changed(terminal.user);
 }
 
@@ -144,6 +179,17 @@ void AdmissionClient::start_request(Terminal& terminal) {
   terminal.admission.next_transmission = clock_.get_time();
 }
 
+void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
+  AdmissionState& admission = terminal.admission;
+  admission.change_refusal = AdmissionReason::none;
+  if (terms == admission.get_requested_terms()) return;
+  const std::uint32_t min_valid_sequence = admission.min_valid_sequence;
+  start_sequence(terminal, terminal.is_admitted() ? Phase::admitted : Phase::requesting);
+  admission.min_valid_sequence = min_valid_sequence;
+  (admission.is_changing ? admission.requested_terms : admission.terms) = terms;
+  admission.next_transmission = clock_.get_time();
+}
+
 void AdmissionClient::start_release(Terminal& terminal) {
   start_sequence(terminal, Phase::released);
   terminal.admission.next_transmission = clock_.get_time();
@@ -159,7 +205,8 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
         clock_.get_time() + Duration(context_.draw_random() % restart_renewal_spread.count());
   }
   // A write-ahead user asks again, in case its state is a copy from before a release.
-  if (terminal.is_admitted() && !changes_.has_write_ahead(terminal.user)) {
+  if (terminal.is_admitted() && !admission.is_changing &&
+      !changes_.has_write_ahead(terminal.user)) {
     admission.committed_mask = 1;
   } else {
     const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
@@ -171,6 +218,8 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
     if (admission.phase == Phase::inactive) return;
     if (terminal.is_active() || admission.is_bound) admission.next_transmission = clock_.get_time();
   }
+  admission.min_valid_sequence =
+      admission.get_token() ? admission.token.sequence : admission.sequence;
   changes_.mark_request_changed(terminal.user);
   terminal.mark_changed(Priority::routine);
   reviews_.request_review(terminal.user, Priority::routine);
@@ -198,12 +247,14 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
 
   const bool is_release = admission.phase == Phase::released;
   if (!is_release) record_event(terminal, AdmissionEvent::request);
-  return {report, admission.sequence, is_release, admission.terms};
+  return {report, admission.sequence, is_release, admission.get_requested_terms(),
+          /*keeps_terms=*/terminal.is_admitted() && !admission.is_changing};
 }
 
 bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
   // A `commit_timeout` could contradict an acknowledgement from before a restart.
-  return terminal.is_active() && !terminal.admission.may_be_admitted &&
+  return terminal.is_active() &&
+         (terminal.admission.is_changing || !terminal.admission.may_be_admitted) &&
          clock_.get_time() >= terminal.admission.first_transmission + timing::overdue_request_age;
 }
 
@@ -235,7 +286,14 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
-  if (is_applicable && answer.kind == AnswerKind::admitted) {
+  // While a change is undecided, the terms and tokens of earlier requests stay in force.
+  const bool is_interim = answer.token && answer.sequence >= admission.min_valid_sequence &&
+                          answer.sequence < admission.sequence &&
+                          (admission.is_changing || admission.phase == Phase::requesting);
+  if (is_interim && !admission.is_changing) continue_as_change(admission);
+  if ((is_applicable || is_interim) && answer.kind == AnswerKind::admitted) {
+    admission.min_valid_sequence = answer.sequence;
+    adopt_terms(terminal, answer.terms, clock_.get_current_epoch());
     if (answer.token && try_store_token(terminal, sender, *answer.token)) {
       changes_.mark_changed(terminal.user);
     } else if (admission.get_token()) {
@@ -244,7 +302,9 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       answer.reason = admission.reason;
     }
   }
-  if (is_applicable && is_decision) {
+  const bool is_postponement =
+      admission.is_changing && answer.reason == AdmissionReason::commit_timeout;
+  if ((is_applicable || is_interim) && is_decision && !is_postponement) {
     if (!terminal.is_admitted() || admission.reason != answer.reason)
       changes_.mark_changed(terminal.user);
     admission.reason = answer.reason;
@@ -255,10 +315,14 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   switch (answer.kind) {
     case AnswerKind::admitted:
       record_answer(answer, AdmissionEvent::admitted);
-      if (is_applicable) finish_request(admission, Phase::admitted, infinite_time);
+      if (admission.suspended && admission.terms.min_rate_bps == 0) set_suspended(terminal, false);
+      if (!is_applicable) break;
+      if (admission.is_changing || !terminal.is_admitted())
+        admission.change_refusal = answer.change_refusal;
+      finish_request(admission, Phase::admitted, infinite_time);
       break;
     case AnswerKind::refused:
-      record_answer(answer, AdmissionEvent::refused);
+      record_answer(answer, is_postponement ? AdmissionEvent::postponed : AdmissionEvent::refused);
       if (is_applicable && answer.reason == AdmissionReason::commit_timeout) {
         postpone_request(admission, clock_.get_time() + answer.retry_after_ms * 1ms);
       } else if (is_applicable) {

@@ -30,6 +30,9 @@ class AdmissionClient {
   /// Makes a request due now: the same one again, or a new one if the last was refused or released.
   /// After a release, that waits until no region holds the user.
   void start_request(Terminal& terminal);
+  /// Makes the active terminal request `terms`, unless it has them or requests them already. An
+  /// admitted one keeps its terms until the answer.
+  void change_terms(Terminal& terminal, const ServiceTerms& terms);
   void start_release(Terminal& terminal);
   /// Makes a terminal whose state was restored send what can have been lost with its host.
   void resume_terminal(Terminal& terminal);

@@ -61,18 +61,21 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
 
 void FloorKeeper::update_ranks(Terminal& terminal) {
   const std::uint32_t arrival_epoch = terminal.admission.arrival_epoch;
+  const bool has_new_priority = std::exchange(terminal.has_new_priority, false);
+  const auto is_current = [&](std::uint32_t epoch) {
+    return epoch == arrival_epoch && !has_new_priority;
+  };
   const ClaimState claims = claims_.update_state(terminal);
   for (const PendingClaim& pending : claims.claims) {
     if (pending.is_refused || !pending.claim.is_minimum() ||
-        pending.claim.arrival_epoch == arrival_epoch)
+        is_current(pending.claim.arrival_epoch))
       continue;
     claims_.send_claim(terminal, pending.node, pending.claim);
     claims_.add_redundancy(pending.node);
   }
   for (Link& link : terminal.links) {
     const Floor floor = claims.get_held_floor(link);
-    if (floor.is_empty() ||
-        std::exchange(link.claimed_arrival_epoch, arrival_epoch) == arrival_epoch ||
+    if (floor.is_empty() || is_current(std::exchange(link.claimed_arrival_epoch, arrival_epoch)) ||
         claims.find_claim(link.node))
       continue;
     claim_floor(terminal, link.node, floor);
@@ -323,8 +326,8 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
       (is_simultaneous || parts.size() > 1 || floors.find_floor(parts.front().node)))
     return;
 
-  std::int64_t surplus_bps =
-      floors.sum_rates(&FloorView::unpreempted_bps) - terminal.admission.terms.min_rate_bps;
+  std::int64_t surplus_bps = floors.sum_rates(&FloorView::unpreempted_bps) -
+                             terminal.admission.get_owed_rate_bps(clock_.get_current_epoch());
   const bool needs_floors = surplus_bps >= 0;
   const auto try_give_up = [&](std::int64_t rate_bps) {
     if (rate_bps <= 0 || !needs_floors) return true;

@@ -240,6 +240,16 @@ void LinkTable::drop_unusable_links(Terminal& terminal) {
   std::erase_if(terminal.links, is_closed);
 }
 
+void LinkTable::drop_excess_links(Terminal& terminal) {
+  while (std::ranges::count_if(terminal.links, &Link::held) > terminal.admission.terms.max_links) {
+    Link& evicted = select_link_to_evict(terminal);
+    if (evicted.has_units() && clock_.get_current_epoch() + 1 < terminal.admission.link_limit_epoch)
+      return;
+    nodes_.get_node(evicted.node).removals.emplace_back(clock_.get_time(), terminal.user);
+    drop_link(terminal, evicted, LinkEndReason::link_limit);
+  }
+}
+
 void LinkTable::recover_removed_links(NodeState& node) {
   expire_removals(node, clock_.get_time());
   for (const auto& [time, user] : std::exchange(node.removals, {})) {

@@ -48,6 +48,8 @@ class LinkTable {
   void adopt_waiting_link(Terminal& terminal, const MapHeader& map);
   /// Ends the links whose node does not serve, whose signal is lost or whose user has released.
   void drop_unusable_links(Terminal& terminal);
+  /// Ends the links above a lowered `max_links`. Those with units stay until the limit applies.
+  void drop_excess_links(Terminal& terminal);
   /// Registers the links that the terminal could adopt now with their access nodes' next maps.
   void register_waiting_links(Terminal& terminal);
   /// Starts a recovery for each user whose link to `node` ended shortly before its failure showed.

@@ -5,6 +5,19 @@
 #include "core/errors.hpp"
 
 namespace skylease::terminal {
+namespace {
+
+/// Returns no terms if they are invalid.
+std::vector<ServiceTerms> decode_terms(const wire::StoredAdmission& row) {
+  if (!row.terms().empty())
+    return decode_rows<ServiceTerms>(row.terms()).value_or(std::vector<ServiceTerms>());
+  if (row.max_links() < 1 || row.max_links() > max_links_per_user) return {};
+  return {{row.min_rate_bps(), static_cast<std::uint8_t>(row.max_links()),
+           row.dedicated_protection() ? Protection::dedicated : Protection::shared,
+           row.require_protection()}};
+}
+
+}  // namespace
 
 void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   const AdmissionState& admission = terminal.admission;
@@ -15,30 +28,30 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   row.set_region(to_index(admission.region));
   row.set_is_bound(admission.is_bound);
   row.set_has_queued_request(admission.has_queued_request);
-  row.set_min_rate_bps(admission.terms.min_rate_bps);
-  row.set_max_links(admission.terms.max_links);
-  row.set_dedicated_protection(admission.terms.protection == Protection::dedicated);
-  row.set_require_protection(admission.terms.require_protection);
+  append_row(*row.mutable_terms(), admission.terms);
+  if (admission.is_changing) append_row(*row.mutable_terms(), admission.requested_terms);
+  row.set_change_refusal(to_index(admission.change_refusal));
   if (const auto token = admission.get_token()) append_row(*row.mutable_token(), *token);
 }
 
 AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
                                 UserRange users) {
   const auto tokens = decode_rows<AdmissionToken>(row.token());
-  if (!tokens || row.user() - users.first_user >= users.user_count ||
+  const std::vector<ServiceTerms> terms = decode_terms(row);
+  if (!tokens || terms.empty() || row.user() - users.first_user >= users.user_count ||
       row.region() >= network.regions.size() || row.phase() > to_index(Phase::released) ||
-      row.reason() > to_index(AdmissionReason::commit_timeout) || row.max_links() < 1 ||
-      row.max_links() > max_links_per_user) {
+      std::max(row.reason(), row.change_refusal()) > to_index(AdmissionReason::commit_timeout)) {
     throw InputError(fmt::format("the stored admission of user {} is invalid", row.user()));
   }
   return {.token = tokens->empty() ? AdmissionToken{} : tokens->front(),
-          .terms = {row.min_rate_bps(), static_cast<std::uint8_t>(row.max_links()),
-                    row.dedicated_protection() ? Protection::dedicated : Protection::shared,
-                    row.require_protection()},
+          .terms = terms.front(),
+          .requested_terms = terms.back(),
           .sequence = row.sequence(),
           .region = to_id<RegionId>(row.region()),
           .phase = to_id<Phase>(row.phase()),
           .reason = to_id<AdmissionReason>(row.reason()),
+          .change_refusal = to_id<AdmissionReason>(row.change_refusal()),
+          .is_changing = terms.size() > 1,
           .is_bound = row.is_bound(),
           .has_queued_request = row.has_queued_request()};
 }

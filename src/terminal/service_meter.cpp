@@ -20,7 +20,7 @@ ServicePhase get_next_phase(ServicePhase phase, const ServiceReview& review) {
 
 void ServiceMeter::update_status(ServiceStatus& status, Epoch epoch, const ServiceReview& review) {
   const ServicePhase phase = get_next_phase(status.phase, review);
-  if (phase == status.phase) return;
+  if (phase == status.phase && review.has_minimum == status.has_minimum) return;
   totals_ = get_totals(epoch);
   epoch_ = epoch;
   const Epoch lost_epochs = epoch - status.start_epoch;

@@ -53,18 +53,27 @@ struct AdmissionState {
   Time last_transmission = initial_time;
   Time token_renewal_time = initial_time;   ///< From when an admitted terminal asks for a token.
   std::optional<Time> queued_release_time;  ///< See `TerminalGroup::release_admission`.
-  AdmissionToken token;  ///< The newest of this admission. Read it with `get_token`.
-  ServiceTerms terms;
-  std::uint32_t move_epoch = 0;  ///< When the terminal last entered a tile, or is about to.
+  AdmissionToken token;          ///< The newest of this admission. Read it with `get_token`.
+  ServiceTerms terms;            ///< Those in force, or those of the request until it is admitted.
+  ServiceTerms requested_terms;  ///< Valid while `is_changing`.
+  /// The minimum that is owed before `change_end_epoch`, from which a higher one applies.
+  std::uint32_t transitional_min_rate_bps = 0;
+  std::uint32_t change_end_epoch = 0;
+  std::uint32_t link_limit_epoch = 0;  ///< From when a lowered `max_links` applies.
+  std::uint32_t move_epoch = 0;        ///< When the terminal last entered a tile, or is about to.
   /// The `move_epoch` at its last claim or contention. It ranks as an admission of that epoch.
   std::uint32_t arrival_epoch = 0;
   std::uint32_t sequence = 0;
+  /// An acknowledgement from this sequence number on states terms that can still be in force.
+  std::uint32_t min_valid_sequence = 0;
   /// Bit `i`: a committed answer to `sequence - i` has arrived.
   std::uint16_t committed_mask = 0;
   RegionId region{};
   Phase phase = Phase::inactive;
   AdmissionReason reason = AdmissionReason::none;  ///< Of the last acknowledgement or refusal.
-  bool awaits_answer = false;                      ///< The current request has been transmitted.
+  AdmissionReason change_refusal = AdmissionReason::none;  ///< Of the last change of terms.
+  bool is_changing = false;  ///< The user is admitted, and its current request is for other terms.
+  bool awaits_answer = false;  ///< The current request has been transmitted.
   /// The current request has had a `commit_timeout`, and no committed answer yet.
   bool has_timed_out = false;
   /// A restart can have lost an acknowledgement, and no committed answer has arrived since.
@@ -81,6 +90,11 @@ struct AdmissionState {
   void handle_move() {
     if (terms.min_rate_bps > 0) token_renewal_time = initial_time;
   }
+  std::uint32_t get_owed_rate_bps(Epoch epoch) const {
+    return change_end_epoch > 0 && epoch < change_end_epoch ? transitional_min_rate_bps
+                                                            : terms.min_rate_bps;
+  }
+  const ServiceTerms& get_requested_terms() const { return is_changing ? requested_terms : terms; }
   /// Returns the newest token, which can have expired, or nothing if this admission has none.
   std::optional<AdmissionToken> get_token() const {
     return token.sequence > 0 ? std::optional(token) : std::nullopt;
@@ -119,7 +133,7 @@ struct ReportState {
 /// The state of one user. It is contiguous, so that a review costs few cache misses.
 struct Terminal {
   UserId user{};
-  std::uint32_t demand_bps = 0;
+  std::uint32_t demand_bps = 0;  ///< `offered_bps` within the limits of the terms.
   Time demand_change_time = initial_time;
   std::vector<Link> links;  ///< Written by `LinkTable`.
   /// A link with units keeps its slot until they expire, so a new link starts no earlier.
@@ -132,6 +146,8 @@ struct Terminal {
   Time first_unit_wait_start = initial_time;  ///< When the first unfinished recovery started.
   /// The demand that the caps of its claims are for. A restart loses it.
   std::optional<std::uint32_t> claimed_demand_bps = 0;
+  std::optional<std::uint32_t> offered_bps;  ///< Absent until the application sets a demand.
+  bool has_new_priority = false;  ///< Its floors were claimed with a token of another priority.
   bool had_recovery_grant = false;
   bool minimum_served = false;
   ServiceStatus service;

@@ -21,8 +21,8 @@ constexpr Duration slice_pause = 250us;
 constexpr Duration max_stall_recovery = 150ms;
 
 ServiceReview make_service_review(Radio& radio, const Terminal& terminal,
-                                  const Assessment& assessment) {
-  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+                                  const Assessment& assessment, Epoch epoch) {
+  const std::uint32_t min_rate_bps = terminal.admission.get_owed_rate_bps(epoch);
   const bool is_active = terminal.is_admitted() && (min_rate_bps > 0 || terminal.demand_bps > 0);
   // No promise applies to a terminal that hears no access node, as in a tunnel.
   return {.needs_service = is_active && (assessment.has_link ||
@@ -117,7 +117,7 @@ void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
   Terminal& terminal = begin_update(user);
   start_queued_release(terminal);
-  if (terminal.is_active()) return;
+  if (terminal.is_active()) return admissions_.change_terms(terminal, terms);
   terminal.admission.terms = terms;
   admissions_.start_request(terminal);
 }
@@ -144,8 +144,18 @@ void TerminalGroup::start_queued_release(Terminal& terminal) {
 
 void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps) {
   Terminal& terminal = begin_update(user);
+  terminal.offered_bps = demand_bps;
+  update_demand(terminal);
+}
+
+void TerminalGroup::update_demand(Terminal& terminal) {
+  if (!terminal.offered_bps) return;
+  const bool has_requested = terminal.is_active() || terminal.admission.has_queued_request;
+  const ServiceTerms& terms = terminal.admission.terms;
+  const std::uint32_t demand_bps =
+      std::max(terms.limit_rate(*terminal.offered_bps), has_requested ? terms.min_rate_bps : 0);
   if (std::exchange(terminal.demand_bps, demand_bps) == demand_bps) return;
-  context_.get_history().add_record(DemandRecord{clock_.get_time(), user, demand_bps});
+  context_.get_history().add_record(DemandRecord{clock_.get_time(), terminal.user, demand_bps});
   terminal.demand_change_time = clock_.get_time();
   terminal.report.underserved_count = 0;
   terminal.mark_changed(Priority::routine);
@@ -207,7 +217,9 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
   terminals_.prefetch_terminals(*answers, &Answer::user);
   for (const Answer& answer : *answers) {
     if (radio_.has_signal(answer.user, node, clock_.get_current_epoch())) {
-      admissions_.handle_answer(terminals_.get_terminal(answer.user), region, answer);
+      Terminal& terminal = terminals_.get_terminal(answer.user);
+      admissions_.handle_answer(terminal, region, answer);
+      if (terminal.is_active()) update_demand(terminal);
     }
   }
   return true;
@@ -244,6 +256,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
   links_.drop_unusable_links(terminal);
   Assessment assessment;
   if (terminal.is_active()) {
+    links_.drop_excess_links(terminal);
     recorder_.record_lapses(terminal);
     recoveries_.recover_interrupted_links(terminal);
     links_.register_waiting_links(terminal);
@@ -254,6 +267,9 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     }
     reporter_.update_report(terminal, observation, assessment);
     admissions_.schedule_token_renewal(terminal);
+    if (const Epoch end_epoch = terminal.admission.change_end_epoch;
+        end_epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
+      reviews_.schedule_review(terminal.user, get_epoch_start(clock_.get_current_epoch() + 1));
     // The signal is discontinuous at a tile's edge, so no prediction across it is a bound.
     const Epoch next_epoch = clock_.get_current_epoch() + 1;
     const Epoch expiry_epoch =
@@ -264,8 +280,9 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
   }
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   terminal.minimum_served = assessment.working_rate_bps >= min_rate_bps;
-  service_meter_.update_status(terminal.service, clock_.get_current_epoch(),
-                               make_service_review(radio_, terminal, assessment));
+  service_meter_.update_status(
+      terminal.service, clock_.get_current_epoch(),
+      make_service_review(radio_, terminal, assessment, clock_.get_current_epoch()));
   floors_.review_floors(terminal);
   shares_.review_shares(terminal, assessment);
   uplink_.schedule_transmission(terminal);
@@ -331,9 +348,14 @@ void TerminalGroup::restore_admission(const wire::StoredAdmission& row) {
   terminals_.get_terminal(to_id<UserId>(row.user())).admission = admission;
 }
 
-void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileId tile) {
+void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileId tile,
+                                   bool has_changed) {
   AdmissionState& admission = terminals_.get_terminal(user).admission;
   if (admission.phase == Phase::inactive) request_admission(user, terms);
+  if (has_changed) {
+    admission.is_changing = admission.phase == Phase::admitted;
+    (admission.is_changing ? admission.requested_terms : admission.terms) = terms;
+  }
   if (admission.phase == Phase::requesting && !admission.is_bound)
     admission.region = network_.get_tile_region(tile);
   admission.is_bound |= admission.phase != Phase::released;

@@ -44,14 +44,15 @@ class TerminalGroup : public Node {
     review_observer_ = std::move(observer);
   }
 
-  /// Requests admission until it is granted. Does nothing if the user has requested already and
-  /// has not released since.
+  /// Requests admission until it is granted. If the user has requested already and
+  /// has not released since, this changes its terms.
   void request_admission(UserId user, const ServiceTerms& terms);
   /// Sends the request again, unless the user has never requested or has released.
   void repeat_request(UserId user);
   /// If the next maps can no longer give a contended floor to another minimum, the user keeps it,
   /// and the release starts with their epoch.
   void release_admission(UserId user);
+  /// An active user offers at least its minimum, and at most its `max_rate_bps`.
   void set_demand(UserId user, std::uint32_t demand_bps);
   std::vector<HeldLink> get_links(UserId user) const;
   /// Makes the terminal observe its radio again, before its last observation expires.
@@ -67,8 +68,10 @@ class TerminalGroup : public Node {
   // A restart calls these three in this order, before the first message or timer.
   /// Throws InputError if `row`, a result of `encode_admission`, is invalid.
   void restore_admission(const wire::StoredAdmission& row);
-  /// States that `user`, which has no write-ahead, made its first request at `tile`.
-  void assume_request(UserId user, const ServiceTerms& terms, TileId tile);
+  /// States that `user`, which has no write-ahead, made its first request at `tile`. `terms` are
+  /// its latest, and `has_changed` states that it can have requested others before.
+  void assume_request(UserId user, const ServiceTerms& terms, TileId tile,
+                      bool has_changed = false);
   void complete_restart();
   /// Restarts the inactive `user` from `admission`, which the stored state lacked.
   void recover_admission(UserId user, const AdmissionState& admission);
@@ -93,6 +96,7 @@ class TerminalGroup : public Node {
   void start_queued_release(Terminal& terminal);
   void review_terminals();
   void run_searches();
+  void update_demand(Terminal& terminal);
   void review_terminal(Terminal& terminal);
   /// Reads the clock, and schedules the review that follows a change to the user's inputs.
   Terminal& begin_update(UserId user);

@@ -229,9 +229,8 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
   if (request && admissions_.is_request_overdue(terminal)) {
-    batch.byte_count +=
-        append_row(batch.overdue_rows,
-                   OverdueRequest{terminal.user, request->sequence, terminal.is_admitted()});
+    batch.byte_count += append_row(
+        batch.overdue_rows, OverdueRequest{terminal.user, request->sequence, request->keeps_terms});
     batch.is_urgent = true;
   }
   if (batch.byte_count < row_budget_bytes) return;

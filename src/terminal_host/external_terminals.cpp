@@ -3,18 +3,13 @@
 #include <fmt/format.h>
 
 #include "core/errors.hpp"
+#include "terminal_host/wire_terms.hpp"
 
 namespace skylease::terminal_host {
 namespace {
 
 LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
-}
-
-ServiceTerms to_service_terms(const wire::TerminalTerms& terms) {
-  return {terms.min_rate_bps(), static_cast<std::uint8_t>(terms.max_links()),
-          terms.dedicated_protection() ? Protection::dedicated : Protection::shared,
-          terms.require_protection()};
 }
 
 }  // namespace
@@ -125,18 +120,9 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
   } else if (command.has_set_demand_bps()) {
     terminal.set_demand_bps(command.set_demand_bps());
   } else if (command.has_request_admission()) {
-    const ServiceTerms terms = to_service_terms(command.request_admission());
-    // The checker holds a user to one minimum and one link limit for the whole run.
-    if (terminal.has_terms() && terms != to_service_terms(terminal.terms())) {
-      return fmt::format(
-          "the first request of user {} fixed its terms (min_rate_bps = {}, max_links = {}); "
-          "create "
-          "another terminal for other terms",
-          command.user(), terminal.terms().min_rate_bps(), terminal.terms().max_links());
-    }
     *terminal.mutable_terms() = command.request_admission();
     record_terminal(terminal);
-    terminals_.request_admission(user, terms);
+    terminals_.request_admission(user, to_service_terms(terminal.terms()));
   } else {
     terminals_.release_admission(user);
   }
@@ -183,13 +169,12 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
   terminals_.request_review(user);
 }
 
-/// As with generated load, a user offers at least its minimum, and nothing after a release.
+/// As with generated load, a user offers nothing after a release.
 void ExternalTerminals::apply_demand(const wire::ExternalTerminal& terminal) {
   const auto user = to_id<UserId>(terminal.user());
-  const std::uint32_t demand_bps = std::max(terminal.demand_bps(), terminal.terms().min_rate_bps());
   const terminal::Terminal& state = terminals_.get_terminal(user);
-  terminals_.set_demand(user,
-                        state.is_active() || state.admission.has_queued_request ? demand_bps : 0);
+  terminals_.set_demand(
+      user, state.is_active() || state.admission.has_queued_request ? terminal.demand_bps() : 0);
 }
 
 }  // namespace skylease::terminal_host

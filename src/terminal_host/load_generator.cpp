@@ -34,8 +34,10 @@ void LoadGenerator::assume_earlier_requests() {
     const UserId user = users_.get_user(index);
     const UserProfile profile = world_.get_user(user);
     if (profile.arrival >= next_step_) continue;
-    terminals_.assume_request(user, profile.terms,
-                              world_.get_user_tile(user, get_epoch(profile.arrival)));
+    const ScheduledTerms scheduled = world_.get_scheduled_terms(user, next_step_);
+    terminals_.assume_request(user, scheduled.terms,
+                              world_.get_user_tile(user, get_epoch(profile.arrival)),
+                              scheduled.has_changed);
   }
 }
 
@@ -43,20 +45,25 @@ void LoadGenerator::advance_user(std::uint32_t index, Time now) {
   UserLoad& load = loads_[index];
   const UserId user = users_.get_user(index);
   if (now >= load.departure) {
-    terminals_.set_demand(user, 0);
     terminals_.release_admission(user);
+    terminals_.set_demand(user, 0);
     return;
+  }
+  if (now >= (load.has_arrived ? load.next_terms_change : load.demand.next_change)) {
+    const ScheduledTerms scheduled = world_.get_scheduled_terms(user, now);
+    load.next_terms_change = scheduled.next_change;
+    terminals_.request_admission(user, scheduled.terms);
   }
   if (now >= load.demand.next_change) {
     if (!load.has_arrived) {
       load.has_arrived = true;
       load.demand = world_.start_demand(user, load.demand.next_change);
-      terminals_.request_admission(user, world_.get_user(user).terms);
     }
     while (now >= load.demand.next_change) world_.advance_demand(load.demand);
-    terminals_.set_demand(user, load.demand.rate_bps);
+    terminals_.set_demand(user, load.demand.burst_bps);
   }
-  timers_.schedule_timer(index, std::min(load.demand.next_change, load.departure));
+  timers_.schedule_timer(
+      index, std::min({load.demand.next_change, load.next_terms_change, load.departure}));
 }
 
 void LoadGenerator::handle_timer() {

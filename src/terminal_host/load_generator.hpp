@@ -8,8 +8,8 @@
 
 namespace skylease::terminal_host {
 
-/// Applies arrivals, demand changes and departures in steps of 10 ms, whatever the network does,
-/// and records how late each step finished.
+/// Applies arrivals, changes of demand and terms, and departures in steps of 10 ms, whatever the
+/// network does, and records how late each step finished.
 class LoadGenerator {
  public:
   LoadGenerator(const World& world, terminal::UserRange users, terminal::TerminalGroup& terminals,
@@ -25,6 +25,7 @@ class LoadGenerator {
   struct UserLoad {
     DemandState demand;  ///< Before the arrival, `next_change` is the arrival time.
     Time departure = infinite_time;
+    Time next_terms_change = infinite_time;
     bool has_arrived = false;
   };
 

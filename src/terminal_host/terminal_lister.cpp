@@ -38,7 +38,8 @@ bool TerminalLister::matches_listing(UserId user, const wire::TerminalListing& l
     return true;
   return (!settings.is_deleted() || lists_changes) &&
          (listing.fleet().empty() || listing.fleet() == settings.fleet()) &&
-         (listing.state().empty() || listing.state() == watcher_.get_state(user));
+         (listing.state().empty() || listing.state() == watcher_.get_state(user) ||
+          (listing.state() == "changing" && watcher_.is_changing(user)));
 }
 
 wire::HostAnswer TerminalLister::list_terminals(UserId first_user,

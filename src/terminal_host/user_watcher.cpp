@@ -4,6 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "terminal_host/terminal_states.hpp"
+#include "terminal_host/wire_terms.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -53,9 +54,10 @@ const char* UserWatcher::get_state(UserId user) const {
 
 SnapshotHashes UserWatcher::hash_snapshot(UserId user) const {
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  SnapshotHashes hashes{boost::hash_value(
-      std::tuple(std::string_view(get_state_name(terminal)), terminal.admission.reason,
-                 terminal.admission.terms.min_rate_bps, terminal.demand_bps))};
+  SnapshotHashes hashes{boost::hash_value(std::tuple(
+      std::string_view(get_state_name(terminal)), terminal.admission.reason,
+      RowCodec<ServiceTerms>::encode_row(terminal.admission.terms), terminal.admission.is_changing,
+      terminal.admission.change_refusal, terminal.demand_bps))};
   for (const terminal::Link& link : terminal.links) {
     if (link.held) boost::hash_combine(hashes.links, std::pair(link.node, link.version));
   }
@@ -75,7 +77,9 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
   const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));
   snapshot.set_reason(to_index(terminal.admission.reason));
-  snapshot.set_min_rate_bps(terminal.admission.terms.min_rate_bps);
+  *snapshot.mutable_terms() = to_wire_terms(terminal.admission.terms);
+  snapshot.set_is_changing(terminal.admission.is_changing);
+  snapshot.set_change_refusal(to_index(terminal.admission.change_refusal));
   snapshot.set_demand_bps(terminal.demand_bps);
   snapshot.mutable_position()->set_lat_deg(position.lat_deg);
   snapshot.mutable_position()->set_lon_deg(position.lon_deg);

@@ -28,6 +28,9 @@ class UserWatcher {
 
   /// Returns the `state` of a snapshot.
   const char* get_state(UserId user) const;
+  bool is_changing(UserId user) const {
+    return terminals_.get_terminal(user).admission.is_changing;
+  }
   SnapshotHashes hash_snapshot(UserId user) const;
   wire::UserSnapshot make_snapshot(UserId user, Time now) const;
   /// Starts or renews the watch of `user`, and returns its retained snapshots after `after`.

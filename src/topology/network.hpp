@@ -232,6 +232,14 @@ struct Network {
   std::uint32_t get_end_user() const {
     return user_count + customer_host_count * users_per_customer_host;
   }
+  /// Returns the identifier of the tentative leases for an increase of the minimum of `user`.
+  UserId get_reservation_id(UserId user) const {
+    return to_id<UserId>(to_index(user) + get_end_user());
+  }
+  /// Returns the user whose own or reservation identifier is `id`.
+  UserId get_reserving_user(UserId id) const {
+    return to_id<UserId>(to_index(id) % get_end_user());
+  }
   /// Returns the number of processes that have `role`.
   std::uint32_t get_node_count(Role role) const;
 

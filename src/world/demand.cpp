@@ -18,7 +18,8 @@ double draw_burst_rate_kbps(const PopulationSpec& spec, Random& random) {
 
 void draw_rate(const PopulationSpec& spec, DemandState& demand) {
   const double burst_kbps = demand.is_on ? draw_burst_rate_kbps(spec, demand.random) : 0;
-  demand.rate_bps = std::max(to_rate_bps(burst_kbps), demand.min_rate_bps);
+  demand.burst_bps = to_rate_bps(burst_kbps);
+  demand.rate_bps = std::max(demand.burst_bps, demand.min_rate_bps);
 }
 
 Duration draw_interval_length(const PopulationSpec& spec, DemandState& demand) {

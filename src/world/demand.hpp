@@ -14,7 +14,8 @@ struct DemandState {
   Random random{0};
   /// When to call `World::advance_demand`; `infinite_time` if the rate is final.
   Time next_change = infinite_time;
-  std::uint32_t rate_bps = 0;  ///< Never below `min_rate_bps`.
+  std::uint32_t rate_bps = 0;  ///< The greater of the next two.
+  std::uint32_t burst_bps = 0;
   std::uint32_t min_rate_bps = 0;
   std::uint16_t population_index = 0;
   bool is_on = false;

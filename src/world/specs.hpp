@@ -37,12 +37,30 @@ struct Place {
   bool operator==(const Place&) const = default;
 };
 
-/// A user that a record of a file defines.
+/// A user that a record of a file defines. Present values replace the population's.
 struct ListedUser {
   std::string name;
-  std::optional<double> min_rate_kbps;  ///< Replaces the population's. 0 is best effort.
+  std::optional<double> min_rate_kbps;  ///< 0 is best effort.
+  std::optional<double> max_rate_kbps;  ///< 0 is no limit.
+  std::optional<int> priority;
+  std::optional<int> weight;
 
   bool operator==(const ListedUser&) const = default;
+};
+
+/// Other terms for some users of a population. Absent values stay as they are.
+struct ServiceChange {
+  Interval at_s;
+  double share = 1;  ///< The probability that the change selects a user.
+  std::optional<double> min_rate_kbps;
+  std::optional<double> max_rate_kbps;
+  std::optional<int> priority;
+  std::optional<int> weight;
+  std::optional<int> max_links;
+  std::optional<Protection> protection;
+  std::optional<bool> require_protection;
+
+  bool operator==(const ServiceChange&) const = default;
 };
 
 /// Two or more points joined by great circles; consecutive points are distinct and not antipodal.
@@ -83,6 +101,10 @@ struct PopulationSpec {
   Protection protection = Protection::shared;
   bool require_protection = false;
   int max_links = max_links_per_user;
+  int priority = 0;
+  int weight = 1;
+  double max_rate_kbps = 0;  ///< 0 is no limit.
+  std::vector<ServiceChange> changes;
 
   double demand_kbps = 2000;
   DemandDistribution demand_distribution = DemandDistribution::fixed;

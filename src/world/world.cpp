@@ -15,7 +15,7 @@ namespace skylease {
 namespace {
 
 /// Separate streams keep one property's values unchanged when another property's keys change.
-enum class Stream : std::uint64_t { profile, vehicle, demand };
+enum class Stream : std::uint64_t { profile, vehicle, demand, service_changes };
 
 Random make_random(std::uint64_t seed, Stream stream, std::uint32_t index) {
   return Random(seed, static_cast<std::uint64_t>(stream) << 32 | index);
@@ -36,31 +36,22 @@ bool has_minimum(const Population& population, UserId user) {
              get_group(population, to_index(user) + 1, population.default_minimum_count);
 }
 
-std::uint32_t get_min_rate_bps(const Population& population, UserId user) {
-  const PopulationSpec& spec = population.spec;
-  const double default_kbps = has_minimum(population, user) ? spec.min_rate_kbps : 0;
-  if (spec.listed_users.empty()) return traffic::to_rate_bps(default_kbps);
-  const ListedUser& listed_user = spec.listed_users[to_index(user) - population.first_user];
-  return traffic::to_rate_bps(listed_user.min_rate_kbps.value_or(default_kbps));
+const ListedUser* find_listed_user(const Population& population, UserId user) {
+  const std::vector<ListedUser>& users = population.spec.listed_users;
+  return users.empty() ? nullptr : &users[to_index(user) - population.first_user];
+}
+
+ServiceTerms get_terms(const Population& population, UserId user) {
+  return make_initial_terms(population.spec, find_listed_user(population, user),
+                            has_minimum(population, user));
 }
 
 std::uint32_t count_minimums(const Population& population) {
   if (population.spec.listed_users.empty()) return population.default_minimum_count;
   std::uint32_t count = 0;
   for (std::uint32_t user = population.first_user; user < population.get_end_user(); ++user)
-    count += get_min_rate_bps(population, to_id<UserId>(user)) > 0;
+    count += get_terms(population, to_id<UserId>(user)).min_rate_bps > 0;
   return count;
-}
-
-ServiceTerms get_terms(const Population& population, UserId user) {
-  const PopulationSpec& spec = population.spec;
-  ServiceTerms terms{.max_links = static_cast<std::uint8_t>(spec.max_links)};
-  terms.min_rate_bps = get_min_rate_bps(population, user);
-  if (terms.min_rate_bps > 0) {
-    terms.protection = spec.protection;
-    terms.require_protection = spec.require_protection;
-  }
-  return terms;
 }
 
 }  // namespace
@@ -117,6 +108,13 @@ UserProfile World::get_user(UserId user) const {
     profile.departure = std::max<Time>(from_seconds(departure_s), profile.arrival + 1ms);
   }
   return profile;
+}
+
+ScheduledTerms World::get_scheduled_terms(UserId user, Time time) const {
+  const Population& population = populations_[get_population_index(user)];
+  return make_scheduled_terms(population.spec, find_listed_user(population, user),
+                              has_minimum(population, user),
+                              make_random(seed_, Stream::service_changes, to_index(user)), time);
 }
 
 std::string_view World::get_user_name(UserId user) const {

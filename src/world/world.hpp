@@ -14,6 +14,7 @@
 #include "world/external_users.hpp"
 #include "world/fades.hpp"
 #include "world/specs.hpp"
+#include "world/user_terms.hpp"
 
 namespace skylease {
 
@@ -38,7 +39,7 @@ struct Population {
 struct UserProfile {
   Time arrival{};                  ///< When it first requests admission.
   Time departure = infinite_time;  ///< When it releases; after `arrival`.
-  ServiceTerms terms;
+  ServiceTerms terms;              ///< Before any service change.
   /// Unique across populations. Users of one vehicle are consecutive and share its position.
   std::uint32_t vehicle = 0;
   float shadowing_db = 0;  ///< A loss on all links, from 0 to `max_shadowing_db`.
@@ -65,6 +66,8 @@ class World {
   const std::vector<Population>& get_populations() const { return populations_; }
   std::size_t get_population_index(UserId user) const;
   UserProfile get_user(UserId user) const;
+  /// Returns the terms that the generated `user` requests at `time`.
+  ScheduledTerms get_scheduled_terms(UserId user, Time time) const;
   /// Returns an empty name unless a file or an application gives the user one.
   std::string_view get_user_name(UserId user) const;
 

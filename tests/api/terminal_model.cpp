@@ -17,6 +17,7 @@ struct ModelState {
   bool is_deleted = false;
   bool is_acknowledged = false;  ///< An answer has shown the admission.
   bool has_conflict = false;     ///< Of the last query.
+  bool is_changing = false;  ///< No answer has shown yet that the last requested minimum applies.
 
   auto operator<=>(const ModelState&) const = default;
 };
@@ -27,8 +28,6 @@ long get_lon_microdeg(const wire::TerminalPosition& position) {
 
 ModelState apply_query(ModelState state, const wire::HostQuery& query) {
   const std::uint32_t min_rate_bps = query.request_admission().min_rate_bps();
-  state.has_conflict =
-      query.has_request_admission() && state.min_rate_bps.value_or(min_rate_bps) != min_rate_bps;
   if (state.is_deleted) {
     state.has_conflict = !query.has_get_user() && !query.has_delete_terminal();
   } else if (query.has_create_terminal()) {
@@ -37,7 +36,9 @@ ModelState apply_query(ModelState state, const wire::HostQuery& query) {
     state.lon_microdeg = get_lon_microdeg(query.set_position());
   } else if (query.has_set_demand_bps()) {
     state.demand_bps = query.set_demand_bps();
-  } else if (query.has_request_admission() && !state.has_conflict) {
+  } else if (query.has_request_admission()) {
+    state.is_changing =
+        state.is_active && (state.is_changing || state.min_rate_bps != min_rate_bps);
     state.min_rate_bps = min_rate_bps;
     state.is_active = true;
   } else if (query.has_release_admission() || query.has_delete_terminal()) {
@@ -53,7 +54,8 @@ bool shows_admission(const wire::HostAnswer& answer) {
 
 bool explains_answer(const ModelState& state, const wire::HostAnswer& answer) {
   const wire::UserSnapshot& snapshot = answer.snapshots(0);
-  const std::uint32_t min_rate_bps = state.min_rate_bps.value_or(0);
+  const std::uint32_t min_rate_bps = snapshot.terms().min_rate_bps();
+  const bool may_have_old_terms = state.is_changing && (snapshot.is_changing() || !state.is_active);
   const bool is_pending = snapshot.state() == "requesting" || snapshot.state() == "refused";
   const bool has_expected_phase =
       state.is_active ? shows_admission(answer) || (is_pending && !state.is_acknowledged)
@@ -62,7 +64,7 @@ bool explains_answer(const ModelState& state, const wire::HostAnswer& answer) {
                                                                   : "inactive");
   return has_expected_phase && answer.conflict().empty() != state.has_conflict &&
          get_lon_microdeg(snapshot.position()) == state.lon_microdeg &&
-         snapshot.min_rate_bps() == min_rate_bps &&
+         (may_have_old_terms || min_rate_bps == state.min_rate_bps.value_or(0)) &&
          snapshot.demand_bps() == (state.is_active ? std::max(state.demand_bps, min_rate_bps) : 0);
 }
 
@@ -88,7 +90,7 @@ std::string find_model_violation(const std::vector<TerminalEvent>& events) {
           "at {} us, HostQuery field {} was answered with state = {}, lon_deg = {}, "
           "min_rate_bps = {}, demand_bps = {}, conflict = '{}'",
           snapshot.time_us(), static_cast<int>(query->body_case()), snapshot.state(),
-          snapshot.position().lon_deg(), snapshot.min_rate_bps(), snapshot.demand_bps(),
+          snapshot.position().lon_deg(), snapshot.terms().min_rate_bps(), snapshot.demand_bps(),
           answer->conflict());
     }
     if (answer) durable_states.clear();

@@ -210,7 +210,7 @@ class TerminalModelTest : public testing::TestWithParam<int>, private ClusterObs
     EXPECT_THAT(snapshot.state(),
                 testing::AnyOf("inactive", "admitted", "released", "deleted", "absent"));
     EXPECT_EQ(ledger_rates, std::vector(snapshot.state() == "admitted" ? replica_count : 0,
-                                        snapshot.min_rate_bps()));
+                                        snapshot.terms().min_rate_bps()));
   }
 
   /// Whether a generated user departs or changes its region shortly before `run_end`.

@@ -337,13 +337,13 @@ TEST_F(StarvationTest, FreedUnitsMustGoToTheHighestRankedWaiter) {
   admit_waiter(2, 10s);
   serve_user(2, {153, end_epoch});
   EXPECT_EQ(count_violations(), one_unserved);
-  EXPECT_THAT(check_run().text, HasSubstr("lower ranks acquired 100 units, last user 2"));
-  admissions.end()[-2].priority = 1;
+  EXPECT_THAT(check_run().text, HasSubstr("lower ranks hold 100 units, last user 2"));
+  admissions.end()[-2].admission_epoch = 1;
   EXPECT_EQ(count_violations(), Counts{});
 }
 
 TEST_F(StarvationTest, LowerRankKeepsUnitsThatItHeldBeforeTheWait) {
-  admissions.end()[-2].priority = 1;
+  admissions.end()[-2].admission_epoch = 1;
   admit_waiter(1, 1s);
   serve_user(1, {10, end_epoch});
   EXPECT_EQ(count_violations(), Counts{});

@@ -75,13 +75,6 @@ TEST_F(ControllerTest, ReplayedReleaseDoesNotEraseALaterAdmission) {
   replay_release();
 }
 
-TEST_F(ControllerTest, RequestWithOtherTermsDoesNotInheritAnAdmission) {
-  ASSERT_EQ(request_answer(make_request(0, 1, min_rate_bps)).kind, AnswerKind::admitted);
-  const AdmissionRequest request = make_request(0, 1025, 3'000'000'000);
-  EXPECT_EQ(request_answer(request).kind, AnswerKind::refused);
-  EXPECT_EQ(get_metric(find_leader(), "served_users"), 0);
-}
-
 TEST_F(ControllerTest, RedirectsAReleaseOnlyWithAQuorum) {
   ASSERT_EQ(request_answer(make_request(0, 1)).kind, AnswerKind::admitted);
   TerminalReport report = make_report(0, other_region);

@@ -249,8 +249,23 @@ def test_client_reports_a_refusal_a_timeout_and_changed_terms(cluster):
         assert (answer.admission, answer.reason) == ("refused", "no_capacity")
         with pytest.raises(TimeoutError):
             terminal.wait_until(lambda state: state.admission == "admitted", timeout_s=0.1)
-        with pytest.raises(skylease.ApiError, match="409.*min_rate_bps = 4000000000"):
-            terminal.request_admission(64_000)
+        assert terminal.request_admission(64_000, timeout_s=TIMEOUT_S).min_rate_bps == 64_000
+        terminal.wait_until(lambda state: state.admission == "admitted", TIMEOUT_S)
+        terminal.set_demand(9_000_000)
+        terms = {"min_rate_bps": 500_000, "priority": 2, "weight": 4, "max_rate_bps": 800_000}
+        answer = terminal.request_admission(**terms, timeout_s=TIMEOUT_S)
+        assert terms.items() <= vars(answer).items()
+        assert (answer.change_refusal, answer.demand_bps) == (None, 800_000)
+        terminal.wait_until(lambda state: 500_000 <= state.granted_rate_bps < 900_000, TIMEOUT_S)
+        answer = terminal.request_admission(4_000_000_000, timeout_s=TIMEOUT_S)
+        assert terms.items() <= vars(answer).items()
+        assert answer.change_refusal == "no_capacity"
+        cluster.client.update_terminals([{"user": terminal.user, "admission": {"weight": 9}}])
+        cluster.client.wait_for_answers(timeout_s=TIMEOUT_S)
+        assert terminal.get_state().weight == 9
+        for key, value in ("priority", 4), ("weight", 0), ("max_rate_bps", 499_999):
+            with pytest.raises(skylease.ApiError, match=f"400.*{key} = {value}"):
+                terminal.request_admission(500_000, **{key: value})
 
 
 def test_external_terminal_and_injected_fault_reach_the_history(program, run_skylease, tmp_path):

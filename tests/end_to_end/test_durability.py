@@ -109,6 +109,33 @@ def test_acknowledged_changes_survive_a_crash_and_an_old_data_directory(cluster,
     check_terminals(admitted.user + 2)
 
 
+def test_changed_terms_survive_a_crash_and_an_old_data_directory(cluster, tmp_path):
+    terminal = connect_client(cluster).create_terminal(*POSITIONS[0])
+    terminal.request_admission(MIN_RATE_BPS, timeout_s=TIMEOUT_S)
+    terminal.wait_until(lambda state: state.admission == "admitted", TIMEOUT_S)
+    cluster.run_command("down")
+    data_directory = cluster.directory / "data" / HOST
+    shutil.copytree(data_directory, tmp_path / "old")
+    cluster.start_cluster()
+    terms = {"min_rate_bps": 2 * MIN_RATE_BPS, "priority": 3, "weight": 7, "max_rate_bps": 900_000}
+    terminal = connect_client(cluster).get_terminal(terminal.user)
+    terminal.request_admission(**terms, timeout_s=TIMEOUT_S)
+
+    def wait_for_terms():
+        connect_client(cluster).get_terminal(terminal.user).wait_until(
+            lambda state: terms.items() <= vars(state).items()
+            and state.granted_rate_bps >= terms["min_rate_bps"], TIMEOUT_S)
+
+    crash_host(cluster)
+    wait_for_terms()
+    cluster.run_command("down")
+    for name in ("data", "cluster"):
+        shutil.rmtree(cluster.directory / name / HOST)
+    shutil.copytree(tmp_path / "old", data_directory)
+    cluster.start_cluster()
+    wait_for_terms()
+
+
 def test_host_without_any_state_recovers_its_terminals_from_the_ledgers(cluster):
     client = connect_client(cluster)
     terminals = [client.create_terminal(*POSITIONS[index % 2]) for index in range(40)]

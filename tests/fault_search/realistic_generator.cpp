@@ -4,6 +4,7 @@
 #include <set>
 
 #include "fault_search/scenario_writer.hpp"
+#include "fault_search/service_generator.hpp"
 
 namespace skylease::fault_search {
 namespace {
@@ -42,7 +43,7 @@ double estimate_capacity_kbps(LatLon centre, double radius_km) {
 class RealisticGenerator : ScenarioWriter {
  public:
   RealisticGenerator(std::uint64_t seed, FaultMode mode)
-      : ScenarioWriter(Random(seed, 1 + to_index(mode))), mode_(mode) {}
+      : ScenarioWriter(Random(seed, 1 + to_index(mode))), seed_(seed), mode_(mode) {}
 
   std::string generate_scenario(int max_fault_count) {
     const auto user_count = static_cast<int>(draw_log_uniform(min_user_count, max_user_count));
@@ -67,7 +68,7 @@ class RealisticGenerator : ScenarioWriter {
              std::ceil(std::max(last_event_s_, faults.last_event_s) + observation_duration_s));
     add_line("seed = {}", random_.draw_bits() >> 1);  // TOML integers are signed.
     add_line("users_per_host = {}", user_count / targets_.terminal_host_count + 1);
-    return std::move(text_);
+    return add_service_classes(text_, seed_, std::max(last_event_s_, faults.last_event_s));
   }
 
  private:
@@ -218,6 +219,7 @@ class RealisticGenerator : ScenarioWriter {
     add_number_choice("radio_loss", {0, 0, 0.005, 0.02});
   }
 
+  std::uint64_t seed_;
   FaultMode mode_;
   LatLon centre_;
   double radius_km_ = 0;

@@ -8,6 +8,7 @@
 
 #include "fault_search/scenario_check.hpp"
 #include "fault_search/scenario_writer.hpp"
+#include "fault_search/service_generator.hpp"
 #include "orbit/orbit.hpp"
 #include "scheduler/policy.hpp"
 
@@ -327,7 +328,8 @@ class SmallGenerator : ScenarioWriter {
 }  // namespace
 
 std::string generate_small_scenario(std::uint64_t seed, int max_fault_count) {
-  return SmallGenerator(seed).generate_scenario(max_fault_count);
+  return add_service_classes(SmallGenerator(seed).generate_scenario(max_fault_count), seed,
+                             heal_time_s);
 }
 
 }  // namespace skylease::fault_search

@@ -98,6 +98,17 @@ TEST(RecordFileTest, VersionOneRowsAreReadWithoutTheLaterColumns) {
   EXPECT_TRUE(pass.missed);
 }
 
+TEST(RecordFileTest, VersionTwoAdmissionsHaveTheDefaultServiceClass) {
+  RecordFile file{.node = satellite, .contents = std::string("SKYH\2\0\0\0", 8)};
+  append_block(BlockType::admissions, 1, "\2\4\6\10\2\2\2\16", file.contents);
+  AdmissionRecord admission;
+  HistoryReader(file).visit_rows<AdmissionRecord>(
+      [&](const AdmissionRecord& row) { admission = row; });
+  EXPECT_EQ(admission.admission_epoch, 7);
+  EXPECT_EQ(admission.weight, 1);
+  EXPECT_EQ(admission.max_links, 0);
+}
+
 TEST(RunSummaryTest, SurvivesSerializationAndMergesWithoutDuplicateFaults) {
   const FaultRecord cut = {1s,        infinite_time, "cut",  "controller:0.1",
                            satellite, RegionId{2},   {host}, false};

@@ -8,6 +8,7 @@ import numpy as np
 from .ranks import Ranks
 from .safety import select_events
 from .tables import EPOCH_MS, UNITS_PER_BEAM, sum_windows
+from .terms import compute_minimums_bps, select_acknowledgements
 
 # A freed unit must serve a waiting minimum within this time to count as needed.
 TRANSFER_EPOCHS = 5
@@ -39,8 +40,15 @@ class BeamLoads:
     def __init__(self, history, network):
         self.network = network
         self.ranks = Ranks(history)
-        admissions = select_events(history, "admitted").drop_duplicates("user")
-        admissions = admissions[admissions.min_rate_bps > 0].set_index("user")
+        admissions = select_acknowledgements(history)
+        rates_bps = admissions.groupby("user").min_rate_bps
+        changes = admissions[rates_bps.transform("min") < rates_bps.transform("max")]
+        self.changing_rates_bps = {
+            user: compute_minimums_bps(rows.itertuples(), network.epoch_count)[1]
+            for user, rows in changes.groupby("user")
+        }
+        admissions = admissions[rates_bps.transform("max") > 0]
+        admissions = admissions.drop_duplicates("user").set_index("user")
         releases_ms = select_events(history, "released").groupby("user").time_ms.min()
         self.admissions = admissions.assign(release_ms=releases_ms.reindex(admissions.index))
         grants = history.grants
@@ -77,6 +85,10 @@ class BeamLoads:
             self.admissions[column].loc[users].to_numpy()[:, None]
             for column in ("min_rate_bps", "time_ms", "release_ms")
         )
+        if changing_users := self.changing_rates_bps.keys() & users:
+            min_rate_bps = min_rate_bps.repeat(self.network.epoch_count, axis=1)
+            for user in changing_users:
+                min_rate_bps[np.searchsorted(users, user)] = self.changing_rates_bps[user]
         times_ms = np.arange(self.network.epoch_count) * EPOCH_MS
         is_present = ~(times_ms + EPOCH_MS > release_ms)
         is_admitted = is_present & (times_ms >= admission_ms)
@@ -98,6 +110,9 @@ class BeamLoads:
         load = self.get_load(beam)
         epochs, previous_epochs = slice(start, end), np.arange(start - 1, end - 1).clip(0)
         spare_units = load.free_units[epochs] + load.get_own_units(user, epochs)
+        # All units of a lower priority are spare, whenever it acquired them.
+        leads = self.ranks.get_priority_leads(load.users[:, None], user, np.arange(start, end))
+        spare_units += (load.units[:, epochs] * (leads < 0)).sum(axis=0)
         changes = load.units[:, epochs] - load.units[:, previous_epochs]
         rows = np.flatnonzero(changes.any(axis=1) & (load.users != user))
         changes, units, others = changes[rows], load.units[rows, epochs], load.users[rows]
@@ -109,6 +124,7 @@ class BeamLoads:
 
         # What a lower rank acquires, except in a handover without a gap, passes `user` over.
         gains = changes.clip(0) * (was_waiting | ~was_admitted)
+        units = units * (leads[rows] >= 0)
         spare_units += np.minimum(gains.cumsum(axis=1), units)[~is_higher].sum(axis=0)
 
         completing_gains = gains * (is_higher[:, None] & ~load.is_waiting[rows, epochs])

@@ -31,7 +31,7 @@ def find_unanswered_requests(timeline, is_clock_running):
     for row in timeline.admissions:
         if row.event == "request":
             request_epochs.setdefault(row.sequence, get_next_epoch(row.time_ms))
-        elif row.event in ("admitted", "refused") and row.sequence in request_epochs:
+        elif row.event in ("admitted", "refused", "postponed") and row.sequence in request_epochs:
             waits.append((request_epochs.pop(row.sequence), get_next_epoch(row.time_ms)))
     waits += [(start, timeline.epoch_count) for start in request_epochs.values()]
     for start, end in waits:
@@ -91,7 +91,8 @@ class DeadlineChecker:
             return []
         for start, end in find_runs(timeline.under_minimum):
             if timeline.suspended[start:end].any():
-                is_full = self.compute_spare_rate_bps(timeline, start, end) < timeline.min_rate_bps
+                spare_bps = self.compute_spare_rate_bps(timeline, start, end)
+                is_full = spare_bps < timeline.min_rate_bps[start:end]
                 is_unserved[start:end] &= ~(timeline.suspended[start:end] & is_full)
         is_overdue = sum_windows(is_unserved, RESTORE_EPOCHS + 1) > RESTORE_EPOCHS
         event_epochs = {0, timeline.epoch_count, *(epoch for _, epoch, _ in drops)}

@@ -16,13 +16,13 @@ UNDETECTED_EPOCHS = 4
 def list_outages(timeline):
     """Yields the outages that follow a served epoch, with the working grants of that epoch."""
     for start, end in find_runs(timeline.under_minimum):
-        if start > 0 and timeline.served[start - 1]:
+        if start > 0 and timeline.served[start - 1] and timeline.min_rate_bps[start - 1] > 0:
             yield start, end, timeline.list_working_grants(start - 1)
 
 
 def would_carry_minimum(timeline, grants, epoch):
     renewed_grants = [grant._replace(end_epoch=epoch + 1) for grant in grants]
-    return timeline.compute_rate_bps(renewed_grants)[epoch] >= timeline.min_rate_bps
+    return timeline.compute_rate_bps(renewed_grants)[epoch] >= timeline.min_rate_bps[epoch]
 
 
 def is_missed_renewal(timeline, grant):
@@ -62,7 +62,7 @@ def has_failed_replacement(timeline, network, lost_grant):
         is_undetected = ~network.running_epochs[grant.access_node][epochs]
         is_undetected &= epochs >= epoch - UNDETECTED_EPOCHS
         rate_bps += grant.rate_bps * np.any(fails & (is_undetected | (epochs > service_start)))
-    return rate_bps >= timeline.min_rate_bps
+    return rate_bps >= timeline.min_rate_bps[epoch]
 
 
 class DisplacementChecker:
@@ -148,7 +148,7 @@ class DisplacementChecker:
         is_later = self.loads.ranks.is_later_arrival(load.users, user, epochs.start)
         unit_rates_bps = timeline.unit_rates_bps[beam][epochs]
         spare_bps = (load.free_units[epochs] + load.get_own_units(user, epochs)) * unit_rates_bps
-        missing_bps = timeline.min_rate_bps - spare_bps
+        missing_bps = timeline.min_rate_bps[epochs] - spare_bps
         later_bps = load.units[is_later, epochs].sum(axis=0) * unit_rates_bps
         return np.any((missing_bps > 0) & (missing_bps <= later_bps))
 

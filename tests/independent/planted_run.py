@@ -51,7 +51,8 @@ class PlantedRun:
 
     def add_event(self, user, time_ms, event, **values):
         row = dict(time_ms=time_ms, user=user, sequence=1, event=event, min_rate_bps=0, reason="")
-        self.admissions.append(row | dict(priority=0, admission_epoch=0) | values)
+        row |= dict(priority=0, admission_epoch=0, change_refusal="")
+        self.admissions.append(row | values)
 
     def add_exchange(self, user, request_ms, answer_ms, answer, **values):
         self.add_event(user, request_ms, "request", **values)

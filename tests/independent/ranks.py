@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from .safety import select_events
 from .tables import EPOCH_MS
+from .terms import select_acknowledgements, select_changes
 
 EPOCH_BITS = 32
 # A map that preempts under a user's old rank can be for the epoch of the new rank, or the next.
@@ -29,8 +29,8 @@ class Ranks:
     """Each `is_` method compares the array `others` with `user`."""
 
     def __init__(self, history):
-        rows = select_events(history, "admitted")
-        rows = rows[rows.min_rate_bps > 0].drop_duplicates(["user", "priority", "admission_epoch"])
+        rows = select_acknowledgements(history)
+        rows = select_changes(rows[rows.min_rate_bps > 0], "priority", "admission_epoch")
         epochs = rows.time_ms // EPOCH_MS
         admission_epochs = rows.admission_epoch.where(rows.admission_epoch != 0, epochs)
         self.priorities = StepFunctions(rows.user, epochs, rows.priority)
@@ -44,7 +44,10 @@ class Ranks:
 
     def is_higher(self, others, user, epoch, offset=0):
         """Compares `others` in `epoch + offset` with the last rank of `user` before `epoch`."""
-        leads = self.get_priority_leads(others, user, epoch)
+        # While a priority changes, an access node can know the old or the new one.
+        get_priorities, lags = self.priorities.get_values, (0, RANK_DELAY_EPOCHS)
+        leads = np.max([get_priorities(others, epoch + offset - lag) for lag in lags], axis=0)
+        leads -= min(get_priorities(user, epoch - lag) for lag in lags)
         get_epochs = self.admission_epochs.get_values
         other_epochs = get_epochs(others, epoch + offset - RANK_DELAY_EPOCHS)
         delays = other_epochs - get_epochs(user, epoch - 1)

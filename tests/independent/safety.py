@@ -5,7 +5,9 @@ import pandas as pd
 
 from .parallel import map_in_processes
 from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM
+from .terms import select_acknowledgements, select_changes
 
+TERMS = ["min_rate_bps", "priority"]
 LINK = ["user", "access_node"]
 GRANTS_PER_PARTITION = 1_000_000
 
@@ -118,20 +120,29 @@ def select_events(history, *events):
 
 
 def find_lost_admissions(history):
-    """Finds refusals and lower minimums after an acknowledgement and before the release."""
-    acknowledgements = select_events(history, "admitted").drop_duplicates("user")
-    answers = select_events(history, "admitted", "refused").merge(
-        acknowledgements[["user", "time_ms", "sequence", "min_rate_bps"]],
-        on="user",
+    """Finds refusals, and lower terms without a request, after an acknowledgement."""
+    acknowledgements = select_acknowledgements(history)
+    answers = pd.merge_asof(
+        select_events(history, "admitted", "refused"),
+        acknowledgements[["user", "time_ms", "sequence", *TERMS]],
+        on="time_ms",
+        by="user",
         suffixes=("", "_admitted"),
+        allow_exact_matches=False,
     )
     release_ms = answers.user.map(select_events(history, "released").groupby("user").time_ms.min())
-    return answers[
-        (answers.time_ms >= answers.time_ms_admitted)
-        & ~(answers.time_ms >= release_ms)
-        & (answers.sequence >= answers.sequence_admitted)
-        & ((answers.event == "refused") | (answers.min_rate_bps < answers.min_rate_bps_admitted))
+    answers = answers[
+        ~(answers.time_ms >= release_ms) & (answers.sequence >= answers.sequence_admitted)
     ]
+    lowered = answers[
+        (answers.event == "admitted")
+        & np.any([answers[term] < answers[f"{term}_admitted"] for term in TERMS], axis=0)
+    ]
+    requests = select_events(history, "request")[["user", "sequence", *TERMS]]
+    matches = lowered.reset_index().merge(requests, on=["user", *TERMS], suffixes=("", "_request"))
+    is_requested = matches.sequence_request.between(matches.sequence_admitted + 1, matches.sequence)
+    unrequested = lowered.drop(matches["index"][is_requested])
+    return pd.concat([answers[answers.event == "refused"], unrequested])
 
 
 def find_unjustified_voids(history):
@@ -151,8 +162,8 @@ def find_invalid_answers(history):
     request = ["user", "sequence"]
     requests = select_events(history, "request").drop_duplicates(request)
     answers = (
-        select_events(history, "admitted", "refused")
-        .merge(requests[request + ["min_rate_bps"]], "left", request, suffixes=("", "_requested"))
+        select_events(history, "admitted", "refused", "postponed")
+        .merge(requests[request + TERMS], "left", request, suffixes=("", "_requested"))
     )
     is_timeout = answers.reason.isin(["commit_timeout"])
     is_decision = ~is_timeout & ~answers.duplicated(request + ["event", "min_rate_bps", "reason"])
@@ -161,21 +172,23 @@ def find_invalid_answers(history):
     first_epochs = epochs.groupby([answers.user, answers.sequence]).transform("first")
     is_decision &= ~((epochs > first_epochs) & answers.reason.isin(["no_capacity"]))
     decision_count = is_decision.groupby([answers.user, answers.sequence]).cumsum()
+    has_other_terms = np.any([answers[term] != answers[f"{term}_requested"] for term in TERMS], 0)
     invalid_answers = answers[
         (is_decision & (decision_count > 1))
         | (is_timeout & (decision_count > 0))
         | answers.min_rate_bps_requested.isna()
         | ((answers.event == "refused") & answers.reason.isna())
-        | ((answers.event == "admitted") & (answers.min_rate_bps != answers.min_rate_bps_requested))
+        | ((answers.event == "admitted") & has_other_terms & answers.change_refusal.isna())
     ]
     return pd.concat([invalid_answers, find_unjustified_voids(history)])
 
 
 def find_unjustified_ranks(history):
-    """Only a move to another tile or a release lets an admitted user's rank change."""
-    answers = select_events(history, "admitted")
-    ranks = answers.drop_duplicates(["user", "priority", "admission_epoch"])
-    changes = ranks[ranks.duplicated("user")]
+    """Only a move to another tile, a release or a higher minimum changes an admission epoch."""
+    answers = select_acknowledgements(history)
+    answers = answers.assign(is_increase=answers.groupby("user").min_rate_bps.diff() > 0)
+    ranks = select_changes(answers, "admission_epoch")
+    changes = ranks[ranks.duplicated("user") & ~ranks.is_increase]
     moves_ms = history.tiles.groupby("user").end_ms.min()
     releases_ms = select_events(history, "released").groupby("user").time_ms.min()
     earliest_ms = np.fmin(changes.user.map(moves_ms), changes.user.map(releases_ms))

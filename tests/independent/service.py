@@ -59,7 +59,7 @@ class ServiceChecker:
         for user in users:
             timeline = Timeline(user, self.network, *(group[user] for group in groups))
             self.check_user(timeline, findings)
-            if timeline.min_rate_bps > 0:
+            if timeline.min_rate_bps.any():
                 self.measure_availability(timeline, findings)
         return findings
 
@@ -80,13 +80,15 @@ class ServiceChecker:
 
     def measure_availability(self, timeline, findings):
         epochs = slice(self.warmup_epochs, None)
+        has_minimum = timeline.admitted & (timeline.min_rate_bps > 0)
+        is_counted = has_minimum & timeline.entitled
         findings.counts.update(
-            minimum_epochs=timeline.entitled[epochs].sum(),
+            minimum_epochs=is_counted[epochs].sum(),
             lost_epochs=timeline.under_minimum[epochs].sum(),
-            uncovered_epochs=(timeline.admitted & ~timeline.entitled)[epochs].sum(),
+            uncovered_epochs=(has_minimum & ~is_counted)[epochs].sum(),
         )
         for row in timeline.tiles:
             start = max(get_next_epoch(row.start_ms), self.warmup_epochs)
             epochs = slice(start, get_next_epoch(row.end_ms))
-            findings.minimum_epochs_by_tile[row.tile] += timeline.entitled[epochs].sum()
+            findings.minimum_epochs_by_tile[row.tile] += is_counted[epochs].sum()
             findings.lost_epochs_by_tile[row.tile] += timeline.under_minimum[epochs].sum()

@@ -21,7 +21,7 @@ COLUMN_TYPES = {
     **dict.fromkeys(["time_ms", "start_ms", "end_ms", "sent_ms", "received_ms"], "float64"),
     **dict.fromkeys(["term", "sequence", "rate_bps", "min_rate_bps", "unit_rate_bps"], "int64"),
     **dict.fromkeys(["event", "origin", "result", "population"], "category"),
-    **dict.fromkeys(["name", "reason", "end_reason", "peers"], "str"),
+    **dict.fromkeys(["name", "reason", "change_refusal", "end_reason", "peers"], "str"),
     "adopted": "int8",
 }
 

@@ -61,7 +61,8 @@ def test_refusal_before_the_release(run, excess):
 def test_lower_minimum(run, excess):
     values = dict(sequence=2, min_rate_bps=MIN_RATE_BPS - excess)
     run.add_exchange(MINIMUM_USER, 4900, 5000, "admitted", **values)
-    run.assert_counters("lost_admission", is_broken=excess)
+    run.admissions[-2]["min_rate_bps"] = MIN_RATE_BPS
+    run.assert_counters("lost_admission", "invalid_answer", is_broken=excess)
 
 
 def test_forgotten_user(run, excess):

@@ -5,6 +5,7 @@ from collections import defaultdict
 import numpy as np
 
 from .tables import get_epoch, get_next_epoch
+from .terms import compute_minimums_bps
 
 
 def select_users(table, users):
@@ -65,11 +66,10 @@ class Timeline:
         self.present = ~self.make_array()
         self.admitted = self.make_array()
         self.suspended = self.make_array()
-        self.min_rate_bps = 0
+        self.min_rate_bps, _ = compute_minimums_bps(self.admissions, self.epoch_count)
         for row in self.admissions:
             if row.event == "admitted":
                 self.admitted[get_next_epoch(row.time_ms):] = True
-                self.min_rate_bps = max(self.min_rate_bps, row.min_rate_bps)
             elif row.event == "released":
                 self.present[get_epoch(row.time_ms):] = False
             elif row.event == "suspended":

@@ -53,8 +53,8 @@ constexpr std::string_view scenario_toml = R"(
   departure_s = [10, 20]
 )";
 
-int count_violations(const std::string& counter) {
-  const Deployment deployment(parse_scenario(scenario_toml));
+int count_violations(const std::string& counter, const std::string& added_toml = "") {
+  const Deployment deployment(parse_scenario(std::string(scenario_toml) + added_toml));
   const SimulationResult simulation = simulate_deployment(deployment, {});
   const Verdict verdict = check_history(deployment.scenario, deployment.network, deployment.world,
                                         simulation.history, Threading::single_thread);
@@ -70,6 +70,12 @@ TEST(CounterTest, PlansEndNoWorkingFloor) { EXPECT_EQ(count_violations("displace
 
 TEST(CounterTest, LateArrivalsDisplaceNoEarlierAdmission) {
   EXPECT_EQ(count_violations("overcommit"), 0);
+}
+
+TEST(CounterTest, HigherPrioritiesAreServedFirst) {
+  EXPECT_EQ(count_violations("unserved_minimum",
+                             "[[service_changes]]\npopulation = 'late'\nat_s = 0\npriority = 1"),
+            0);
 }
 
 TEST(CounterTest, ReleasesEndLeases) { EXPECT_EQ(count_violations("leaked_lease"), 0); }

@@ -192,6 +192,20 @@ TEST_F(SiteFileTest, EachRecordOfAUserListIsOneUser) {
               HasSubstr("each of its 5 records is one user"));
 }
 
+TEST_F(SiteFileTest, FieldsOfAUserListReplaceTheServiceClassOfThePopulation) {
+  const Scenario scenario = load_text(make_scenario_text(
+      "lat,lon,Min rate (kbit/s),Max rate (kbit/s),Priority,Weight\n1,1,64,900,3,16\n2,2,0,,,\n"
+      "3,3,64,63,0,1\n4,4,64,,4,1\n5,5,64,,0,1.5\n",
+      "priority = 1\nweight = 2\nmax_rate_kbps = 500", "[[populations]]"));
+  EXPECT_EQ(scenario.skipped_records.size(), 3);
+  const World world = make_world(deserialize_scenario(serialize_scenario(scenario)));
+  EXPECT_THAT((std::array{world.get_user(UserId{0}).terms, world.get_user(UserId{1}).terms}),
+              testing::UnorderedElementsAre(
+                  ServiceTerms{
+                      .min_rate_bps = 64'000, .priority = 3, .weight = 16, .max_rate_bps = 900'000},
+                  ServiceTerms{.priority = 1, .weight = 2, .max_rate_bps = 500'000}));
+}
+
 TEST_F(SiteFileTest, PositionErrorsAreRemovedFromRoutes) {
   struct Case {
     std::string rows;

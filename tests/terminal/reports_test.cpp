@@ -139,7 +139,7 @@ class ReportWindow : public GroupFixture {
     }
     run_until(0s);
     for (std::uint32_t index = 0; index < user_count; ++index) {
-      send_answer({.user = UserId{index}, .sequence = 1});
+      send_answer({.user = UserId{index}, .sequence = 1, .terms = {index == 0 ? 1000U : 0U}});
     }
   }
 };

@@ -12,9 +12,12 @@ class Tokens : public GroupFixture {
 
   void send_token(std::uint32_t admission_epoch, Duration validity, AdmissionReason reason = {}) {
     const auto expiry_epoch = static_cast<std::uint32_t>(get_epoch(context.now + validity));
+    ServiceTerms terms = group.get_terminal(user).admission.terms;
+    terms.priority = 2;
     send_answer({.user = user,
                  .sequence = 1,
                  .reason = reason,
+                 .terms = terms,
                  .token = AdmissionToken{user, 1, 0, admission_epoch, expiry_epoch, 2}});
   }
 

@@ -56,7 +56,8 @@ class HostTest : public testing::Test {
       for (const AdmissionRequest& request : decoded.requests) {
         reports[to_index(request.report.user)] = request.report;
         reply.answers.push_back({request.report.user, request.sequence,
-                                 request.release ? AnswerKind::released : AnswerKind::admitted});
+                                 request.release ? AnswerKind::released : AnswerKind::admitted,
+                                 AdmissionReason::none, request.terms});
       }
       deliver_message(make_downlink(decoded.node, reply));
     }

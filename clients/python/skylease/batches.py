@@ -19,6 +19,9 @@ class Terms(TypedDict, total=False):
     max_links: int
     protection: Literal["shared", "dedicated"]
     require_protection: bool
+    priority: int
+    weight: int
+    max_rate_bps: int
 
 
 class Settings(TypedDict, total=False):

@@ -42,21 +42,30 @@ class Terminal:
         max_links: int = 3,
         protection: Literal["shared", "dedicated"] = "shared",
         require_protection: bool = False,
+        priority: int = 0,
+        weight: int = 1,
+        max_rate_bps: int = 0,
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> TerminalState:
         """Requests admission and returns the state after the network's answer.
 
-        `min_rate_bps` 0 requests best effort. The first call fixes the terminal's terms. After a
-        refusal or a TimeoutError, the terminal repeats its request until `release_admission`.
+        `min_rate_bps` 0 requests best effort, and `max_rate_bps` 0 no limit. After a refusal or a
+        TimeoutError, the terminal repeats its request until `release_admission`.
+
+        For an admitted terminal this replaces all terms, so omitted ones return to their defaults.
+        If that is refused, the state has the old terms and a `change_refusal`.
         """
         terms = {
             "min_rate_bps": min_rate_bps,
             "max_links": max_links,
             "protection": protection,
             "require_protection": require_protection,
+            "priority": priority,
+            "weight": weight,
+            "max_rate_bps": max_rate_bps,
         }
         self._send_request("PUT", "/admission", terms)
-        return self.wait_until(lambda state: state.admission != "requesting", timeout_s)
+        return self.wait_until(lambda state: not state.awaits_answer, timeout_s)
 
     def release_admission(self) -> TerminalState:
         return self._send_request("DELETE", "/admission")
@@ -171,14 +180,15 @@ class Client:
     ) -> None:
         """Returns once each earlier request has had an answer, or raises TimeoutError."""
         deadline_s = time.monotonic() + timeout_s
-        user = 0
-        while states := self._read_page(
-            fleet=fleet, admission="requesting", first_user=user, limit=1
-        )["terminals"]:
-            user = states[0]["user"]
-            if time.monotonic() > deadline_s:
-                raise TimeoutError(f"user {user} has no answer after timeout_s = {timeout_s}")
-            time.sleep(POLL_INTERVAL_S)
+        for admission in "requesting", "changing":
+            user = 0
+            while states := self._read_page(
+                fleet=fleet, admission=admission, first_user=user, limit=1
+            )["terminals"]:
+                user = states[0]["user"]
+                if time.monotonic() > deadline_s:
+                    raise TimeoutError(f"user {user} has no answer after timeout_s = {timeout_s}")
+                time.sleep(POLL_INTERVAL_S)
 
     def stream_events(
         self, fleet: str | None = None, *, links: bool = False, timeout_s: float | None = None

@@ -52,6 +52,18 @@ class TerminalState:
     links: tuple[Link, ...]
     name: str | None = None
     fleet: str | None = None
+    max_rate_bps: int = 0
+    priority: int = 0
+    weight: int = 1
+    max_links: int = 3
+    protection: Literal["shared", "dedicated"] = "shared"
+    require_protection: bool = False
+    change_pending: bool = False
+    change_refusal: str | None = None
+
+    @property
+    def awaits_answer(self) -> bool:
+        return self.admission == "requesting" or self.change_pending
 
     @property
     def granted_rate_bps(self) -> int:

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "checker/containers/overlap.hpp"
 #include "checker/run_context.hpp"
 
 namespace skylease::checker {
@@ -54,15 +55,6 @@ struct VehiclePath {
   /// `epoch` is an epoch of the run.
   const PathSegment& get_segment(Epoch epoch) const;
 };
-
-/// Returns the elements whose `epochs` overlap `range`, which is not empty. They are ascending.
-template <typename Element>
-std::span<const Element> find_overlapping(const std::vector<Element>& elements, EpochSpan range) {
-  return {std::ranges::partition_point(
-              elements, [&](const Element& element) { return element.epochs.end <= range.start; }),
-          std::ranges::partition_point(
-              elements, [&](const Element& element) { return element.epochs.start < range.end; })};
-}
 
 /// Memoizes results for consecutive, neighbouring users. Not thread-safe.
 class Visibility {

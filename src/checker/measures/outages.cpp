@@ -75,7 +75,7 @@ OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& g
 }
 
 EpochSet get_lost_epochs(const UserTimeline& user) {
-  return (user.active & user.usable) - user.served;
+  return ((user.has_minimum() ? user.guaranteed : user.active) & user.usable) - user.served;
 }
 
 Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {

@@ -41,7 +41,9 @@ void measure_admission(const UserTimeline& user, ServiceMeasures& measures) {
     ++population.admitted;
     population.unprotected += admission.acknowledgement->reason == AdmissionReason::unprotected;
     population.admitted_minimums += user.has_minimum();
-    population.admitted_min_rate_bps += user.min_rate_bps;
+    population.admitted_min_rate_bps += admission.terms.highest_min_rate_bps;
+    population.accepted_changes += admission.terms.accepted_change_count;
+    population.refused_changes += admission.terms.refused_change_count;
   } else if (admission.last_refusal) {
     ++population.refused_by_reason[admission.last_refusal->reason];
   }
@@ -78,25 +80,28 @@ void count_tile_admissions(const UserTimeline& user, ServiceMeasures& measures) 
 void measure_availability(const UserTimeline& user, ServiceMeasures& measures) {
   const EpochSpan measured = user.context.measured_epochs;
   PopulationMeasures& population = measures.populations[user.profile.population_index];
-  const EpochSet counted = user.admitted & user.usable;
+  const EpochSet counted = user.guaranteed & user.usable;
   population.min_rate_epochs += (counted & measured).get_length();
-  population.uncovered_min_rate_epochs += ((user.admitted - user.usable) & measured).get_length();
-  const auto add_to_tiles = [&](EpochSpan epochs, std::uint64_t AreaMeasures::*counter) {
+  population.uncovered_min_rate_epochs += ((user.guaranteed - user.usable) & measured).get_length();
+  const auto count_epochs = [&](EpochSpan epochs, std::uint64_t AreaMeasures::*counter) {
     if (epochs.is_empty()) return;
     for (const TileSpan& span : find_overlapping(user.channel.get_path().tile_spans, epochs)) {
       measures.tiles[span.tile].*counter += epochs.clip_to(span.epochs).get_length();
     }
+    for (const RankSpan& span : find_overlapping(user.admission.ranks, epochs)) {
+      measures.priorities[span.rank.priority].*counter += epochs.clip_to(span.epochs).get_length();
+    }
   };
   for (const EpochSpan epochs : counted) {
     measures.min_rate_users.add_value(epochs, 1);
-    add_to_tiles(epochs.clip_to(measured), &AreaMeasures::min_rate_epochs);
+    count_epochs(epochs.clip_to(measured), &AreaMeasures::min_rate_epochs);
   }
   for (const Outage& outage : find_outages(user)) {
     measures.lost_min_rate_users.add_value(outage.epochs, 1);
     const EpochSpan lost = outage.epochs.clip_to(measured);
     if (lost.is_empty()) continue;
     population.lost_min_rate_epochs += lost.get_length();
-    add_to_tiles(lost, &AreaMeasures::lost_min_rate_epochs);
+    count_epochs(lost, &AreaMeasures::lost_min_rate_epochs);
     measures.lost_epochs_by_cause[outage.cause] += lost.get_length();
   }
 }
@@ -151,14 +156,20 @@ bool is_interrupted(const std::vector<LinkDrop>& drops, Time start, Duration res
 
 void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                       ServiceMeasures& measures) {
-  const TrafficClass traffic_class =
-      user.has_minimum() ? TrafficClass::min_rate : TrafficClass::best_effort;
+  const auto get_traffic_class = [&](Time time) {
+    return user.get_min_rate_bps(get_epoch(time)) > 0 ? TrafficClass::min_rate
+                                                      : TrafficClass::best_effort;
+  };
   const auto add_restore = [&](Time start, DropKind kind, const EpochSet& entitled) {
-    const Epoch end_epoch = entitled.find_next_span(get_epoch(start))->end;
+    const TrafficClass traffic_class = get_traffic_class(start);
+    const bool has_minimum = traffic_class == TrafficClass::min_rate;
+    Epoch end_epoch = entitled.find_next_span(get_epoch(start))->end;
+    if (const auto span = user.guaranteed.find_span(get_epoch(start)))
+      end_epoch = std::min(end_epoch, span->end);
     const std::optional<Duration> time =
-        find_time_to_service(user, start, user.has_minimum() ? stable_epochs : 1, end_epoch);
+        find_time_to_service(user, start, has_minimum ? stable_epochs : 1, end_epoch);
     if (time) measures.restore_times[{traffic_class, kind}].add_sample(*time);
-    if (time && kind == DropKind::planned && user.has_minimum()) {
+    if (time && kind == DropKind::planned && has_minimum) {
       measures.interrupted_handovers += is_interrupted(drops, start, *time);
     }
     return time;
@@ -175,7 +186,7 @@ void measure_restores(const UserTimeline& user, const std::vector<LinkDrop>& dro
     const auto time = add_restore(drop.time, classify_drop(user, drop), user.admitted);
     if (!time || drop.planned) continue;
     const DropCause cause = find_drop_cause(user.context, drop);
-    measures.unplanned_restore_times[{traffic_class, cause}].add_sample(*time);
+    measures.unplanned_restore_times[{get_traffic_class(drop.time), cause}].add_sample(*time);
   }
   for (const Epoch epoch : find_handovers(user, drops)) {
     if (user.context.measured_epochs.contains(epoch) && user.usable.contains(epoch)) {
@@ -272,6 +283,9 @@ void measure_traffic(const UserTimeline& user, ServiceMeasures& measures) {
       ++service;
     }
   }
+  PopulationMeasures& population = measures.populations[user.profile.population_index];
+  population.active_epochs += rated.get_length();
+  population.active_rate_sum_bps += rate_sum_bps;
   if (rated.get_length() >= epochs_per_second) {
     measures.user_rates_bps.push_back(rate_sum_bps / rated.get_length());
   }
@@ -325,6 +339,10 @@ void PopulationMeasures::merge_measures(const PopulationMeasures& other) {
   unprotected += other.unprotected;
   merge_counts(other.refused_by_reason, refused_by_reason);
   admitted_minimums += other.admitted_minimums;
+  accepted_changes += other.accepted_changes;
+  refused_changes += other.refused_changes;
+  active_epochs += other.active_epochs;
+  active_rate_sum_bps += other.active_rate_sum_bps;
   admitted_min_rate_bps += other.admitted_min_rate_bps;
   min_rate_epochs += other.min_rate_epochs;
   lost_min_rate_epochs += other.lost_min_rate_epochs;
@@ -380,6 +398,7 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
     populations[index].merge_measures(other.populations[index]);
   }
   for (const auto& [tile, part] : other.tiles) tiles[tile].merge_measures(part);
+  for (const auto& [priority, part] : other.priorities) priorities[priority].merge_measures(part);
   terminal_epochs += other.terminal_epochs;
   uncovered_epochs += other.uncovered_epochs;
   traffic_units += other.traffic_units;

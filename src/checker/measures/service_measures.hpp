@@ -35,11 +35,17 @@ struct PopulationMeasures {
   std::uint64_t unprotected = 0;
   /// Users who were never admitted, by the reason of their last refusal.
   std::map<AdmissionReason, std::uint64_t> refused_by_reason;
+  std::uint64_t accepted_changes = 0;
+  std::uint64_t refused_changes = 0;
   std::uint64_t admitted_minimums = 0;
-  std::uint64_t admitted_min_rate_bps = 0;
-  std::uint64_t min_rate_epochs = 0;  ///< Admitted, with a usable access node.
+  std::uint64_t admitted_min_rate_bps = 0;  ///< Each user counts with its highest minimum.
+  std::uint64_t min_rate_epochs = 0;        ///< Admitted, with a usable access node.
   std::uint64_t lost_min_rate_epochs = 0;
   std::uint64_t uncovered_min_rate_epochs = 0;  ///< Admitted, without a usable access node.
+  /// The epochs in which a user needs service and has a usable access node, and the sum of the
+  /// rates that were delivered in them.
+  std::uint64_t active_epochs = 0;
+  std::uint64_t active_rate_sum_bps = 0;
 
   void merge_measures(const PopulationMeasures& other);
   double get_availability() const;
@@ -68,7 +74,7 @@ struct StormMeasures {
   DurationHistogram recovery_times;
 };
 
-/// The minimums of a tile or a region.
+/// The minimums of a tile, a region or a priority.
 struct AreaMeasures {
   std::uint64_t min_rate_epochs = 0;
   std::uint64_t lost_min_rate_epochs = 0;
@@ -89,6 +95,7 @@ struct ServiceMeasures {
 
   std::vector<PopulationMeasures> populations;
   std::map<TileId, AreaMeasures> tiles;
+  std::map<int, AreaMeasures> priorities;
   /// Of all users, admitted or not; those without a usable access node.
   std::uint64_t terminal_epochs = 0;
   std::uint64_t uncovered_epochs = 0;

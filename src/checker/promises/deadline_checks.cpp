@@ -49,20 +49,24 @@ void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
     const std::string outcome =
         answer.event == AdmissionEvent::refused
             ? fmt::format("refused for {}", history::get_name(answer.reason))
-            : fmt::format("acknowledged with {} bit/s", answer.min_rate_bps);
+            : fmt::format("acknowledged with {} bit/s at priority {}", answer.min_rate_bps,
+                          answer.priority);
     log.add_violation(
         ViolationKind::lost_admission,
         {answer.time, user.id, std::nullopt,
          fmt::format(
              "request {} was acknowledged at {:.3f} s with {} bit/s, then request {} was {}",
              admission.acknowledgement->sequence, to_seconds(admission.acknowledgement->time),
-             user.min_rate_bps, answer.sequence, outcome)});
+             admission.acknowledgement->min_rate_bps, answer.sequence, outcome)});
   }
-  for (const auto& [answer, requested_bps] : admission.partial_answers) {
-    log.add_violation(ViolationKind::lost_admission,
-                      {answer.time, user.id, std::nullopt,
-                       fmt::format("request {} for {} bit/s was acknowledged with {} bit/s",
-                                   answer.sequence, requested_bps, answer.min_rate_bps)});
+  for (const auto& [answer, request] : admission.partial_answers) {
+    log.add_violation(
+        ViolationKind::lost_admission,
+        {answer.time, user.id, std::nullopt,
+         fmt::format(
+             "request {} for {} bit/s at priority {} was acknowledged with {} bit/s at priority {}",
+             answer.sequence, request.min_rate_bps, request.priority, answer.min_rate_bps,
+             answer.priority)});
   }
   for (const AdmissionRecord& answer : admission.unjustified_voids) {
     log.add_violation(
@@ -155,7 +159,8 @@ std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const 
     return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
-  if ((user.active & clock).find_run(clock.start, new_demand_epochs + 1) || user.has_minimum())
+  if ((user.active & clock).find_run(clock.start, new_demand_epochs + 1) ||
+      user.guaranteed.overlaps_span(clock))
     return std::nullopt;
   if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
   if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
@@ -193,9 +198,9 @@ void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog&
                    "or a minimum in {} of them; {}. Usable access nodes: {}",
                    drop.planned ? "planned" : "unplanned",
                    drop.carried_units ? "link with units" : "standby link",
-                   user.has_minimum()                 ? "a minimum-rate"
-                   : user.active.overlaps_span(clock) ? "a best-effort"
-                                                      : "an idle",
+                   user.guaranteed.overlaps_span(clock) ? "a minimum-rate"
+                   : user.active.overlaps_span(clock)   ? "a best-effort"
+                                                        : "an idle",
                    clock.start, clock.end, (user.active & clock).get_length(),
                    next ? fmt::format("the next working grant came {:.3f} s later",
                                       to_seconds(get_epoch_start(next->start) - drop.time))

@@ -34,6 +34,14 @@ GrantTotals sum_grants(const auto& grants, const GrantRecord& example) {
   return totals;
 }
 
+/// Returns the lowest rank that an access node can have known for the user in the map of `epoch`.
+Rank find_lowest_rank(const UserTimeline& user, Epoch epoch) {
+  const EpochSpan epochs{epoch - rank_delay_epochs, epoch + rank_delay_epochs};
+  return std::ranges::max(find_overlapping(user.admission.ranks, epochs), &Rank::is_higher_than,
+                          &RankSpan::rank)
+      .rank;
+}
+
 /// `unserved` follows a served epoch.
 std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpan unserved) {
   const Epoch epoch = unserved.start;
@@ -41,15 +49,13 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
   for (const GrantRecord* grant : user.get_working_grants(epoch - 1)) {
     if (user.is_supported(*grant, epoch)) same_grants.grants.push_back(grant);
   }
-  same_grants.compute_rate(user.min_rate_bps);
-  if (same_grants.rate_bps < user.min_rate_bps) return std::nullopt;
+  same_grants.compute_rate(user.get_min_rate_bps(epoch));
+  if (same_grants.rate_bps < user.get_min_rate_bps(epoch)) return std::nullopt;
 
   Displacement displacement{
       .epochs = unserved,
-      .rank = find_overlapping(user.admission.ranks, EpochSpan{epoch, epoch + rank_delay_epochs})
-                  .back()
-                  .rank,
-      .min_rate_bps = user.min_rate_bps,
+      .rank = find_lowest_rank(user, epoch),
+      .min_rate_bps = user.get_min_rate_bps(epoch),
       .has_notice = user.admission.suspended_times.overlaps_span(
           {get_epoch_start(epoch), get_epoch_start(epoch + 1)}),
       .is_in_fade = user.channel.get_path().get_segment(epoch).fade != Fade{}};
@@ -61,7 +67,7 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
     }
     displacement.lost_beams.push_back(
         {get_beam(*grant),
-         std::min(previous.unit_count, count_units_for_rate(*grant, user.min_rate_bps)),
+         std::min(previous.unit_count, count_units_for_rate(*grant, user.get_min_rate_bps(epoch))),
          grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch)});
   }
   return displacement;
@@ -123,7 +129,7 @@ bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoc
   for (const GrantRecord* grant : user.get_working_grants(epoch)) {
     if (!is_copy(*grant)) rate_bps += grant->rate_bps;
   }
-  return rate_bps >= user.min_rate_bps;
+  return rate_bps >= user.get_min_rate_bps(epoch);
 }
 
 std::optional<Exemption> find_exemption(const UserTimeline& user,
@@ -330,8 +336,8 @@ class DisplacementCheck {
 void collect_displacements(const UserTimeline& user, std::vector<Displacement>& displacements,
                            ViolationLog& log) {
   if (!user.has_minimum()) return;
-  for (const EpochSpan unserved : user.admitted - user.served) {
-    if (!user.served.contains(unserved.start - 1) || !user.admitted.contains(unserved.start - 1))
+  for (const EpochSpan unserved : user.guaranteed - user.served) {
+    if (!user.served.contains(unserved.start - 1) || !user.guaranteed.contains(unserved.start - 1))
       continue;
     std::optional<Displacement> displacement = find_displacement(user, unserved);
     if (!displacement) continue;

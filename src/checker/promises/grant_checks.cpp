@@ -154,15 +154,31 @@ void check_entitlement(const UserTimeline& user, const GrantRecord& grant, Viola
                                         end_unit, grant.beam, problem)));
 }
 
+int get_link_limit(const UserTimeline& user, Epoch epoch) {
+  return user.admission.terms.get_link_limit(epoch, user.profile.terms);
+}
+
 void check_link_limit(const UserTimeline& user, ViolationLog& log) {
-  const int max_links = user.profile.terms.max_links;
-  if (std::ssize(user.records.links) <= max_links) return;
+  const auto limits = user.admission.terms.link_limits.get_steps();
+  for (const auto& [epochs, max_links] : limits.subspan(1)) {
+    const Time time = get_epoch_start(epochs.start);
+    const auto link_count = std::ranges::count_if(user.records.links, [&](const LinkRecord& link) {
+      return link.start < time && time < link.end;
+    });
+    if (link_count <= max_links || !user.context.epochs.contains(epochs.start)) continue;
+    log.add_violation(
+        ViolationKind::link_limit,
+        {time, user.id, std::nullopt,
+         fmt::format("holds {} links; max_links has changed to {}", link_count, max_links)});
+  }
+  if (limits.size() == 1 && std::ssize(user.records.links) <= get_link_limit(user, 0)) return;
   std::vector<LinkRecord> links(user.records.links.begin(), user.records.links.end());
   std::ranges::stable_sort(links, {}, &LinkRecord::start);
   std::multiset<Time> end_times;
   for (const LinkRecord& link : links) {
     end_times.insert(link.end);
     end_times.erase(end_times.begin(), end_times.upper_bound(link.start));
+    const int max_links = get_link_limit(user, get_epoch(link.start));
     if (std::ssize(end_times) <= max_links) continue;
     log.add_violation(ViolationKind::link_limit, {link.start, user.id, link.access_node,
                                                   fmt::format("holds {} links; max_links is {}",
@@ -178,12 +194,12 @@ void check_link_slot(const UserTimeline& user, const GrantRecord& grant, Violati
     const auto link_count = std::ranges::count_if(user.records.links, [&](const LinkRecord& link) {
       return link.access_node != grant.access_node && link.start <= time && time < link.end;
     });
-    if (link_count < user.profile.terms.max_links) continue;
+    if (link_count < get_link_limit(user, epoch)) continue;
     return log.add_violation(
         ViolationKind::link_limit,
         make_violation(
             grant, fmt::format("has units in epoch {} and holds {} other links; max_links is {}",
-                               epoch, link_count, user.profile.terms.max_links)));
+                               epoch, link_count, get_link_limit(user, epoch))));
   }
 }
 

@@ -50,13 +50,14 @@ void add_first_units(const UserTimeline& user, const std::vector<LinkDrop>& drop
   }
 }
 
-/// Returns one row for each version, with the units of its ranges up to the minimum. The rows are
-/// ascending by beam, then by epoch, and have no rank.
+/// Returns one row for each version, with the units of its ranges up to the minimum. The rows of
+/// one minimum are ascending by beam, then by epoch, and have no rank.
 std::vector<HeldUnits> sum_ranges(const UserTimeline& user) {
   std::vector<const GrantRecord*> grants;
   for (const GrantRecord& grant : user.records.grants) {
     const bool is_shared_copy = grant.origin == GrantOrigin::protection &&
-                                user.profile.terms.protection == Protection::shared;
+                                user.profile.terms.protection == Protection::shared &&
+                                !user.admission.terms.had_dedicated_protection;
     if (!is_shared_copy && !get_announced_epochs(user.context, grant).is_empty())
       grants.push_back(&grant);
   }
@@ -64,13 +65,16 @@ std::vector<HeldUnits> sum_ranges(const UserTimeline& user) {
     return std::tuple(get_beam(*grant), grant->start_epoch, grant->end_epoch);
   });
   std::vector<HeldUnits> rows;
-  for (const GrantRecord* grant : grants) {
-    const EpochSpan epochs = get_announced_epochs(user.context, *grant);
-    if (rows.empty() || rows.back().beam != get_beam(*grant) || rows.back().epochs != epochs) {
-      rows.push_back({.epochs = epochs, .beam = get_beam(*grant)});
+  for (const auto& [rate_epochs, rate_bps] : user.admission.terms.held_rates_bps.get_steps()) {
+    for (const GrantRecord* grant : grants) {
+      const EpochSpan epochs = get_announced_epochs(user.context, *grant).clip_to(rate_epochs);
+      if (rate_bps == 0 || epochs.is_empty()) continue;
+      if (rows.empty() || rows.back().beam != get_beam(*grant) || rows.back().epochs != epochs) {
+        rows.push_back({.epochs = epochs, .beam = get_beam(*grant)});
+      }
+      rows.back().unit_count = std::min(rows.back().unit_count + grant->units.unit_count,
+                                        count_units_for_rate(*grant, rate_bps));
     }
-    rows.back().unit_count = std::min(rows.back().unit_count + grant->units.unit_count,
-                                      count_units_for_rate(*grant, user.min_rate_bps));
   }
   return rows;
 }

@@ -84,7 +84,7 @@ void check_claims(const UserTimeline& user, ViolationLog& log) {
                "although "
                "the node had a path to the quorum of region {}; the user's minimum is {} bit/s",
                first.beam, first.version, claimed.start, claimed.end, to_index(first.region),
-               user.min_rate_bps)});
+               user.get_min_rate_bps(claimed.start))});
     }
   }
 }

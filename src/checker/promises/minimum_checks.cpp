@@ -63,7 +63,7 @@ struct Offer {
   BeamId beam;
   Cqi cqi = 0;
   int unit_count = 0;
-  /// Those of `unit_count` that users of a lower rank acquired during the wait.
+  /// Those of `unit_count` that lower priorities hold, or lower ranks acquired during the wait.
   int lower_rank_count = 0;
 };
 
@@ -118,7 +118,7 @@ class ShortfallCheck {
         for (Epoch epoch = suspended.start; epoch < suspended.end;) {
           const EpochSpan epochs = suspended.clip_to(get_window(epoch));
           for (const BestOffers& offers : find_best_offers(wait, epochs, applies_exemptions)) {
-            if (carries_minimum(offers)) unserved.add_span({epoch, epoch + 1});
+            if (carries_minimum(offers, epoch)) unserved.add_span({epoch, epoch + 1});
             ++epoch;
           }
         }
@@ -127,12 +127,17 @@ class ShortfallCheck {
     return unserved |= waiting - shortfall_.suspended;
   }
 
-  bool carries_minimum(const BestOffers& offers) const {
+  std::uint32_t get_min_rate_bps(Epoch epoch) const {
+    return shortfall_.terms.owed_rates_bps.get_value(epoch);
+  }
+
+  bool carries_minimum(const BestOffers& offers, Epoch epoch) const {
     std::int64_t rate_bps = 0;
-    for (const Offer& offer : std::span(offers).first(profile_.terms.max_links)) {
+    for (const Offer& offer :
+         std::span(offers).first(shortfall_.terms.get_link_limit(epoch, profile_.terms))) {
       rate_bps += offer.rate_bps;
     }
-    return rate_bps >= shortfall_.min_rate_bps;
+    return rate_bps >= get_min_rate_bps(epoch);
   }
 
   /// `epochs` are a part of `wait`, within one window.
@@ -182,19 +187,30 @@ class ShortfallCheck {
     }
   }
 
-  /// Calls `visit(row, overlap)` for the units in `epochs` that users of a lower rank acquired
-  /// after the start of `wait`, while `beam` had a signal for the waiting user.
+  /// Calls `visit(row, overlap)` for the units in `epochs` that users of a lower priority hold, and
+  /// those that other lower ranks acquired after the start of `wait`, while `beam` had a signal for
+  /// the waiting user.
   template <typename Visitor>
   void visit_lower_ranks(const Wait& wait, BeamId beam, EpochSpan epochs, const Visitor& visit) {
     const EpochSpan range = wait.epochs.clip_to({wait.epochs.start + 1, epochs.end + reuse_epochs});
-    const auto acquisitions = spare_.load_usage(beam, epochs.start).get_acquisitions(range);
+    const BeamUsage& usage = spare_.load_usage(beam, epochs.start);
+    for (const RankSpan& own : find_overlapping(shortfall_.ranks, epochs)) {
+      if (own.rank.priority == 0) continue;
+      for (const NeededUnits& row : usage.get_rows()) {
+        const EpochSpan overlap = row.epochs.clip_to(epochs).clip_to(own.epochs);
+        if (row.rank.priority < own.rank.priority && row.rank.user != own.rank.user &&
+            !overlap.is_empty())
+          visit(row, overlap);
+      }
+    }
+    const auto acquisitions = usage.get_acquisitions(range);
     if (acquisitions.empty()) return;
     const EpochSet signal = channel_.get_supported_epochs(beam, 1, range);
     for (const RankSpan& own : find_overlapping(shortfall_.ranks, epochs)) {
       for (const NeededUnits* row : acquisitions) {
         const EpochSpan overlap = row->epochs.clip_to(epochs).clip_to(own.epochs);
-        if (own.rank.is_higher_than(row->rank) && !overlap.is_empty() &&
-            signal.contains(row->acquisition_epoch.value())) {
+        if (own.rank.priority == row->rank.priority && own.rank.is_higher_than(row->rank) &&
+            !overlap.is_empty() && signal.contains(row->acquisition_epoch.value())) {
           visit(*row, overlap);
         }
       }
@@ -210,9 +226,9 @@ class ShortfallCheck {
                       [&](const NeededUnits& row, EpochSpan) { last = row; });
     if (!last) return text;
     return text +
-           fmt::format(", of which lower ranks acquired {} units, last user {} ({}) in epoch {}",
+           fmt::format(", of which lower ranks hold {} units, last user {} ({}) since epoch {}",
                        offer.lower_rank_count, to_index(last->rank.user), describe_rank(last->rank),
-                       last->acquisition_epoch.value());
+                       last->acquisition_epoch.value_or(last->epochs.start));
   }
 
   const Wait& get_wait(Epoch epoch) const {
@@ -228,7 +244,7 @@ class ShortfallCheck {
         fmt::format(
             "under its minimum of {} bit/s ({}) in {} of epochs [{}, {}): {} without a notice, "
             "{} suspended beside enough spare capacity. Waiting since epoch {} ({})",
-            shortfall_.min_rate_bps,
+            get_min_rate_bps(period.start),
             describe_rank(find_overlapping(shortfall_.ranks, period).front().rank),
             unserved.get_length(), period.start, period.end,
             unserved.get_length() - with_notice.get_length(), with_notice.get_length(),
@@ -244,7 +260,7 @@ class ShortfallCheck {
         find_best_offers(wait, {epoch, epoch + 1}, /*applies_exemptions=*/true)[epoch];
     std::vector<std::string> parts;
     for (std::int64_t rate_bps = 0; const Offer& offer : offers) {
-      if (rate_bps < shortfall_.min_rate_bps) parts.push_back(describe_offer(wait, epoch, offer));
+      if (rate_bps < get_min_rate_bps(epoch)) parts.push_back(describe_offer(wait, epoch, offer));
       rate_bps += offer.rate_bps;
     }
     violation.access_node = offers.front().beam.node;
@@ -279,8 +295,8 @@ void collect_shortfall(const UserTimeline& user, const std::vector<LinkDrop>& dr
     waits.push_back({epochs, outage.cause, outage.get_lost_beam()});
   }
   if (waits.empty()) return;
-  shortfalls.push_back({user.id, user.min_rate_bps, std::move(waits), user.admission.ranks, steady,
-                        user.suspended, user.enforced, user.exemptions});
+  shortfalls.push_back({user.id, user.admission.terms, std::move(waits), user.admission.ranks,
+                        steady, user.suspended, user.enforced, user.exemptions});
 }
 
 std::uint64_t check_shortfalls(const RunContext& context, const NeededUnitStore& needed_units,

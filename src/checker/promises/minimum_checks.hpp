@@ -23,7 +23,7 @@ struct Wait {
 /// The waits of one user that are long or frequent enough to miss a deadline.
 struct Shortfall {
   UserId user{};
-  std::uint32_t min_rate_bps = 0;
+  TermsHistory terms;
   std::vector<Wait> waits;
   std::vector<RankSpan> ranks;
   EpochSet steady;  ///< The epochs without a new link drop or a deeper fade.

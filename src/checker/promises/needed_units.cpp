@@ -44,7 +44,7 @@ class RowBuilder {
   explicit RowBuilder(const UserTimeline& user)
       : user_(user),
         unserved_(EpochSet(user.context.epochs) - user.served),
-        waiting_(user.admitted - user.served) {}
+        waiting_(user.guaranteed - user.served) {}
 
   void add_units(EpochSpan epochs, const Rank& rank, BeamId beam, int unit_count) {
     NeededUnits row{.epochs = epochs,
@@ -126,7 +126,8 @@ void add_needed_units(const UserTimeline& user, NeededUnitStore::Writer& writer)
   RowBuilder builder(user);
   UnitCounts counts;
   for (const ServiceSpan& span : user.service) {
-    counts = count_needed_units(span, user.min_rate_bps, counts);
+    counts = count_needed_units(
+        span, user.admission.terms.held_rates_bps.get_value(span.epochs.start), counts);
     for (const EpochSpan epochs : EpochSet(span.epochs) - released) {
       for (const RankSpan& ranked : find_overlapping(user.admission.ranks, epochs)) {
         for (const auto& [beam, unit_count] : counts) {

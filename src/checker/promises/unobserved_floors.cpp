@@ -17,7 +17,8 @@ EpochSet find_gap_epochs(const UserTimeline& user, const std::vector<LinkDrop>& 
   const TimeSpan run = {get_epoch_start(context.epochs.start), get_epoch_start(context.epochs.end)};
   EpochSet epochs;
   const auto add_gap = [&](Time start, Time last) {
-    epochs.add_span({get_epoch(start), get_epoch(std::min(last, run.end) + resynchronization_time)});
+    epochs.add_span(
+        {get_epoch(start), get_epoch(std::min(last, run.end) + resynchronization_time)});
   };
   const NodeAddress host = to_address(context.network.get_terminal_host(user.id));
   for (const TimeSpan stop : TimeSet(run) - context.connectivity.get_running_times(host)) {
@@ -30,12 +31,16 @@ EpochSet find_gap_epochs(const UserTimeline& user, const std::vector<LinkDrop>& 
   }
   for (const LinkDrop& drop : drops) add_gap(drop.time, drop.time);
   for (const LinkRecord& link : user.records.links) {
-    if (link.end_reason == LinkEndReason::none || link.end_reason == LinkEndReason::removed) continue;
+    if (link.end_reason == LinkEndReason::none || link.end_reason == LinkEndReason::removed)
+      continue;
     // The floors of a node that was paused or cut off return with it.
-    const auto operation = context.operating_times[to_index(link.access_node)].find_next_span(link.end);
-    if (operation) add_gap(std::max(link.end, operation->start), std::max(link.end, operation->start));
+    const auto operation =
+        context.operating_times[to_index(link.access_node)].find_next_span(link.end);
+    if (operation)
+      add_gap(std::max(link.end, operation->start), std::max(link.end, operation->start));
   }
-  for (const EpochSpan usable : user.usable) add_gap(get_epoch_start(usable.end), get_epoch_start(usable.end));
+  for (const EpochSpan usable : user.usable)
+    add_gap(get_epoch_start(usable.end), get_epoch_start(usable.end));
   return epochs & EpochSet(context.epochs);
 }
 
@@ -45,7 +50,9 @@ void add_observation_gaps(const UserTimeline& user, const std::vector<LinkDrop>&
                           ObservationGapStore::Writer& writer) {
   for (const EpochSpan epochs : find_gap_epochs(user, drops)) {
     for (const RankSpan& ranked : find_overlapping(user.admission.ranks, epochs)) {
-      writer.add_row(get_user_block(user.id), {epochs.clip_to(ranked.epochs), ranked.rank, user.min_rate_bps});
+      writer.add_row(get_user_block(user.id),
+                     {epochs.clip_to(ranked.epochs), ranked.rank,
+                      user.admission.terms.held_rates_bps.get_value(epochs.start)});
     }
   }
 }
@@ -75,14 +82,19 @@ const ObservationGap* UnobservedFloors::find_gap(UserId user, Epoch epoch) {
 std::vector<HeldUnits> UnobservedFloors::list_floors(BeamId beam, Epoch epoch) {
   load_window(beam.node, epoch);
   std::vector<HeldUnits> floors;
-  for (const FloorRecord& row : std::ranges::equal_range(window_rows_, epoch, {}, &FloorRecord::epoch)) {
+  for (const FloorRecord& row :
+       std::ranges::equal_range(window_rows_, epoch, {}, &FloorRecord::epoch)) {
     if (row.beam != beam.index || row.cqi == 0 || row.cqi > max_cqi) continue;
     const ObservationGap* gap = find_gap(row.user, epoch);
     if (!gap) continue;
     Rank rank = gap->rank;
     if (row.is_first_unit) rank.priority = first_unit_priority;
-    const std::uint32_t max_units = row.is_first_unit ? 1 : get_required_units(gap->min_rate_bps, row.cqi);
-    floors.push_back({{epoch, epoch + 1}, rank, beam, static_cast<int>(std::min<std::uint32_t>(row.unit_count, max_units))});
+    const std::uint32_t max_units =
+        row.is_first_unit ? 1 : get_required_units(gap->min_rate_bps, row.cqi);
+    floors.push_back({{epoch, epoch + 1},
+                      rank,
+                      beam,
+                      static_cast<int>(std::min<std::uint32_t>(row.unit_count, max_units))});
   }
   return floors;
 }

@@ -23,6 +23,7 @@ class AdmissionReplay {
   AdmissionHistory take_history() {
     end_admission(infinite_time);
     start_entitlement(infinite_time);
+    history_.terms = terms_.take_history();
     return std::move(history_);
   }
 
@@ -37,6 +38,7 @@ class AdmissionReplay {
 
   void apply_request(const AdmissionRecord& row) {
     start_entitlement(row.time);
+    terms_.apply_request(row, is_admitted());
     if (find_pending_exchange() == nullptr) {
       history_.exchanges.push_back({.pending = {row.time, infinite_time},
                                     .sequence = row.sequence,
@@ -50,6 +52,7 @@ class AdmissionReplay {
   void apply_answer(const AdmissionRecord& row) {
     if (row.event == AdmissionEvent::admitted && !history_.acknowledgement) {
       history_.acknowledgement = row;
+      if (row.sequence < lowest_current_sequence_) terms_.apply_acknowledgement(row, false);
       update_rank(row);
     }
     if (row.sequence < lowest_current_sequence_) return;
@@ -59,7 +62,8 @@ class AdmissionReplay {
       exchange->answered = true;
     }
     if (row.event == AdmissionEvent::admitted) {
-      check_acknowledged_rate(row);
+      check_acknowledged_terms(row);
+      terms_.apply_acknowledgement(row, is_admitted());
       update_rank(row);
       start_entitlement(row.time);
       admitted_since_ = std::min(admitted_since_, row.time);
@@ -72,27 +76,31 @@ class AdmissionReplay {
       history_.last_refusal = row;
     } else if (row.event == AdmissionEvent::suspended) {
       suspended_since_ = std::min(suspended_since_, row.time);
-    } else {
+    } else if (row.event == AdmissionEvent::resumed) {
       end_suspension(row.time);
     }
   }
 
-  void check_acknowledged_rate(const AdmissionRecord& row) {
-    const std::vector<Exchange>& exchanges = history_.exchanges;
-    if (row.min_rate_bps < history_.get_min_rate_bps()) {
-      history_.revoking_answers.push_back(row);
-    } else if (!is_admitted() && !exchanges.empty() && row.sequence == exchanges.back().sequence &&
-               row.min_rate_bps < exchanges.back().min_rate_bps) {
-      history_.partial_answers.emplace_back(row, exchanges.back().min_rate_bps);
-    }
+  void check_acknowledged_terms(const AdmissionRecord& row) {
+    if (terms_.is_revocation(row)) return history_.revoking_answers.push_back(row);
+    const AdmissionRecord* request = terms_.find_request(row);
+    if (!request || row.change_refusal != AdmissionReason::none || !has_lower_terms(row, *request))
+      return;
+    // A host that restarts from an old disk can repeat terms that the user has replaced since.
+    if (!is_admitted() || request->min_rate_bps > terms_.get_highest_min_rate_bps())
+      history_.partial_answers.emplace_back(row, *request);
   }
 
   /// A rank applies from the epoch of its row, and a lowered one `rank_delay_epochs` later. The
   /// first also applies to earlier grants.
   void update_rank(const AdmissionRecord& row) {
     std::vector<RankSpan>& ranks = history_.ranks;
-    if (is_admitted() && row.admission_epoch <= ranks.back().rank.admission_epoch) return;
-    const Epoch epoch = get_epoch(row.time) + (is_admitted() ? rank_delay_epochs : 0);
+    if (is_admitted() && row.admission_epoch <= ranks.back().rank.admission_epoch &&
+        row.priority == ranks.back().rank.priority) {
+      return;
+    }
+    const bool is_lowered = is_admitted() && row.priority <= ranks.back().rank.priority;
+    const Epoch epoch = get_epoch(row.time) + (is_lowered ? rank_delay_epochs : 0);
     const Rank rank{row.admission_epoch == 0 ? epoch : row.admission_epoch, row.user, row.priority};
     const Epoch last_epoch = get_epoch(infinite_time);
     if (ranks.empty()) {
@@ -119,6 +127,7 @@ class AdmissionReplay {
   }
 
   AdmissionHistory history_;
+  TermsReplay terms_;
   Time admitted_since_ = infinite_time;
   Time suspended_since_ = infinite_time;
   Time unentitled_since_ = infinite_time;

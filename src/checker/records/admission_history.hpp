@@ -7,6 +7,7 @@
 
 #include "checker/containers/interval_set.hpp"
 #include "checker/records/rank.hpp"
+#include "checker/records/terms_history.hpp"
 #include "core/records.hpp"
 
 namespace skylease::checker {
@@ -29,22 +30,19 @@ struct AdmissionHistory {
   TimeSet unentitled_times;
   /// Empty without an acknowledgement. Otherwise the spans are adjacent and cover all epochs.
   std::vector<RankSpan> ranks;
+  TermsHistory terms;
   std::vector<Exchange> exchanges;
   /// The first acknowledgement, even if it arrived after a release.
   std::optional<AdmissionRecord> acknowledgement;
   std::optional<AdmissionRecord> last_refusal;
   /// The rows start with a release, so the admission precedes the recording.
   bool starts_with_release = false;
-  /// Answers that refused an acknowledged user or lowered its minimum.
+  /// Answers that refused an acknowledged user or lowered its minimum or priority unasked.
   std::vector<AdmissionRecord> revoking_answers;
-  /// Other acknowledgements of less than the request's minimum, each with that minimum in bit/s.
-  std::vector<std::pair<AdmissionRecord, std::uint32_t>> partial_answers;
+  /// Other acknowledgements of lower terms than requested, each with its request.
+  std::vector<std::pair<AdmissionRecord, AdmissionRecord>> partial_answers;
   /// `voided` rows other than a `commit_timeout` that a committed answer has overtaken.
   std::vector<AdmissionRecord> unjustified_voids;
-
-  std::uint32_t get_min_rate_bps() const {
-    return acknowledgement ? acknowledgement->min_rate_bps : 0;
-  }
 };
 
 /// `rows` are one user's, in the order of recording.

@@ -59,8 +59,12 @@ std::vector<GrantSpan> find_working_grants(const UserTimeline& user) {
   return working;
 }
 
-std::vector<ServiceSpan> split_into_service_spans(const std::vector<GrantSpan>& working) {
+std::vector<ServiceSpan> split_into_service_spans(const std::vector<GrantSpan>& working,
+                                                  const TermsHistory& terms) {
   std::vector<Epoch> boundaries;
+  for (const auto* rates : {&terms.owed_rates_bps, &terms.held_rates_bps}) {
+    for (const auto& step : rates->get_steps().subspan(1)) boundaries.push_back(step.epochs.start);
+  }
   for (const GrantSpan& span : working) {
     boundaries.insert(boundaries.end(), {span.epochs.start, span.epochs.end});
   }
@@ -140,16 +144,20 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
       records(records),
       channel(context, visibility, id, profile),
       admission(replay_admissions(records.admissions)),
-      min_rate_bps(admission.get_min_rate_bps()),
       demand(sample_demand(records.demand, context.epochs)),
       admitted(get_contained_epochs(admission.admitted_times) & context.epochs),
       suspended(get_started_epochs(admission.suspended_times) & admitted) {
   EpochSet demanded;
   for (const DemandSpan& span : demand) demanded.add_span(span.epochs);
-  active = has_minimum() ? admitted : admitted & demanded;
+  for (const auto& [epochs, rate_bps] : admission.terms.owed_rates_bps.get_steps()) {
+    if (rate_bps > 0) guaranteed |= admitted & epochs;
+  }
+  active = admitted & demanded;
+  active |= guaranteed;
 
-  service = split_into_service_spans(find_working_grants(*this));
+  service = split_into_service_spans(find_working_grants(*this), admission.terms);
   for (ServiceSpan& span : service) {
+    const std::uint32_t min_rate_bps = get_min_rate_bps(span.epochs.start);
     span.compute_rate(min_rate_bps);
     working.add_span(span.epochs);
     if (span.rate_bps >= min_rate_bps) served.add_span(span.epochs);

@@ -14,7 +14,7 @@ namespace skylease::checker {
 inline BeamId get_beam(const GrantRecord& grant) { return {grant.access_node, grant.beam}; }
 inline bool is_copy(const GrantRecord& grant) { return grant.origin == GrantOrigin::protection; }
 
-/// Consecutive epochs with one non-empty set of working grants.
+/// Consecutive epochs with one non-empty set of working grants, and the same minimum.
 struct ServiceSpan {
   EpochSpan epochs;
   boost::container::small_vector<const GrantRecord*, 3> grants;
@@ -42,7 +42,11 @@ struct UserTimeline {
   /// Valid until `visibility` is used for another user.
   UserTimeline(const RunContext& context, Visibility& visibility, UserId id, UserRecords records);
 
-  bool has_minimum() const { return min_rate_bps > 0; }
+  /// True if the user has a minimum at any time.
+  bool has_minimum() const { return admission.terms.highest_min_rate_bps > 0; }
+  std::uint32_t get_min_rate_bps(Epoch epoch) const {
+    return admission.terms.owed_rates_bps.get_value(epoch);
+  }
   /// Returns the working grants of `epoch`.
   std::span<const GrantRecord* const> get_working_grants(Epoch epoch) const;
   /// Returns the epochs of `range` in which non-empty `grant` would work if the user held it.
@@ -57,14 +61,13 @@ struct UserTimeline {
   UserRecords records;
   UserChannel channel;
   AdmissionHistory admission;
-  std::uint32_t min_rate_bps = 0;  ///< As acknowledged.
   std::vector<DemandSpan> demand;
   std::vector<ServiceSpan> service;
 
   EpochSet admitted;
-  EpochSet suspended;  ///< The admitted epochs that start under a suspension notice.
-  /// The admitted epochs in which the user needs service: all of them if it has a minimum,
-  /// otherwise those with demand.
+  EpochSet guaranteed;  ///< The admitted epochs in which a minimum is owed.
+  EpochSet suspended;   ///< The admitted epochs that start under a suspension notice.
+  /// The admitted epochs in which the user needs service, for a minimum or for demand.
   EpochSet active;
   EpochSet working;    ///< With any working grant.
   EpochSet served;     ///< With working grants that carry the minimum, if there is one.

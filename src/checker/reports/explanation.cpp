@@ -68,6 +68,14 @@ void add_recorded_events(const UserTimeline& user, std::vector<Event>& events) {
                       "admission",
                       fmt::format("{}, sequence {}{}", get_name(row.event), row.sequence,
                                   format_reason(get_name(row.reason)))});
+    std::string& description = events.back().description;
+    const bool has_terms =
+        row.event == AdmissionEvent::request || row.event == AdmissionEvent::admitted;
+    if (has_terms && (row.min_rate_bps != user.profile.terms.min_rate_bps || row.priority > 0))
+      description +=
+          fmt::format(", minimum {}, priority {}", format_rate(row.min_rate_bps), row.priority);
+    if (row.change_refusal != AdmissionReason::none)
+      description += ", change refused" + format_reason(get_name(row.change_refusal));
   }
   for (const DemandRecord& row : user.records.demand) {
     events.push_back({{row.time, row.time}, "demand", format_rate(row.demand_bps)});
@@ -153,7 +161,8 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
           {"population", context.world.get_populations()[user.profile.population_index].spec.name},
           {"kind", user_kind_names[to_index(user.profile.kind)]},
           {"vehicle", user.profile.vehicle},
-          {"min_rate_bps", user.profile.terms.min_rate_bps},
+          {"min_rate_bps", user.admission.acknowledgement ? user.get_min_rate_bps(epoch)
+                                                          : user.profile.terms.min_rate_bps},
           {"lat_deg", to_lat_lon(position).lat_deg},
           {"lon_deg", to_lat_lon(position).lon_deg},
           {"tile", tile},

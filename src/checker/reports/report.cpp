@@ -142,6 +142,8 @@ Report make_admission_counts(const PopulationMeasures& measures) {
           {"unprotected", measures.unprotected},
           {"refused", refused_count},
           {"refused_by_reason", make_counts(measures.refused_by_reason)},
+          {"accepted_changes", measures.accepted_changes},
+          {"refused_changes", measures.refused_changes},
           {"admitted_minimums", measures.admitted_minimums},
           {"mean_min_rate_kbps",
            divide_or_zero(measures.admitted_min_rate_bps, measures.admitted_minimums) / 1000}};
@@ -157,6 +159,9 @@ void add_admissions(const RunContext& context, const ServiceMeasures& service, R
     Report population = make_admission_counts(service.populations[index]);
     population["min_rate_availability"] = service.populations[index].get_availability();
     population["service_availability"] = service.populations[index].get_service_availability();
+    population["mean_rate_kbps"] = divide_or_zero(service.populations[index].active_rate_sum_bps,
+                                                  service.populations[index].active_epochs) /
+                                   1000;
     report["populations"][context.world.get_populations()[index].spec.name] = std::move(population);
   }
 }
@@ -202,12 +207,15 @@ void add_availability(const RunContext& context, const ServiceMeasures& service,
   for (const auto& [tile, measures] : service.tiles) {
     regions[to_index(context.network.get_tile_region(tile))].merge_measures(measures);
   }
-  for (const AreaMeasures& region : regions) {
-    report["regions"].push_back(
-        {{"min_rate_availability", region.get_availability()},
-         {"min_rate_user_epochs",
-          {{"total", region.min_rate_epochs}, {"lost", region.lost_min_rate_epochs}}}});
-  }
+  const auto describe_minimums = [](const AreaMeasures& measures) -> Report {
+    return {{"min_rate_availability", measures.get_availability()},
+            {"min_rate_user_epochs",
+             {{"total", measures.min_rate_epochs}, {"lost", measures.lost_min_rate_epochs}}}};
+  };
+  for (const AreaMeasures& region : regions) report["regions"].push_back(describe_minimums(region));
+  report["priorities"] = Report::object();
+  for (const auto& [priority, measures] : service.priorities)
+    report["priorities"][std::to_string(priority)] = describe_minimums(measures);
   report["unserved_users_at_end"] = service.unserved_users_at_end;
 }
 

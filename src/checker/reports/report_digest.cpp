@@ -99,6 +99,24 @@ std::string format_link_changes(const Report& report) {
                        : fmt::format("; orbits force {:.2f} in the long run", get_number(forced)));
 }
 
+/// Returns an empty text unless the minimums have several priorities.
+std::string format_priorities(const Report& report) {
+  const Report priorities = report.value("priorities", Report::object());
+  std::vector<std::string> parts;
+  for (const auto& item : priorities.items()) {
+    parts.push_back(fmt::format("{}: {:.5f}%", item.key(),
+                                100 * get_number(item.value()["min_rate_availability"])));
+  }
+  return parts.size() > 1 ? fmt::to_string(fmt::join(parts, ", ")) : "";
+}
+
+std::string format_changes(const Report& admissions) {
+  const auto accepted_count = admissions.value<std::uint64_t>("accepted_changes", 0);
+  const auto refused_count = admissions.value<std::uint64_t>("refused_changes", 0);
+  if (accepted_count + refused_count == 0) return "";
+  return fmt::format("{} accepted, {} refused", accepted_count, refused_count);
+}
+
 Figures list_service_figures(const Report& report) {
   const Report& admissions = report["admissions"];
   const Report& handovers = report["min_rate_handovers"];
@@ -108,6 +126,7 @@ Figures list_service_figures(const Report& report) {
                                                 100 * get_number(report["min_rate_availability"]),
                                                 get_count(admissions["admitted_minimums"]),
                                                 get_number(admissions["mean_min_rate_kbps"]))},
+      {"Availability by priority", format_priorities(report)},
       {"Worst-tile availability", format_worst_tile(report)},
       {"Service availability", fmt::format("{:.5f}% (time without coverage counts as lost)",
                                            100 * get_number(report["service_availability"]))},
@@ -117,6 +136,7 @@ Figures list_service_figures(const Report& report) {
        fmt::format("{} requested, {} admitted, {} refused", get_count(admissions["requested"]),
                    get_count(admissions["admitted"]), get_count(admissions["refused"]))},
       {"Refusals", format_counts(admissions["refused_by_reason"])},
+      {"Changes of terms", format_changes(admissions)},
       {"Answer time", format_distribution(admissions["answer_ms"])},
       {"Answer time, repeated requests", format_distribution(admissions["repeat_answer_ms"])},
       {"Handovers of minimums",

@@ -78,7 +78,8 @@ struct ExportJob {
 
 void format_row(const AdmissionRecord& row, CsvBuffer& csv) {
   csv.add_row(row.time, row.user, row.sequence, get_name(row.event), row.min_rate_bps,
-              get_name(row.reason), row.priority, row.admission_epoch);
+              get_name(row.reason), row.priority, row.admission_epoch, row.max_rate_bps, row.weight,
+              row.max_links, get_name(row.change_refusal));
 }
 
 void format_row(const DemandRecord& row, CsvBuffer& csv) {
@@ -284,7 +285,7 @@ void export_outages(const ExportJob& job, const RunContext& context) {
     for (std::uint32_t index = users.start; index < users.end; ++index) {
       const auto id = to_id<UserId>(index);
       const UserRecords records = cursor.read_user_records(id);
-      if (replay_admissions(records.admissions).get_min_rate_bps() == 0) continue;
+      if (replay_admissions(records.admissions).terms.highest_min_rate_bps == 0) continue;
       format_outages(UserTimeline(context, visibility, id, records), csv);
     }
   });
@@ -299,7 +300,9 @@ struct Table {
 constexpr Table tables[] = {
     {"users", "user,population,kind,vehicle,lat_deg,lon_deg,min_rate_bps,name", export_users},
     {"access_nodes", "access_node,kind,name", export_access_nodes},
-    {"admissions", "time_ms,user,sequence,event,min_rate_bps,reason,priority,admission_epoch",
+    {"admissions",
+     "time_ms,user,sequence,event,min_rate_bps,reason,priority,admission_epoch,max_rate_bps,weight,"
+     "max_links,change_refusal",
      export_records<AdmissionRecord>},
     {"demand", "time_ms,user,demand_bps", export_records<DemandRecord>},
     {"external", "time_ms,user,lat_deg,lon_deg,min_rate_bps,max_links",

@@ -3,6 +3,7 @@
 #include "controller/controller.hpp"
 #include "controller/ledger.hpp"
 #include "terminal_host/external_terminals.hpp"
+#include "terminal_host/wire_terms.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -21,11 +22,7 @@ void describe_entry(const controller::LedgerEntry& entry, wire::LedgerTerminal& 
   terminal.set_user(to_index(entry.user));
   terminal.mutable_position()->set_lat_deg(entry.lat_deg);
   terminal.mutable_position()->set_lon_deg(entry.lon_deg);
-  wire::TerminalTerms& terms = *terminal.mutable_terms();
-  terms.set_min_rate_bps(entry.terms.min_rate_bps);
-  terms.set_max_links(entry.terms.max_links);
-  terms.set_dedicated_protection(entry.terms.protection == Protection::dedicated);
-  terms.set_require_protection(entry.terms.require_protection);
+  *terminal.mutable_terms() = terminal_host::to_wire_terms(entry.terms);
 }
 
 /// Returns false if the leader of `region` did not answer.

@@ -1,0 +1,87 @@
+#include "checker/records/terms_history.hpp"
+
+#include <utility>
+
+namespace skylease::checker {
+namespace {
+
+template <typename Value>
+void lower_values(StepFunction<Value>& function, Epoch epoch, Value limit) {
+  function.transform_values(epoch, [&](Value value) { return std::min(value, limit); });
+}
+
+template <typename Value>
+void raise_values(StepFunction<Value>& function, Epoch epoch, Value limit) {
+  function.transform_values(epoch, [&](Value value) { return std::max(value, limit); });
+}
+
+auto tie_terms(const AdmissionRecord& row) {
+  return std::tie(row.min_rate_bps, row.max_rate_bps, row.priority, row.weight, row.max_links,
+                  row.protection);
+}
+
+}  // namespace
+
+bool has_lower_terms(const AdmissionRecord& row, const AdmissionRecord& reference) {
+  return row.min_rate_bps < reference.min_rate_bps || row.priority < reference.priority;
+}
+
+void TermsReplay::apply_request(const AdmissionRecord& row, bool is_admitted) {
+  if (find_request(row)) return;
+  unacknowledged_requests_.push_back(row);
+  if (is_admitted) {
+    lower_values(history_.owed_rates_bps, get_epoch(row.time) + 1, row.min_rate_bps);
+  } else if (acknowledgement_ || unacknowledged_requests_.size() > 1) {
+    raise_values<int>(history_.link_limits, get_epoch(row.time), row.max_links);
+    history_.link_limits.set_values(get_epoch(row.time) + change_delay_epochs, row.max_links);
+  } else {
+    history_.link_limits = StepFunction<int>(row.max_links);
+  }
+}
+
+void TermsReplay::apply_acknowledgement(const AdmissionRecord& row, bool was_admitted) {
+  if (was_admitted && acknowledgement_ && row.sequence > acknowledgement_->sequence &&
+      find_request(row)) {
+    history_.accepted_change_count += tie_terms(row) != tie_terms(*acknowledgement_);
+    history_.refused_change_count += row.change_refusal != AdmissionReason::none;
+  }
+  auto& requests = unacknowledged_requests_;
+  requests.erase(
+      std::remove_if(requests.begin(), requests.end(),
+                     [&](const auto& request) { return request.sequence <= row.sequence; }),
+      requests.end());
+  const Epoch epoch = get_epoch(row.time);
+  if (!std::exchange(acknowledgement_, row)) {
+    history_.owed_rates_bps = history_.held_rates_bps = StepFunction(row.min_rate_bps);
+    if (history_.link_limits.get_value(epoch) == 0)
+      history_.link_limits = StepFunction<int>(row.max_links);
+  }
+  history_.highest_min_rate_bps = std::max(history_.highest_min_rate_bps, row.min_rate_bps);
+  history_.had_dedicated_protection |= row.protection == Protection::dedicated;
+
+  std::uint32_t owed_bps = row.min_rate_bps;
+  for (const AdmissionRecord& request : requests)
+    owed_bps = std::min(owed_bps, request.min_rate_bps);
+  const Epoch end_epoch = epoch + change_delay_epochs;
+  lower_values(history_.owed_rates_bps, epoch + 1, owed_bps);
+  history_.owed_rates_bps.set_values(was_admitted ? end_epoch : epoch, owed_bps);
+  raise_values(history_.held_rates_bps, epoch, row.min_rate_bps);
+  history_.held_rates_bps.set_values(end_epoch, row.min_rate_bps);
+  raise_values<int>(history_.link_limits, epoch, row.max_links);
+  history_.link_limits.set_values(end_epoch, row.max_links);
+}
+
+bool TermsReplay::is_revocation(const AdmissionRecord& row) const {
+  return acknowledgement_ && has_lower_terms(row, *acknowledgement_) &&
+         std::ranges::all_of(unacknowledged_requests_, [&](const AdmissionRecord& request) {
+           return request.sequence > row.sequence || has_lower_terms(row, request);
+         });
+}
+
+const AdmissionRecord* TermsReplay::find_request(const AdmissionRecord& row) const {
+  const auto request =
+      std::ranges::find(unacknowledged_requests_, row.sequence, &AdmissionRecord::sequence);
+  return request == unacknowledged_requests_.end() ? nullptr : &*request;
+}
+
+}  // namespace skylease::checker

@@ -1,0 +1,50 @@
+// A user's service terms over time. docs/report.md defines when a change applies.
+#pragma once
+
+#include <optional>
+
+#include "checker/containers/step_function.hpp"
+#include "core/records.hpp"
+
+namespace skylease::checker {
+
+struct TermsHistory {
+  /// The minimum that the network owes. During a change it is the lower one.
+  StepFunction<std::uint32_t> owed_rates_bps;
+  /// The minimum for which the user may hold floors. During a change it is the higher one.
+  StepFunction<std::uint32_t> held_rates_bps;
+  StepFunction<int> link_limits;  ///< 0 where the rows state none.
+  std::uint32_t highest_min_rate_bps = 0;
+  std::uint32_t accepted_change_count = 0;
+  std::uint32_t refused_change_count = 0;
+  bool had_dedicated_protection = false;
+
+  int get_link_limit(Epoch epoch, const ServiceTerms& scenario_terms) const {
+    const int limit = link_limits.get_value(epoch);
+    return limit > 0 ? limit : scenario_terms.max_links;
+  }
+};
+
+/// Builds a `TermsHistory` from rows in the order of recording, without late duplicates.
+class TermsReplay {
+ public:
+  void apply_request(const AdmissionRecord& row, bool is_admitted);
+  void apply_acknowledgement(const AdmissionRecord& row, bool was_admitted);
+  /// True if `row` states a lower minimum or priority than the last acknowledgement, and than each
+  /// request since.
+  bool is_revocation(const AdmissionRecord& row) const;
+  /// Returns the request that `row` acknowledges for the first time, or null.
+  const AdmissionRecord* find_request(const AdmissionRecord& row) const;
+  std::uint32_t get_highest_min_rate_bps() const { return history_.highest_min_rate_bps; }
+  TermsHistory take_history() { return std::move(history_); }
+
+ private:
+  TermsHistory history_;
+  std::optional<AdmissionRecord> acknowledgement_;
+  boost::container::small_vector<AdmissionRecord, 1> unacknowledged_requests_;
+};
+
+/// True if `row` has a lower minimum or priority than `reference`.
+bool has_lower_terms(const AdmissionRecord& row, const AdmissionRecord& reference);
+
+}  // namespace skylease::checker

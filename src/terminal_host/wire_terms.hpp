@@ -1,0 +1,30 @@
+#pragma once
+
+#include "core/service.hpp"
+#include "terminal_host/host_queries.pb.h"
+
+namespace skylease::terminal_host {
+
+inline ServiceTerms to_service_terms(const wire::TerminalTerms& terms) {
+  return {terms.min_rate_bps(),
+          static_cast<std::uint8_t>(terms.max_links()),
+          terms.dedicated_protection() ? Protection::dedicated : Protection::shared,
+          terms.require_protection(),
+          static_cast<std::uint8_t>(terms.priority()),
+          static_cast<std::uint8_t>(std::max(terms.weight(), 1U)),
+          terms.max_rate_bps()};
+}
+
+inline wire::TerminalTerms to_wire_terms(const ServiceTerms& terms) {
+  wire::TerminalTerms message;
+  message.set_min_rate_bps(terms.min_rate_bps);
+  message.set_max_links(terms.max_links);
+  message.set_dedicated_protection(terms.protection == Protection::dedicated);
+  message.set_require_protection(terms.require_protection);
+  message.set_priority(terms.priority);
+  message.set_weight(terms.weight);
+  message.set_max_rate_bps(terms.max_rate_bps);
+  return message;
+}
+
+}  // namespace skylease::terminal_host

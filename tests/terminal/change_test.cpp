@@ -1,0 +1,61 @@
+#include "terminal/group_fixture.hpp"
+#include "terminal/persistence.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+class Change : public GroupFixture {
+ protected:
+  const AdmissionState& get_admission() { return group.get_terminal(user).admission; }
+
+  const ServiceTerms old_terms{.min_rate_bps = 64'000};
+  const ServiceTerms new_terms{.min_rate_bps = 128'000, .weight = 5, .max_rate_bps = 200'000};
+};
+
+TEST_F(Change, TimeoutKeepsTheAdmissionAndRepeatsTheRequest) {
+  admit_user(old_terms);
+  group.set_demand(user, 900'000);
+  group.request_admission(user, new_terms);
+  run_until(context.get_time() + 50ms);
+  send_answer({user, 2, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 500});
+  EXPECT_EQ(context.admissions.back().event, AdmissionEvent::postponed);
+  EXPECT_EQ(get_admission().phase, Phase::admitted);
+  EXPECT_EQ(get_admission().terms, old_terms);
+  requests.clear();
+  run_until(context.get_time() + 600ms);
+  EXPECT_EQ(requests.size(), 1);
+  send_answer({.user = user, .sequence = 2, .terms = new_terms});
+  run_until(context.get_time() + 50ms);
+  EXPECT_EQ(get_admission().terms, new_terms);
+  EXPECT_EQ(group.get_terminal(user).demand_bps, new_terms.max_rate_bps);
+}
+
+TEST_F(Change, AcknowledgementOfASupersededFirstRequestAdmitsTheTerminal) {
+  group.request_admission(user, old_terms);
+  run_until(50ms);
+  group.request_admission(user, new_terms);
+  send_answer({.user = user, .sequence = 1, .terms = old_terms});
+  EXPECT_EQ(get_admission().phase, Phase::admitted);
+  EXPECT_EQ(get_admission().terms, old_terms);
+  EXPECT_EQ(get_admission().get_requested_terms(), new_terms);
+}
+
+TEST_F(Change, StoredRowKeepsAnUndecidedChange) {
+  admit_user(old_terms);
+  group.request_admission(user, new_terms);
+  wire::StoredAdmission row;
+  encode_admission(group.get_terminal(user), row);
+  const AdmissionState restored = decode_admission(row, network, get_host_users(network, 0));
+  EXPECT_EQ(restored.terms, old_terms);
+  EXPECT_EQ(restored.get_requested_terms(), new_terms);
+}
+
+TEST_F(Change, RowWithoutClassesHasTheDefaultClass) {
+  wire::StoredAdmission row;
+  row.set_min_rate_bps(old_terms.min_rate_bps);
+  row.set_max_links(old_terms.max_links);
+  EXPECT_EQ(decode_admission(row, network, get_host_users(network, 0)).terms, old_terms);
+}
+
+}  // namespace
+}  // namespace skylease::terminal
