@@ -25,7 +25,8 @@
  *   origin: string, rate_bps: number}} Link
  * @typedef {{time_s: number, population: string, admission: string, reason: ?string,
  *   min_rate_bps: number, demand_bps: number, lat_deg: number, lon_deg: number,
- *   name: ?string, fleet: ?string, links: Link[]}} TerminalState
+ *   priority: number, weight: number, max_rate_bps: number, change_pending: boolean,
+ *   change_refusal: ?string, name: ?string, fleet: ?string, links: Link[]}} TerminalState
  * @typedef {{position: Position, region: number, problem: string, reason: ?string,
  *   user_count: number, example_user: number}} TileProblem
  */

@@ -85,7 +85,7 @@ export class BeamPanel {
       return this.loadBeam();
     }
     if (this.beamSelect.length !== loads.length) {
-      this.beamSelect.replaceChildren(...loads.map((_, index) => new Option(`beam ${index}`)));
+      this.beamSelect.replaceChildren(...loads.map((_, index) => new Option(String(index))));
     }
     // Assigning the same index would reset the highlight in an open list.
     if (this.beamSelect.selectedIndex !== selection.beam) {

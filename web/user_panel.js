@@ -37,16 +37,25 @@ function chooseInitialUser({populations}) {
   return population.first_user + Math.ceil(population.count / population.min_rate_count) - 1;
 }
 
+/** @param {?string} reason */
+function describeRefusal(reason) {
+  return `refused (${reason}): ${REFUSAL_TEXTS[reason || ""]}`;
+}
+
 /** @param {TerminalState} state */
 function describeTerminal(state) {
   const reason = state.reason ? ` (${state.reason})` : "";
-  const cause = state.admission === "refused" && REFUSAL_TEXTS[state.reason || ""];
   return [
     state.name,
     state.population,
     state.fleet && `fleet ${state.fleet}`,
-    `${state.admission}${reason}${cause ? `: ${cause}` : ""}`,
+    state.admission === "refused" ? describeRefusal(state.reason) : state.admission + reason,
+    state.change_pending && "change pending",
+    state.change_refusal && `change ${describeRefusal(state.change_refusal)}`,
     state.min_rate_bps > 0 && `min ${formatRate(state.min_rate_bps)}`,
+    state.max_rate_bps > 0 && `max ${formatRate(state.max_rate_bps)}`,
+    state.priority > 0 && `priority ${state.priority}`,
+    state.weight > 1 && `weight ${state.weight}`,
     `demand ${formatRate(state.demand_bps)}`,
   ].filter(Boolean).join(" · ");
 }

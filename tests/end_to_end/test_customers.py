@@ -204,6 +204,25 @@ def test_one_stream_follows_a_fleet(cluster):
         assert any(event.granted_rate_bps for event in events)
 
 
+def test_batches_set_and_change_service_classes(cluster):
+    def get_terms(state):
+        return {name: getattr(state, name) for name in old_terms}
+
+    old_terms = {**MINIMUM, "priority": 1, "weight": 2, "max_rate_bps": 500_000}
+    new_terms = {"min_rate_bps": 128_000, "priority": 3, "weight": 8, "max_rate_bps": 0}
+    client = cluster.connect_client()
+    created = client.create_terminals(20 * [{**WEST, "admission": old_terms}])
+    wait_until(lambda: len(list(client.list_terminals(admission="admitted"))) == 20)
+    with contextlib.closing(client.stream_events(timeout_s=TIMEOUT_S)) as events:
+        assert get_terms(next(events)) == old_terms
+        requested_terms = [{"min_rate_bps": 4_000_000_000}] + 19 * [new_terms]
+        client.update_terminals({"user": state.user, "admission": terms}
+                                for state, terms in zip(created, requested_terms))
+        assert any(event.change_refusal == "no_capacity" for event in events)
+    client.wait_for_answers(timeout_s=TIMEOUT_S)
+    assert list(map(get_terms, client.list_terminals())) == [old_terms] + 19 * [new_terms]
+
+
 def test_documented_example_runs(cluster, monkeypatch, capsys):
     repository = Path(__file__).resolve().parents[2]
     example = repository / "clients/python/examples/fleet.py"

@@ -201,6 +201,16 @@ def test_beam_follows_and_marks_the_user_with_the_entered_name(page, cluster):
         wait_for_text(page, "beam-mark", f"white: .* units of user {terminal.user}$")
 
 
+def test_user_panel_shows_the_service_class_and_a_refused_change(page, cluster):
+    with cluster.client.create_terminal(42, -9) as terminal:
+        terminal.request_admission(500_000, priority=2, weight=4, max_rate_bps=3_000_000,
+                                   timeout_s=TIMEOUT_S)
+        select_user(page, terminal.user)
+        terminal.request_admission(4_000_000_000, timeout_s=TIMEOUT_S)
+        wait_for_text(page, "user-summary", r"change refused \(no_capacity\): the minimum .*"
+                      "min 500 kbit/s · max 3.0 Mbit/s · priority 2 · weight 4")
+
+
 def test_hanging_server_is_not_live(page, cluster):
     cluster.process.send_signal(signal.SIGSTOP)
     try:
