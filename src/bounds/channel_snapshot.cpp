@@ -4,7 +4,7 @@ namespace skylease::bounds {
 
 ChannelSnapshot::ChannelSnapshot(const Network& network, Epoch epoch,
                                  const std::function<bool(AccessNodeId)>& is_operating)
-    : network_(network) {
+    : network_(network), interval_(network, epoch) {
   for (std::uint32_t index = 0; index < network.get_access_node_count(); ++index) {
     const auto node = to_id<AccessNodeId>(index);
     if (!is_operating(node)) continue;
@@ -39,12 +39,15 @@ const ChannelSnapshot::TileCoverage& ChannelSnapshot::get_coverage(TileId tile) 
   TileCoverage& coverage = entry->second;
   if (!inserted) return coverage;
   const Vec3 centre = get_tile_centre(tile);
+  const Penalties penalties = interval_.compute_penalties(centre);
   for (const auto& [node, frame] : frames_) {
-    if (!is_above_mask(frame, centre)) continue;
+    if (!is_above_mask(frame, centre) || penalties.is_avoided(node)) continue;
     const BeamMask beams = get_covering_beams(frame, centre);
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       if ((beams >> beam & 1) == 0) continue;
-      coverage.beams.push_back({node, {beam, get_clear_sky_snr_db(frame, centre, beam)}});
+      coverage.beams.push_back(
+          {node,
+           {beam, get_clear_sky_snr_db(frame, centre, beam) - penalties.get_penalty_db(node)}});
     }
   }
   for (const AccessNodeId node : cells_) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bounds/allocation_problem.hpp"
+#include "topology/avoidance.hpp"
 #include "world/channel.hpp"
 
 namespace skylease::bounds {
@@ -33,6 +34,7 @@ class ChannelSnapshot {
   const TileCoverage& get_coverage(TileId tile);
 
   const Network& network_;
+  IntervalFrames interval_;
   std::vector<std::pair<AccessNodeId, SatelliteFrame>> frames_;
   std::vector<AccessNodeId> cells_;
   boost::unordered_flat_map<TileId, TileCoverage> tiles_;

@@ -22,6 +22,7 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
       host_files(find_host_files(history, network)),
       connectivity(network, history.summary),
       ephemeris(network, epochs),
+      transmissions(host_files, epochs),
       active_fades(epochs) {
   for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
     active_fades[epoch] = world.get_active_fades(epoch);

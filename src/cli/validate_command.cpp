@@ -6,6 +6,7 @@
 
 #include "cli/commands.hpp"
 #include "deployment/deployment.hpp"
+#include "scenario/gateway_capacity.hpp"
 #include "scenario/survey.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -34,6 +35,9 @@ struct Validation {
       : deployment(load_scenario(path)),
         survey(survey_coverage(deployment.network, deployment.world)),
         failures(find_unsurvivable_failures(deployment.network, deployment.world, survey)) {
+    std::ranges::move(
+        find_gateway_shortages(deployment.scenario, deployment.network, deployment.world),
+        std::back_inserter(failures));
     // Throws if `[[hosts]]` leaves a node without a machine.
     for (const NodeAddress node : deployment.nodes) deployment.get_host_index(node);
   }

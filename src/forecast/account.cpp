@@ -199,9 +199,10 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
   double intact = find_tightest_capacity(sample_links_, efficiency, Constraint::floors);
   std::size_t work = 0;
   if (outlook.min_satellite_count <= sparse_satellite_count ||
-      profile[reference_bin] >= heavy_load_fraction * sampled) {
+      profile[reference_bin] >= heavy_load_fraction * sampled ||
+      (is_derating_ && outlook.is_contended)) {
     work = refresh_tight_instants(account, epoch);
-    const auto& [has_gap, instants, instant_epochs] = account.tight_instants;
+    const auto& [has_gap, instants, instant_epochs, frame_count] = account.tight_instants;
     merge_into_outlook(instants, outlook);
     outlook.min_satellite_count = has_gap ? 0 : outlook.min_satellite_count;
     surviving =
@@ -231,7 +232,8 @@ std::size_t TileSurveyor::refresh_tight_instants(TileAccount& account, Epoch epo
   }
   account.tight_instants = window_.find_tight_instants(account.centre, epoch);
   account.tight_instants_epoch = epoch;
-  return search_work_factor * window_.get_satellite_count();
+  return search_work_factor * window_.get_satellite_count() +
+         frame_work * account.tight_instants.frame_count;
 }
 
 double TileSurveyor::find_free_capacity(Constraint constraint, const Quota& quota) const {

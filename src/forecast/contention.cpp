@@ -18,17 +18,13 @@ constexpr Epoch coarse_step_epochs = 30;
 constexpr Epoch fine_step_epochs = 8;
 constexpr std::size_t max_short_period_count = 1000;
 constexpr int sharing_iteration_count = 4;
-/// Computing a frame costs about as much as this many links.
-constexpr std::size_t frame_work = 2;
 
 std::vector<Pass> merge_passes(std::vector<Pass> passes) {
   std::ranges::sort(passes, {},
                     [](const Pass& pass) { return std::pair(pass.satellite, pass.rise_epoch); });
   std::vector<Pass> merged;
-  for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
-    // The margin exceeds the error of interpolated rises and sets, so that the frames decide.
-    const Pass pass{satellite, rise_epoch - coarse_step_epochs, set_epoch + coarse_step_epochs};
-    if (merged.empty() || merged.back().satellite != satellite ||
+  for (const Pass& pass : passes) {
+    if (merged.empty() || merged.back().satellite != pass.satellite ||
         merged.back().set_epoch < pass.rise_epoch) {
       merged.push_back(pass);
     }
@@ -108,31 +104,20 @@ std::vector<ContentionScan::Cluster> ContentionScan::make_clusters(
   return clusters;
 }
 
-std::vector<SatelliteFrame> ContentionScan::compute_frames(Epoch epoch) const {
-  std::vector<SatelliteFrame> frames;
-  for (const auto& [satellite, rise_epoch, set_epoch] : passes_) {
-    if (epoch < rise_epoch || epoch >= set_epoch) continue;
-    if (const auto frame = compute_satellite_frame(network_, satellite, get_epoch_start(epoch))) {
-      frames.push_back(*frame);
-    }
-  }
-  return frames;
-}
-
 std::size_t ContentionScan::scan_next_instant() {
   const Epoch epoch = pending_epochs_.back();
   pending_epochs_.pop_back();
-  const std::vector<SatelliteFrame> frames = compute_frames(epoch);
-  std::size_t work = clusters_.size() + frame_work * frames.size();
+  const LocalSky sky(network_, epoch, find_nearby_satellites(passes_, epoch, epoch));
+  std::size_t work = clusters_.size() + frame_work * sky.get_satellite_count();
   for (Cluster& cluster : clusters_) {
     cluster.links.clear();
-    append_links(frames, cluster.account->centre, cluster.links);
+    sky.append_links(cluster.account->centre, cluster.links);
     work += cluster.links.size();
     if (!cluster.links.empty()) cluster.capacity_ratios.emplace_back(0, epoch);
     cluster.weight = static_cast<float>(cluster.load);
   }
   for (int iteration = 0; iteration < sharing_iteration_count; ++iteration)
-    share_beams(frames.size());
+    share_beams(sky.get_satellite_count());
   if (pending_epochs_.empty()) finish_round();
   return work;
 }

@@ -45,7 +45,6 @@ class ContentionScan {
 
   static std::vector<Cluster> make_clusters(const std::deque<TileAccount>& accounts,
                                             const Vec3& centre, std::size_t max_count);
-  std::vector<SatelliteFrame> compute_frames(Epoch epoch) const;
   void share_beams(std::size_t satellite_count);
   std::vector<Epoch> select_tightest_epochs();
   void finish_round();

@@ -9,8 +9,16 @@ namespace {
 constexpr double local_sample_radius_km = 2500;
 constexpr std::size_t max_frames_per_call = 10'000;
 constexpr std::size_t max_tight_period_count = 24;
+/// Penalties cost time in the square of the satellites in view. These limits on pairs of satellites
+/// reduce the searches of a tile under more than about 100.
+constexpr std::size_t max_searched_pair_count = 1'000'000;
+constexpr std::size_t max_tight_pair_count = 400'000;
 /// Covers the error of a rise or set time that is interpolated between samples.
 constexpr Epoch pass_margin_epochs = 8;
+/// A satellite is within about 4 degrees of the mask for this long before and after a pass.
+constexpr Epoch interferer_margin_epochs = 300;
+/// Two pairs of satellites can be in line at once, because shells are symmetric.
+constexpr int in_line_satellite_count = 4;
 
 Epoch get_sample_interval(const Network& network) {
   // Interpolation needs about 20 samples per orbit of the lowest satellite.
@@ -26,14 +34,6 @@ Epoch get_sample_interval(const Network& network) {
   return get_epoch(from_seconds(std::min(longest_s, max_period_ratio * shortest_s) /
                                 (regular_sample_count - 2))) +
          1;
-}
-
-void append_link(AccessNodeId satellite, const SatelliteFrame& frame, const Vec3& centre,
-                 std::vector<TileLink>& links) {
-  if (is_above_mask(frame, centre)) {
-    const auto [beam, snr_db] = find_primary_beam(frame, centre);
-    links.push_back({to_index(satellite) * beams_per_satellite + beam, get_snr_bin(snr_db)});
-  }
 }
 
 /// Excludes most satellites without computing their frames. Between three equidistant values, a
@@ -108,13 +108,43 @@ std::vector<Period> split_into_periods(const std::vector<Pass>& passes, Epoch st
   return periods;
 }
 
+std::size_t count_pairs(const Period& period) {
+  return static_cast<std::size_t>(period.satellite_count) * period.satellite_count;
+}
+
+/// Returns a number of epochs after the interval of `motions` that have no in-line event.
+Epoch count_separated_epochs(std::span<const SatelliteMotion> motions, const Vec3& centre) {
+  constexpr double in_line_angle = to_radians(3);
+  double max_cosine = -1;
+  double max_angle_per_interval = 0;
+  std::vector<Vec3> directions;
+  for (const auto& [satellite, start, end] : motions) {
+    const Vec3 direction = normalize(end->position - centre);
+    for (const Vec3& other : directions) max_cosine = std::max(max_cosine, dot(direction, other));
+    if (max_cosine > std::cos(in_line_angle)) return 0;
+    directions.push_back(direction);
+    max_angle_per_interval =
+        std::max(max_angle_per_interval,
+                 get_length(end->position - start->position) / (end->radius_km - earth_radius_km));
+  }
+  if (directions.empty()) return 0;
+  return static_cast<Epoch>(avoidance_interval_epochs * (std::acos(max_cosine) - in_line_angle) /
+                            (2 * max_angle_per_interval));
+}
+
 }  // namespace
 
-void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
-                  std::vector<TileLink>& links) {
-  for (std::size_t index = 0; index < frames.size(); ++index) {
-    append_link(to_id<AccessNodeId>(index), frames[index], centre, links);
+std::vector<AccessNodeId> find_nearby_satellites(std::span<const Pass> passes, Epoch first_epoch,
+                                                 Epoch last_epoch) {
+  std::vector<AccessNodeId> satellites;
+  for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
+    if (last_epoch >= rise_epoch - interferer_margin_epochs &&
+        first_epoch < set_epoch + interferer_margin_epochs &&
+        (satellites.empty() || satellites.back() != satellite)) {
+      satellites.push_back(satellite);
+    }
   }
+  return satellites;
 }
 
 void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links) {
@@ -122,31 +152,31 @@ void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>
     for (const CachedFrame* candidate : constellation->find_candidates(tile)) {
       const auto& frame = candidate->frame;
       if (!frame || !is_above_mask(*frame, centre)) continue;
+      if (gso_avoidance_deg > 0 && is_near_arc(*frame, *frame, centre, gso_avoidance_deg)) continue;
       const auto [beam, snr_bin] = footprint_table->find_entry(*frame, centre);
       links.push_back({candidate->slot * beams_per_satellite + beam, snr_bin});
     }
-  } else if (anchor && get_length(*anchor - centre) <= local_sample_radius_km) {
-    forecast::append_links(local_frames, centre, links);
+  } else if (anchor && local_sky && get_length(*anchor - centre) <= local_sample_radius_km) {
+    local_sky->append_links(centre, links);
   }
 }
 
 Sample make_local_sample(const Network& network, Epoch epoch, const Vec3& anchor) {
   const double radius_angle = 2 * std::asin(local_sample_radius_km / (2 * earth_radius_km));
-  std::vector<SatelliteFrame> frames;
+  std::vector<AccessNodeId> satellites;
   for (std::size_t index = 0; index < network.satellites.size(); ++index) {
     const auto frame =
         compute_satellite_frame(network, network.get_satellite_id(index), get_epoch_start(epoch));
     if (frame && dot(frame->position, anchor) >=
                      std::cos(std::acos(frame->cos_footprint_angle) + radius_angle) *
                          frame->radius_km * earth_radius_km) {
-      frames.push_back(*frame);
+      satellites.push_back(network.get_satellite_id(index));
     }
   }
-  const std::size_t satellite_count = frames.size();
   return {.epoch = epoch,
-          .satellite_count = satellite_count,
+          .satellite_count = satellites.size(),
           .anchor = anchor,
-          .local_frames = std::move(frames)};
+          .local_sky = LocalSky(network, epoch, satellites)};
 }
 
 ForecastWindow::ForecastWindow(const Network& network)
@@ -176,7 +206,8 @@ ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
 
 void ForecastWindow::add_regular_sample(Epoch epoch) {
   samples_.push_back({epoch, get_satellite_count(),
-                      ConstellationSnapshot(network_, get_epoch_start(epoch)), &footprint_table_});
+                      ConstellationSnapshot(network_, get_epoch_start(epoch)), &footprint_table_,
+                      network_.gso_avoidance_deg});
 }
 
 PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const {
@@ -202,18 +233,58 @@ PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const 
   return schedule;
 }
 
+std::size_t ForecastWindow::add_avoidance_periods(const Vec3& centre,
+                                                  PassSchedule& schedule) const {
+  if (schedule.periods.empty()) return 0;
+  const int min_count = schedule.periods.front().satellite_count;
+  const bool avoids_arc = network_.gso_avoidance_deg > 0;
+  // A tile that at times sees one satellite is unprotected, and has one beam's capacity, anyway.
+  if (!avoids_arc && (!network_.has_interference() || min_count == 1)) return 0;
+  std::size_t frame_count = 0;
+  std::size_t pair_count = 0;
+  std::vector<Period> added;
+  for (const Period& period : schedule.periods) {
+    if (!avoids_arc && period.satellite_count >= min_count + in_line_satellite_count) break;
+    if (pair_count > max_searched_pair_count) break;
+    const auto satellites =
+        find_nearby_satellites(schedule.passes, period.start_epoch, period.end_epoch);
+    for (Epoch start = period.start_epoch; start < period.end_epoch;) {
+      const Epoch end =
+          std::min(period.end_epoch, get_interval_start(start) + avoidance_interval_epochs);
+      const IntervalFrames frames(network_, start, satellites);
+      frame_count += 2 * frames.get_motions().size();
+      int count = period.satellite_count;
+      pair_count += count_pairs(period);
+      for (const auto& [satellite, penalty_db] : frames.compute_penalties(centre).entries) {
+        if (penalty_db != avoidance_penalty_db) continue;
+        count -= std::ranges::any_of(
+            std::ranges::equal_range(schedule.passes, satellite, {}, &Pass::satellite),
+            [&](const Pass& pass) { return pass.rise_epoch <= start && start < pass.set_epoch; });
+      }
+      schedule.has_gap |= count == 0;
+      if (count > 0 && count < period.satellite_count) added.push_back({start, end, count});
+      start = end + (avoids_arc ? 0 : count_separated_epochs(frames.get_motions(), centre));
+    }
+  }
+  schedule.periods.insert(schedule.periods.end(), added.begin(), added.end());
+  std::ranges::stable_sort(schedule.periods, {}, &Period::satellite_count);
+  return frame_count;
+}
+
 TightInstants ForecastWindow::find_tight_instants(const Vec3& centre, Epoch epoch) const {
-  auto [passes, periods, has_gap] = find_passes(centre, epoch);
-  TightInstants instants{has_gap};
+  PassSchedule schedule = find_passes(centre, epoch);
+  const std::size_t frame_count = add_avoidance_periods(centre, schedule);
+  auto& [passes, periods, has_gap] = schedule;
+  TightInstants instants{.has_gap = has_gap, .frame_count = frame_count};
   periods.resize(std::min(periods.size(), max_tight_period_count));
+  std::size_t pair_count = 0;
   for (const Period& period : periods) {
+    if (pair_count > max_tight_pair_count) break;
+    pair_count += count_pairs(period);
     for (const Epoch instant : {period.start_epoch, period.end_epoch - 1}) {
       std::vector<TileLink> links;
-      for (const auto& [satellite, rise_epoch, set_epoch] : passes) {
-        if (instant < rise_epoch || instant >= set_epoch) continue;
-        const auto frame = compute_satellite_frame(network_, satellite, get_epoch_start(instant));
-        if (frame) append_link(satellite, *frame, centre, links);
-      }
+      LocalSky(network_, instant, find_nearby_satellites(passes, instant, instant))
+          .append_links(centre, links);
       if (!links.empty()) {
         instants.links.push_back(std::move(links));
         instants.epochs.push_back(instant);

@@ -5,6 +5,7 @@
 
 #include "forecast/footprint_table.hpp"
 #include "forecast/ledger.hpp"
+#include "forecast/local_sky.hpp"
 #include "topology/constellation_snapshot.hpp"
 
 namespace skylease::forecast {
@@ -12,13 +13,9 @@ namespace skylease::forecast {
 /// Odd, so that the regular samples form whole arcs of three.
 inline constexpr std::size_t regular_sample_count = 33;
 
-/// Appends one link per frame that covers `centre`, numbering satellites by their index in
-/// `frames`. Beam overlaps last seconds, so they do not count.
-void append_links(std::span<const SatelliteFrame> frames, const Vec3& centre,
-                  std::vector<TileLink>& links);
-
 /// A regular sample has `constellation` and `footprint_table`. A local one has `anchor` and
-/// `local_frames`, and applies only to the minimums of the tiles near the anchor.
+/// `local_sky`, and applies only to the minimums of the tiles near the anchor. Only local samples
+/// know in-line events: one spans a few tiles, so it limits only concentrated loads.
 struct Sample {
   void append_links(TileId tile, const Vec3& centre, std::vector<TileLink>& links);
   bool checks_constraint(Constraint constraint) const {
@@ -29,8 +26,9 @@ struct Sample {
   std::size_t satellite_count = 0;
   std::optional<ConstellationSnapshot> constellation;
   FootprintTable* footprint_table = nullptr;
+  double gso_avoidance_deg = 0;
   std::optional<Vec3> anchor;
-  std::vector<SatelliteFrame> local_frames;
+  std::optional<LocalSky> local_sky;
   PerConstraint<BeamLedger> ledgers = make_empty_ledgers();
 };
 
@@ -42,6 +40,11 @@ struct Pass {
   Epoch rise_epoch = 0;
   Epoch set_epoch = 0;
 };
+
+/// Returns the satellites that cover a tile from `first_epoch` to `last_epoch` or can jam one that
+/// does, ascending. `passes` are sorted by satellite.
+std::vector<AccessNodeId> find_nearby_satellites(std::span<const Pass> passes, Epoch first_epoch,
+                                                 Epoch last_epoch);
 
 /// A range of epochs in which no satellite rises or sets.
 struct Period {
@@ -62,6 +65,7 @@ struct TightInstants {
   bool has_gap = false;                      ///< At some instant it sees none.
   std::vector<std::vector<TileLink>> links;  ///< Of covered instants only.
   std::vector<Epoch> epochs;                 ///< Parallel to `links`.
+  std::size_t frame_count = 0;               ///< Computed in the search for avoided satellites.
 };
 
 class ForecastWindow {
@@ -91,6 +95,9 @@ class ForecastWindow {
 
  private:
   void add_regular_sample(Epoch epoch);
+  /// Adds the parts of periods in which avoidance can leave the fewest satellites. Returns the
+  /// number of frames computed.
+  std::size_t add_avoidance_periods(const Vec3& centre, PassSchedule& schedule) const;
 
   const Network& network_;
   std::uint32_t revision_ = network_.revision;

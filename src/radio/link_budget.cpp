@@ -3,15 +3,14 @@
 #include <cmath>
 #include <numbers>
 
+#include "radio/antenna.hpp"
+
 namespace skylease {
 namespace {
 
-/// Transmit power is sized for the altitude, so the flux at the nadir is the same in every shell.
-constexpr double nadir_free_space_snr_db = 18.8;
 constexpr double zenith_atmospheric_loss_db = 0.5;
 /// Limits the air mass at the horizon, where the cosecant law diverges.
 constexpr double max_air_mass = 10;
-constexpr double beam_edge_loss_db = 1.5;
 
 constexpr double cell_path_loss_exponent = 3;
 constexpr double max_cell_snr_db = 35;
@@ -25,7 +24,7 @@ double get_satellite_snr_db(double altitude_km, double range_km, double sin_elev
   const double air_mass =
       1 / std::sqrt(sin_elevation * sin_elevation + 1 / (max_air_mass * max_air_mass));
   return nadir_free_space_snr_db - 2 * to_decibels(range_km / altitude_km) -
-         zenith_atmospheric_loss_db * air_mass - beam_edge_loss_db * beam_offset_squared;
+         zenith_atmospheric_loss_db * air_mass - get_roll_off_db(beam_offset_squared);
 }
 
 double get_cell_snr_db(double distance_km, double radius_km) {

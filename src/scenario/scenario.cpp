@@ -87,6 +87,8 @@ World make_world(const Scenario& scenario) {
 Network make_network(const Scenario& scenario, const World& world) {
   return build_network({.start = scenario.run.start,
                         .elevation_mask_deg = scenario.radio.elevation_mask_deg,
+                        .gso_avoidance_deg = scenario.radio.gso_avoidance_deg,
+                        .frequency_plan = scenario.radio.frequency_plan,
                         .satellites = scenario.satellites,
                         .cells = scenario.ground_cells,
                         .gateways = scenario.gateways,

@@ -33,6 +33,10 @@ struct RunSpec {
 
 struct RadioSpec {
   double elevation_mask_deg = 25;
+  /// Protects geostationary networks, where a licence demands it. Off by default, because it costs
+  /// capacity at low latitudes: see journal/interference.md.
+  double gso_avoidance_deg = 0;
+  FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
 
   bool operator==(const RadioSpec&) const = default;
 };

@@ -19,6 +19,7 @@ BOOST_DESCRIBE_ENUM(CutDirection, both, in, out)
 BOOST_DESCRIBE_ENUM(DemandDistribution, fixed, pareto)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, pause, cut, hold, replay, clock_step, slow_disk, full_disk,
                     rerequest, drain)
+BOOST_DESCRIBE_ENUM(FrequencyPlan, orthogonal, eight_colours, one_colour)
 BOOST_DESCRIBE_ENUM(Protection, shared, dedicated)
 BOOST_DESCRIBE_ENUM(RestartDisk, kept, empty, old)
 BOOST_DESCRIBE_ENUM(Role, controller, access_node, gateway, terminal_host)
@@ -42,7 +43,8 @@ BOOST_DESCRIBE_STRUCT(OrbitUpdate, (), (first_epoch, orbit))
 BOOST_DESCRIBE_STRUCT(Lifetime, (), (first_epoch, end_epoch))
 BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates, lifetime, revision))
 BOOST_DESCRIBE_STRUCT(GatewayMove, (), (first_epoch, position))
-BOOST_DESCRIBE_STRUCT(GatewayInput, (), (name, zone, position, first_epoch, revision, moves))
+BOOST_DESCRIBE_STRUCT(GatewayInput, (),
+                      (name, zone, position, first_epoch, revision, moves, capacity_gbps))
 BOOST_DESCRIBE_STRUCT(GroundCell, (), (name, position, radius_km, lifetime, revision))
 BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                       (name, kind, count, external, area, places, routes, spread_km, speed_kmh,
@@ -54,7 +56,7 @@ BOOST_DESCRIBE_STRUCT(FadeSpec, (), (start, end, area, loss_db, blocked, speed_k
 BOOST_DESCRIBE_STRUCT(RunSpec, (),
                       (start, duration, warmup, seed, max_generator_lag_ms, users_per_host,
                        starts_now))
-BOOST_DESCRIBE_STRUCT(RadioSpec, (), (elevation_mask_deg))
+BOOST_DESCRIBE_STRUCT(RadioSpec, (), (elevation_mask_deg, gso_avoidance_deg, frequency_plan))
 BOOST_DESCRIBE_STRUCT(RelaySpec, (),
                       (start, end, target, delay_ms, loss, duplicate, radio_loss, reorder,
                        reorder_ms))
@@ -70,7 +72,7 @@ BOOST_DESCRIBE_STRUCT(Scenario, (),
 using nlohmann::json;
 
 /// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves, customers,
-/// service classes and service changes.
+/// service classes, service changes and interference.
 constexpr int format_version = 3;
 
 template <typename Value, template <typename...> typename Template>
@@ -168,6 +170,9 @@ Scenario deserialize_scenario(std::string_view text) {
     for (GatewayInput& gateway : scenario.gateways) {
       if (version < 3 && gateway.first_epoch > 0) scenario.revision = gateway.revision = 1;
     }
+    // A run is judged by the radio model with which it was recorded.
+    if (!document.contains("/radio/frequency_plan"_json_pointer))
+      scenario.radio.frequency_plan = FrequencyPlan::orthogonal;
     return scenario;
   } catch (const json::exception& error) {
     throw InputError(fmt::format("the stored scenario is corrupt: {}", error.what()));

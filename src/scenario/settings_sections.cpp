@@ -68,9 +68,13 @@ void read_tunables(const TableReader& table, Tunables& tunables) {
 void read_settings(const Documents& documents, Scenario& scenario) {
   read_run(documents.get_sections("run"), scenario.run);
   for (const TableReader& table : documents.get_sections("radio")) {
-    table.check_keys({"elevation_mask_deg"});
+    table.check_keys({"elevation_mask_deg", "gso_avoidance_deg", "frequency_plan"});
     assign_present(scenario.radio.elevation_mask_deg,
                    table.read_number("elevation_mask_deg", {0, 85}));
+    assign_present(scenario.radio.gso_avoidance_deg,
+                   table.read_number("gso_avoidance_deg", {0, 30}));
+    assign_present(scenario.radio.frequency_plan,
+                   table.read_enum<FrequencyPlan>("frequency_plan", frequency_plan_names));
   }
   for (const TableReader& table : documents.get_sections("scheduler"))
     read_tunables(table, scenario.tunables);

@@ -163,6 +163,7 @@ std::vector<Column> make_site_columns() {
       {.key = "priority", .names = {"priority"}},
       {.key = "share_weight", .names = {"share_weight", "weight"}},
       {.key = "zone", .names = {"zone"}},
+      {.key = "capacity_gbps", .names = {"capacity_gbps"}},
       {.key = "radius_km", .names = {"radius_km"}},
       {.key = "route", .names = {"route", "route_id"}},
       {.key = "time",

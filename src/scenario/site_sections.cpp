@@ -11,21 +11,25 @@ namespace skylease::input {
 namespace {
 
 constexpr Interval cell_radius_range_km{0.01, 500};
+constexpr Interval gateway_capacity_range_gbps{0.001, 1e6};
 
 struct Site {
   std::string name;
   Vec3 position;
   std::string location;
-  std::string zone;                 ///< From the record of a gateway.
-  std::optional<double> radius_km;  ///< From the record of a cell.
+  std::string zone;                     ///< From the record of a gateway.
+  std::optional<double> radius_km;      ///< From the record of a cell.
+  std::optional<double> capacity_gbps;  ///< From the record of a gateway.
 };
 
 /// Reads the fields that only one kind of site has. Throws `RecordError`.
 using FieldReader = void (*)(const Record&, Site&);
 
-void read_zone_field(const Record& record, Site& site) {
+void read_gateway_fields(const Record& record, Site& site) {
   forbid_placeholder(record, "zone");
   site.zone = read_name_field(record, "zone");
+  if (!record.get_text("capacity_gbps").empty())
+    site.capacity_gbps = record.get_number("capacity_gbps", gateway_capacity_range_gbps);
 }
 
 void read_radius_field(const Record& record, Site& site) {
@@ -99,9 +103,11 @@ class SiteReader {
 
 void read_gateways(const Documents& documents, Scenario& scenario) {
   std::map<std::string, std::string> zone_spellings;
-  SiteReader reader("gateway", max_node_count, read_zone_field, scenario.skipped_records);
+  SiteReader reader("gateway", max_node_count, read_gateway_fields, scenario.skipped_records);
   for (const TableReader& table : documents.get_entries("gateways")) {
-    check_site_keys(table, {"name", "zone", "lat_deg", "lon_deg"});
+    check_site_keys(table, {"name", "zone", "lat_deg", "lon_deg", "capacity_gbps"});
+    const std::optional<double> capacity_gbps =
+        table.read_number("capacity_gbps", gateway_capacity_range_gbps);
     const std::string default_zone = table.read_string("zone").value_or("");
     if (!is_valid_name(default_zone)) table.reject_key("zone", name_requirement);
     for (const Site& site : reader.read_sites(table)) {
@@ -114,6 +120,8 @@ void read_gateways(const Documents& documents, Scenario& scenario) {
                      fmt::format("differs from zone {} only in letter case", spelling));
       }
       scenario.gateways.push_back({site.name, zone, site.position});
+      assign_present(scenario.gateways.back().capacity_gbps, capacity_gbps);
+      assign_present(scenario.gateways.back().capacity_gbps, site.capacity_gbps);
     }
   }
 }

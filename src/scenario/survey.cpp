@@ -6,7 +6,7 @@
 #include <map>
 #include <span>
 
-#include "topology/beams.hpp"
+#include "topology/avoidance.hpp"
 
 namespace skylease {
 namespace {
@@ -77,13 +77,15 @@ class CoverageSampler {
     }
   }
 
-  void add_instant(std::span<const SatelliteFrame> frames) {
+  void add_instant(const IntervalFrames& frames) {
     for (std::size_t index = 0; index < tile_centres_.size(); ++index) {
-      const auto covers_tile = [&](const SatelliteFrame& frame) {
-        return is_above_mask(frame, tile_centres_[index]);
+      const Penalties penalties = frames.compute_penalties(tile_centres_[index]);
+      const auto covers_tile = [&](const SatelliteMotion& motion) {
+        return is_above_mask(*motion.start, tile_centres_[index]) &&
+               !penalties.is_avoided(motion.satellite);
       };
       const std::ptrdiff_t node_count =
-          cell_counts_[index] + std::ranges::count_if(frames, covers_tile);
+          cell_counts_[index] + std::ranges::count_if(frames.get_motions(), covers_tile);
       ++sample_count_;
       node_total_ += node_count;
       uncovered_count_ += node_count == 0;
@@ -138,12 +140,7 @@ std::vector<PopulationCoverage> survey_populations(const Network& network, const
                           sample_positions(world, population.first_user, population.spec.count));
   }
   for (Time time{}; time < survey_duration; time += visibility_step) {
-    std::vector<SatelliteFrame> frames;
-    for (std::size_t satellite = 0; satellite < network.satellites.size(); ++satellite) {
-      if (const auto frame =
-              compute_satellite_frame(network, network.get_satellite_id(satellite), time))
-        frames.push_back(*frame);
-    }
+    const IntervalFrames frames(network, get_epoch(time));
     for (CoverageSampler& sampler : samplers) sampler.add_instant(frames);
   }
   std::vector<PopulationCoverage> coverages;

@@ -53,7 +53,8 @@ class Radio {
   /// Returns the beams of `node` that cover the terminal in `epoch`, whatever their signal.
   virtual BeamMask get_beams(UserId user, AccessNodeId node, Epoch epoch) = 0;
   /// Returns the highest CQI that any of `beams` supports in `epoch`, or 0. For the current epoch
-  /// this is a measurement. For a later one it follows from geometry and the current loss.
+  /// this is a measurement. For a later one it follows from geometry and the current loss, with the
+  /// worst interference until then, so that a signal has no dip between two predictions.
   virtual Cqi get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) = 0;
   /// Returns a superset of the access nodes that the terminal hears in the current epoch.
   virtual std::vector<AccessNodeId> find_candidate_nodes(UserId user) = 0;

@@ -5,6 +5,7 @@
 
 #include "core/prefetch.hpp"
 #include "core/random.hpp"
+#include "topology/avoidance.hpp"
 #include "topology/tiles.hpp"
 #include "world/channel.hpp"
 
@@ -82,7 +83,9 @@ void WorldRadio::prefetch_user(UserId user) const {
 
 std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, AccessNodeId satellite,
                                                   BeamMask beams, Epoch epoch) {
-  const SignalKey key{epoch, predict_tile(vehicle, epoch), satellite, beams};
+  const auto interval_count = static_cast<std::uint8_t>(
+      std::max<Epoch>(0, (epoch - get_interval_start(epoch_)) / avoidance_interval_epochs));
+  const SignalKey key{epoch, predict_tile(vehicle, epoch), satellite, beams, interval_count};
   const std::uint64_t hash =
       mix_bits((std::uint64_t{to_index(key.tile)} << 44) ^
                (std::uint64_t{to_index(satellite)} << 28) ^ (std::uint64_t{beams} << 12) ^ epoch);
@@ -96,6 +99,17 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
     const double snr_db = get_clear_sky_snr_db(*frame, centre, std::countr_zero(mask));
     signal.snr_db = std::max(snr_db, signal.snr_db.value_or(snr_db));
   }
+  if (!signal.snr_db) return std::nullopt;
+  float max_penalty_db = 0;
+  for (int count = 0; count <= interval_count; ++count) {
+    const float penalty_db =
+        coverage_.get_penalties(key.tile, epoch - count * avoidance_interval_epochs)
+            .get_penalty_db(satellite);
+    const bool ends_before_rise =
+        penalty_db == avoidance_penalty_db && count > 0 && count == interval_count;
+    if (!ends_before_rise) max_penalty_db = std::max(max_penalty_db, penalty_db);
+  }
+  signal.snr_db = *signal.snr_db - max_penalty_db;
   return signal.snr_db;
 }
 
@@ -123,6 +137,7 @@ BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {
                ? 1
                : 0;
   }
+  if (coverage_.get_penalties(predict_tile(vehicle, epoch), epoch).is_avoided(node)) return 0;
   const std::optional<SatelliteFrame>& frame = get_frame(node, epoch);
   return frame ? get_covering_beams(*frame, predict_tile_centre(vehicle, epoch)) : 0;
 }

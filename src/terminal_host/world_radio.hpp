@@ -45,6 +45,8 @@ class WorldRadio : public terminal::Radio {
     TileId tile{};
     AccessNodeId satellite{};
     BeamMask beams = 0;
+    /// From the current avoidance interval to that of `epoch`.
+    std::uint8_t interval_count = 0;
 
     bool operator==(const SignalKey&) const = default;
   };
@@ -54,7 +56,8 @@ class WorldRadio : public terminal::Radio {
     std::optional<double> snr_db;
   };
 
-  /// Returns the highest clear-sky SNR of the `beams` that cover the vehicle's tile.
+  /// Returns the highest clear-sky SNR of the `beams` that cover the vehicle's tile, less the
+  /// highest penalty until `epoch`.
   std::optional<double> get_best_snr_db(const Vehicle& vehicle, AccessNodeId satellite,
                                         BeamMask beams, Epoch epoch);
   const Antenna& get_antenna(UserId user) const { return antennas_[to_index(user) - first_user_]; }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "radio/antenna.hpp"
 #include "radio/link_budget.hpp"
 #include "topology/beams.hpp"
 
@@ -17,6 +18,7 @@ struct FootprintPoint {
   double beam_margin = 0;
   double height_km = 0;  ///< Of the satellite above the point's horizontal plane.
   double radius_km = 0;
+  double interference_allowance_db = 0;
 };
 
 inline FootprintPoint project_point(const SatelliteFrame& frame, const Vec3& point) {
@@ -25,7 +27,14 @@ inline FootprintPoint project_point(const SatelliteFrame& frame, const Vec3& poi
           dot(frame.across_axis, point),
           frame.beam_margin,
           dot(frame.position, point) * (1 / earth_radius_km) - earth_radius_km,
-          frame.radius_km};
+          frame.radius_km,
+          frame.interference_allowance_db};
+}
+
+/// False at both ends of 64 epochs only if the satellite is below the mask throughout them.
+inline bool is_near_footprint(const SatelliteFrame& frame, const Vec3& point) {
+  constexpr double max_clearance_overshoot = 1000;
+  return get_mask_clearance(frame, point) > -max_clearance_overshoot;
 }
 
 inline constexpr int grid_size = 4;
@@ -71,7 +80,7 @@ inline double get_edge_distance(const GridEdges& edges, double value, double mar
   return std::min(get_distance(edges[1]), std::min(get_distance(edges[2]), get_distance(edges[3])));
 }
 
-inline double compute_beam_snr_db(const FootprintPoint& point, BeamIndex beam) {
+inline double compute_roll_off_db(const FootprintPoint& point, BeamIndex beam) {
   const auto get_offset = [&](const GridEdges& edges, int index, double value) {
     return (2 * value - edges[index] - edges[index + 1]) /
            (edges[index + 1] - edges[index] + 2 * point.beam_margin);
@@ -79,11 +88,39 @@ inline double compute_beam_snr_db(const FootprintPoint& point, BeamIndex beam) {
   const int column = beam / grid_size;
   const double across_offset = get_offset(column_edges, column, point.across);
   const double along_offset = get_offset(get_row_edges(column), beam % grid_size, point.along);
+  return get_roll_off_db(across_offset * across_offset + along_offset * along_offset);
+}
+
+/// Returns the SNR that a beam centred on `point` would have.
+inline double compute_beam_centre_snr_db(const FootprintPoint& point) {
   const double range_km = std::sqrt(point.radius_km * point.radius_km -
                                     earth_radius_km * (earth_radius_km + 2 * point.height_km));
   return get_satellite_snr_db(point.radius_km - earth_radius_km, range_km,
-                              point.height_km / range_km,
-                              across_offset * across_offset + along_offset * along_offset);
+                              point.height_km / range_km, 0);
+}
+
+/// Returns the beam two columns and two rows away.
+constexpr BeamIndex get_same_colour_beam(BeamIndex beam) { return beam ^ (2 * grid_size + 2); }
+
+/// Returns the power, relative to the noise, of the three other beams on the channel of `beam`.
+inline float sum_co_channel_power(const FootprintPoint& point, BeamIndex beam,
+                                  double centre_snr_db) {
+  // The other row of each pair of rows has the other polarisation.
+  const BeamIndex same_colour = get_same_colour_beam(beam);
+  const auto get_power = [&](int other, double isolation_db) {
+    return to_power_ratio(centre_snr_db - compute_roll_off_db(point, other) - isolation_db);
+  };
+  return get_power(same_colour, 0) + get_power(beam ^ 1, cross_polar_isolation_db) +
+         get_power(same_colour ^ 1, cross_polar_isolation_db);
+}
+
+/// See `get_clear_sky_snr_db`.
+inline double compute_beam_snr_db(const FootprintPoint& point, BeamIndex beam) {
+  const double centre_snr_db = compute_beam_centre_snr_db(point);
+  const double snr_db = centre_snr_db - compute_roll_off_db(point, beam);
+  if (point.interference_allowance_db == 0) return snr_db;
+  return snr_db - point.interference_allowance_db -
+         10 * std::numbers::log10e * std::log(1 + sum_co_channel_power(point, beam, centre_snr_db));
 }
 
 }  // namespace skylease::topology

@@ -43,7 +43,11 @@ std::optional<SatelliteFrame> compute_orbit_frame(const Network& network, Access
                         .across_axis = across_axis,
                         .radius_km = radius_km,
                         .cos_footprint_angle = sin_mask * cos_nadir + cos_mask * sin_nadir,
-                        .beam_margin = beam_margin_s * max_ground_rate / sin_footprint};
+                        .beam_margin = beam_margin_s * max_ground_rate / sin_footprint,
+                        .interference_allowance_db =
+                            network.has_interference() ? get_interference_allowance_db(
+                                                             network.get_original_satellite_count())
+                                                       : 0};
 }
 
 BeamMask get_covering_beams(const SatelliteFrame& frame, const Vec3& point) {

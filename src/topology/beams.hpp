@@ -1,5 +1,6 @@
 // The definition of satellite coverage. A beam covers a tile in an epoch if it covers
-// `get_tile_centre(tile)` at `get_epoch_start(epoch)`.
+// `get_tile_centre(tile)` at `get_epoch_start(epoch)`, unless the tile avoids the satellite: see
+// topology/avoidance.hpp.
 //
 // The 16 beams are a 4 x 4 grid of equal areas over the footprint, aligned with the orbit:
 // beam = 4 * column + row, with columns from right to left and rows from back to front.
@@ -26,6 +27,8 @@ struct SatelliteFrame {
   double cos_footprint_angle = 1;
   /// How far each beam extends beyond its grid cell, in footprint coordinates.
   double beam_margin = 0;
+  /// The loss that is budgeted for other satellites; 0 only in a network without interference.
+  double interference_allowance_db = 0;
 };
 
 /// No two points of one beam are farther apart than this fraction of the footprint's radius.
@@ -55,7 +58,8 @@ inline bool is_above_mask(const SatelliteFrame& frame, const Vec3& point) {
 /// Returns the beams that cover `point`: none below the mask, otherwise 1 to 4.
 BeamMask get_covering_beams(const SatelliteFrame& frame, const Vec3& point);
 
-/// Returns the SNR of `beam`, which covers `point`, with roll-off and without shadowing or rain.
+/// Returns the planned SINR of `beam`, which covers `point`, before penalties, shadowing and rain:
+/// all beams of the satellite transmit, and other satellites use up their allowance.
 double get_clear_sky_snr_db(const SatelliteFrame& frame, const Vec3& point, BeamIndex beam);
 
 struct BeamSignal {

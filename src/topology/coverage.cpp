@@ -2,11 +2,11 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <span>
 
 #include "core/random.hpp"
+#include "topology/avoidance_cache.hpp"
 #include "topology/cell_index.hpp"
-#include "topology/frame_cache.hpp"
+#include "topology/keyframe.hpp"
 #include "topology/pass_finder.hpp"
 #include "topology/satellite_index.hpp"
 #include "topology/search_cap.hpp"
@@ -14,11 +14,13 @@
 namespace skylease {
 namespace {
 
+using topology::Keyframe;
 using topology::keyframe_interval_epochs;
 
 constexpr Epoch refresh_interval_epochs = 30;
 constexpr Epoch view_length_epochs = refresh_interval_epochs - 1 + min_view_lookahead_epochs;
 static_assert(view_length_epochs <= keyframe_interval_epochs, "three keyframes span a view");
+static_assert(keyframe_interval_epochs == avoidance_interval_epochs);
 constexpr Epoch eviction_age_epochs = 300;
 constexpr double candidate_margin_km =
     max_tile_group_radius_km +
@@ -28,52 +30,25 @@ Epoch round_down(Epoch epoch, Epoch interval) {
   return epoch - (epoch % interval + interval) % interval;
 }
 
-/// The satellites near the requested tiles at one instant, by sector and then by tile group.
-class Keyframe {
- public:
-  Keyframe(const Network& network, topology::SatelliteIndex& index, Epoch epoch)
-      : index_(index), frames_(network, get_epoch_start(epoch)) {}
-
-  /// Returns null if propagation fails.
-  const SatelliteFrame* find_frame(AccessNodeId satellite) {
-    const auto& frame = frames_.get_entry(satellite).frame;
-    return frame ? &*frame : nullptr;
-  }
-
-  /// Returns an ascending superset of the satellites that cover `tile` at any time between the
-  /// previous and the next keyframe.
-  std::span<const AccessNodeId> find_candidates(TileId tile) {
-    const std::uint32_t group = get_tile_group(tile);
-    const auto [entry, inserted] = candidates_by_group_.try_emplace(group);
-    if (inserted) {
-      const Vec3 centre = get_tile_group_centre(group);
-      for (const auto& [satellite, cap] : find_sector_caps(group / groups_per_sector)) {
-        if (cap.get_clearance(centre) >= 0) entry->second.push_back(satellite);
-      }
+/// Applies the penalties of the intervals `before` and `after` `middle_epoch`, which span the view.
+void apply_penalties(const Penalties& before, const Penalties& after, Epoch middle_epoch,
+                     TileView& view) {
+  if (before.entries.empty() && after.entries.empty()) return;
+  for (BeamPass& pass : view.passes) {
+    const float before_db = before.get_penalty_db(pass.access_node);
+    const float after_db = after.get_penalty_db(pass.access_node);
+    if (before_db == avoidance_penalty_db)
+      pass.start_epoch = std::max(pass.start_epoch, middle_epoch);
+    if (after_db == avoidance_penalty_db) {
+      pass.end_epoch = std::min(pass.end_epoch, middle_epoch);
+      pass.set_epoch = std::min(pass.set_epoch, middle_epoch);
     }
-    return entry->second;
+    pass.min_snr_db -= std::max(pass.start_epoch < middle_epoch ? before_db : 0,
+                                pass.end_epoch > middle_epoch ? after_db : 0);
   }
-
- private:
-  using SatelliteCaps = std::vector<std::pair<AccessNodeId, SearchCap>>;
-
-  const SatelliteCaps& find_sector_caps(std::uint32_t sector) {
-    const auto [entry, inserted] = caps_by_sector_.try_emplace(sector);
-    if (inserted) {
-      for (const auto& [satellite, footprint] :
-           index_.find_satellites(get_sector_centre(sector),
-                                  max_group_offset_km + candidate_margin_km, frames_.get_time())) {
-        entry->second.emplace_back(satellite, SearchCap(footprint, candidate_margin_km));
-      }
-    }
-    return entry->second;
-  }
-
-  topology::SatelliteIndex& index_;
-  FrameCache frames_;
-  boost::unordered_flat_map<std::uint32_t, SatelliteCaps> caps_by_sector_;
-  boost::unordered_flat_map<std::uint32_t, std::vector<AccessNodeId>> candidates_by_group_;
-};
+  std::erase_if(view.passes,
+                [](const BeamPass& pass) { return pass.start_epoch >= pass.end_epoch; });
+}
 
 }  // namespace
 
@@ -92,6 +67,7 @@ class CoverageCache::Implementation {
   }
 
   std::size_t get_cached_tile_count() const { return views_.size(); }
+  topology::AvoidanceCache& get_avoidance() { return avoidance_; }
 
  private:
   const TileView& refresh_view(TileId tile, Epoch epoch) {
@@ -126,10 +102,13 @@ class CoverageCache::Implementation {
                                  last.find_frame(satellite)};
       topology::append_passes(network_, {satellite, middle_epoch, frames}, centre, view);
     }
+    const Penalties& before = avoidance_.get_penalties(tile, middle_epoch - 1);
+    apply_penalties(before, avoidance_.get_penalties(tile, middle_epoch), middle_epoch, view);
   }
 
   Keyframe& get_keyframe(Epoch epoch) {
-    return keyframes_.try_emplace(epoch, network_, satellites_, epoch).first->second;
+    return keyframes_.try_emplace(epoch, network_, satellites_, epoch, candidate_margin_km)
+        .first->second;
   }
 
   void evict_unused_views(Epoch epoch) {
@@ -146,6 +125,7 @@ class CoverageCache::Implementation {
   boost::unordered_flat_map<TileId, std::unique_ptr<TileView>> views_;
   CellIndex cells_{network_};
   topology::SatelliteIndex satellites_{network_};
+  topology::AvoidanceCache avoidance_{network_, satellites_};
   std::map<Epoch, Keyframe> keyframes_;
   Epoch next_eviction_epoch_ = 0;
 };
@@ -157,6 +137,10 @@ CoverageCache::~CoverageCache() = default;
 
 const TileView& CoverageCache::get_view(TileId tile, Epoch epoch) {
   return implementation_->get_view(tile, epoch);
+}
+
+const Penalties& CoverageCache::get_penalties(TileId tile, Epoch epoch) {
+  return implementation_->get_avoidance().get_penalties(tile, epoch);
 }
 
 std::size_t CoverageCache::get_cached_tile_count() const {

@@ -1,4 +1,5 @@
-// Coverage of tiles over the next seconds. It agrees exactly with topology/beams.hpp.
+// Coverage of tiles over the next seconds. It agrees exactly with topology/beams.hpp and
+// topology/avoidance.hpp.
 #pragma once
 
 #include <memory>
@@ -6,7 +7,7 @@
 
 #include "core/resources.hpp"
 #include "core/time.hpp"
-#include "topology/network.hpp"
+#include "topology/avoidance.hpp"
 
 namespace skylease {
 
@@ -17,10 +18,10 @@ struct BeamPass {
   /// The beam covers the tile in [start_epoch, end_epoch), clipped to the view's range.
   Epoch start_epoch = 0;
   Epoch end_epoch = 0;
-  /// When the satellite sets on the tile: exact if before `horizon_epoch`, otherwise an estimate
-  /// that is at least `horizon_epoch`.
+  /// When the satellite sets on the tile or is next avoided: exact if before `horizon_epoch`,
+  /// otherwise an estimate that is at least `horizon_epoch`.
   Epoch set_epoch = 0;
-  /// A lower bound of the clear-sky SNR over [start_epoch, end_epoch).
+  /// A lower bound of the planned clear-sky SINR, after penalties, over [start_epoch, end_epoch).
   float min_snr_db = 0;
   AccessNodeId access_node{};
   BeamIndex beam = 0;
@@ -53,6 +54,10 @@ class CoverageCache {
   /// the tile. The contents are stable until a call for the same tile needs another view; the
   /// reference is valid until the tile has not been requested for 300 epochs.
   const TileView& get_view(TileId tile, Epoch epoch);
+
+  /// Unlike a view, this can be asked for up to 256 epochs ahead without evicting the present.
+  /// The result is valid until the next call.
+  const Penalties& get_penalties(TileId tile, Epoch epoch);
 
   std::size_t get_cached_tile_count() const;
 

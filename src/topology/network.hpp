@@ -12,6 +12,7 @@
 #include "core/identifiers.hpp"
 #include "core/resources.hpp"
 #include "orbit/orbit.hpp"
+#include "radio/frequency_plan.hpp"
 #include "topology/tiles.hpp"
 
 namespace skylease {
@@ -148,6 +149,8 @@ struct NetworkExcerpt {
 struct Network {
   UtcTime start{};  ///< The instant of time 0.
   double elevation_mask_deg = 25;
+  double gso_avoidance_deg = 0;
+  FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
   std::vector<Satellite> satellites;
   std::vector<GroundCell> cells;
   /// Ascending. They belong to the last `satellites` and `cells`, which were added later.
@@ -167,6 +170,7 @@ struct Network {
   /// If set, `satellites`, `cells` and `subscribers` are empty. See `parse_network_excerpt`.
   std::optional<NetworkExcerpt> excerpt;
 
+  bool has_interference() const { return frequency_plan != FrequencyPlan::orthogonal; }
   std::uint32_t get_satellite_count() const {
     return excerpt ? excerpt->satellite_count : satellites.size();
   }

@@ -176,6 +176,8 @@ Network build_network(NetworkInputs inputs, const Tunables& tunables) {
   Network network;
   network.start = inputs.start;
   network.elevation_mask_deg = inputs.elevation_mask_deg;
+  network.gso_avoidance_deg = inputs.gso_avoidance_deg;
+  network.frequency_plan = inputs.frequency_plan;
   network.satellites = std::move(inputs.satellites);
   network.cells = std::move(inputs.cells);
   check_count("satellites and ground cells", network.get_access_node_count(), max_id_count);

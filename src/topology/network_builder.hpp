@@ -16,6 +16,7 @@ struct GatewayInput {
   Epoch first_epoch = 0;
   std::uint32_t revision = 0;
   std::vector<GatewayMove> moves;
+  double capacity_gbps = 20;  ///< Not scheduled; see `find_gateway_shortages`.
 
   bool operator==(const GatewayInput&) const = default;
 };
@@ -23,6 +24,8 @@ struct GatewayInput {
 struct NetworkInputs {
   UtcTime start{};
   double elevation_mask_deg = 25;
+  double gso_avoidance_deg = 0;
+  FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
   std::vector<Satellite> satellites;
   std::vector<GroundCell> cells;
   std::vector<GatewayInput> gateways;

@@ -12,7 +12,7 @@ namespace {
 
 namespace stored = wire::stored_network;
 
-/// Version 2 added lifetimes, revisions and gateway moves.
+/// Version 2 added lifetimes, revisions, gateway moves and interference.
 constexpr std::uint32_t format_version = 2;
 
 void encode_position(const Vec3& position, stored::Position& message) {
@@ -257,6 +257,9 @@ Network decode_network(std::string_view bytes) {
   network.start = UtcTime(Duration(message.start_us()));
   network.elevation_mask_deg = message.elevation_mask_deg();
   network.revision = message.revision();
+  network.gso_avoidance_deg = message.gso_avoidance_deg();
+  network.frequency_plan = decode_id<FrequencyPlan>(
+      message.frequency_plan(), std::size(frequency_plan_names), "frequency_plan");
   network.user_count = message.user_count();
   network.customer_host_count = message.customer_host_count();
   network.users_per_host = message.users_per_host();
@@ -295,6 +298,8 @@ std::string serialize_network(const Network& network) {
   message.set_start_us(network.start.time_since_epoch().count());
   message.set_elevation_mask_deg(network.elevation_mask_deg);
   message.set_revision(network.revision);
+  message.set_gso_avoidance_deg(network.gso_avoidance_deg);
+  message.set_frequency_plan(to_index(network.frequency_plan));
   message.set_user_count(network.user_count);
   message.set_customer_host_count(network.customer_host_count);
   message.set_users_per_host(network.users_per_host);

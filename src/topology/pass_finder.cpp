@@ -15,8 +15,6 @@ namespace {
 // tolerances correspond to about 5 m.
 constexpr double clearance_tolerance = 15;
 constexpr double edge_tolerance_per_margin = 2e-4;
-/// The clearance exceeds its largest value at the three keyframes by less than this.
-constexpr double max_clearance_overshoot = 1000;
 /// The SNR inside a pass is never this far below the lower of its two ends.
 constexpr double snr_tolerance_db = 0.03;
 constexpr double max_remaining_view_epochs = 36'000;
@@ -67,12 +65,14 @@ class InterpolatedTrack {
         across_(fit_parabola(points, &FootprintPoint::across)),
         beam_margin_(fit_parabola(points, &FootprintPoint::beam_margin)),
         height_km_(fit_parabola(points, &FootprintPoint::height_km)),
-        radius_km_(fit_parabola(points, &FootprintPoint::radius_km)) {}
+        radius_km_(fit_parabola(points, &FootprintPoint::radius_km)),
+        interference_allowance_db_(points[1].interference_allowance_db) {}
 
   FootprintPoint get_point(Epoch epoch) const {
     const auto time = static_cast<double>(epoch - middle_epoch_);
     return {clearance_.get_value(time),   along_.get_value(time),     across_.get_value(time),
-            beam_margin_.get_value(time), height_km_.get_value(time), radius_km_.get_value(time)};
+            beam_margin_.get_value(time), height_km_.get_value(time), radius_km_.get_value(time),
+            interference_allowance_db_};
   }
 
   std::pair<BeamMask, Epoch> find_stable_beams(Epoch epoch) const {
@@ -135,6 +135,7 @@ class InterpolatedTrack {
   Parabola beam_margin_;
   Parabola height_km_;
   Parabola radius_km_;
+  double interference_allowance_db_;
 };
 
 /// Appends passes that have only their epoch range, access node and beam.
@@ -199,11 +200,11 @@ bool spans_orbit_update(const Network& network, const SatelliteArc& arc) {
 
 void append_passes(const Network& network, const SatelliteArc& arc, const Vec3& point,
                    TileView& view) {
-  const auto is_near_footprint = [&](const SatelliteFrame* frame) {
-    return frame != nullptr && get_mask_clearance(*frame, point) > -max_clearance_overshoot;
+  const auto is_near = [&](const SatelliteFrame* frame) {
+    return frame != nullptr && is_near_footprint(*frame, point);
   };
   const auto [first, middle, last] = arc.frames;
-  if (!is_near_footprint(first) && !is_near_footprint(middle) && !is_near_footprint(last)) {
+  if (!is_near(first) && !is_near(middle) && !is_near(last)) {
     return;
   }
   const Lifetime& lifetime = network.get_satellite(arc.satellite).lifetime;

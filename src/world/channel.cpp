@@ -8,14 +8,6 @@ Cqi get_true_satellite_cqi(double clear_sky_snr_db, double shadowing_db, const F
   return fade.blocked ? 0 : get_cqi(clear_sky_snr_db - shadowing_db - fade.rain_loss_db);
 }
 
-Cqi get_true_satellite_cqi(const SatelliteFrame& frame, const Vec3& tile_centre, BeamIndex beam,
-                           double shadowing_db, const Fade& fade) {
-  if (beam >= beams_per_satellite || (get_covering_beams(frame, tile_centre) >> beam & 1) == 0) {
-    return 0;
-  }
-  return get_true_satellite_cqi(get_clear_sky_snr_db(frame, tile_centre, beam), shadowing_db, fade);
-}
-
 Cqi get_true_cell_cqi(const GroundCell& cell, const Vec3& position, double shadowing_db,
                       const Fade& fade) {
   const double distance_km = get_surface_distance_km(cell.position, position);

@@ -11,10 +11,6 @@ namespace skylease {
 /// Returns the highest CQI that a covering beam with `clear_sky_snr_db` supports; 0 if blocked.
 Cqi get_true_satellite_cqi(double clear_sky_snr_db, double shadowing_db, const Fade& fade);
 
-/// As above for the user's `tile_centre`; also 0 if `beam` does not cover it.
-Cqi get_true_satellite_cqi(const SatelliteFrame& frame, const Vec3& tile_centre, BeamIndex beam,
-                           double shadowing_db, const Fade& fade);
-
 /// Returns the highest CQI that `cell` supports at `position`; 0 if out of range or blocked.
 Cqi get_true_cell_cqi(const GroundCell& cell, const Vec3& position, double shadowing_db,
                       const Fade& fade);

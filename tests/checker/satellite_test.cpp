@@ -1,5 +1,6 @@
 #include "checker/ground_truth/user_channel.hpp"
 #include "checker/planted_history.hpp"
+#include "support/reference_channel.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -107,6 +108,7 @@ TEST_F(SatelliteTest, ChannelOfAMovingUserInRainEqualsTheDefinition) {
 
   using CqiTable = std::map<std::tuple<AccessNodeId, BeamIndex, Epoch>, Cqi>;
   CqiTable expected;
+  ReferenceChannel reference(run.network);
   for (Epoch epoch = 0; epoch < end_epoch; ++epoch) {
     const Vec3 position = run.world.get_position(user, epoch);
     const Vec3 centre = get_tile_centre(get_tile(position));
@@ -116,9 +118,12 @@ TEST_F(SatelliteTest, ChannelOfAMovingUserInRainEqualsTheDefinition) {
       const auto frame = run.network.is_satellite(node)
                              ? compute_satellite_frame(run.network, node, get_epoch_start(epoch))
                              : std::nullopt;
+      if (frame && !is_above_mask(*frame, centre)) continue;
       for (int beam_index = 0; beam_index < run.network.get_beam_count(node); ++beam_index) {
         const Cqi cqi =
-            frame ? get_true_satellite_cqi(*frame, centre, beam_index, profile.shadowing_db, fade)
+            frame ? get_true_satellite_cqi(
+                        reference.get_sinr_db(get_tile(position), node, beam_index, epoch),
+                        profile.shadowing_db, fade)
                   : get_true_cell_cqi(run.network.get_cell(node), position, profile.shadowing_db,
                                       fade);
         if (cqi > 0) expected[{node, beam_index, epoch}] = cqi;

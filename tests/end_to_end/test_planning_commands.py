@@ -38,7 +38,7 @@ min_rate_share = 1
 
 [[populations]]
 name = "passengers"
-count = 50
+count = 25
 area = {{ lat_deg = 41.33, lon_deg = 2.17, radius_km = 5 }}
 demand_kbps = 100000
 activity = "always"

@@ -70,6 +70,10 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
   for (const auto& [name, count] : report.at("violations").items()) {
     if (count > 0) result.counters[name] = count;
   }
+  if (const nlohmann::json& count = report.at("interfered_grant_epochs"); count > 0) {
+    result.counters["interfered_grant_epochs"] = count;
+    result.first_description = "interference made grants fail";
+  }
   if (verdict.unserved_user_count_at_end > 0 && is_healed_at_end(scenario)) {
     result.counters["unserved_after_healing"] = verdict.unserved_user_count_at_end;
     result.first_description = "users are unserved throughout the last second";

@@ -47,16 +47,34 @@ struct Fixture {
   Epoch epoch = -15;
 };
 
-TEST(CapacityForecast, AdmitsAnEquatorialCityOf200000) {
+void admit_equatorial_city(FrequencyPlan plan, int user_count) {
   Fixture fixture;
+  fixture.network.frequency_plan = plan;
   Random random(1);
-  for (int user = 0; user < 200'000; ++user) {
+  for (int user = 0; user < user_count; ++user) {
     AdmissionLoad load = make_load({.min_rate_bps = user % 100 == 0 ? 256'000U : 0});
     load.loss_db = static_cast<float>(random.draw_uniform(0, 3));
     ASSERT_EQ(fixture.evaluate_request(load), admitted) << "user " << user;
     fixture.forecast.add_load(load);
     fixture.advance_epochs(user % 2000 == 0 ? 1 : 0);
   }
+}
+
+TEST(CapacityForecast, AdmitsALargeEquatorialCity) {
+  admit_equatorial_city(FrequencyPlan::orthogonal, 200'000);
+  admit_equatorial_city(FrequencyPlan::eight_colours, 185'000);
+}
+
+TEST(CapacityForecast, AvoidedSatellitesGiveNoProtection) {
+  const auto evaluate_ring = [](double gso_avoidance_deg, std::optional<Orbit> added_orbit) {
+    Fixture fixture({.shell = {.satellite_count = 30, .inclination_deg = 0}, .cell_count = 0});
+    fixture.network.gso_avoidance_deg = gso_avoidance_deg;
+    if (added_orbit) fixture.network.satellites.push_back({"added", *added_orbit});
+    return fixture.evaluate_request(make_load({64'000}));
+  };
+  EXPECT_EQ(evaluate_ring(0, std::nullopt), admitted);
+  EXPECT_EQ(evaluate_ring(0, CircularOrbit{1000, 0, 0, 180.1}), unprotected);
+  EXPECT_EQ(evaluate_ring(10, std::nullopt), make_refusal(AdmissionReason::no_coverage));
 }
 
 TEST(CapacityForecast, BestEffortYieldsToMinimumsButNotTheReverse) {
@@ -70,10 +88,10 @@ TEST(CapacityForecast, BestEffortYieldsToMinimumsButNotTheReverse) {
   EXPECT_NEAR(best_effort_first.admit_until_refused(minimum),
               minimums_first.admit_until_refused(minimum), 1);
   EXPECT_EQ(minimums_first.evaluate_request(minimum), make_refusal(AdmissionReason::no_capacity));
-  // Best effort can use the failure headroom.
+  // Best effort can use the headroom for a failure and for in-line events.
   EXPECT_THAT(
       minimums_first.admit_until_refused(make_load({})),
-      testing::AllOf(testing::Gt(best_effort_count / 20), testing::Lt(best_effort_count / 3)));
+      testing::AllOf(testing::Gt(best_effort_count / 3), testing::Lt(best_effort_count * 3 / 5)));
 }
 
 TEST(CapacityForecast, ScansDelayABurstOnlyBriefly) {
@@ -113,8 +131,10 @@ TEST(CapacityForecast, AdmitsAsFastAfterAMassReleaseAsTheFirstTime) {
   for (const double radius_km : {60, 300}) {
     for (const std::uint32_t min_rate_bps : {0, 2'000'000}) {
       Fixture fixture;
-      fixture.forecast =
-          CapacityForecast(fixture.network, {.best_effort_floor_kbps = 2000}, RegionId{0});
+      const auto reset_forecast = [&] {
+        fixture.forecast =
+            CapacityForecast(fixture.network, {.best_effort_floor_kbps = 2000}, RegionId{0});
+      };
       const std::vector<TileId> tiles = find_tiles_within(to_position(city), radius_km);
       Random random(1);
       // The two waves use alternate tiles, so the second cannot take over the quotas of the first.
@@ -129,9 +149,13 @@ TEST(CapacityForecast, AdmitsAsFastAfterAMassReleaseAsTheFirstTime) {
         }
         return loads;
       };
+      // In-line events give adjacent tiles different capacities.
+      reset_forecast();
+      const std::size_t initial_count = admit_wave(1).size();
+      reset_forecast();
       const std::vector<AdmissionLoad> first_wave = admit_wave(0);
       for (const AdmissionLoad& load : first_wave) fixture.forecast.remove_load(load);
-      EXPECT_GT(admit_wave(1).size(), first_wave.size() * 9 / 10)
+      EXPECT_GT(admit_wave(1).size(), initial_count * 9 / 10)
           << radius_km << " km, min_rate_bps " << min_rate_bps;
     }
   }
@@ -242,7 +266,7 @@ TEST(CapacityForecast, DedicatedProtectionReservesACopy) {
   const double shared_count = Fixture().admit_until_refused(make_load({1'000'000}));
   const double dedicated_count = Fixture().admit_until_refused(
       make_load({.min_rate_bps = 1'000'000, .protection = Protection::dedicated}));
-  EXPECT_NEAR(dedicated_count / shared_count, 0.56, 0.05);
+  EXPECT_NEAR(dedicated_count / shared_count, 0.6, 0.05);
 }
 
 AdmissionLoad add_rain(AdmissionLoad load, float rain_loss_db) {

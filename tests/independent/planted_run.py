@@ -125,7 +125,8 @@ class PlantedRun:
         users = [dict(user=user) for user in range(3)]
         tables = users, nodes, self.admissions, self.links, self.grants, self.plans, self.faults
         batches = [(range(3), make_table(self.coverage))]
-        history = History(*map(make_table, (*tables, self.demand, self.tiles)))
+        interference = make_table(self.tiles)[:0]
+        history = History(*map(make_table, (*tables, self.demand, self.tiles)), interference)
         return check_history(history, batches, self.parameters, job_count=2)
 
     def assert_counters(self, *counters, is_broken=True, exemption=None):

@@ -45,7 +45,7 @@ class ServiceChecker:
 
     def check_users(self, users, coverage, job_count):
         """`coverage` must have all rows of the range `users`."""
-        names = "admissions", "links", "grants", "demand", "tiles"
+        names = "admissions", "links", "grants", "demand", "tiles", "interference"
         tables = coverage, *(getattr(self.history, name) for name in names)
         check_task = partial(self.check_task, [select_users(table, users) for table in tables])
         starts = range(0, len(users), USERS_PER_TASK)

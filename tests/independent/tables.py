@@ -39,6 +39,7 @@ class History:
     faults: pd.DataFrame
     demand: pd.DataFrame
     tiles: pd.DataFrame
+    interference: pd.DataFrame
 
     def select_partition(self, column, index, count):
         """Keeps the rows whose `column` is `index` modulo `count`, and the tables without it."""

@@ -28,10 +28,16 @@ def get_beam(row):
     return row.access_node, row.beam
 
 
+def get_grant_key(row):
+    return row.access_node, row.beam, row.first_unit, row.version
+
+
 class Timeline:
     """Arrays with one element per epoch, from the rows of one user."""
 
-    def __init__(self, user, network, coverage, admissions, links, grants, demand, tiles):
+    def __init__(
+        self, user, network, coverage, admissions, links, grants, demand, tiles, interference
+    ):
         self.user = user
         self.epoch_count = network.epoch_count
         self.admissions = sorted(admissions, key=lambda row: row.time_ms)
@@ -40,6 +46,9 @@ class Timeline:
         self.tiles = tiles
         self.versions = [grant for grant in grants if grant.adopted]
         self.grants = [grant for grant in self.versions if grant.unit_count > 0]
+        self.jammed = defaultdict(self.make_array)
+        for row in interference:
+            self.jammed[get_grant_key(row)][row.start_epoch:row.end_epoch] = True
         self.add_coverage(coverage, network.running_epochs)
         self.add_admissions()
         self.rate_bps = self.compute_rate_bps(self.grants)
@@ -82,6 +91,8 @@ class Timeline:
     def is_supported(self, grant, epochs):
         """Returns whether the true channel carries `grant` in `epochs`, an array index."""
         capacity_bps = self.unit_rates_bps[get_beam(grant)][epochs] * grant.unit_count
+        if self.jammed:
+            capacity_bps = capacity_bps * ~self.jammed[get_grant_key(grant)][epochs]
         return capacity_bps >= max(grant.rate_bps, 1)
 
     def compute_rate_bps(self, grants):

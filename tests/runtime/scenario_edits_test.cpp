@@ -70,6 +70,13 @@ TEST_F(ScenarioEditsTest, NewDefaultOfATunableIsNoEdit) {
   EXPECT_THAT(find_edit("", list_changed_tunables(stored.tunables)), HasSubstr("fade_margin_db"));
 }
 
+TEST_F(ScenarioEditsTest, NewDefaultOfTheFrequencyPlanIsNoEdit) {
+  EXPECT_THAT(find_edit("radio.frequency_plan = 'orthogonal'"), HasSubstr("frequency_plan"));
+  stored.radio.frequency_plan = FrequencyPlan::orthogonal;
+  EXPECT_EQ(find_edit(), "");
+  EXPECT_THAT(find_edit("", {frequency_plan_key}), HasSubstr("frequency_plan"));
+}
+
 TEST_F(ScenarioEditsTest, FilesThatWereReplacedAndAppliedAreNoEdit) {
   const Time now = std::chrono::days(59);
   const NetworkUpdate update{

@@ -183,7 +183,7 @@ TEST_F(CompleteScenarioTest, MutatedTextLoadsOrIsAnInputError) {
 
 TEST(SerializationTest, MissingMembersKeepDefaultsAndUnknownOnesAreIgnored) {
   EXPECT_EQ(deserialize_scenario(R"({"format_version": 1, "run": {"seed": 9, "added": 1}})"),
-            Scenario{.run = {.seed = 9}});
+            (Scenario{.run = {.seed = 9}, .radio = {.frequency_plan = FrequencyPlan::orthogonal}}));
 }
 
 TEST(SerializationTest, RejectsOtherVersionsAndCorruptText) {

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "support/reference_channel.hpp"
 #include "support/test_network.hpp"
 #include "terminal/scripted_messages.hpp"
 #include "terminal_host/world_radio.hpp"
@@ -78,10 +79,9 @@ class HostTest : public testing::Test {
     if (!network.is_satellite(node)) {
       return get_true_cell_cqi(network.get_cell(node), position, shadowing_db, fade) > 0;
     }
-    const auto frame = compute_satellite_frame(network, node, get_epoch_start(epoch));
-    const Vec3 centre = get_tile_centre(get_tile(position));
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
-      if (get_true_satellite_cqi(*frame, centre, beam, shadowing_db, fade) > 0) return true;
+      const double sinr_db = reference.get_sinr_db(get_tile(position), node, beam, epoch);
+      if (get_true_satellite_cqi(sinr_db, shadowing_db, fade) > 0) return true;
     }
     return false;
   }
@@ -100,6 +100,7 @@ class HostTest : public testing::Test {
 
   const World world = make_test_world();
   const Network network = make_test_network({.users_per_town = user_count});
+  mutable ReferenceChannel reference{network};
   FakeContext context;
   TerminalHost host{
       network, world, {.address = to_address(TerminalHostId{0}), .first_start = true}, context};

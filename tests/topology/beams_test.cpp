@@ -91,8 +91,9 @@ TEST_P(BeamsAtAltitude, OverlapForThreeSecondsOrSinceTheRise) {
   EXPECT_GT(exit_count, 600);
 }
 
-TEST_P(BeamsAtAltitude, CarryAbout450MbpsAt45Degrees) {
-  const SatelliteFrame frame = get_frame(0);
+TEST_P(BeamsAtAltitude, CarryAbout450MbpsAt45DegreesWithoutInterference) {
+  SatelliteFrame frame = get_frame(0);
+  frame.interference_allowance_db = 0;
   double rate_sum_bps = 0;
   int point_count = 0;
   for (const Vec3& point : draw_footprint_points(50'000)) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "support/reference_channel.hpp"
 #include "support/test_network.hpp"
 #include "topology/beams.hpp"
 
@@ -19,26 +20,32 @@ std::vector<TileId> draw_tiles(std::size_t count) {
 
 /// Compares one satellite's passes with its exact frame at `epoch`.
 void check_epoch(const TileView& view, const Vec3& centre, AccessNodeId satellite,
-                 const std::optional<SatelliteFrame>& frame, Epoch epoch) {
+                 const std::optional<SatelliteFrame>& frame, Epoch epoch,
+                 ReferenceChannel& reference) {
+  const float penalty_db = frame && is_above_mask(*frame, centre)
+                               ? reference.get_penalty_db(get_tile(centre), satellite, epoch)
+                               : avoidance_penalty_db;
+  const bool is_covered = penalty_db != avoidance_penalty_db;
   BeamMask beams = 0;
   for (const BeamPass& pass :
        std::ranges::equal_range(view.passes, satellite, {}, &BeamPass::access_node)) {
     if (epoch == pass.set_epoch - 1 || epoch == pass.set_epoch) {
-      ASSERT_EQ(frame && is_above_mask(*frame, centre), epoch < pass.set_epoch);
+      ASSERT_EQ(is_covered, epoch < pass.set_epoch);
     }
     if (pass.start_epoch <= epoch && epoch < pass.end_epoch) {
       beams |= 1U << pass.beam;
       ASSERT_TRUE(frame);
-      ASSERT_LE(pass.min_snr_db, get_clear_sky_snr_db(*frame, centre, pass.beam));
+      ASSERT_LE(pass.min_snr_db, get_clear_sky_snr_db(*frame, centre, pass.beam) - penalty_db);
     }
   }
-  ASSERT_EQ(beams, frame ? get_covering_beams(*frame, centre) : 0)
+  ASSERT_EQ(beams, frame && is_covered ? get_covering_beams(*frame, centre) : 0)
       << "satellite " << to_index(satellite) << ", epoch " << epoch;
 }
 
 void check_against_brute_force(const Network& network, const std::vector<TileId>& tiles,
                                Epoch view_epoch) {
   CoverageCache cache(network);
+  ReferenceChannel reference(network);
   std::vector<std::pair<const TileView*, Vec3>> views;
   std::size_t pass_count = 0;
   for (const TileId tile : tiles) {
@@ -52,7 +59,7 @@ void check_against_brute_force(const Network& network, const std::vector<TileId>
       const auto frame = compute_satellite_frame(network, satellite, get_epoch_start(epoch));
       for (const auto& [view, centre] : views) {
         if (view->first_epoch <= epoch && epoch < view->horizon_epoch) {
-          check_epoch(*view, centre, satellite, frame, epoch);
+          check_epoch(*view, centre, satellite, frame, epoch, reference);
         }
       }
       ASSERT_FALSE(testing::Test::HasFatalFailure());
@@ -84,6 +91,7 @@ TEST(Coverage, MatchesBruteForceForEccentricElementSetsAtAnyMask) {
   Network network = make_eccentric_network();
   for (const double mask_deg : {0, 25, 70}) {
     network.elevation_mask_deg = mask_deg;
+    network.gso_avoidance_deg = mask_deg / 5;
     check_against_brute_force(network, draw_tiles(500), 100);
   }
 }

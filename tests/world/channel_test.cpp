@@ -31,16 +31,9 @@ TEST(FadeTest, MovesFromItsStartAndAddsToOthers) {
   EXPECT_EQ(get_fade_at(fades, 2h, {0, 1}), (Fade{5, true}));
 }
 
-TEST(ChannelTest, SatelliteLinkLosesShadowingAndRainAndNeedsACoveringBeam) {
-  const Network network{.satellites = {{"main.0.0", CircularOrbit{.altitude_km = 1000}}}};
-  const SatelliteFrame frame = *compute_satellite_frame(network, AccessNodeId{}, 0s);
-  const Vec3 point = to_position({7, 7});
-  const BeamMask beams = get_covering_beams(frame, point);
-  const BeamIndex beam = std::countr_zero(beams);
-  const Cqi clear_cqi = get_cqi(get_clear_sky_snr_db(frame, point, beam));
-  EXPECT_EQ(get_true_satellite_cqi(frame, point, beam, 2, {4, false}), clear_cqi - 3);
-  EXPECT_EQ(get_true_satellite_cqi(frame, point, beam, 0, {0, true}), 0);
-  EXPECT_EQ(get_true_satellite_cqi(frame, point, std::countr_one(beams), 0, {}), 0);
+TEST(ChannelTest, SatelliteLinkLosesShadowingAndRain) {
+  EXPECT_EQ(get_true_satellite_cqi(15, 2, {4, false}), get_cqi(15) - 3);
+  EXPECT_EQ(get_true_satellite_cqi(15, 0, {0, true}), 0);
 }
 
 TEST(ChannelTest, CellLinkIgnoresRainAndEndsAtTheRadius) {

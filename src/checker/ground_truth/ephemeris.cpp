@@ -10,9 +10,13 @@ constexpr Epoch segment_epochs = 64;
 /// Twice the escape velocity: each of the two terms of the clearance changes more slowly than that
 /// velocity times the Earth's radius.
 constexpr double max_approach_km_per_s = 2 * 11.2;
+/// An orbit deviates from its chord over one avoidance interval by less than this.
+constexpr double max_height_overshoot_km = 1;
 constexpr Epoch max_probes_per_satellite = 64;
 /// Holds every frame of a run of 150 s. In a longer run, further segments are computed on each use.
 constexpr std::size_t max_cached_segments_per_satellite = 24;
+/// 2 hours of 1,200 satellites, in 300 MiB. Further intervals are computed on each use.
+constexpr std::size_t max_cached_motion_count = 1'350'000;
 
 }  // namespace
 
@@ -35,6 +39,10 @@ Ephemeris::Ephemeris(const Network& network, EpochSpan epochs)
   const Epoch probe_epochs =
       (epochs.get_length() / segment_epochs / max_probes_per_satellite + 1) * segment_epochs;
   for (std::size_t index = 0; index < tracks_.size(); ++index) {
+    const Epoch end_epoch = network.satellites[index].lifetime.end_epoch;
+    update_epochs_.add_span({end_epoch, end_epoch + 1});
+    for (const OrbitUpdate& update : network.satellites[index].updates)
+      update_epochs_.add_span({update.first_epoch, update.first_epoch + 1});
     for (Epoch start = epochs.start; start < epochs.end; start += probe_epochs) {
       if (!network.satellites[index].lifetime.overlaps_range(start, start + probe_epochs)) continue;
       tracks_[index].probes.emplace_back(network, network.get_satellite_id(index),
@@ -98,6 +106,37 @@ const std::vector<AccessNodeId>& Ephemeris::get_candidate_satellites(TileId tile
       find_candidate_satellites(std::array{get_tile_centre(tile)});
   lock.lock();
   return candidates_.try_emplace(tile, std::move(satellites)).first->second;
+}
+
+std::shared_ptr<const IntervalFrames> Ephemeris::get_interval_frames(Epoch epoch) const {
+  const Epoch start_epoch = get_interval_start(epoch);
+  std::unique_lock lock(intervals_mutex_);
+  if (const auto found = intervals_.find(start_epoch); found != intervals_.end())
+    return found->second;
+  lock.unlock();
+  const auto frames = std::make_shared<IntervalFrames>(network_, start_epoch);
+  lock.lock();
+  if (intervals_.size() * tracks_.size() < max_cached_motion_count)
+    intervals_.try_emplace(start_epoch, frames);
+  return frames;
+}
+
+void Ephemeris::visit_frames_above_horizon(
+    const Vec3& point, Epoch epoch,
+    const std::function<void(AccessNodeId, const SatelliteFrame&)>& visit) const {
+  const auto get_height_km = [up = normalize(point)](const SatelliteFrame& frame) {
+    return dot(frame.position, up) - earth_radius_km;
+  };
+  const bool starts_interval = epoch == get_interval_start(epoch);
+  const std::shared_ptr<const IntervalFrames> interval = get_interval_frames(epoch);
+  for (const auto& [satellite, start, end] : interval->get_motions()) {
+    if (starts_interval) {
+      if (get_height_km(*start) >= 0) visit(satellite, *start);
+    } else if (std::max(get_height_km(*start), get_height_km(*end)) > -max_height_overshoot_km) {
+      const auto frame = compute_orbit_frame(network_, satellite, get_epoch_start(epoch));
+      if (frame && get_height_km(*frame) >= 0) visit(satellite, *frame);
+    }
+  }
 }
 
 std::vector<AccessNodeId> Ephemeris::find_candidate_satellites(Points points) const {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "checker/containers/epoch_vector.hpp"
-#include "topology/beams.hpp"
+#include "topology/avoidance.hpp"
 #include "topology/network.hpp"
 
 namespace skylease::checker {
@@ -32,6 +32,16 @@ class Ephemeris {
                            const std::function<void(const Frames&)>& visit) const;
   /// Returns a superset of the satellites that rise on `tile` during the run, ascending.
   const std::vector<AccessNodeId>& get_candidate_satellites(TileId tile) const;
+  /// Returns all satellites in the avoidance interval that contains `epoch`.
+  std::shared_ptr<const IntervalFrames> get_interval_frames(Epoch epoch) const;
+  /// Calls `visit` for the satellites above the horizon of `point` in `epoch`, ascending.
+  void visit_frames_above_horizon(
+      const Vec3& point, Epoch epoch,
+      const std::function<void(AccessNodeId, const SatelliteFrame&)>& visit) const;
+  /// Returns true if any satellite gets new elements or retires in one of `epochs`.
+  bool has_orbit_update(EpochSpan epochs) const {
+    return !epochs.is_empty() && update_epochs_.overlaps_span(epochs);
+  }
 
  private:
   /// Tells from one frame whether a satellite can rise during `epochs`.
@@ -58,6 +68,9 @@ class Ephemeris {
   const Network& network_;
   EpochSpan epochs_;
   std::vector<Track> tracks_;
+  EpochSet update_epochs_;
+  mutable std::mutex intervals_mutex_;
+  mutable std::map<Epoch, std::shared_ptr<const IntervalFrames>> intervals_;
   mutable std::atomic<std::size_t> cached_segment_count_ = 0;
   mutable std::mutex candidates_mutex_;
   mutable std::map<TileId, std::vector<AccessNodeId>> candidates_;

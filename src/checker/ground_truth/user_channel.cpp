@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "radio/link_budget.hpp"
+
 namespace skylease::checker {
 namespace {
 
@@ -28,7 +30,8 @@ std::vector<AccessNodeId> UserChannel::find_candidates() const {
 
 double UserChannel::compute_snr_db(BeamId beam, TileId tile, Epoch epoch) const {
   const auto frame = compute_satellite_frame(context_.network, beam.node, get_epoch_start(epoch));
-  return get_clear_sky_snr_db(frame.value(), get_tile_centre(tile), beam.index);
+  return get_clear_sky_snr_db(frame.value(), get_tile_centre(tile), beam.index) -
+         visibility_.get_penalty_db(tile, beam.node, epoch);
 }
 
 BeamMask UserChannel::get_covering_beams(AccessNodeId node, Epoch epoch) const {
@@ -44,6 +47,24 @@ EpochSet UserChannel::get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range
     if (index == beam.index && true_cqi >= cqi) supported.add_span(epochs);
   });
   return supported;
+}
+
+EpochSet UserChannel::find_jammed_epochs(const GrantRecord& grant, Cqi cqi, const EpochSet& epochs,
+                                         bool includes_rain) const {
+  EpochSet jammed;
+  if (!context_.network.has_interference() || !context_.network.is_satellite(grant.access_node) ||
+      grant.beam >= beams_per_satellite) {
+    return jammed;
+  }
+  for (const EpochSpan span : epochs) {
+    for (const auto& [segment_epochs, tile, fade] : find_overlapping(path_.segments, span)) {
+      if (fade.blocked) continue;
+      const double loss_db = shadowing_db_ + (includes_rain ? fade.rain_loss_db : 0);
+      visibility_.get_interference().add_jammed_epochs(
+          {grant, tile, loss_db, get_cqi_threshold_db(cqi)}, span.clip_to(segment_epochs), jammed);
+    }
+  }
+  return jammed;
 }
 
 EpochSet UserChannel::get_signal_epochs(AccessNodeId node) const {

@@ -17,7 +17,8 @@ struct BeamId {
   auto operator<=>(const BeamId&) const = default;
 };
 
-/// The true channel of one user over the run.
+/// The channel of one user over the run. Coverage and CQIs are those that hold under any load: the
+/// planned SINR of the satellites that the tile does not avoid, less the true shadowing and rain.
 class UserChannel {
  public:
   /// Valid until `visibility` is used for another user.
@@ -59,6 +60,10 @@ class UserChannel {
   BeamMask get_covering_beams(AccessNodeId node, Epoch epoch) const;
   /// Returns the epochs of `range` in which `beam` covers the user and supports `cqi`.
   EpochSet get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const;
+  /// Returns those of `epochs` in which `grant` has the SNR for `cqi`, but other grants deny it the
+  /// SINR. This ignores avoidance, and rain unless `includes_rain`.
+  EpochSet find_jammed_epochs(const GrantRecord& grant, Cqi cqi, const EpochSet& epochs,
+                              bool includes_rain) const;
   /// Returns the epochs in which `node` covers the user with enough signal for any modulation.
   EpochSet get_signal_epochs(AccessNodeId node) const;
   /// Returns the signal epochs throughout which `node` runs and reaches a gateway.

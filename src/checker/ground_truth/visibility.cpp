@@ -31,13 +31,21 @@ CoveredSpan& find_open_span(BeamIndex beam, Epoch epoch, std::vector<CoveredSpan
 }
 
 void append_covered_spans(const Ephemeris::Frames& frames, EpochSpan epochs, const Vec3& point,
-                          std::vector<CoveredSpan>& spans) {
+                          const auto& get_penalty_db, std::vector<CoveredSpan>& spans) {
+  Epoch penalty_end_epoch = epochs.start;
+  float penalty_db = 0;
   for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
     const std::optional<SatelliteFrame>& frame = frames[epoch];
     if (!frame || !is_above_mask(*frame, point)) continue;
+    if (epoch >= penalty_end_epoch) {
+      penalty_db = get_penalty_db(epoch);
+      penalty_end_epoch = get_interval_start(epoch) + avoidance_interval_epochs;
+    }
+    if (penalty_db == avoidance_penalty_db) continue;
     for (BeamMask beams = get_covering_beams(*frame, point); beams != 0; beams &= beams - 1) {
       const auto beam = static_cast<BeamIndex>(std::countr_zero(beams));
-      append_snr(get_clear_sky_snr_db(*frame, point, beam), find_open_span(beam, epoch, spans));
+      append_snr(get_clear_sky_snr_db(*frame, point, beam) - penalty_db,
+                 find_open_span(beam, epoch, spans));
     }
   }
 }
@@ -99,6 +107,15 @@ const std::vector<CoveredSpan>& Visibility::get_covered_spans(TileSpan tile_span
   return coverage.spans;
 }
 
+float Visibility::get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch) {
+  const auto [entry, inserted] = tiles_[tile].penalties.try_emplace(get_interval_start(epoch));
+  if (inserted) {
+    entry->second =
+        context_.ephemeris.get_interval_frames(epoch)->compute_penalties(get_tile_centre(tile));
+  }
+  return entry->second.get_penalty_db(satellite);
+}
+
 void Visibility::add_coverage(std::span<const TileId> tiles, AccessNodeId satellite,
                               const EpochSet& epochs) {
   std::vector<Vec3> centres(tiles.size());
@@ -108,8 +125,11 @@ void Visibility::add_coverage(std::span<const TileId> tiles, AccessNodeId satell
     context_.ephemeris.visit_nearby_frames(
         satellite, centres, range, [&](const Ephemeris::Frames& frames) {
           for (std::size_t index = 0; index < tiles.size(); ++index) {
+            const auto get_penalty = [&](Epoch epoch) {
+              return get_penalty_db(tiles[index], satellite, epoch);
+            };
             append_covered_spans(frames, range.clip_to(frames.get_epochs()), centres[index],
-                                 spans_by_tile[index]);
+                                 get_penalty, spans_by_tile[index]);
           }
         });
   }

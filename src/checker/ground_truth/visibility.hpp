@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "checker/containers/overlap.hpp"
+#include "checker/ground_truth/interference.hpp"
 #include "checker/run_context.hpp"
 
 namespace skylease::checker {
@@ -70,6 +71,8 @@ class Visibility {
   const std::vector<CoveredSpan>& get_covered_spans(TileSpan tile_span, AccessNodeId satellite);
   /// Returns a superset of the access nodes that cover any user in `tile` during the run.
   const std::vector<AccessNodeId>& get_candidates(TileId tile);
+  float get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch);
+  Interference& get_interference() { return interference_; }
 
  private:
   struct Coverage {
@@ -81,6 +84,7 @@ class Visibility {
     std::optional<EpochSet> fade_epochs;
     std::optional<std::vector<AccessNodeId>> candidates;
     std::map<AccessNodeId, Coverage> coverage;
+    std::map<Epoch, Penalties> penalties;  ///< By the start of the interval.
   };
 
   const EpochSet& get_fade_epochs(TileId tile);
@@ -101,6 +105,7 @@ class Visibility {
   std::size_t cached_run_count_ = 0;  ///< Added to `tiles_` since the last eviction.
   std::optional<std::pair<std::uint32_t, TerminalHostId>> path_key_;  ///< Vehicle and host.
   VehiclePath path_;
+  Interference interference_{context_};
 };
 
 }  // namespace skylease::checker

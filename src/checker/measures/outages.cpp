@@ -69,6 +69,11 @@ OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& g
   if (std::ranges::count(user.get_working_grants(epoch), &current) > 0) {
     return OutageCause::grant_reduced;
   }
+  if (std::ranges::any_of(user.interfered_grants, [&](const GrantSpan& span) {
+        return span.grant == &current && span.epochs.contains(epoch);
+      })) {
+    return OutageCause::interference;
+  }
   return user.channel.get_path().get_segment(epoch).fade.rain_loss_db > 0
              ? OutageCause::fade
              : OutageCause::modulation_too_high;

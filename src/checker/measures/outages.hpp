@@ -18,6 +18,7 @@ enum class OutageCause : std::uint8_t {
   cell_exit,
   setting,
   beam_change,
+  interference,
   fade,
   modulation_too_high,
   false_gateway_loss,
@@ -39,14 +40,15 @@ struct OutageCauseText {
 };
 
 /// Indexed by `OutageCause`.
-inline constexpr std::array<OutageCauseText, 20> outage_cause_texts = {{
+inline constexpr std::array<OutageCauseText, 21> outage_cause_texts = {{
     {"access_node_failure", "the access node was killed or paused"},
     {"gateway_loss", "the access node reached no gateway"},
     {"blockage", "all links were blocked"},
     {"tile_change", "the user moved to a tile that the beam does not cover"},
     {"cell_exit", "the user left the ground cell"},
-    {"setting", "the satellite set"},
+    {"setting", "the satellite set, or the tile began to avoid it"},
     {"beam_change", "the granted beam did not cover the user's tile"},
+    {"interference", "other beams transmitted on the granted units"},
     {"fade", "rain took the channel below the granted modulation"},
     {"modulation_too_high", "the clear-sky channel did not support the granted modulation"},
     {"false_gateway_loss", "the access node announced no gateway, although it had a path to one"},

@@ -390,6 +390,8 @@ void ServiceMeasures::add_user(const UserTimeline& user, const std::vector<LinkD
   measure_links(user, *this);
   measure_storms(user, drops, *this);
   measure_traffic(user, *this);
+  for (const GrantSpan& span : user.interfered_grants)
+    interfered_grant_epochs += span.epochs.get_length();
   unserved_users_at_end += is_unserved_at_end(user);
 }
 
@@ -401,6 +403,7 @@ void ServiceMeasures::merge_measures(const ServiceMeasures& other) {
   for (const auto& [priority, part] : other.priorities) priorities[priority].merge_measures(part);
   terminal_epochs += other.terminal_epochs;
   uncovered_epochs += other.uncovered_epochs;
+  interfered_grant_epochs += other.interfered_grant_epochs;
   traffic_units += other.traffic_units;
   planned_traffic_units += other.planned_traffic_units;
   for (const auto& [storm, part] : other.storms) {

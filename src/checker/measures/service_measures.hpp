@@ -99,6 +99,7 @@ struct ServiceMeasures {
   /// Of all users, admitted or not; those without a usable access node.
   std::uint64_t terminal_epochs = 0;
   std::uint64_t uncovered_epochs = 0;
+  std::uint64_t interfered_grant_epochs = 0;  ///< Of grant rows, including the warm-up.
   DurationHistogram answer_times;
   DurationHistogram repeat_answer_times;
   std::uint32_t max_requests_per_answer = 0;

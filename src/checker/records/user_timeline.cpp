@@ -7,11 +7,6 @@
 namespace skylease::checker {
 namespace {
 
-struct GrantSpan {
-  const GrantRecord* grant = nullptr;
-  EpochSpan epochs;
-};
-
 /// Returns the lowest CQI at which the units of `grant` carry its rate.
 std::optional<Cqi> find_modulation(const GrantRecord& grant) {
   for (Cqi cqi = 1; cqi <= max_cqi; ++cqi) {
@@ -49,11 +44,36 @@ std::vector<GrantSpan> find_held_grants(std::span<const GrantRecord> grants) {
   return held;
 }
 
-std::vector<GrantSpan> find_working_grants(const UserTimeline& user) {
+/// Returns the epochs of `range` in which `grant` works at `cqi` unless it is jammed.
+EpochSet find_planned_epochs(const UserTimeline& user, const GrantRecord& grant, Cqi cqi,
+                             EpochSpan range) {
+  return user.channel.get_supported_epochs(get_beam(grant), cqi, range) &
+         user.context.operating_epochs[to_index(grant.access_node)];
+}
+
+/// Returns those epochs of `failure` for which interference alone is to blame: the grant is jammed
+/// although the planned channel supports it, or would be jammed even without rain.
+EpochSet find_interfered_epochs(const UserTimeline& user, const GrantSpan& failure) {
+  const GrantRecord& grant = *failure.grant;
+  const std::optional<Cqi> cqi = find_modulation(grant);
+  if (!cqi) return {};
+  EpochSet epochs = user.channel.find_jammed_epochs(
+      grant, *cqi, user.context.operating_epochs[to_index(grant.access_node)] & failure.epochs,
+      /*includes_rain=*/false);
+  epochs |= find_planned_epochs(user, grant, *cqi, failure.epochs);
+  return epochs;
+}
+
+/// Returns the working grants, and fills `user.interfered_grants`.
+std::vector<GrantSpan> classify_held_grants(UserTimeline& user) {
   std::vector<GrantSpan> working;
   for (const auto& [grant, held_epochs] : find_held_grants(user.records.grants)) {
-    for (const EpochSpan epochs : user.get_supported_epochs(*grant, held_epochs)) {
-      working.push_back({grant, epochs});
+    const EpochSet supported = user.get_supported_epochs(*grant, held_epochs);
+    for (const EpochSpan epochs : supported) working.push_back({grant, epochs});
+    if (supported.contains_span(held_epochs)) continue;
+    for (const EpochSpan failed : EpochSet(held_epochs.clip_to(user.context.epochs)) - supported) {
+      for (const EpochSpan epochs : find_interfered_epochs(user, {grant, failed}))
+        user.interfered_grants.push_back({grant, epochs});
     }
   }
   return working;
@@ -155,7 +175,7 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
   active = admitted & demanded;
   active |= guaranteed;
 
-  service = split_into_service_spans(find_working_grants(*this), admission.terms);
+  service = split_into_service_spans(classify_held_grants(*this), admission.terms);
   for (ServiceSpan& span : service) {
     const std::uint32_t min_rate_bps = get_min_rate_bps(span.epochs.start);
     span.compute_rate(min_rate_bps);
@@ -176,8 +196,8 @@ UserTimeline::UserTimeline(const RunContext& context, Visibility& visibility, Us
 EpochSet UserTimeline::get_supported_epochs(const GrantRecord& grant, EpochSpan range) const {
   const std::optional<Cqi> cqi = find_modulation(grant);
   if (!cqi) return {};
-  return channel.get_supported_epochs(get_beam(grant), *cqi, range) &
-         context.operating_epochs[to_index(grant.access_node)];
+  const EpochSet planned = find_planned_epochs(*this, grant, *cqi, range);
+  return planned - channel.find_jammed_epochs(grant, *cqi, planned, /*includes_rain=*/true);
 }
 
 std::span<const GrantRecord* const> UserTimeline::get_working_grants(Epoch epoch) const {

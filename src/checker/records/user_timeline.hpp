@@ -14,6 +14,11 @@ namespace skylease::checker {
 inline BeamId get_beam(const GrantRecord& grant) { return {grant.access_node, grant.beam}; }
 inline bool is_copy(const GrantRecord& grant) { return grant.origin == GrantOrigin::protection; }
 
+struct GrantSpan {
+  const GrantRecord* grant = nullptr;
+  EpochSpan epochs;
+};
+
 /// Consecutive epochs with one non-empty set of working grants, and the same minimum.
 struct ServiceSpan {
   EpochSpan epochs;
@@ -63,6 +68,7 @@ struct UserTimeline {
   AdmissionHistory admission;
   std::vector<DemandSpan> demand;
   std::vector<ServiceSpan> service;
+  std::vector<GrantSpan> interfered_grants;  ///< Held grants that interference alone made fail.
 
   EpochSet admitted;
   EpochSet guaranteed;  ///< The admitted epochs in which a minimum is owed.

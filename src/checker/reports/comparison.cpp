@@ -42,6 +42,7 @@ constexpr Row rows[] = {
     {"Delivered share of the bound, %", "/traffic/share_of_bound", 1, 100, false},
     {"Geometric mean rate, kbit/s", "/user_rate_kbps/geometric_mean", 1},
     {"5th-percentile rate, kbit/s", "/user_rate_kbps/p5", 1},
+    {"Interfered grant-epochs", "/interfered_grant_epochs", 0},
     {"Link changes per user-minute", "/link_changes_per_user_minute", 2},
     {"  forced by orbits", "/forced_link_changes_per_user_minute", 2},
     {"Failover p99, ms", "/failover_ms/p99"},

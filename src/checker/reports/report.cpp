@@ -303,6 +303,7 @@ void add_traffic(const RunContext& context, const ServiceMeasures& service, Repo
   report["traffic"]["planned_unit_share"] =
       1 -
       divide_or_zero(service.traffic_units - service.planned_traffic_units, service.traffic_units);
+  report["interfered_grant_epochs"] = service.interfered_grant_epochs;
   report["link_changes_per_user_minute"] =
       divide_or_zero(service.added_links * 60 * epochs_per_second, service.admitted_epochs);
   report["links_ended_by_reason"] = make_counts(service.ended_links);

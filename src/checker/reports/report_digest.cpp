@@ -196,6 +196,8 @@ Figures list_traffic_figures(const Report& report) {
       {"Rate of active users", fmt::format("geometric mean {:.1f}, 5th percentile {:.1f} kbit/s",
                                            get_number(report["user_rate_kbps"]["geometric_mean"]),
                                            get_number(report["user_rate_kbps"]["p5"]))},
+      {"Grants lost to interference",
+       fmt::format("{} grant-epochs", get_count(report["interfered_grant_epochs"]))},
       {"Link changes", format_link_changes(report)},
       {"Links ended", format_counts(report["links_ended_by_reason"])},
   };

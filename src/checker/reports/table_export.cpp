@@ -275,7 +275,8 @@ void format_outages(const UserTimeline& user, CsvBuffer& csv) {
   }
 }
 
-void export_outages(const ExportJob& job, const RunContext& context) {
+void write_timelines(const ExportJob& job, const RunContext& context, bool selects_minimums,
+                     void (*format_timeline)(const UserTimeline&, CsvBuffer&)) {
   job.write_parts(context.host_files.size(), [&](std::size_t host_index, CsvBuffer& csv) {
     const UserSpan users = job.select_host_users(host_index);
     if (users.is_empty()) return;
@@ -285,10 +286,25 @@ void export_outages(const ExportJob& job, const RunContext& context) {
     for (std::uint32_t index = users.start; index < users.end; ++index) {
       const auto id = to_id<UserId>(index);
       const UserRecords records = cursor.read_user_records(id);
-      if (replay_admissions(records.admissions).terms.highest_min_rate_bps == 0) continue;
-      format_outages(UserTimeline(context, visibility, id, records), csv);
+      if (selects_minimums && replay_admissions(records.admissions).terms.highest_min_rate_bps == 0)
+        continue;
+      format_timeline(UserTimeline(context, visibility, id, records), csv);
     }
   });
+}
+
+void export_outages(const ExportJob& job, const RunContext& context) {
+  write_timelines(job, context, /*selects_minimums=*/true, format_outages);
+}
+
+void export_interference(const ExportJob& job, const RunContext& context) {
+  write_timelines(job, context, /*selects_minimums=*/false,
+                  [](const UserTimeline& user, CsvBuffer& csv) {
+                    for (const auto& [grant, epochs] : user.interfered_grants) {
+                      csv.add_row(user.id, grant->access_node, grant->beam, grant->units.first_unit,
+                                  grant->version, epochs.start, epochs.end);
+                    }
+                  });
 }
 
 struct Table {
@@ -321,6 +337,8 @@ constexpr Table tables[] = {
     {"faults", "start_ms,end_ms,action,node,region,peers", export_faults},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps",
      export_windows<export_coverage>},
+    {"interference", "user,access_node,beam,first_unit,version,start_epoch,end_epoch",
+     export_windows<export_interference>},
     {"tiles", "user,tile,region,start_ms,end_ms", export_windows<export_tiles>},
     {"outages", "user,start_ms,end_ms,cause", export_windows<export_outages>},
 };

@@ -100,6 +100,8 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     state_.set_scenario_digest(compute_digest(text));
     for (const std::string& key : list_changed_tunables(scenario.tunables))
       state_.add_changed_tunables(key);
+    if (scenario.radio.frequency_plan != RadioSpec{}.frequency_plan)
+      state_.add_changed_tunables(frequency_plan_key);
     discard_failed_start(directory_);
     directory_.create_exclusively(text);
     fs::create_directory(history::get_segments_path(root));

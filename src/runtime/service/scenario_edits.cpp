@@ -94,6 +94,11 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
   loaded.revision = stored.revision;
   loaded.run.duration = stored.run.duration;
   set_customer_host_count(loaded, get_customer_host_count(stored));
+  // A cluster keeps the frequency plan that was the default at its first start.
+  if (loaded.radio.frequency_plan == RadioSpec{}.frequency_plan &&
+      !changed_tunables.contains(frequency_plan_key)) {
+    loaded.radio.frequency_plan = stored.radio.frequency_plan;
+  }
   if (loaded.faults.empty()) stored.faults.clear();
   remove_applied_gateways(stored, loaded);
   remove_applied_nodes(stored.satellites, loaded.satellites);

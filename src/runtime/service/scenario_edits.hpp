@@ -7,6 +7,9 @@
 
 namespace skylease::runtime {
 
+/// Counts as a changed tunable if a cluster starts with another plan than the default.
+inline constexpr char frequency_plan_key[] = "frequency_plan";
+
 /// Returns the keys of the `tunables` that differ from this program's defaults.
 std::set<std::string> list_changed_tunables(const Tunables& tunables);
 

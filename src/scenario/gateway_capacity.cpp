@@ -1,0 +1,48 @@
+#include "scenario/gateway_capacity.hpp"
+
+#include <fmt/format.h>
+
+namespace skylease {
+namespace {
+
+double sum_minimums_gbps(const World& world) {
+  double sum_bps = 0;
+  for (std::uint32_t index = 0; index < world.get_user_count(); ++index) {
+    const ServiceTerms terms = world.get_user(to_id<UserId>(index)).terms;
+    sum_bps += (terms.protection == Protection::dedicated ? 2.0 : 1.0) * terms.min_rate_bps;
+  }
+  return sum_bps / 1e9;
+}
+
+}  // namespace
+
+std::vector<std::string> find_gateway_shortages(const Scenario& scenario, const Network& network,
+                                                const World& world) {
+  double total_gbps = 0;
+  std::vector<double> zone_capacities_gbps(network.zones.size());
+  for (std::size_t index = 0; index < network.gateways.size(); ++index) {
+    const double capacity_gbps = scenario.gateways[index].capacity_gbps;
+    total_gbps += capacity_gbps;
+    zone_capacities_gbps[to_index(network.gateways[index].zone)] += capacity_gbps;
+  }
+  const double required_gbps = sum_minimums_gbps(world);
+  const auto describe_shortage = [&](std::string_view subject, double capacity_gbps) {
+    return fmt::format(
+        "{} {:.6g} Gbit/s for {:.6g} Gbit/s of minimums; add gateways or raise capacity_gbps",
+        subject, capacity_gbps, required_gbps);
+  };
+  if (total_gbps < required_gbps)
+    return {describe_shortage("even without a failure, the gateways have", total_gbps)};
+  std::vector<std::string> shortages;
+  // `find_unsurvivable_failures` reports a single zone.
+  for (std::size_t zone = 0; network.zones.size() > 1 && zone < network.zones.size(); ++zone) {
+    const double remaining_gbps = total_gbps - zone_capacities_gbps[zone];
+    if (remaining_gbps >= required_gbps) continue;
+    shortages.push_back(describe_shortage(
+        fmt::format("without zone:{}, the gateways have", network.zones[zone].name),
+        remaining_gbps));
+  }
+  return shortages;
+}
+
+}  // namespace skylease

@@ -1,0 +1,43 @@
+#include "scenario/gateway_capacity.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.hpp"
+
+namespace skylease {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// For 1,000 users with `terms`, and zones of 20, 3 and 1 Gbit/s.
+std::vector<std::string> find_shortages(const std::string& terms) {
+  const TemporaryDirectory directory;
+  directory.write_file("gateways.csv", "zone,lat,lon,Capacity (Gbps)\nb,0,9,3\nc,0,20,\n");
+  const Scenario scenario = load_scenario(directory.write_file("scenario.toml", R"(
+shells = [{ satellites = 1, planes = 1 }]
+gateways = [{ zone = "a", lat_deg = 0, lon_deg = 0 }, { path = "gateways.csv", capacity_gbps = 1 }]
+[[populations]]
+count = 1000
+area = { lat_deg = 0, lon_deg = 10, radius_km = 30 }
+min_rate_share = 1
+)" + terms));
+  const World world = make_world(scenario);
+  return find_gateway_shortages(scenario, make_network(scenario, world), world);
+}
+
+TEST(GatewayCapacity, MinimumsMustFitWithoutAnyOneZone) {
+  EXPECT_THAT(find_shortages("min_rate_kbps = 4000"), ElementsAre());
+  EXPECT_THAT(find_shortages("min_rate_kbps = 4001"),
+              ElementsAre(HasSubstr("without zone:a, the gateways have 4 Gbit/s for 4.001")));
+  EXPECT_THAT(find_shortages("min_rate_kbps = 25000"),
+              ElementsAre(HasSubstr("even without a failure, the gateways have 24 Gbit/s")));
+}
+
+TEST(GatewayCapacity, DedicatedCopiesCount) {
+  EXPECT_THAT(find_shortages("min_rate_kbps = 3000\nprotection = 'dedicated'"),
+              ElementsAre(HasSubstr("for 6 Gbit/s")));
+}
+
+}  // namespace
+}  // namespace skylease
