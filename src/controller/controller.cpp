@@ -237,7 +237,8 @@ class Controller final : public Node, private raft::Host {
     const std::uint32_t node_index = message.unserved_node().access_node();
     if (!message.has_unserved_node() || node_index >= environment_.network.get_access_node_count())
       return false;
-    if (leadership_) leadership_->handle_unserved_node(message.unserved_node(), member_index);
+    if (leadership_ && !gateways_.is_congested())
+      leadership_->handle_unserved_node(message.unserved_node(), member_index);
     return true;
   }
 

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration probe_interval = 50ms;
 /// Late replies show congestion, not isolation, and a handover would add to it.
 constexpr Duration max_round_trip = 10s;
+constexpr Duration congestion_lifetime = 200ms;
 constexpr std::size_t search_probe_count = 6;
 
 // Thresholds of the time since the last reply.
@@ -61,6 +62,7 @@ bool GatewayMonitor::handle_response(GatewayId gateway, const wire::TimeResponse
   if (round_trip_us > static_cast<std::uint64_t>(max_round_trip.count())) return false;
   contact_start_ = has_contact() ? std::min(contact_start_, now) : now;
   last_reply_time_ = now;
+  if (Duration(round_trip_us) > contact_timeout) congestion_end_ = now + congestion_lifetime;
   gateway_ = gateway;
   return true;
 }

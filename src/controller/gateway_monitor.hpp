@@ -21,6 +21,9 @@ class GatewayMonitor {
   bool is_reply_overdue() const;
   /// True if replies arrive now, and did not just resume after a failure of all gateways.
   bool has_stable_contact() const;
+  /// True if a reply has just been late. Unlike sessions, this evidence survives a change of
+  /// leader.
+  bool is_congested() const { return environment_.get_time() < congestion_end_; }
 
  private:
   Duration get_silence() const { return environment_.get_input_time() - last_reply_time_; }
@@ -32,6 +35,7 @@ class GatewayMonitor {
   GatewayId gateway_;  ///< The last one that replied.
   std::size_t search_index_ = 0;
   Time next_probe_time_;
+  Time congestion_end_ = Time::min();
   Time last_reply_time_;
   Time contact_start_ = infinite_time;
 };
