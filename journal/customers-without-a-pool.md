@@ -25,3 +25,6 @@ epoch. All promises held; minimums were restored within 400 ms. Satellites that 
 a move needs that region's leader. Six seeds of 20 customers with all first leaders killed 50 ms before a move passed too.
 One real run moved 100,000 at once while other work raised the load average of the 32 cores to 339. The cluster got 3 to 4
 cores, and broke the restore and admission promises for tens of seconds.
+
+**Speed.** Five runs of `benchmarks/admit_customers.py` took 5.6, 7.3, 9.6, 23.7 and 43.5 s on 32 cores that other work had loaded to an
+average of 81 to 108. The target is 10 s.

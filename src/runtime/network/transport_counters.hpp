@@ -6,18 +6,18 @@
 
 namespace skylease::runtime {
 
-/// docs/running.md describes each counter.
+/// Counts of datagrams. docs/security.md describes those of rejected ones.
 struct TransportCounters {
   std::uint64_t sent = 0;
-  std::uint64_t sent_bytes = 0;
-  std::uint64_t held = 0;
-  std::uint64_t unroutable = 0;
-  std::uint64_t send_errors = 0;
-  std::uint64_t received = 0;
-  std::uint64_t delivered = 0;
-  std::uint64_t injected_drops = 0;
-  std::uint64_t socket_drops = 0;
-  std::uint64_t queue_drops = 0;
+  std::uint64_t sent_bytes = 0;      ///< Of UDP payload.
+  std::uint64_t held = 0;            ///< Sent through the launcher, for a delay over 500 ms.
+  std::uint64_t unroutable = 0;      ///< Addressed to a node that is not in the run.
+  std::uint64_t send_errors = 0;     ///< Refused by the kernel.
+  std::uint64_t received = 0;        ///< Read from the socket.
+  std::uint64_t delivered = 0;       ///< Passed to the node.
+  std::uint64_t injected_drops = 0;  ///< By the scenario's loss or cuts.
+  std::uint64_t socket_drops = 0;    ///< At a full socket buffer: the node lacks CPU time.
+  std::uint64_t queue_drops = 0;     ///< Likewise, at a full queue.
   std::uint64_t malformed = 0;
   std::uint64_t forged = 0;
   std::uint64_t replayed = 0;
