@@ -24,7 +24,9 @@ file with that of `state.bin`: 250 of 100,000 creations failed. It now has its o
 epoch. All promises held; minimums were restored within 400 ms. Satellites that the old region has not fenced refuse claims, so such
 a move needs that region's leader. Six seeds of 20 customers with all first leaders killed 50 ms before a move passed too.
 One real run moved 100,000 at once while other work raised the load average of the 32 cores to 339. The cluster got 3 to 4
-cores, and broke the restore and admission promises for tens of seconds.
+cores, and broke the restore and admission promises for tens of seconds. A second run, at a load average of 50 to 99, used 5 cores
+and failed too: minimums were restored after a median of 19 s, and there were 17,786 `leaked_lease` violations. No unit was granted
+twice. Whether the cause is only the shortage of CPU is unknown.
 
-**Speed.** Five runs of `benchmarks/admit_customers.py` took 5.6, 7.3, 9.6, 23.7 and 43.5 s on 32 cores that other work had loaded to an
-average of 81 to 108. The target is 10 s.
+**Speed.** Six runs of `benchmarks/admit_customers.py` took 5.6, 7.3, 7.3, 9.6, 23.7 and 43.5 s on 32 cores that other work had loaded to an
+average of 50 to 108. The target is 10 s.
