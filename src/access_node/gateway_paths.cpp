@@ -138,13 +138,15 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
   // The replies of a gateway that was paused must not delay the detection of the next cut.
   const Duration mean = mean_round_trip_.value_or(std::min<Duration>(round_trip, epoch_duration));
   mean_round_trip_ = (7 * mean + std::min(round_trip, 2 * mean)) / 8;
-  if (had_missed_probe || total_silence_.get_count() >= failover_epochs ||
-      round_trip > 2 * mean + epoch_duration) {
+  const bool is_delayed = round_trip > 2 * mean + epoch_duration;
+  if (had_missed_probe || total_silence_.get_count() >= failover_epochs || is_delayed) {
     loss_expiry_ = self_.context.get_time() + loss_memory;
   }
-  // A reply that a later round has overtaken says nothing about a cut that began since.
+  // A delayed or overtaken reply says nothing about a cut that began since.
   const Time sent = self_.context.get_time() - round_trip;
-  if (sent + epoch_duration / 2 > newest_answered_probe_) total_silence_.reset();
+  const bool is_stale =
+      is_delayed && is_connected() && self_.context.get_time() >= overload_expiry_;
+  if (!is_stale && sent + epoch_duration / 2 > newest_answered_probe_) total_silence_.reset();
   newest_answered_probe_ = std::max(newest_answered_probe_, sent);
   if (get_rank(gateway) <= get_rank(active_)) {
     activate_gateway(gateway);

@@ -133,10 +133,6 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   return ClaimOutcome::guaranteed;
 }
 
-void LinkTable::note_waiter(BeamIndex beam) {
-  if (floors_.get_free_units(beam) < shortage_threshold_units) placement_.note_waiter(beam);
-}
-
 void LinkTable::handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims) {
   for (auto& [user, state] : states_) {
     if (!is_silent(user)) continue;

@@ -31,7 +31,7 @@ class LinkTable {
   /// `claim` is authorized, and was sent in `epoch`.
   ClaimOutcome apply_claim(const Claim& claim, const Rank& rank, Epoch epoch);
   /// Notes that a suspended minimum could use `beam`.
-  void note_waiter(BeamIndex beam);
+  void note_waiter(BeamIndex beam) { placement_.note_waiter(beam); }
   /// Makes the floors of the users for which `is_silent` holds yield to all confirmed ones.
   /// `ends_claims` also ends what no lease covers.
   void handle_silence(const std::function<bool(UserId)>& is_silent, bool ends_claims);

@@ -151,7 +151,7 @@ void Placement::apply_limits(Link& link) const {
   const RenewalLimits limits = beams_[link.beam]->limits;
   const bool has_floor = link.floor.unit_count > 0;
   const bool is_lasting = has_floor && link.floor.kind != FloorKind::first_unit;
-  link.floor.contended = has_floor && limits.is_contended;
+  link.floor.contended = limits.is_contended;
   link.renewal_epochs = std::min<std::uint8_t>(
       limits.is_contended ? 1 : limits.max_epochs,
       is_lasting ? tunables_.min_rate_grant_epochs : tunables_.best_effort_grant_epochs);

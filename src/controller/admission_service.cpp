@@ -149,6 +149,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
       is_admitted && !request.release && !request.keeps_terms && committed->terms != request.terms;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
+    if (request.release) planner_.remove_user(user);
   } else if (request.release) {
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;
@@ -299,7 +300,8 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     } else if (proposal.uplink_node) {
       planner_.apply_report(proposal.report, proposal.report_version, *proposal.uplink_node);
     }
-  } else if (entry.state == LedgerState::released) {
+  } else if (entry.state == LedgerState::released ||
+             (entry.state == LedgerState::transferred && !user)) {
     stop_serving(entry.user);
   } else if (entry.state == LedgerState::transferred) {
     downlinks_.add_answer(user->uplink_node, make_answer(entry));
@@ -327,8 +329,16 @@ void AdmissionService::begin_epoch(Epoch epoch) {
   if (environment_.replica.is_ready()) unapplied_entries_.reset();
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
-    downlinks_.add_answer(delayed_answers_.front().node, delayed_answers_.front().answer);
-    delayed_users_.erase(delayed_answers_.front().answer.user);
+    DelayedAnswer delayed = delayed_answers_.front();
+    // The plan with the first floor can have been lost once.
+    if (planner_.awaits_floor_confirmation(delayed.answer.user) &&
+        !std::exchange(delayed.is_extended, true)) {
+      delayed.due_epoch = epoch + min_rate_answer_delay_epochs;
+      delayed_answers_.push_back(delayed);
+      continue;
+    }
+    downlinks_.add_answer(delayed.node, delayed.answer);
+    delayed_users_.erase(delayed.answer.user);
   }
   std::erase_if(departures_,
                 [&](const Departure& departure) { return try_end_departure(departure); });

@@ -52,6 +52,7 @@ class AdmissionService {
     Epoch due_epoch = 0;
     AccessNodeId node{};
     Answer answer;
+    bool is_extended = false;
   };
 
   struct Departure {

@@ -12,8 +12,6 @@ namespace skylease {
 
 /// A beam is *contended* while its floors leave fewer units than this.
 inline constexpr int contention_threshold_units = units_per_beam / 100;
-/// The same limit while a suspended minimum could use the beam.
-inline constexpr int shortage_threshold_units = units_per_beam / 10;
 
 /// The units that carry one user's minimum, or a part of it, on one beam.
 struct Floor {

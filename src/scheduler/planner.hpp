@@ -62,6 +62,8 @@ class Planner {
   void prefetch_users(std::span<const TerminalReport> reports) const;
   /// Returns null for an absent user.
   const UserState* find_user(UserId id) const;
+  /// True if an access node has not acknowledged a lease that carries the minimum of `id`.
+  bool awaits_floor_confirmation(UserId id);
   std::size_t get_user_count() const { return users_.size() - free_indexes_.size(); }
 
   /// Starts planning on a disconnected access node, from the `leases` that it has.

@@ -276,6 +276,13 @@ void Planner::handle_unmet_lease(AccessNodeId node, UserId id) {
   queue_user(*found, Priority::changed);
 }
 
+bool Planner::awaits_floor_confirmation(UserId id) {
+  const UserState* user = find_user(id);
+  return user && std::ranges::any_of(user->links, [&](const PlannedLink& link) {
+           return link.carries_minimum() && !get_node(link.node).is_confirmed(link);
+         });
+}
+
 void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force) {
   const auto found = indexes_.find_index(in_force.user);
   if (!found || users_[*found].phase != UserPhase::admitted) return;

@@ -211,7 +211,9 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
   } else {
     const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
     admission.sequence = std::max(admission.sequence + 1, epoch + sequence_gap);
-    admission.may_be_admitted = !changes_.has_write_ahead(terminal.user) || terminal.is_admitted();
+    admission.may_be_admitted = changes_.has_write_ahead(terminal.user)
+                                    ? terminal.is_admitted()
+                                    : admission.phase != Phase::inactive;
     admission.last_answer_refused = admission.phase == Phase::refused;
     // A request after the saved refusal can have been admitted, so the refusal is not restored.
     if (admission.last_answer_refused) admission.phase = Phase::requesting;

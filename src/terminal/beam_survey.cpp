@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "core/timing.hpp"
+#include "radio/link_budget.hpp"
 #include "terminal/assessment.hpp"
 
 namespace skylease::terminal {
@@ -33,10 +34,16 @@ bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
     add_beams(terminal, node);
   bool is_complete = clock_.get_time() >= resume_time_;
   for (const BeamOption& beam : beams_) {
-    if (terminal.admission.suspended) rooms_.note_waiter(beam.node, beam.beam);
     is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);
   }
   return is_complete;
+}
+
+void BeamSurvey::note_waiter(const FloorNeed& need) {
+  for (const BeamOption& option : options_) {
+    if (get_required_units(need.rate_bps, option.cqi) <= need.max_part_count * units_per_beam)
+      rooms_.note_waiter(option.node, option.beam);
+  }
 }
 
 std::vector<BeamOption>& BeamSurvey::list_options(const Terminal& terminal, Epoch epoch_count) {

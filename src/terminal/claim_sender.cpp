@@ -80,7 +80,8 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
     next_flush_ = clock_.get_time();
     if (clock_.get_time() < loss_time_ + loss_memory) set_transmission_count(node, 2);
   }
-  if (link && link->grant.floor.contended) rooms_.request_room(node, held_floor.beam, claim.region);
+  if (!held_floor.is_empty() && link->grant.floor.contended)
+    rooms_.request_room(node, held_floor.beam, claim.region);
   if (claim.preemption_delay_epochs) rooms_.request_room(node, claim.floor.beam, claim.region);
   const int added_units = claim.floor.unit_count - held_floor.get_units_on_beam(claim.floor.beam);
   if (added_units > 0)

@@ -53,10 +53,12 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
   // A whole floor in place of a part, or a change of beam, leaves units unneeded for an epoch.
   const bool may_grow = !view.link->grant.floor.contended;
   if (!may_grow && proposal.beam != view.floor.beam && view.is_durable) return false;
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
   return ((may_grow && proposal.unit_count == get_required_units(min_rate_bps, proposal.cqi)) ||
           proposal.unit_count == get_required_units(part_bps, proposal.cqi)) &&
-         count_working_epochs(radio_, terminal.user, view.node, proposal,
-                              get_last_mapped_epoch(clock_.get_time())) == claim_lead_epochs;
+         radio_.get_lowest_cqi(terminal.user, view.node, proposal.beam,
+                               epoch + (proposal.beam != view.floor.beam),
+                               epoch + claim_lead_epochs) >= proposal.cqi;
 }
 
 void FloorKeeper::update_ranks(Terminal& terminal) {
@@ -106,18 +108,39 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
     } else if (view.expected_bps > 0 &&
                (grant.floor.kind == FloorKind::offered || (is_outdated && !has_notice))) {
       claim_floor(terminal, view.node, view.held_floor);
-    } else if (const Floor floor = get_covered_floor(terminal, grant);
-               (&view == &*floors.begin() ||
-                get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps) &&
-               view.is_established() && !has_notice && floor.unit_count > view.floor.unit_count) {
-      // The part takes over its link's best-effort units, which frees those of other parts.
-      claim_floor(terminal, view.node, floor);
     } else {
       continue;
     }
     has_claimed = true;
   }
   return has_claimed;
+}
+
+// Best-effort units that could carry the minimum become a floor if that frees other floors: the
+// other parts of a split, or a contended one.
+bool FloorKeeper::consolidate_floors(const Terminal& terminal, const ClaimState& claims,
+                                     const FloorSet& floors) {
+  if (!claims.claims.empty() || !claims.notices.empty() || floors.begin() == floors.end())
+    return false;
+  const FloorView& largest = *floors.begin();
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  const bool is_split = get_rate_bps(largest.floor) < min_rate_bps;
+  if (!is_split && !largest.is_contended()) return false;
+  const auto link = std::ranges::find_if(terminal.links, [&](const Link& link) {
+    const Floor floor = get_covered_floor(terminal, link.grant);
+    const bool frees_floors =
+        link.node == largest.node
+            ? floor.unit_count > largest.floor.unit_count
+            : get_rate_bps(floor) >= min_rate_bps && (is_split || !link.grant.floor.contended);
+    return frees_floors && link.held && link.grant.origin != GrantOrigin::protection &&
+           floor.unit_count > link.grant.floor.unit_count &&
+           nodes_.get_node(link.node).is_healthy() &&
+           count_working_epochs(radio_, terminal.user, link.node, floor,
+                                get_last_mapped_epoch(clock_.get_time())) == claim_lead_epochs;
+  });
+  if (link == terminal.links.end()) return false;
+  claim_floor(terminal, link->node, get_covered_floor(terminal, link->grant));
+  return true;
 }
 
 // Copies, best-effort units and floors that the terminal has just given up can all come to carry
@@ -247,7 +270,9 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   if (terminal.admission.arrival_epoch > 0 && terminal.get_token()) update_ranks(terminal);
   const ClaimState claims = claims_.update_state(terminal);
   FloorSet floors = read_floors(terminal, claims);
-  if ((terminal.get_token() && accept_plans(terminal, claims, floors)) || !floors.expects_service())
+  if ((terminal.get_token() &&
+       (accept_plans(terminal, claims, floors) || consolidate_floors(terminal, claims, floors))) ||
+      !floors.expects_service())
     floors = update_floors(terminal);
   release_surplus(terminal, floors);
   const auto is_preempted = [](const Link& link) { return link.grant.floor.preempted; };
@@ -339,6 +364,9 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
     const FloorView* view = floors.find_floor(node);
     if (view && (view->floor == floor || !try_give_up(view->unpreempted_bps - get_rate_bps(floor))))
       continue;
+    if (view && floors.may_need_failing_floors() && floor.beam == view->held_floor.beam &&
+        floor.unit_count < view->held_floor.unit_count)
+      continue;
     // The node would otherwise keep the old beam's units until it builds the map.
     if (view && view->is_contended() && view->held_floor.beam != floor.beam && !needs_floors)
       release_floor(terminal, *view);
@@ -347,7 +375,7 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
                 needs_floors && is_simultaneous ? ClaimKind::replacement : ClaimKind::minimum);
   }
   // Other terminals need time to claim released units for the same map.
-  if (floors.is_served() || is_uncertain ||
+  if (floors.is_served() || is_uncertain || floors.may_need_failing_floors() ||
       (parts.empty() && !is_soon_after_maps(clock_.get_time())))
     return;
   for (const FloorView& view : floors) {
@@ -359,7 +387,9 @@ void FloorKeeper::claim_parts(const Terminal& terminal, const FloorSet& floors,
 }
 
 void FloorKeeper::release_failing_floors(const Terminal& terminal) {
-  for (const FloorView& view : read_floors(terminal, claims_.update_state(terminal))) {
+  const FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
+  if (floors.may_need_failing_floors()) return;
+  for (const FloorView& view : floors) {
     if (!view.is_pending && view.working_epochs == 0) release_floor(terminal, view);
   }
 }
@@ -407,6 +437,7 @@ std::optional<FloorParts> FloorKeeper::choose_parts(Terminal& terminal, const Ra
       set_suspended(terminal, true);
       search.signature = hash_search(terminal.report.tile, need, options);
       search.signature_expiry = now + suspension_timeout;
+      survey_.note_waiter(need);
     }
   }
   return parts;

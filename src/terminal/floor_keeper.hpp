@@ -56,6 +56,9 @@ class FloorKeeper {
   void update_ranks(Terminal& terminal);
   /// Returns true if it sent a claim.
   bool accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors);
+  /// Returns true if it sent a claim.
+  bool consolidate_floors(const Terminal& terminal, const ClaimState& claims,
+                          const FloorSet& floors);
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
   /// Returns true if it sent a claim.
   bool retain_units(const Terminal& terminal, const FloorSet& floors);

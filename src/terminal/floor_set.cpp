@@ -20,6 +20,10 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
   const auto count_epochs = [&](AccessNodeId node, Floor floor) {
     return count_working_epochs(radio, terminal.user, node, floor, epoch);
   };
+  // A modulation that the channel is only about to reach has no margin at all.
+  const auto works_already = [&](AccessNodeId node, Floor floor) {
+    return radio.get_cqi(terminal.user, node, to_beam_mask(floor.beam), epoch) >= floor.cqi;
+  };
   for (const Link& link : terminal.links) {
     const NodeState& node = nodes.get_node(link.node);
     const Floor held_floor = claims.get_held_floor(link);
@@ -39,9 +43,13 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
         view.working_epochs = std::min(view.working_epochs, notice.epoch - epoch - 1);
       }
     }
-    view.is_renewed = node.renewed_epoch >= epoch;
-    const bool can_adopt =
-        link.held || (view.is_renewed && radio.has_signal(terminal.user, link.node, epoch));
+    view.is_renewed = node.renewed_epoch >= epoch && works_already(link.node, held_floor);
+    if (link.held && view.is_renewed &&
+        (view.working_epochs > 0 || (radio.get_observation(terminal.user).faded &&
+                                     (radio.get_beams(terminal.user, link.node, epoch + 1) &
+                                      to_beam_mask(held_floor.beam)) != 0)))
+      view.unfaded_bps = get_rate_bps(held_floor);
+    const bool can_adopt = link.held || view.is_renewed;
     if (can_adopt && view.working_epochs > 0) view.expected_bps = get_rate_bps(held_floor);
     if (link.held && view.working_epochs > 0) {
       view.working_bps = get_rate_bps(next_floor);
@@ -67,8 +75,9 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
       }
     }
     view->is_pending = true;
-    view->is_guaranteed = pending.guaranteed_epoch == epoch + 1 &&
-                          radio.has_signal(terminal.user, pending.node, epoch);
+    view->awaits_result = !pending.is_granted;
+    view->is_guaranteed =
+        pending.guaranteed_epoch == epoch + 1 && works_already(pending.node, view->floor);
     const Epoch epoch_count = count_epochs(pending.node, view->floor);
     view->is_durable = epoch_count == claim_lead_epochs;
     const std::int64_t claimed_bps = epoch_count > 0 ? get_rate_bps(pending.claim.floor) : 0;
@@ -78,8 +87,9 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
   }
   std::ranges::stable_sort(views_, std::greater{}, [&](const FloorView& view) {
     return std::tuple(std::min<std::int64_t>(get_rate_bps(view.floor), terms_.min_rate_bps),
+                      view.link && !view.is_contended(),
                       view.link && view.link->grant.origin == GrantOrigin::plan,
-                      view.link && !view.link->grant.floor.contended, view.link && view.link->held);
+                      view.link && view.link->held);
   });
 }
 
@@ -100,6 +110,11 @@ bool FloorSet::expects_service() const {
   std::ranges::sort(rates_bps, std::greater{});
   rates_bps.resize(terms_.max_links);
   return std::reduce(rates_bps.begin(), rates_bps.end()) >= terms_.min_rate_bps;
+}
+
+bool FloorSet::may_need_failing_floors() const {
+  return !is_served_by_maps() && sum_rates(&FloorView::unfaded_bps) >= terms_.min_rate_bps &&
+         (!is_secured(true) || std::ranges::any_of(views_, &FloorView::awaits_result));
 }
 
 bool FloorSet::is_secured(bool trusts_suspected_nodes) const {

@@ -24,7 +24,10 @@ struct FloorView {
   std::int64_t unpreempted_bps = 0;
   /// The same, with the pending claim and whether or not the terminal has adopted the link.
   std::int64_t expected_bps = 0;
-  bool is_renewed = false;  ///< The last map of `node` has arrived.
+  /// What `held_floor` carries now, unless it fails in the next epoch even if a fade ends.
+  std::int64_t unfaded_bps = 0;
+  bool awaits_result = false;
+  bool is_renewed = false;  ///< `held_floor` is in the last map, and works in its epoch.
   bool is_pending = false;
   bool is_guaranteed = false;  ///< The next map is certain to have the pending `floor`.
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
@@ -58,6 +61,8 @@ class FloorSet {
   }
   /// True if the next maps will carry the minimum unless a floor is preempted.
   bool expects_service() const;
+  /// True if the floors are about to fail in a fade, which can end, and nothing replaces them yet.
+  bool may_need_failing_floors() const;
   /// True if durable floors, pending ones included, carry the minimum within the link limit.
   bool is_secured(bool trusts_suspected_nodes) const;
   /// Returns the number of epochs, from the next one, for which the minimum is still served.
@@ -65,7 +70,7 @@ class FloorSet {
 
  private:
   ServiceTerms terms_;
-  /// In the order in which the terminal keeps them: by rate, then planned, then uncontended.
+  /// In the order in which the terminal keeps them: by rate, then uncontended, planned and held.
   boost::container::small_vector<FloorView, 4> views_;
 };
 

@@ -90,7 +90,7 @@ LinkTable::LinkClass LinkTable::classify_link(const Terminal& terminal, const Li
   if (nodes_.get_node(link.node).map_overdue || working_epochs == 0) return failing_units;
   if (grant.origin == GrantOrigin::protection) return copy;
   if (grant.floor.unit_count > 0)
-    return working_epochs < claim_lead_epochs ? expiring_floor : floor;
+    return working_epochs < claim_lead_epochs && !grant.floor.contended ? expiring_floor : floor;
   return is_own_region ? own_region_units : previous_region_units;
 }
 
@@ -125,7 +125,14 @@ bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_uni
   std::uint64_t rate_bps = 0;
   for (const Link& other : terminal.links) rate_bps += other.held ? get_working_bps(other) : 0;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
-  return rate_bps < min_rate_bps || rate_bps - get_working_bps(evicted) >= min_rate_bps;
+  if (rate_bps >= min_rate_bps) return rate_bps - get_working_bps(evicted) >= min_rate_bps;
+  // A floor that is predicted to fail can still work, so only a whole replacement evicts it.
+  for (const Link& other : terminal.links) rate_bps += other.held ? 0 : get_working_bps(other);
+  const Floor floor = evicted.grant.get_floor();
+  return rate_bps >= min_rate_bps || floor.is_empty() ||
+         nodes_.get_node(evicted.node).map_overdue ||
+         radio_.get_cqi(terminal.user, evicted.node, to_beam_mask(floor.beam),
+                        clock_.get_current_epoch()) < floor.cqi;
 }
 
 void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
@@ -263,7 +270,7 @@ void LinkTable::register_waiting_links(Terminal& terminal) {
     if (!link.held && can_adopt(terminal, link, false) &&
         find_end_reason(terminal, link) == LinkEndReason::none) {
       NodeState& node = nodes_.get_node(link.node);
-      if (link.has_units() && link.version_recorded && !node.map_overdue &&
+      if (link.has_units() && link.version_recorded &&
           nodes_.get_expiry_epoch(link) > clock_.get_current_epoch() + 1) {
         adopt_waiting_link(terminal, {link.node, std::max(node.renewed_epoch, link.version)});
       } else {

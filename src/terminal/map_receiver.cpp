@@ -334,7 +334,8 @@ void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_
   NodeState& node = nodes_.get_node(node_id);
   if (node.map_overdue == map_overdue && node.probe_missed == probe_missed) return;
   if (!node.map_overdue && !node.probe_missed) node.alert_time = clock_.get_time();
-  if (node.map_overdue && !map_overdue) node.overdue_end = clock_.get_time();
+  if (node.map_overdue && !map_overdue && node.interruption_time >= node.alert_time)
+    node.overdue_end = clock_.get_time();
   node.map_overdue = map_overdue;
   node.probe_missed = probe_missed;
   alerted_nodes_.push_back(node_id);

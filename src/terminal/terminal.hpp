@@ -164,7 +164,9 @@ struct Terminal {
     return admission.phase != Phase::inactive && admission.phase != Phase::released;
   }
   bool has_contended_floor() const {
-    return std::ranges::any_of(links, [](const Link& link) { return link.grant.floor.contended; });
+    return std::ranges::any_of(links, [](const Link& link) {
+      return link.grant.floor.contended && link.grant.floor.unit_count > 0;
+    });
   }
   const Link* find_link(AccessNodeId node) const {
     const auto link = std::ranges::find(links, node, &Link::node);

@@ -33,16 +33,17 @@ add_replay_tests(regressions/*.toml --reseeds 2)
 foreach(name IN ITEMS cell-cut-from-controllers rain-*)
   add_replay_tests(cases/${name}.toml --reseeds 2)
 endforeach()
-# One seed of each of these takes 100 core-seconds in all. `convoy` is a known failure.
-foreach(name IN ITEMS controllers-down-long full-area-lossy zone-flood)
+# One seed of each of these takes 150 core-seconds in all.
+foreach(name IN ITEMS controllers-down-long convoy full-area-lossy zone-flood)
   add_replay_tests(cases/${name}.toml --reseeds 1)
 endforeach()
 foreach(name IN ITEMS cruise fleet monsoon)
   add_replay_tests(${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --reseeds 1)
 endforeach()
 add_replay_tests(cases/host-crash-in-election.toml)
-# Seed 1 of the class `single` is in known_failures.
+# Regressions of the realistic classes.
+add_replay_tests(full_beams/*.toml --reseeds 2)
 foreach(class IN ITEMS no-fault single several)
   add_test(NAME fault_search.quick_seeds.${class}
-    COMMAND fault_search --class ${class} --seed 2 --count 7 --jobs 1)
+    COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1)
 endforeach()

@@ -1,0 +1,51 @@
+# Retention, arrival ranks and whole floors
+
+## Problem
+
+With the [floor table](floor-table.md), 15, 20 and 49 of 600 realistic seeds (from 70000) and 16 of 40,000 small ones still failed.
+The first violation of each was traced through the terminal's claims. For `unserved_minimum`, every spare unit of the median waiter was
+attributed to a cause.
+
+## Missing invariants
+
+| Symptom | Invariant |
+|---|---|
+| A copy, best-effort units or a floor that had just been released carried the minimum for one epoch, and then ended. About 35 seeds | Units that a minimum depends on can always be kept. A claim for units of the last map is held at once, because only requests can conflict with it |
+| A preemption was legitimate, but the higher ranks belonged to a crashed host. About 15 seeds | The history shows what fills a beam. Access nodes record the `floors` of a map that preempts |
+| A vehicle kept its rank because its move was admissible in clear sky, and displaced residents in rain. 12 seeds and `convoy` | Order of rank is order of arrival, without a leader. A lower rank needs no authentication, so the terminal states it |
+| A large waiter collected freed units in a partial floor, beside small waiters that they would have served | Freed units go to whole floors |
+| A restarted host claimed a second floor for every user before maps showed the first | No claim precedes the maps |
+| A terminal released a floor that was predicted to fail, and the fade ended in that epoch | In a fade, only a granted replacement ends a floor that works now |
+| A floor stayed demoted after its host had returned | A demotion ends with the silence |
+| A reordered probe reply cleared the alert of a cut node | Only the newest round shows liveness |
+| A reordered `commit_timeout` followed its acknowledgement across a host restart: `lost_admission` | A timeout applies only to the incarnation that asked |
+
+Retention replaced two special cases: confirming a dedicated copy, and undoing a smaller claim at the end of a fade.
+
+## Steps
+
+Each row replays the 100 failing seeds, so it overstates the gain on fresh ones.
+
+| Change | Still failing |
+|---|---|
+| Retention, `floors`, arrival ranks, no offers beside waiters, whole floors | 44 |
+| Guaranteed replacements count as service; no release between maps; partial floors again | 37 |
+| Of those 37: releases at epoch boundaries, whole floors, one replacement per notice, no claims before maps | 11 |
+
+Fresh seeds then failed 18 of 900 (from 80000), and after fixes for those 13 of 1,200 (from 81000) and 4 of 15,000 small ones.
+
+## What failed
+
+- **Whole floors alone** gained nothing, and retention at first fought the release of surplus floors in a loop of 10 ms. With both
+  fixed, whole floors had fewer `unserved_minimum` than partial ones on 12 of 17 seeds, by up to 12 times.
+- **Releasing exactly at an epoch's start** changed nothing, because that epoch then counts as released.
+- **Keeping a second floor for 1 s after any missed map** left up to 1,100 units of a contended beam spare on a lossy radio. It is now
+  kept there only after an interruption.
+- **Claiming a share once a terminal reports that it is underserved** fixed two `slow_restore` seeds, but claims then raced ordinary plans.
+
+Deferring a release frees no capacity. It lets the user keep units that nobody else could get for that epoch.
+
+## What no protocol can avoid
+
+A cut or pause that is shorter than the probe interval can leave no trace. Users who wait in a shortage then get no first unit,
+and count as `slow_restore`. Giving each waiter a unit every 2 s would take those units from minimums.
