@@ -1,0 +1,63 @@
+# Planning a user's links jointly
+
+## Problem
+
+Where beams are full, `price` delivered 79 to 85% of the traffic bound, and was level with `greedy`. It priced a beam by its
+max-min level. A split lease has a cap, so it looked like a user with a small demand, whatever that user got elsewhere. Over a
+quarter of the ended links were also evictions by terminals that saw a new link before the removal of the old one.
+
+## Options
+
+One planner with ideal access nodes, 540 s after the warm-up, seed 1, one run each. Cells are the geometric mean in Mbit/s and
+link changes per user-minute. `monsoon/4` has a quarter of the users with four times the demand. Without interference:
+
+| Method | `cruise` | `fleet` | `monsoon/4` |
+|---|---|---|---|
+| `price` | 725, 1.58 | 139.6, 0.78 | 6.45, 0.79 |
+| Supply curves with the others' other links, exact gain, a search every 10 s | 786, 1.81 | 148.7, 0.84 | not measured |
+| **Searches down to every 2 s on beams with few users: base of the next rows** | 817, 2.47 | 150.9, 1.14 | 6.75, 1.06 |
+| Cost of a link 0.25, not 0.15 | 796, 1.77 | 148.5, 0.87 | 6.68, 0.77 |
+| No value for the remaining view | 806, 2.34 | 148.5, 1.00 | 6.68, 0.98 |
+| Reviews up to three times as often | 820, 2.82 | 152.3, 1.28 | 6.77, 1.09 |
+| Also the beams of 12 s later, at their present loads | 812, 2.40 | 151.5, 1.21 | 6.75, 1.44 |
+| Also a shadow plan of all users for 12 s later (commit `225bd47`) | 815, 1.95 | 152.1, 1.19 | 6.80, 0.90 |
+
+The shadow plan is the best: about 1% more rate at equal link changes. It was not kept, because it doubles the planner's time and
+state, and the prototype knows neither minimums, bursts nor other regions. Extrapolating each beam's signal by 10 to 45 s gained
+nothing, so what matters is the future load.
+
+With interference, at about equal link changes, and `cruise` over 1,740 s:
+
+| Method | `cruise` | `fleet` | `monsoon/4` | `fleet` at 44° north, where demand nearly fits |
+|---|---|---|---|---|
+| `price` | 672, 1.68 | 127.5, 0.88 | 5.74, 0.88 | not measured |
+| `marginal`, cost 1.1 | 739, 2.04 | 137.3, 1.15 | 5.99, 0.92 | 196.3, 2.04 |
+| **`joint`, cost 0.9** | 737, 1.99 | 137.1, 1.07 | 5.99, 0.97 | 194.9, 1.12 |
+| `joint`, cost 0.6 to 0.7 and fewer searches | 745, 2.43 | 137.1, 1.15 | 6.02, 1.16 | not measured |
+
+The two methods are level where beams are full. `joint` is the default because the marginal gain is an upper bound, which
+nearly doubled the link changes in the last column.
+
+## Single changes in `simulate`
+
+| Change | Effect | Kept |
+|---|---|---|
+| A user with three links releases one 2 epochs before it gets the next | Evictions in `cruise` 377 to 0, in `fleet` 861 to 0 | yes |
+| An access node keeps one unit of headroom per link, up to 100, and shrinks no cap far below the level | `fleet` 149.6 to 150.9, `cruise` 802 to 805 | yes |
+| A burst replaces the oldest link, as its terminal would | 0.63 to 0.61 link changes in one bursty area | no: one sample |
+| Bursts start through the joint allocator (planner alone) | `zanthe-peak`: 0.2% more rate, 18% more link changes, 30% more time | no |
+| No limit on the sampled satellites | `crowd-failover` at a twentieth of the users: 58 to 73% of the bound; joint planning alone gains nothing there | no: the limit bounds datagrams at ten times the size, which was not measured again |
+
+## What stays missed
+
+With interference, the dual bounds of `fleet` and `monsoon` at one sampled epoch are 149 and 1.62 Mbit/s, below the targets of 150
+and 1.72. The traffic bound ignores fairness and the limit of three links.
+
+## Repacking floors in a shortage
+
+Not built. Without interference, at epochs in which floors filled every beam, `rain-ramp` served 89 to 92% of the minimums that an
+LP fits, and `rain-cell-cut` 88 to 91%. Served minimums held over 99.8% of the units, and the best modulations on their own beams
+would free at most 2.6%. The rest needs users to exchange beams, each to where its signal is just above a threshold.
+
+Plan proposals cannot do that. A new floor is offered only in free units, and waiting minimums claim every freed unit at once. An
+exchange without a gap needs two access nodes to switch two floors in the same epoch, and adds link changes for minimums.
