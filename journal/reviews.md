@@ -136,3 +136,45 @@ The first two had no test. Both checkers now have the same rules, with planted t
 | Its implementation in `d8393f3`: only rows of a higher rank mark a later arrival | Rejected. A train enters the beam, preempts with a floor ahead of its handover, and first uses it after its rank has fallen. It then counts as an earlier arrival and excuses itself: a planted history gave no violation. A row whose arrival is no later than the loss must mark its user too. That stricter rule is now in the checker. It found no further `overcommit` in 1,000 small seeds, 138 stored scenarios, `convoy`, `cruise` or `fleet` |
 | `commit_timeout` can precede the committed answer, and leaves its request undecided | Accepted. It is an explicit answer, and a refusal after an acknowledgement is still a `lost_admission`. No counter limits how long a user gets only timeouts, with or without units, so read `refused_by_reason` beside the violations |
 | A voided acknowledgement is a violation | Accepted: stricter in both checkers |
+
+## Review of retained floors
+
+A model that did not write the protocol reviewed `d895240`. It read both checkers, so the rules that it added to
+`tests/independent` are separate code, but no independent reading of the definitions.
+
+### Checks
+
+| Change | Verdict |
+|---|---|
+| `floors` and `unobserved_preemption` | Tightened. Any radio loss, or the end of any link, made the checker trust every node about that user, even long after a release. A gap now applies to the node of that link, radio loss needs a recorded grant of that node within 1 s, a release ends a floor after 1 s, and the floors must fit beside the recorded ones. `several` 70146, 80037 and 80112 keep all 36 uses. The node is still trusted for the modulation and for which floors are first units |
+| Grants of two regions in the last 5 s are a transfer | Rejected: a user that stays in two planners keeps getting grants from both, so that leak excused itself. The user must have changed its region, and the new region's first grant must be in the last 5 s. An idle user has no such grant: small seed 322 fails under both rules |
+| Terminals record the floors of evicted links | Removed. Without those rows, 22 seeds with rain and radio loss have the same violations |
+| `failed_replacement` for a grant that never worked | Added, for a node that failed at most 4 epochs earlier and a channel that supports the grant. In small seed 71001124 a fade ended at 10.000 s, terminals released their second floor, and the remaining node was killed at 10.010 s |
+| The same for `several` 80112 | Rejected. The node was cut at 4.582 s. At 4.890 s user 5474 released the floor with which a plan had restored it, so the link that failed was not the replacement |
+| `unadopted_claim` in `several` 70553 and 80037 | Real: a quorum and a path existed. The leader handed over after 3.1 s with syncs of 905 ms, and after 1.6 s of a cut from all satellites |
+| Rewritten expectations | They follow deliberate changes and are still exact. `RankReviewerTest` now skips ranks that terminals lower, so `tests/independent` requires each to be within 2 s of an entry into a tile or cell |
+
+### Protocol
+
+| Change | Verdict |
+|---|---|
+| A release on a contended beam starts up to 0.1 s later | It avoids the check more than it serves waiters. The departed user keeps its units for one more epoch, in which they would otherwise be spare. Without it, `no-fault` 70403 has 3,998 `unserved_minimum` instead of 0, but 582,975 lost user-epochs instead of 582,905; 70265 has 985 instead of 0, and 101,450 instead of 100,879. Of 17 stored seeds with departures, 10 fail instead of 4 |
+| A vehicle lowers its own rank | It keeps the promise that a user that moved in displaces nobody. But the rank falls up to 2 s before the move, also for floors in the old tile: in `convoy`, seed 918273, 1,641 of 3,438 displacements were of a vehicle with the rank of a move that was still ahead |
+| A restarted terminal ignores an old `commit_timeout` | Accepted. That answer decides nothing, and no clock stops without its row |
+
+### The two checkers on shortages
+
+`tests/independent` was wrong about `overcommit`. It added the units of later arrivals that already used the beam, blamed
+first units, and applied a lowered rank without its delay. For `unserved_minimum` it compared ranks only at the ends of a
+wait, and freed units in the epoch of their release.
+
+| History | Counter | Python before | Python after | C++ |
+|---|---|---|---|---|
+| `convoy` 918273 at `1433075` | `overcommit` | 103 | 1 | 2 |
+| `convoy` 918273 | `overcommit`; `displaced_minimum` | 85; 3 | 0; 3 | 1; 3 |
+| `no-fault` 70575 | `overcommit`; `unserved_minimum` | 12; 6 | 0; 0 | 0; 0 |
+| `no-fault` 70341 | `unserved_minimum`; `displaced_minimum` | 304; 22 | 56; 1 | 20; 1 |
+| `several` 70146 | `displaced_minimum`; `slow_restore` | 30; 22 | 0; 22 | 0; 0 |
+
+The last difference remains. The two users that the review traced are idle, lose all coverage for 0.5 s while their host
+restarts, and get no unit. `src/checker` requires another usable node throughout the 2 s, and the definition only at their end.

@@ -38,13 +38,9 @@ void LinkRecorder::record_discarded_version(Link& link) const {
 void LinkRecorder::record_discarded_renewal(const Terminal& terminal, Link& link,
                                             Epoch limit_epoch) const {
   const bool is_entitled = terminal.is_active() && terminal.admission.phase != Phase::refused;
-  if (link.held || !link.has_units() ||
-      (is_entitled && link.grant.floor.kind != FloorKind::confirmed))
-    return;
+  if (link.held || !link.has_units() || is_entitled) return;
   const Epoch epoch = std::min(nodes_.get_node(link.node).renewed_epoch, limit_epoch - 1);
-  // The floor of an evicted link fills its beam until its release takes effect, two maps later.
-  const Epoch start_epoch = std::max(link.version + 1, is_entitled ? epoch - 1 : epoch);
-  if (epoch >= start_epoch) record_version(link, start_epoch, epoch + 1, false);
+  if (epoch > link.version) record_version(link, epoch, epoch + 1, false);
 }
 
 void LinkRecorder::close_rows(Link& link, Epoch end_epoch) const {

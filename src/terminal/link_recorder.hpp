@@ -14,8 +14,8 @@ class LinkRecorder {
   void record_link(const LinkRecord& record) const { context_.get_history().add_record(record); }
   void record_version(Link& link, Epoch start_epoch, Epoch end_epoch, bool adopted) const;
   void record_discarded_version(Link& link) const;
-  /// Records the last renewals before `limit_epoch` of units that a terminal does not hold, so that
-  /// the history shows a lease that outlives the admission and a floor that outlives its link.
+  /// Records the last renewal before `limit_epoch` of units that a released or refused terminal
+  /// does not hold, so that the history shows a lease that outlives the admission.
   void record_discarded_renewal(const Terminal& terminal, Link& link, Epoch limit_epoch) const;
   void close_grant(Link& link, Epoch limit_epoch) const;
   /// Ends a grant row at each lapse that interrupted a right of the terminal.

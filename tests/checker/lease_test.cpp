@@ -54,6 +54,62 @@ TEST_F(LeaseTest, ReservationMayOutliveAReleaseOnlyForFiveSecondsWithAQuorum) {
   EXPECT_EQ(get_report()["audited_region_count"], 0);
 }
 
+/// Fast ships under one large cell, in several regions.
+class TransferTest : public PlantedHistoryTest {
+ protected:
+  TransferTest() {
+    scenario.tunables.region_user_count = 50;
+    for (GroundCell& cell : scenario.ground_cells) cell.radius_km = 100;
+    PopulationSpec& ships = scenario.populations.front();
+    ships.kind = UserKind::ship;
+    ships.count = ship_count;
+    ships.speed_kmh = 2000;
+    ships.area.radius_km = 60;
+    scenario.run.users_per_host = ship_count / 2;
+  }
+
+  /// Admits a user that changes its region `change_count` times, all before 20 s, and lists it in
+  /// two regions. Returns the grant of its last region, which starts at 25 s.
+  GrantRecord& plant_transfer(int change_count) {
+    const RecordedRun run = record_run();
+    for (int user = 0; user < ship_count; ++user) {
+      const auto id = to_id<UserId>(user);
+      const auto get_region = [&](Epoch epoch) {
+        return run.network.get_tile_region(run.world.get_user_tile(id, epoch));
+      };
+      int count = 0;
+      for (Epoch epoch = 1; epoch < end_epoch; ++epoch)
+        count += get_region(epoch) != get_region(epoch - 1);
+      const RegionId destination = get_region(end_epoch);
+      if (count != change_count || get_region(200) != destination) continue;
+      const auto source = to_id<RegionId>(destination == RegionId{} ? 1 : 0);
+      summary.audited_regions = {source, destination};
+      for (const RegionId region : summary.audited_regions)
+        ledger.push_back({.user = id, .region = region, .in_planner = true});
+      admit_user(user, 0);
+      add_grant(user, cell_a, {10, end_epoch}).region = source;
+      GrantRecord& grant = add_grant(user, cell_b, {250, end_epoch});
+      grant.region = destination;
+      return grant;
+    }
+    throw std::logic_error("no ship has change_count changes of region");
+  }
+
+  static constexpr int ship_count = 200;
+};
+
+TEST_F(TransferTest, TwoRegionsMayListAUserForFiveSecondsAfterTheFirstGrantOfTheNewOne) {
+  GrantRecord& grant = plant_transfer(1);
+  EXPECT_EQ(count_violations()["leaked_lease"], 0);
+  --grant.start_epoch;
+  EXPECT_EQ(count_violations()["leaked_lease"], 1);
+}
+
+TEST_F(TransferTest, GrantsOfTwoRegionsAreNoTransferWithoutAMove) {
+  plant_transfer(0);
+  EXPECT_EQ(count_violations()["leaked_lease"], 1);
+}
+
 TEST_F(LeaseTest, ClaimMustBeAdoptedWithinTwoSecondsAcrossItsVersions) {
   admit_user(0, 0);
   add_grant(0, cell_a, {100, 110}).origin = GrantOrigin::restore;

@@ -128,6 +128,21 @@ TEST_F(DisplacementTest, GrantThatFollowedAFailureMayEndOnlyBeforeItsDetection) 
   EXPECT_EQ(count_violations(), one_displacement);
 }
 
+TEST_F(DisplacementTest, ReplacementMayFailInTheEpochInWhichItWouldFirstWork) {
+  revoke_grant();
+  add_fade(0s, 9600ms, {.blocked = true});
+  grants.front().start_epoch = 96;
+  GrantRecord& replacement = add_grant(0, cell_c, {20, 99});
+  FaultRecord& kill = add_fault("kill", Role::access_node, cell_c, 9600ms);
+  EXPECT_EQ(count_violations()["displaced_minimum"], 0);
+  EXPECT_EQ(count_exemptions()["failed_replacement"], 1);
+  kill.start -= 1ms;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
+  kill.start += 1ms;
+  replacement.rate_bps = min_rate_units * get_unit_rate_bps(max_cqi) + 1;
+  EXPECT_EQ(count_violations()["displaced_minimum"], 1);
+}
+
 TEST_F(DisplacementTest, LaterArrivalAfterAPreemptionByAnEarlierOneIsNoOvercommit) {
   revoke_grant();
   add_event(0, 10s, suspended);
@@ -149,14 +164,63 @@ TEST_F(DisplacementTest, PreemptionByAHigherRankNeedsANoticeInTheFirstLostEpoch)
   EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
 }
 
-TEST_F(DisplacementTest, FloorsOfAnAccessNodeCountOnlyForHigherRanksThatCannotRecord) {
-  revoke_grant();
-  add_event(0, 10s, suspended);
-  admit_user(2, units_per_beam * get_unit_rate_bps(granted_cqi));
+/// Only cell A records that user 2, of a higher rank, fills its beam in epoch 100.
+class UnobservedFloorTest : public DisplacementTest {
+ protected:
+  UnobservedFloorTest() {
+    revoke_grant();
+    add_event(0, 10s, suspended);
+    admit_user(2, units_per_beam * get_unit_rate_bps(granted_cqi), 1s, cell_c);
+    add_grant(2, cell_c, {10, end_epoch}, 0, units_per_beam);
+    floors = {{100, UserId{2}, AccessNodeId{cell_a}, units_per_beam, 0, granted_cqi}};
+  }
+
+  int count_displacements() const { return count_violations()["displaced_minimum"]; }
+};
+
+TEST_F(UnobservedFloorTest, EndOfALinkHidesOnlyTheFloorOfItsNode) {
+  LinkRecord& link = add_link(2, cell_b, 1s, 9100ms, LinkEndReason::link_limit);
+  EXPECT_EQ(count_displacements(), 1);
+  link.access_node = AccessNodeId{cell_a};
+  EXPECT_EQ(count_displacements(), 0);
+  link.end -= 1ms;
+  EXPECT_EQ(count_displacements(), 1);
+}
+
+TEST_F(UnobservedFloorTest, RadioLossHidesAFloorOnlyWithinOneSecondOfARecordedGrant) {
+  scenario.relay = {{.radio_loss = 0.1}};
+  GrantRecord& grant = add_grant(2, cell_a, {80, 90}, min_rate_units);
+  EXPECT_EQ(count_displacements(), 1);
+  ++grant.end_epoch;
+  EXPECT_EQ(count_displacements(), 0);
+}
+
+TEST_F(UnobservedFloorTest, FloorCountsForOneSecondAfterItsRelease) {
+  add_fault("kill", Role::terminal_host, 1, 9900ms);
+  add_event(2, 9100ms, released, 2);
+  EXPECT_EQ(count_displacements(), 0);
+  admissions.back().time -= 1ms;
+  EXPECT_EQ(count_displacements(), 1);
+}
+
+TEST_F(UnobservedFloorTest, FloorsMustFitBesideTheRecordedOnes) {
+  add_fault("kill", Role::terminal_host, 1, 9900ms);
+  admit_user(1, get_unit_rate_bps(granted_cqi), 3s);
+  add_grant(1, cell_a, {30, end_epoch}, min_rate_units, 1);
+  EXPECT_EQ(count_displacements(), 1);
+  --floors[0].unit_count;
+  EXPECT_EQ(count_displacements(), 0);
+}
+
+TEST_F(UnobservedFloorTest, LaterArrivalAfterAnUnobservedPreemptionIsNoOvercommit) {
+  add_waiting_successor(3s);
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+  add_fault("kill", Role::terminal_host, 1, 9900ms);
+  EXPECT_EQ(count_violations()["overcommit"], 0);
+}
+
+TEST_F(UnobservedFloorTest, FloorsCountOnlyForHigherRanksThatCannotRecord) {
   AdmissionRecord& admission = admissions.back();
-  add_grant(2, cell_c, {10, end_epoch}, 0, units_per_beam);
-  floors = {{100, UserId{2}, AccessNodeId{cell_a}, units_per_beam, 0, granted_cqi}};
-  const auto count_displacements = [&] { return count_violations()["displaced_minimum"]; };
   EXPECT_EQ(count_displacements(), 1);
   FaultRecord& kill = add_fault("kill", Role::terminal_host, 1, 9900ms);
   EXPECT_EQ(count_displacements(), 0);

@@ -120,7 +120,9 @@ RecordedRun PlantedHistoryTest::record_run() const {
   RecordedRun run{scenario, world, make_network(scenario, world), {summary}};
   std::vector<RecordFile>& files = run.history.files;
   for (const std::uint32_t host : {0, 1}) {
-    const auto is_on_host = [&](UserId user) { return to_index(user) / 2 == host; };
+    const auto is_on_host = [&](UserId user) {
+      return to_index(user) / scenario.run.users_per_host == host;
+    };
     files.push_back(write_rows({Role::terminal_host, host}, 0, is_on_host, admissions, demand,
                                links, grants, generator_lags));
   }

@@ -19,7 +19,7 @@ def parse_user_range(text):
     return range(first, last + 1)
 
 
-def parse_job_count(text):
+def parse_count(text):
     if int(text) < 1:
         raise ValueError(text)
     return int(text)
@@ -45,11 +45,17 @@ def make_parser():
         "--replicas", type=int, default=5, help="per region: 5 (default), or 3 with under 5 zones"
     )
     parser.add_argument(
+        "--users-per-host",
+        type=parse_count,
+        default=Parameters.users_per_host,
+        help="run.users_per_host of the scenario; default: %(default)s",
+    )
+    parser.add_argument(
         "--radio-loss", action="store_true", help="the scenario has radio_loss, which delays maps"
     )
     parser.add_argument(
         "--jobs",
-        type=parse_job_count,
+        type=parse_count,
         default=len(os.sched_getaffinity(0)),
         help="parallel processes; default: one per core",
     )
@@ -65,6 +71,7 @@ def check_directories(options):
         options.replicas,
         options.radio_loss,
         report["simulated"],
+        options.users_per_host,
     )
     history = export_history(options.program, options.directories, options.jobs)
     print(f"read {len(history.users)} users and {len(history.grants)} grant rows", flush=True)

@@ -90,18 +90,22 @@ class BeamLoads:
             for user in changing_users:
                 min_rate_bps[np.searchsorted(users, user)] = self.changing_rates_bps[user]
         times_ms = np.arange(self.network.epoch_count) * EPOCH_MS
-        is_present = ~(times_ms + EPOCH_MS > release_ms)
-        is_admitted = is_present & (times_ms >= admission_ms)
+        # A map precedes its epoch, so a release frees no unit of the epoch that contains it.
+        is_present = ~(times_ms >= release_ms)
+        is_admitted = ~(times_ms + EPOCH_MS > release_ms) & (times_ms >= admission_ms)
         units = self.sum_by_user(users, grants, "unit_count")
         limits = -(-min_rate_bps * units // self.sum_by_user(users, grants, "rate_bps").clip(1))
         units = (np.minimum(units, limits) * is_present).astype(np.int16)
         is_waiting = is_admitted & (self.compute_granted_bps(users) < min_rate_bps)
         return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0))
 
+    def select_first_unit_claims(self, beam):
+        claims = self.first_unit_claims
+        return claims[(claims.access_node == beam[0]) & (claims.beam == beam[1])]
+
     def count_first_units(self, beam):
         """Returns, per epoch, the number of claims in `beam` of best effort or of one unit."""
-        claims = self.first_unit_claims
-        claims = claims[(claims.access_node == beam[0]) & (claims.beam == beam[1])]
+        claims = self.select_first_unit_claims(beam)
         claims = claims.drop_duplicates(["user", "version", "start_epoch"])
         return sum_intervals(0, claims, 1, (1, self.network.epoch_count))[0]
 
@@ -119,15 +123,15 @@ class BeamLoads:
         was_waiting, was_admitted = (
             mask[np.ix_(rows, previous_epochs)] for mask in (load.is_waiting, load.is_admitted)
         )
-        is_higher = self.ranks.is_higher(others, user, start)
-        is_higher |= self.ranks.is_higher(others, user, end - 1)
+        is_higher = self.ranks.is_higher(others[:, None], user, np.arange(start, end))
 
         # What a lower rank acquires, except in a handover without a gap, passes `user` over.
         gains = changes.clip(0) * (was_waiting | ~was_admitted)
         units = units * (leads[rows] >= 0)
-        spare_units += np.minimum(gains.cumsum(axis=1), units)[~is_higher].sum(axis=0)
+        acquired_units = np.minimum((gains * ~is_higher).cumsum(axis=1), units)
+        spare_units += (acquired_units * ~is_higher).sum(axis=0)
 
-        completing_gains = gains * (is_higher[:, None] & ~load.is_waiting[rows, epochs])
+        completing_gains = gains * (is_higher & ~load.is_waiting[rows, epochs])
         awaited_gains = sum_windows(completing_gains[:, ::-1], TRANSFER_EPOCHS + 1)[:, ::-1]
         awaited_units = ((awaited_gains - completing_gains) * was_waiting).sum(axis=0)
         is_fading = unit_rates_bps[epochs] < unit_rates_bps[previous_epochs]

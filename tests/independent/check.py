@@ -27,6 +27,7 @@ class Parameters:
     replica_count: int = 5
     has_radio_loss: bool = False
     is_simulated: bool = True
+    users_per_host: int = 50_000
 
 
 @dataclass

@@ -1,5 +1,7 @@
 """Checks of the epoch in which a user falls under its minimum."""
 
+from functools import partial
+
 import numpy as np
 
 from .exemptions import TOKEN_EPOCHS, list_clock_exemptions
@@ -42,6 +44,16 @@ def is_missed_renewal(timeline, grant):
     return not is_replaced and not is_removed
 
 
+def has_channel(timeline, grant, epoch):
+    """Returns whether `grant` would work in `epoch` if its access node ran."""
+    return any(
+        get_beam(row) == get_beam(grant)
+        and row.start_ms <= epoch * EPOCH_MS < row.end_ms
+        and row.unit_rate_bps * grant.unit_count >= grant.rate_bps
+        for row in timeline.coverage
+    )
+
+
 def has_failed_replacement(timeline, network, lost_grant):
     """Returns whether grants that would have completed the minimum have recently stopped working.
 
@@ -58,9 +70,11 @@ def has_failed_replacement(timeline, network, lost_grant):
         if grant.access_node == lost_grant.access_node and grant.version <= lost_grant.version:
             continue
         fails = timeline.is_supported(grant, epochs - 1) & ~timeline.is_supported(grant, epochs)
+        is_running = network.running_epochs[grant.access_node]
+        is_undetected = ~is_running[epochs] & (epochs >= epoch - UNDETECTED_EPOCHS)
+        if has_channel(timeline, grant, epoch):
+            fails |= is_undetected & is_running[epochs - 1]
         fails &= epochs <= grant.end_epoch
-        is_undetected = ~network.running_epochs[grant.access_node][epochs]
-        is_undetected &= epochs >= epoch - UNDETECTED_EPOCHS
         rate_bps += grant.rate_bps * np.any(fails & (is_undetected | (epochs > service_start)))
     return rate_bps >= timeline.min_rate_bps[epoch]
 
@@ -68,9 +82,10 @@ def has_failed_replacement(timeline, network, lost_grant):
 class DisplacementChecker:
     """Each `find_` method yields (start epoch, end epoch, exemption or None)."""
 
-    def __init__(self, network, loads, parameters):
+    def __init__(self, network, loads, floors, parameters):
         self.network = network
         self.loads = loads
+        self.floors = floors
         self.parameters = parameters
 
     def find_displacements(self, timeline):
@@ -94,12 +109,15 @@ class DisplacementChecker:
                 return "delayed_map"
             if not self.parameters.is_simulated:
                 return "cpu_late_map"
-        if timeline.suspended[epoch] and any(
+        beams = set(map(get_beam, lost_grants)) if timeline.suspended[epoch] else set()
+        if any(
             self.is_filled_by_higher_ranks(timeline.user, beam, epoch, offset)
-            for beam in set(map(get_beam, lost_grants))
-            for offset in range(DISPLACEMENT_EPOCHS + 1)
+            for beam in beams
+            for offset in range(min(DISPLACEMENT_EPOCHS + 1, timeline.epoch_count - epoch))
         ):
             return "preemption"
+        if any(self.is_filled_by_announced_floors(timeline.user, beam, epoch) for beam in beams):
+            return "unobserved_preemption"
         if any(has_failed_replacement(timeline, self.network, grant) for grant in lost_grants):
             return "failed_replacement"
         can_expire = epoch >= TOKEN_EPOCHS
@@ -107,50 +125,77 @@ class DisplacementChecker:
             return "no_valid_token"
         return None
 
-    def is_filled_by_higher_ranks(self, user, beam, epoch, offset=0, is_included=True):
-        """Tests `epoch + offset` after a loss in `epoch`. `is_included` masks the beam's users."""
-        load, epochs = self.loads.get_load(beam), slice(epoch + offset, epoch + offset + 1)
-        is_higher = self.loads.ranks.is_higher(load.users, user, epoch, offset) & is_included
-        units = load.units[is_higher, epochs].sum() + self.loads.get_first_units(beam)[epochs].sum()
-        return units + load.get_own_units(user, epoch - 1) > UNITS_PER_BEAM
+    def count_remaining_units(self, user, beam, epoch, offset, excluded_users, hidden_units=None):
+        """Returns what `user` and higher ranks leave `offset` epochs after a loss in `epoch`."""
+        load = self.loads.get_load(beam)
+        users, units = load.users, load.units[:, epoch + offset]
+        if hidden_units is not None:
+            users, units = np.append(users, hidden_units.index), np.append(units, hidden_units)
+        is_higher = self.loads.ranks.is_higher(users, user, epoch, offset)
+        held_units = units[is_higher & ~np.isin(users, [user, *excluded_users])].sum()
+        held_units += self.loads.get_first_units(beam)[epoch + offset]
+        return UNITS_PER_BEAM - held_units - load.get_own_units(user, epoch - 1)
 
-    def is_filled_by_earlier_arrivals(self, user, beam, epoch):
-        is_later = self.loads.ranks.is_later_arrival(self.loads.get_load(beam).users, user, epoch)
-        return self.is_filled_by_higher_ranks(user, beam, epoch, is_included=~is_later)
+    def is_filled_by_higher_ranks(self, user, beam, epoch, offset, excluded_users=()):
+        count_units = partial(self.count_remaining_units, user, beam, epoch, offset, excluded_users)
+        return (
+            count_units() < 0
+            or count_units(self.floors.count_discarded_units(beam, epoch + offset)) < 0
+        )
+
+    def is_filled_by_announced_floors(self, user, beam, epoch, excluded_users=()):
+        units, first_unit_count = self.floors.get_unobserved_floors(beam, epoch)
+        units = units.combine(self.floors.count_discarded_units(beam, epoch), max, 0)
+        remaining_units = self.count_remaining_units(user, beam, epoch, 0, excluded_users, units)
+        return remaining_units < first_unit_count
 
     def find_overcommits(self, timeline):
         for start, end, grants in list_outages(timeline):
             is_fade = not would_carry_minimum(timeline, grants, start)
             if is_fade and end - start <= RESTORE_EPOCHS:
                 continue
-            # After a fade, later arrivals must still be the obstacle when the 2 s end.
-            first = start + (RESTORE_EPOCHS - DISPLACEMENT_EPOCHS) * is_fade
-            epochs = slice(first, first + DISPLACEMENT_EPOCHS + 1)
+            is_caused = self.is_prolonged_by_arrivals if is_fade else self.is_started_by_arrivals
             if any(
-                self.has_new_later_arrival(timeline.user, beam, start)
-                and self.fits_but_for_later_arrivals(timeline, beam, epochs)
-                and (is_fade or not self.is_filled_by_earlier_arrivals(timeline.user, beam, start))
+                is_caused(timeline, beam, start)
                 for beam in set(map(get_beam, grants))
                 if timeline.unit_rates_bps[beam][start] > 0
             ):
                 yield start, end, None
 
-    def has_new_later_arrival(self, user, beam, epoch):
-        """Returns whether a later arrival gets its first units in `beam` just after `epoch`."""
+    def find_new_arrivals(self, user, beam, epoch):
+        """Masks the later arrivals that get their first units in `beam` just after `epoch`."""
         load = self.loads.get_load(beam)
-        is_new = load.units[:, epoch:epoch + DISPLACEMENT_EPOCHS + 1].any(axis=1)
+        epochs = slice(epoch, epoch + DISPLACEMENT_EPOCHS + 1)
+        # A first unit may preempt any minimum.
+        is_new = (load.units[:, epochs] > load.is_waiting[:, epochs]).any(axis=1)
         is_new &= load.units[:, epoch - 1] == 0
         is_new &= self.loads.ranks.is_later_arrival(load.users, user, epoch)
-        return any(self.awaits_first_grant(other, epoch) for other in load.users[is_new])
+        is_new[is_new] = [self.awaits_first_grant(other, epoch) for other in load.users[is_new]]
+        return is_new
 
-    def fits_but_for_later_arrivals(self, timeline, beam, epochs):
+    def is_started_by_arrivals(self, timeline, beam, epoch):
+        """Returns whether the lost units would fit in `beam`, but for those of new arrivals."""
         load, user = self.loads.get_load(beam), timeline.user
+        is_new = self.find_new_arrivals(user, beam, epoch)
+        epochs = slice(epoch, epoch + DISPLACEMENT_EPOCHS + 1)
+        lost_units = load.get_own_units(user, epoch - 1) - load.get_own_units(user, epochs)
+        missing_units = lost_units - load.free_units[epochs]
+        would_fit = (lost_units > 0) & (missing_units <= load.units[is_new, epochs].sum(axis=0))
+        is_taken = would_fit[0] and np.any(would_fit & (missing_units > 0))
+        new_users = load.users[is_new]
+        return is_taken and not self.is_filled_by_announced_floors(user, beam, epoch, new_users)
+
+    def is_prolonged_by_arrivals(self, timeline, beam, epoch):
+        """After a fade in `epoch`, later arrivals must still be the obstacle when the 2 s end."""
+        load, user = self.loads.get_load(beam), timeline.user
+        epochs = slice(epoch + RESTORE_EPOCHS - DISPLACEMENT_EPOCHS, epoch + RESTORE_EPOCHS + 1)
         is_later = self.loads.ranks.is_later_arrival(load.users, user, epochs.start)
         unit_rates_bps = timeline.unit_rates_bps[beam][epochs]
         spare_bps = (load.free_units[epochs] + load.get_own_units(user, epochs)) * unit_rates_bps
         missing_bps = timeline.min_rate_bps[epochs] - spare_bps
         later_bps = load.units[is_later, epochs].sum(axis=0) * unit_rates_bps
-        return np.any((missing_bps > 0) & (missing_bps <= later_bps))
+        would_fit = np.any((missing_bps > 0) & (missing_bps <= later_bps))
+        return would_fit and self.find_new_arrivals(user, beam, epoch).any()
 
     def awaits_first_grant(self, user, epoch):
         """Returns whether no grant of `user` started between its arrival and `epoch`."""

@@ -40,6 +40,8 @@ class PlantedRun:
         ]
         self.demand = [dict(time_ms=0, user=BEST_EFFORT_USER, demand_bps=1000)]
         self.parameters = Parameters(END_EPOCH / 10)
+        self.floors = []
+        self.add_floor(MINIMUM_USER, 2, 4000)
         self.add_plan(0, term=2)
         self.add_fault("gateway:a", 1000, 2000)
         for user, min_rate_bps in (MINIMUM_USER, MIN_RATE_BPS), (BEST_EFFORT_USER, 0):
@@ -69,6 +71,10 @@ class PlantedRun:
         row |= dict(sent_ms=start_epoch * 100 - 40, received_ms=start_epoch * 100 - 35)
         self.grants.append(row | values)
         return self.grants[-1]
+
+    def add_floor(self, user, epoch, unit_count, first_unit=0):
+        row = dict(epoch=epoch, access_node=0, beam=0, user=user, unit_count=unit_count)
+        self.floors.append(row | dict(rate_bps=unit_count * UNIT_RATE_BPS, first_unit=first_unit))
 
     def add_plan(self, time_ms, term, result="accepted", region=0):
         row = dict(time_ms=time_ms, access_node=0, region=region, term=term, result=result)
@@ -117,6 +123,14 @@ class PlantedRun:
         self.add_event(NEW_USER, admission_ms, "suspended")
         self.add_grant(NEW_USER, start_epoch, unit_count, end_epoch=end_epoch)
 
+    def add_third_minimum(self, unit_count, admission_epoch):
+        """Gives `BEST_EFFORT_USER` a minimum, on the units that follow those of `MINIMUM_USER`."""
+        rate_bps = unit_count * UNIT_RATE_BPS
+        for row in self.admissions:
+            if row["user"] == BEST_EFFORT_USER:
+                row.update(min_rate_bps=rate_bps, admission_epoch=admission_epoch)
+        self.best_effort_grant.update(first_unit=4000, unit_count=unit_count, rate_bps=rate_bps)
+
     def check_promises(self):
         nodes = [
             dict(access_node=node, kind="cell" if node == CELL else "satellite", name=node)
@@ -126,7 +140,8 @@ class PlantedRun:
         tables = users, nodes, self.admissions, self.links, self.grants, self.plans, self.faults
         batches = [(range(3), make_table(self.coverage))]
         interference = make_table(self.tiles)[:0]
-        history = History(*map(make_table, (*tables, self.demand, self.tiles)), interference)
+        tables = map(make_table, (*tables, self.demand, self.tiles, self.floors))
+        history = History(*tables, interference)
         return check_history(history, batches, self.parameters, job_count=2)
 
     def assert_counters(self, *counters, is_broken=True, exemption=None):

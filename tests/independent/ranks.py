@@ -2,12 +2,42 @@
 
 import numpy as np
 
-from .tables import EPOCH_MS
+from .tables import EPOCH_MS, get_epoch
 from .terms import select_acknowledgements, select_changes
 
 EPOCH_BITS = 32
 # A map that preempts under a user's old rank can be for the epoch of the new rank, or the next.
 RANK_DELAY_EPOCHS = 2
+# A vehicle claims floors this long before it enters a tile or a cell.
+MOVE_LEAD_EPOCHS = 20
+
+
+def find_unjustified_ranks(timeline, cells):
+    """Yields (start epoch, end epoch, None) if a rank falls without a release, increase or move.
+
+    A leader's change has the reason `no_capacity`, and can follow the move at any time. A
+    terminal's change must state an epoch within 2 s of the move.
+    """
+    cell_rows = [row for row in timeline.coverage if row.access_node in cells]
+    ends = {(row.access_node, row.end_ms) for row in cell_rows}
+    entries = [row for row in cell_rows if (row.access_node, row.start_ms) not in ends]
+    move_epochs = [get_epoch(row.start_ms) for row in timeline.tiles + entries if row.start_ms > 0]
+    move_epochs.append(timeline.epoch_count)  # No table has the moves after the run.
+    rank_epoch, min_rate_bps = None, 0
+    for row in timeline.admissions:
+        if row.event == "released":
+            rank_epoch = None
+        if row.event != "admitted":
+            continue
+        epoch = get_epoch(row.time_ms)
+        if rank_epoch is None or row.min_rate_bps > min_rate_bps:
+            rank_epoch = row.admission_epoch or epoch
+        elif row.admission_epoch > rank_epoch:
+            rank_epoch = row.admission_epoch
+            first = 0 if row.reason == "no_capacity" else rank_epoch - MOVE_LEAD_EPOCHS
+            if not any(first <= move <= epoch + MOVE_LEAD_EPOCHS for move in move_epochs):
+                yield epoch, epoch + 1, None
+        min_rate_bps = row.min_rate_bps
 
 
 class StepFunctions:
@@ -47,19 +77,19 @@ class Ranks:
         # While a priority changes, an access node can know the old or the new one.
         get_priorities, lags = self.priorities.get_values, (0, RANK_DELAY_EPOCHS)
         leads = np.max([get_priorities(others, epoch + offset - lag) for lag in lags], axis=0)
-        leads -= min(get_priorities(user, epoch - lag) for lag in lags)
+        leads -= np.min([get_priorities(user, epoch - lag) for lag in lags], axis=0)
         get_epochs = self.admission_epochs.get_values
         other_epochs = get_epochs(others, epoch + offset - RANK_DELAY_EPOCHS)
         delays = other_epochs - get_epochs(user, epoch - 1)
         return (leads > 0) | (leads == 0) & ((delays < 0) | (delays == 0) & (others < user))
 
-    def get_arrival_epochs(self, users, epoch):
+    def get_arrival_epochs(self, users, epoch, delay_epochs=RANK_DELAY_EPOCHS):
         """A user arrives with its admission, and again when it enters another tile."""
         return np.maximum(
-            self.admission_epochs.get_values(users, epoch),
+            self.admission_epochs.get_values(users, epoch - delay_epochs),
             self.tile_entry_epochs.get_values(users, epoch),
         )
 
     def is_later_arrival(self, others, user, epoch):
-        is_later = self.get_arrival_epochs(others, epoch) > self.get_arrival_epochs(user, epoch)
+        is_later = self.get_arrival_epochs(others, epoch) > self.get_arrival_epochs(user, epoch, 1)
         return is_later & (self.get_priority_leads(others, user, epoch) <= 0)

@@ -5,7 +5,7 @@ import pandas as pd
 
 from .parallel import map_in_processes
 from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM
-from .terms import select_acknowledgements, select_changes
+from .terms import select_acknowledgements
 
 TERMS = ["min_rate_bps", "priority"]
 LINK = ["user", "access_node"]
@@ -183,18 +183,6 @@ def find_invalid_answers(history):
     return pd.concat([invalid_answers, find_unjustified_voids(history)])
 
 
-def find_unjustified_ranks(history):
-    """Only a move to another tile, a release or a higher minimum changes an admission epoch."""
-    answers = select_acknowledgements(history)
-    answers = answers.assign(is_increase=answers.groupby("user").min_rate_bps.diff() > 0)
-    ranks = select_changes(answers, "admission_epoch")
-    changes = ranks[ranks.duplicated("user") & ~ranks.is_increase]
-    moves_ms = history.tiles.groupby("user").end_ms.min()
-    releases_ms = select_events(history, "released").groupby("user").time_ms.min()
-    earliest_ms = np.fmin(changes.user.map(moves_ms), changes.user.map(releases_ms))
-    return changes[changes.time_ms < earliest_ms]
-
-
 def find_overcommits(history):
     """Finds grants of units that do not exist, and grants to users who were never admitted.
 
@@ -255,9 +243,7 @@ def check_users(history, max_links):
     return {
         "version_regression": find_version_regressions(history),
         "lost_admission": find_lost_admissions(history),
-        "invalid_answer": pd.concat(
-            [find_invalid_answers(history), find_unjustified_ranks(history)]
-        ),
+        "invalid_answer": find_invalid_answers(history),
         "overcommit": find_overcommits(history),
         "link_limit": pd.concat(
             [find_excess_links(history, max_links), find_grants_without_link(history)]

@@ -7,7 +7,9 @@ from functools import partial
 from .capacity import BeamLoads
 from .deadlines import DeadlineChecker
 from .displacements import DisplacementChecker
+from .floors import HiddenFloors
 from .parallel import map_in_processes
+from .ranks import find_unjustified_ranks
 from .tables import EPOCH_MS, get_next_epoch
 from .timeline import Timeline, group_by_user, select_users
 
@@ -40,7 +42,9 @@ class ServiceChecker:
         self.warmup_epochs = round(parameters.warmup_s * 1000 / EPOCH_MS)
         loads = BeamLoads(history, network)
         self.deadlines = DeadlineChecker(network, loads, parameters.max_links)
-        self.displacements = DisplacementChecker(network, loads, parameters)
+        floors = HiddenFloors(history, loads, parameters)
+        self.displacements = DisplacementChecker(network, loads, floors, parameters)
+        self.cells = set(history.access_nodes.access_node[history.access_nodes.kind == "cell"])
         self.findings = Findings()
 
     def check_users(self, users, coverage, job_count):
@@ -69,6 +73,7 @@ class ServiceChecker:
         results = self.deadlines.check_deadlines(timeline, drops) | {
             "displaced_minimum": self.displacements.find_displacements(timeline),
             "overcommit": self.displacements.find_overcommits(timeline),
+            "invalid_answer": find_unjustified_ranks(timeline, self.cells),
         }
         for counter, rows in results.items():
             violations = findings.violations[counter]

@@ -17,7 +17,7 @@ CHUNK_BYTES = 16 << 20
 
 COLUMN_TYPES = {
     **dict.fromkeys(["user", "access_node", "beam", "first_unit", "unit_count"], "int32"),
-    **dict.fromkeys(["start_epoch", "end_epoch", "version"], "int32"),
+    **dict.fromkeys(["epoch", "start_epoch", "end_epoch", "version"], "int32"),
     **dict.fromkeys(["time_ms", "start_ms", "end_ms", "sent_ms", "received_ms"], "float64"),
     **dict.fromkeys(["term", "sequence", "rate_bps", "min_rate_bps", "unit_rate_bps"], "int64"),
     **dict.fromkeys(["event", "origin", "result", "population"], "category"),
@@ -39,6 +39,7 @@ class History:
     faults: pd.DataFrame
     demand: pd.DataFrame
     tiles: pd.DataFrame
+    floors: pd.DataFrame
     interference: pd.DataFrame
 
     def select_partition(self, column, index, count):

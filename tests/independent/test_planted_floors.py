@@ -3,7 +3,7 @@
 import pytest
 
 from . import check
-from .planted_run import BEST_EFFORT_USER, END_EPOCH, MINIMUM_USER, NEW_USER, UNIT_RATE_BPS
+from .planted_run import BEST_EFFORT_USER, CELL, END_EPOCH, MINIMUM_USER, NEW_USER, UNIT_RATE_BPS
 
 
 def revoke_minimum(run, epoch_count):
@@ -73,6 +73,120 @@ def test_preemption_needs_a_notice_and_a_beam_of_higher_ranks(
     run.add_event(MINIMUM_USER, notice_ms, "suspended")
     run.add_second_minimum(4900, unit_count, END_EPOCH, priority=priority)
     run.assert_counters(*counters, is_broken=bool(counters), exemption="preemption")
+
+
+def test_replacement_that_fails_before_it_first_works(run, excess):
+    revoke_minimum(run, 1)
+    run.add_link(MINIMUM_USER, 2)
+    run.add_grant(MINIMUM_USER, 2, 4000, access_node=2, end_epoch=48)
+    run.add_fault("satellite:2", 4600 - excess)
+    run.coverage[2]["start_ms"] = 4600
+    run.assert_counters("displaced_minimum", is_broken=excess, exemption="failed_replacement")
+    run.coverage[2]["unit_rate_bps"] -= 1
+    run.assert_counters("displaced_minimum")
+
+
+@pytest.fixture
+def unobserved_run(run):
+    """Only satellite 0 records that `NEW_USER`, of a higher rank, preempts in epoch 50."""
+    revoke_minimum(run, 1)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(100, 6001, END_EPOCH, start_epoch=2)
+    run.links[-1]["access_node"] = run.grants[-1]["access_node"] = 2
+    run.add_floor(NEW_USER, 50, 6001)
+    run.parameters.users_per_host = 1
+    return run
+
+
+def assert_unobserved_preemption(run, is_broken):
+    run.assert_counters("displaced_minimum", is_broken=is_broken, exemption="unobserved_preemption")
+
+
+@pytest.mark.parametrize(
+    "host, start_ms, end_ms, is_broken",
+    [
+        (NEW_USER, 3100, None, False),
+        (NEW_USER, 3099, None, True),
+        (NEW_USER, 3900, 4100, False),
+        (NEW_USER, 3900, 4099, True),
+        (BEST_EFFORT_USER, 4900, None, True),
+    ],
+)
+def test_host_fault_hides_floors(unobserved_run, host, start_ms, end_ms, is_broken):
+    unobserved_run.add_fault(f"terminal_host:{host}", start_ms, end_ms)
+    assert_unobserved_preemption(unobserved_run, is_broken)
+
+
+@pytest.mark.parametrize(
+    "node, end_ms, is_broken", [(0, 4100, False), (0, 4099, True), (1, 4100, True)]
+)
+def test_end_of_a_link_hides_the_floor_of_its_node(unobserved_run, node, end_ms, is_broken):
+    unobserved_run.add_link(NEW_USER, node)
+    unobserved_run.links[-1].update(end_ms=end_ms, end_reason="link_limit")
+    assert_unobserved_preemption(unobserved_run, is_broken)
+
+
+def test_radio_loss_hides_a_floor_only_near_a_recorded_grant(unobserved_run, excess):
+    unobserved_run.parameters.has_radio_loss = True
+    unobserved_run.add_grant(NEW_USER, 30, first_unit=5000, end_epoch=41 - excess, adopted=0)
+    assert_unobserved_preemption(unobserved_run, excess)
+
+
+def test_unobserved_floor_counts_for_one_second_after_its_release(unobserved_run, excess):
+    unobserved_run.add_fault(f"terminal_host:{NEW_USER}", 4900)
+    unobserved_run.add_event(NEW_USER, 4100 - excess, "released", sequence=2)
+    unobserved_run.grants[-1]["end_epoch"] = 41
+    assert_unobserved_preemption(unobserved_run, excess)
+
+
+def test_unobserved_floor_counts_up_to_the_minimum(unobserved_run):
+    unobserved_run.add_fault(f"terminal_host:{NEW_USER}", 4900)
+    unobserved_run.floors[-1]["rate_bps"] *= 2
+    assert_unobserved_preemption(unobserved_run, is_broken=True)
+
+
+def test_unobserved_floor_must_fit_beside_the_recorded_ones(unobserved_run, excess):
+    unobserved_run.add_fault(f"terminal_host:{NEW_USER}", 4900)
+    unobserved_run.add_third_minimum(3999 + excess, admission_epoch=3)
+    assert_unobserved_preemption(unobserved_run, excess)
+
+
+def test_discarded_floor_fills_a_beam(unobserved_run, excess):
+    unobserved_run.add_grant(NEW_USER, 50, 6001 - excess, end_epoch=51, adopted=0)
+    unobserved_run.assert_counters("displaced_minimum", is_broken=excess, exemption="preemption")
+
+
+@pytest.mark.parametrize("unit_count, counters", [(1, []), (2, ["overcommit"])])
+def test_first_unit_of_a_later_arrival_is_no_overcommit(run, unit_count, counters):
+    revoke_minimum(run, 1)
+    run.add_second_minimum(4900, 2, end_epoch=51)
+    run.grants[-1].update(unit_count=unit_count, rate_bps=unit_count * UNIT_RATE_BPS)
+    run.add_event(NEW_USER, 5100, "released", sequence=2)
+    run.add_third_minimum(6000, admission_epoch=3)
+    run.assert_counters("displaced_minimum", *counters)
+
+
+def test_later_arrival_that_already_used_the_beam_is_no_overcommit(run, excess):
+    revoke_minimum(run, 1)
+    run.add_second_minimum(4900, 10, END_EPOCH)
+    run.add_third_minimum(6000, admission_epoch=3)
+    if not excess:
+        run.best_effort_grant["end_epoch"] = 50
+        run.add_grant(BEST_EFFORT_USER, 50, 6001, first_unit=10, rate_bps=6000 * UNIT_RATE_BPS)
+    run.assert_counters("displaced_minimum", *["overcommit"] * excess)
+
+
+@pytest.mark.parametrize("enters_cell", [False, True])
+def test_terminal_lowers_its_rank_only_within_two_seconds_of_a_move(run, excess, enters_cell):
+    if enters_cell:
+        run.coverage[CELL]["start_ms"] = 5000
+    else:
+        run.move_user(MINIMUM_USER, 5000)
+    for time_ms in 3000 - excess, 7099 + excess:
+        run.lower_rank(MINIMUM_USER, time_ms)
+        run.admissions[-1]["reason"] = ""
+        run.assert_counters("invalid_answer", is_broken=excess)
+        run.admissions.pop()
 
 
 def test_overcommit_by_a_late_first_grant(run):
@@ -171,6 +285,34 @@ def test_lower_rank_passes_a_waiting_user(run, priority, is_broken):
     run.add_event(MINIMUM_USER, 5000, "suspended")
     run.add_second_minimum(5900, 6001, END_EPOCH, start_epoch=60, priority=priority)
     run.assert_counters("unserved_minimum", is_broken=is_broken)
+
+
+def test_rank_at_the_acquisition_decides_whether_a_waiter_is_passed(run, excess):
+    """Both users move, so `NEW_USER` has the higher rank only between the two moves."""
+    run.keep_one_satellite()
+    run.interrupt_minimum(END_EPOCH)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(5900, 6001, END_EPOCH, start_epoch=61)
+    for user, time_ms in (MINIMUM_USER, 6099 + excess), (NEW_USER, 9000):
+        run.move_user(user, time_ms)
+        run.lower_rank(user, time_ms)
+    run.assert_counters("unserved_minimum", is_broken=excess)
+
+
+def test_release_frees_no_unit_of_its_own_epoch(run, excess):
+    run.keep_one_satellite()
+    run.interrupt_minimum(50)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(4900, 6001, end_epoch=80, priority=1)
+    run.add_event(NEW_USER, 7901 - excess, "released", sequence=2)
+    run.assert_counters("unserved_minimum", is_broken=excess)
+
+
+def test_handover_under_the_previous_rank_is_no_arrival(run, excess):
+    preempt_by_handover(run, 100)
+    run.move_user(NEW_USER, 6800)
+    run.lower_rank(NEW_USER, 4900 - excess)
+    run.assert_counters("overcommit", "displaced_minimum", is_broken=excess, exemption="preemption")
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,7 @@ class Timeline:
         self.epoch_count = network.epoch_count
         self.admissions = sorted(admissions, key=lambda row: row.time_ms)
         self.demand = sorted(demand, key=lambda row: row.time_ms)
+        self.coverage = coverage
         self.links = links
         self.tiles = tiles
         self.versions = [grant for grant in grants if grant.adopted]

@@ -7,6 +7,7 @@
 #include "checker/parallel.hpp"
 #include "checker/promises/spare_capacity.hpp"
 #include "history/enum_names.hpp"
+#include "radio/link_budget.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -99,6 +100,22 @@ bool has_failed_unplanned(const UserTimeline& user, const GrantRecord& grant, Ep
          path.get_segment(epoch).tile != path.get_segment(epoch - 1).tile;
 }
 
+/// Whether `grant` would work in `epoch`, but for a failure of its node that is still undetectable.
+bool has_undetected_failure(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
+  const std::optional<EpochSpan> operation =
+      user.context.operating_epochs[to_index(grant.access_node)].find_next_span(
+          epoch - undetected_epochs - 1);
+  if (!grant.adopted || !operation || operation->end > std::min(epoch, grant.end_epoch))
+    return false;
+  bool has_channel = false;
+  user.channel.visit_coverage(
+      grant.access_node, {epoch, epoch + 1}, max_cqi, [&](BeamIndex beam, EpochSpan, Cqi cqi) {
+        has_channel |=
+            beam == grant.beam && get_unit_rate_bps(cqi) * grant.units.unit_count >= grant.rate_bps;
+      });
+  return has_channel;
+}
+
 /// Whether grants that could replace `lost` failed shortly before `epoch`: while `lost` worked, or
 /// too late to be detected. A grant that restored the service after a failure has no such excuse.
 bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoch epoch) {
@@ -123,7 +140,8 @@ bool has_replacement_failed(const UserTimeline& user, const LostBeam& lost, Epoc
              (is_undetected ||
               std::ranges::any_of(user.get_working_grants(supported.end - 1), is_on_lost_beam));
     };
-    if (std::ranges::any_of(user.get_supported_epochs(grant, recent), ends_in_failure))
+    if (std::ranges::any_of(user.get_supported_epochs(grant, recent), ends_in_failure) ||
+        has_undetected_failure(user, grant, epoch))
       rate_bps += grant.rate_bps;
   }
   for (const GrantRecord* grant : user.get_working_grants(epoch)) {
@@ -257,24 +275,34 @@ class DisplacementCheck {
   }
 
   /// Returns the units of higher ranks and first units in the first epoch of `displacement`, with
-  /// the floors that their terminals could not record.
+  /// the floors that their terminals could not record. Returns 0 if those floors do not fit beside
+  /// the recorded ones. `excluded_users` is sorted.
   int count_announced_units(const Displacement& displacement, BeamId beam,
                             std::span<const UserId> excluded_users = {}) {
     const Epoch epoch = displacement.epochs.start;
-    std::map<UserId, int> counts;
+    struct UnitCounts {
+      int total = 0;
+      int of_higher_rank = 0;
+    };
+    std::map<UserId, UnitCounts> counts_by_user;
     const auto add_rows = [&](std::span<const HeldUnits> rows) {
       for (const HeldUnits& row : rows) {
-        if (row.epochs.contains(epoch) && row.rank.is_higher_than(displacement.rank))
-          counts[row.rank.user] = std::max(counts[row.rank.user], row.unit_count);
+        if (!row.epochs.contains(epoch)) continue;
+        UnitCounts& counts = counts_by_user[row.rank.user];
+        counts.total = std::max(counts.total, row.unit_count);
+        if (row.rank.is_higher_than(displacement.rank))
+          counts.of_higher_rank = std::max(counts.of_higher_rank, row.unit_count);
       }
     };
     add_rows(load_held_units(beam, epoch));
     add_rows(unobserved_.list_floors(beam, epoch));
-    counts.erase(displacement.rank.user);
-    for (const UserId user : excluded_users) counts.erase(user);
-    int unit_sum = 0;
-    for (const auto& [user, unit_count] : counts) unit_sum += unit_count;
-    return unit_sum;
+    UnitCounts sums;
+    for (const auto& [user, counts] : counts_by_user) {
+      sums.total += counts.total;
+      if (user != displacement.rank.user && !std::ranges::binary_search(excluded_users, user))
+        sums.of_higher_rank += counts.of_higher_rank;
+    }
+    return sums.total <= units_per_beam ? sums.of_higher_rank : 0;
   }
 
   /// Returns the first grant of a later arrival without which, and others like it, `lost` would

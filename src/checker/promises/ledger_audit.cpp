@@ -2,25 +2,29 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <ranges>
 
 #include "history/history_reader.hpp"
 
 namespace skylease::checker {
 namespace {
 
-/// Two regions list a user during its transfer.
-bool has_changed_region(const UserTimeline& user, EpochSpan epochs) {
-  // A fault can have delayed the transfer that an earlier move asked for.
-  std::set<RegionId> regions;
+/// Two regions list a user during its transfer. That starts with its entry into another region, and
+/// ends with that region's first grant, which a fault can delay.
+bool is_in_transfer(const UserTimeline& user, EpochSpan epochs) {
+  const auto get_region = [&](const TileSpan& span) {
+    return user.context.network.get_tile_region(span.tile);
+  };
+  const auto spans = user.channel.get_path().tile_spans | std::views::reverse;
+  const auto entry = std::ranges::adjacent_find(spans, std::not_equal_to(), get_region);
+  if (entry == spans.end()) return false;
+  std::optional<Epoch> first_grant_epoch;
   for (const GrantRecord& grant : user.records.grants) {
-    if (grant.end_epoch >= epochs.start) regions.insert(grant.region);
+    if (grant.region == get_region(*entry) && grant.end_epoch >= entry->epochs.start)
+      first_grant_epoch =
+          std::min(first_grant_epoch.value_or(grant.start_epoch), grant.start_epoch);
   }
-  if (regions.size() > 1) return true;
-  const auto spans = find_overlapping(user.channel.get_path().tile_spans, epochs);
-  return std::ranges::adjacent_find(spans, std::not_equal_to(), [&](const TileSpan& span) {
-           return user.context.network.get_tile_region(span.tile);
-         }) != spans.end();
+  return entry->epochs.start > epochs.start || first_grant_epoch >= epochs.start;
 }
 
 std::string describe_rows(std::span<const LedgerRecord> rows) {
@@ -67,7 +71,7 @@ void LedgerAudit::check_user(const UserTimeline& user, ViolationLog& log) const 
     const bool may_be_in_other_region =
         rows.empty() && regions_.size() < user.context.network.regions.size();
     if (is_listed_once || may_be_in_other_region ||
-        (!rows.empty() && has_changed_region(user, final_epochs_)))
+        (!rows.empty() && is_in_transfer(user, final_epochs_)))
       return;
   } else {
     const bool is_unentitled =

@@ -13,6 +13,7 @@ struct ObservationGap {
   EpochSpan epochs;
   Rank rank;
   std::uint32_t min_rate_bps = 0;
+  std::optional<AccessNodeId> node;  ///< The sender of those maps. Absent for all nodes.
 };
 
 /// By block of users.
@@ -32,7 +33,7 @@ class UnobservedFloors {
 
  private:
   void load_window(AccessNodeId node, Epoch epoch);
-  const ObservationGap* find_gap(UserId user, Epoch epoch);
+  const ObservationGap* find_gap(UserId user, AccessNodeId node, Epoch epoch);
 
   const RunContext& context_;
   const ObservationGapStore& gaps_;
