@@ -67,6 +67,8 @@ bool AdmissionService::try_submit_next_user() {
   } else if (ranks_.has_due_review()) {
     if (const std::optional<UserId> user = ranks_.start_next_review()) send_token(*user);
   } else {
+    if (const auto later = newcomers_.find_later_user(2 * prefetch_distance))
+      proposals_.prefetch_index(*later);
     if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
       proposals_.prefetch_proposal(*later);
     }
@@ -80,8 +82,11 @@ bool AdmissionService::try_submit_next_user() {
 bool AdmissionService::try_apply_next_verdict() {
   const std::optional<ForecastCommand> result = loads_.take_verdict();
   if (!result) return false;
-  if (const auto later = loads_.get_forecast().find_later_user(prefetch_distance)) {
+  const ForecastWorker& forecast = loads_.get_forecast();
+  if (const auto later = forecast.find_later_user(prefetch_distance))
     proposals_.prefetch_proposal(*later);
+  if (const auto later = forecast.find_later_user(2 * prefetch_distance)) {
+    proposals_.prefetch_index(*later);
     loads_.prefetch_index(*later);
   }
   if (result->kind == ForecastCommand::Kind::review) {

@@ -161,6 +161,7 @@ class Controller final : public Node, private raft::Host {
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
     for (const LedgerEntry& entry : entries) ledger_.prefetch_index(entry.user);
     if (leadership_) leadership_->prefetch_commits(entries);
+    warm_planner_.prefetch_commits(entries);
     for (const LedgerEntry& entry : entries) {
       ledger_.store_entry(entry);
       if (leadership_) leadership_->handle_commit(entry);

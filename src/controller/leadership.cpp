@@ -15,8 +15,9 @@ constexpr std::size_t prefetch_distance = 16;
 constexpr std::size_t entries_per_deadline_check = 1024;
 /// Raft sends one burst of entries per timer call, so a slice must not decide more than fit in it.
 constexpr Duration admission_slice_duration = 4ms;
-/// Twice what one core needs, because a repeated request costs more than a late repeat.
-constexpr Duration time_per_queued_user = 8us;
+/// About twice what one core needs, because a repeated row costs more than a late repeat.
+constexpr Duration time_per_request = 4us;
+constexpr Duration time_per_review = 8us;
 /// The plans of a small, urgent pass take two paths, so that a failed gateway costs no timeout.
 constexpr std::size_t max_duplicated_user_count = 256;
 constexpr std::size_t max_unapplied_entry_count = 64;
@@ -153,8 +154,8 @@ void Leadership::handle_timer() {
   const bool periodic = epoch > epoch_;
   if (periodic) begin_epoch(epoch);
   planner_.resolve_unknown_leases(!environment_.replica.has_applied_earlier_terms());
-  const Duration budget =
-      std::min(slice_duration, schedule_.get_budget(periodic, clock_.get_time()));
+  const Duration budget = std::clamp(schedule_.get_budget(periodic, clock_.get_time()),
+                                     admission_slice_duration, slice_duration);
   sessions_.update_sessions(users_loaded_ ? environment_.get_time() + budget : Time::min());
   run_pass(periodic);
   record_.compute_us += (environment_.get_time() - started).count();
@@ -221,10 +222,10 @@ Duration Leadership::get_tick_interval() const {
 
 void Leadership::flush_downlinks() {
   const Duration request_time =
-      time_per_queued_user * (uplinks_.estimate_queued_row_count() + proposals_.size());
+      time_per_request * (uplinks_.estimate_queued_row_count() + proposals_.size());
   // A leader with an incomplete ledger discards new requests, so it needs their repeats.
   const bool postpones_repeats = request_time >= epoch_duration && environment_.replica.is_ready();
-  const Backlog backlog{request_time + time_per_queued_user * planner_.get_queued_review_count(),
+  const Backlog backlog{request_time + time_per_review * planner_.get_queued_review_count(),
                         postpones_repeats ? request_time : 0us};
   const Time now = environment_.get_time();
   if (postpones_repeats && now < last_downlink_time_ + burst_downlink_interval) return;
@@ -254,12 +255,13 @@ void Leadership::begin_epoch(Epoch epoch) {
 
 void Leadership::run_pass(bool periodic) {
   const Epoch plan_epoch = epoch_ + plan_lead_epochs;
-  const std::optional<scheduler::Priority> lowest_priority =
-      schedule_.choose_lowest_priority({.periodic = periodic,
-                                        .is_settling = sessions_.is_settling(),
-                                        .has_responsive_node = sessions_.has_responsive_node(),
-                                        .has_newcomers = admissions_.has_queued_users(),
-                                        .urgent_user_count = planner_.get_urgent_user_count()});
+  const std::optional<scheduler::Priority> lowest_priority = schedule_.choose_lowest_priority(
+      {.periodic = periodic,
+       .is_settling = sessions_.is_settling(),
+       .has_responsive_node = sessions_.has_responsive_node(),
+       .has_newcomers = admissions_.has_queued_users(),
+       .urgent_user_count = planner_.get_urgent_user_count(),
+       .has_input_backlog = environment_.context.get_input_delay() > epoch_duration});
   if (!lowest_priority) {
     if (periodic) sessions_.send_plans(pass_, plan_epoch, periodic);
     return;
@@ -267,7 +269,12 @@ void Leadership::run_pass(bool periodic) {
   const bool has_urgent_users = planner_.has_urgent_users();
   // Removals since the last pass go into plans of their own, so no plan names a user twice.
   sessions_.enqueue_changes(pass_, plan_epoch);
-  const Time deadline = environment_.get_time() + schedule_.get_budget(periodic, clock_.get_time());
+  Duration budget = schedule_.get_budget(periodic, clock_.get_time());
+  // Requests have a deadline, so between periodic passes they get as much time as planning.
+  if (!periodic && uplinks_.has_due_batches()) budget = std::min(budget, admission_slice_duration);
+  // A pass that is late anyway must still make progress.
+  if (periodic) budget = std::max(budget, admission_slice_duration);
+  const Time deadline = environment_.get_time() + budget;
   const scheduler::PassResult result =
       planner_.run_pass([&] { return environment_.get_time() >= deadline; }, *lowest_priority,
                         schedule_.get_review_quota());

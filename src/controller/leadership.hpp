@@ -26,6 +26,10 @@ class Leadership {
     sessions_.handle_unserved_node(notice, follower_index);
   }
   void prefetch_commits(std::span<const LedgerEntry> entries) const {
+    for (const LedgerEntry& entry : entries) {
+      proposals_.prefetch_index(entry.user);
+      planner_.prefetch_index(entry.user);
+    }
     for (const LedgerEntry& entry : entries) proposals_.prefetch_proposal(entry.user);
   }
   void handle_commit(const LedgerEntry& entry);

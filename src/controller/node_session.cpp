@@ -21,6 +21,9 @@ constexpr Duration session_timeout = 2500ms;
 constexpr Duration renewal_interval = 150ms;
 constexpr Duration min_idle_renewal_interval = 950ms;
 constexpr int prompt_fence_count = 4;
+constexpr std::size_t large_report_lease_count = 4000;
+/// The time in which a lost segment of a lease report is repeated.
+constexpr Duration max_report_gap = 400ms;
 
 }  // namespace
 
@@ -145,9 +148,17 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   for (const UserId user : *unmet_users) planner_.handle_unmet_lease(node_, user);
   for (const UserLease& in_force : *claims) {
     if (in_force.lease.beam >= environment_.network.get_beam_count(node_)) return false;
-    if (state_.connected) planner_.adopt_claim(node_, in_force);
+    if (state_.connected || state_.reported_leases.size() >= large_report_lease_count)
+      state_.reported_claims.push_back(in_force);
   }
+  if (state_.connected) adopt_claims();
   return true;
+}
+
+void NodeSession::adopt_claims() {
+  for (const UserLease& in_force : state_.reported_claims) planner_.prefetch_index(in_force.user);
+  for (const UserLease& in_force : std::exchange(state_.reported_claims, {}))
+    planner_.adopt_claim(node_, in_force);
 }
 
 void NodeSession::confirm_passes() {
@@ -170,9 +181,15 @@ bool NodeSession::is_responsive(Time now) const {
                               now - state_.pending_passes.front().sent < unresponsive_timeout);
 }
 
+bool NodeSession::is_reading_leases(Time now) const {
+  return state_.reported_leases.size() >= large_report_lease_count &&
+         now < last_reply_time_ + max_report_gap;
+}
+
 void NodeSession::connect_node() {
   state_.connected = true;
   planner_.connect_node(node_, std::exchange(state_.reported_leases, {}));
+  adopt_claims();
   planner_.set_foreign_loads(node_, state_.foreign_loads);
 }
 

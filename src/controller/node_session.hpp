@@ -24,6 +24,8 @@ class NodeSession {
   void handle_timer(Time now);
   /// True from the end of the lease read-back until `connect_node`.
   bool can_connect() const { return state_.leases_complete && !state_.connected; }
+  /// True while a large lease report is arriving. `now` is as in `handle_timer`.
+  bool is_reading_leases(Time now) const;
   /// Gives the leases to the planner, which must have all users by then.
   void connect_node();
   /// Moves the planner's lease changes for this access node into the stream.
@@ -55,6 +57,8 @@ class NodeSession {
     std::optional<std::uint64_t> incarnation;  ///< Set once the fence is accepted.
     ReliableStream stream{relay_stream_timeouts};
     std::vector<UserLease> reported_leases;
+    /// Claims that follow a large lease report wait here, because they are overdue for adoption.
+    std::vector<UserLease> reported_claims;
     bool leases_complete = false;
     bool connected = false;
     bool duplicates_next_segment = false;
@@ -83,6 +87,7 @@ class NodeSession {
   void send_on_two_paths(const wire::Message& message);
   /// Returns false if `payload` is malformed.
   bool apply_lease_report(const std::string& payload);
+  void adopt_claims();
   void confirm_passes();
 
   Environment& environment_;

@@ -26,6 +26,8 @@ std::optional<Priority> PassSchedule::choose_lowest_priority(
   if (conditions.is_settling) {
     if (!conditions.has_responsive_node || conditions.urgent_user_count > max_unsettled_user_count)
       return std::nullopt;
+  } else if (conditions.has_input_backlog && !conditions.periodic) {
+    if (conditions.urgent_user_count == 0) return std::nullopt;
   } else if (review_quota_ > 0 && (conditions.periodic || !conditions.has_newcomers)) {
     return Priority::review;
   } else if (has_backlog_) {

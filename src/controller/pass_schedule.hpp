@@ -20,6 +20,8 @@ struct PassConditions {
   bool has_responsive_node = true;
   bool has_newcomers = false;
   std::size_t urgent_user_count = 0;
+  /// Messages wait for so long that their senders will repeat them.
+  bool has_input_backlog = false;
 };
 
 /// *Reviews* give idle users their first links, and check them after a failover. A quota per epoch

@@ -10,6 +10,9 @@ namespace {
 /// After a failover, planning waits for the leases of all access nodes, so that it does not move
 /// every user to the first that replied. Round trips differ by at most 120 ms.
 constexpr Duration settling_timeout = 160ms;
+/// A large report takes several round trips. Planning its users meanwhile would replace their
+/// links.
+constexpr Duration max_report_wait = 1s;
 constexpr Epoch idle_session_epochs = 50;
 constexpr std::size_t congested_session_count = 12;
 constexpr Duration congestion_lifetime = 5s;
@@ -57,18 +60,22 @@ void SessionTable::begin_epoch(Epoch epoch) {
 void SessionTable::update_sessions(Time connect_deadline) {
   const std::size_t previous_count = std::exchange(responsive_count_, 0);
   const Time input_time = environment_.get_input_time();
+  const bool awaits_reports =
+      settling_since_ && environment_.get_time() < *settling_since_ + max_report_wait;
   bool has_unread_leases = false;
   for (auto& [node, entry] : sessions_) {
     entry.session.handle_timer(input_time);
     if (entry.session.can_connect() && environment_.get_time() < connect_deadline)
       entry.session.connect_node();
-    has_unread_leases |= entry.session.can_connect();
+    has_unread_leases |= entry.session.can_connect() ||
+                         (awaits_reports && entry.session.is_reading_leases(input_time));
     responsive_count_ += planner_.get_node(node).status == scheduler::NodeStatus::responsive;
   }
   const Time now = environment_.get_time();
   if (previous_count == 0) settling_since_ = now;
   if (settling_since_ && !has_unread_leases &&
-      (responsive_count_ == sessions_.size() || now - *settling_since_ >= settling_timeout)) {
+      (responsive_count_ == sessions_.size() ||
+       input_time - *settling_since_ >= settling_timeout)) {
     settling_since_.reset();
   }
 }

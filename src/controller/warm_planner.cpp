@@ -38,6 +38,11 @@ void WarmPlanner::load_entry(const LedgerEntry& entry) {
                      scheduler::UserPhase::admitted);
 }
 
+void WarmPlanner::prefetch_commits(std::span<const LedgerEntry> entries) const {
+  if (!planner_) return;
+  for (const LedgerEntry& entry : entries) planner_->prefetch_index(entry.user);
+}
+
 void WarmPlanner::handle_commit(const LedgerEntry& entry) {
   if (!planner_) return;
   load_entry(entry);

@@ -19,6 +19,7 @@ class WarmPlanner {
   bool needs_loading() const;
   /// Loads a few milliseconds' worth of entries.
   void continue_loading(Epoch epoch);
+  void prefetch_commits(std::span<const LedgerEntry> entries) const;
   /// Call it after the ledger has stored `entry`.
   void handle_commit(const LedgerEntry& entry);
   /// Returns a planner with exactly the ledger's served users, or null. Leaves this object empty.

@@ -60,6 +60,7 @@ class Planner {
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId uplink_node);
   /// Starts loading the users of up to a datagram's `reports`, so that their cache misses overlap.
   void prefetch_users(std::span<const TerminalReport> reports) const;
+  void prefetch_index(UserId id) const { indexes_.prefetch_index(id); }
   /// Returns null for an absent user.
   const UserState* find_user(UserId id) const;
   /// True if an access node has not acknowledged a lease that carries the minimum of `id`.
@@ -117,6 +118,7 @@ class Planner {
   void prefetch_queue(const UserQueue& queue) const;
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
+  void promote_unlinked_users();
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;
@@ -173,6 +175,8 @@ class Planner {
   std::vector<UserIndex> prompt_reservations_;
   TokenBucket prompt_reservation_tokens_{200, 25ms};
   ReviewSchedule reviews_;
+  /// The idle users that await their first links, with the epoch of their report.
+  std::deque<std::pair<Epoch, UserIndex>> unlinked_users_;
   std::array<UserQueue, to_index(Priority::none)> queues_;
 };
 

@@ -10,6 +10,8 @@ namespace skylease::scheduler {
 namespace {
 
 constexpr Epoch avoid_epochs = 15;
+/// An admitted user is owed a link within 5 s, which can include a failover.
+constexpr Epoch max_first_link_wait_epochs = 10;
 /// Every populated tile is searched for rising satellites this often, which is well within the
 /// lookahead of a view.
 constexpr Epoch tile_sweep_epochs = 16;
@@ -155,6 +157,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
     queue_urgent_user(index);
   } else if (user.get_offered_rate_bps() == 0 && user.links.empty()) {
     queue_user(index, Priority::review);
+    if (version > 0) unlinked_users_.emplace_back(epoch_, index);
   } else {
     const bool at_risk = user.has_minimum() && (channel_worsened || version == 0);
     queue_user(index, at_risk ? Priority::handover : Priority::changed);
@@ -163,6 +166,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
 }
 
 void Planner::prefetch_users(std::span<const TerminalReport> reports) const {
+  for (const TerminalReport& report : reports) prefetch_index(report.user);
   for (const TerminalReport& report : reports) prefetch_user(report.user);
 }
 
@@ -325,6 +329,7 @@ void Planner::begin_epoch(Epoch epoch) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
   std::erase_if(needed_nodes_, [&](AccessNodeId node) { return !needs_node(node); });
+  promote_unlinked_users();
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {
     __builtin_prefetch(
@@ -332,6 +337,18 @@ void Planner::begin_epoch(Epoch epoch) {
     const UserIndex index = due_users[position];
     const UserState& user = users_[index];
     queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
+  }
+}
+
+// After a failover, all other users of the region precede these in the queues.
+void Planner::promote_unlinked_users() {
+  if (get_queued_review_count() == 0) return unlinked_users_.clear();
+  for (; !unlinked_users_.empty() &&
+         unlinked_users_.front().first + max_first_link_wait_epochs <= epoch_;
+       unlinked_users_.pop_front()) {
+    const UserIndex index = unlinked_users_.front().second;
+    if (users_[index].queued_priority == Priority::review && users_[index].links.empty())
+      queue_user(index, Priority::handover);
   }
 }
 

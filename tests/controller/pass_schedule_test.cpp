@@ -41,6 +41,14 @@ TEST_F(PassScheduleTest, NewcomersPrecedeReviewsButNotChangedUsers) {
   EXPECT_EQ(schedule.choose_lowest_priority({}), Priority::review);
 }
 
+TEST_F(PassScheduleTest, AnInputBacklogLeavesOnlyPeriodicAndUrgentPasses) {
+  EXPECT_EQ(schedule.choose_lowest_priority({.has_input_backlog = true}), std::nullopt);
+  EXPECT_EQ(schedule.choose_lowest_priority({.urgent_user_count = 1, .has_input_backlog = true}),
+            Priority::lost_link);
+  EXPECT_EQ(schedule.choose_lowest_priority({.periodic = true, .has_input_backlog = true}),
+            Priority::review);
+}
+
 TEST_F(PassScheduleTest, OnlyAFewUrgentUsersArePlannedWhileSettling) {
   EXPECT_EQ(schedule.choose_lowest_priority({.is_settling = true, .urgent_user_count = 10}),
             Priority::lost_link);

@@ -16,6 +16,20 @@ TEST_P(PlannerTest, KeepsMinimumsAndTwoLinksWhileSatellitesSet) {
   }
 }
 
+TEST_P(PlannerTest, AnIdleNewcomerGetsLinksWhileInheritedUsersFillTheReviewQuota) {
+  constexpr std::uint32_t newcomer = 100;
+  for (std::uint32_t user = 0; user < newcomer; ++user)
+    planner->add_user(make_report(user), 0, {}, {}, UserPhase::admitted);
+  add_user(newcomer, 0);
+  while (epoch < 10) {
+    planner->begin_epoch(++epoch);
+    connect_needed_nodes(*planner, network, [](AccessNodeId) { return std::vector<UserLease>(); });
+    planner->run_pass([] { return false; }, Priority::review, 1);
+  }
+  EXPECT_EQ(planner->find_user(UserId{newcomer})->links.size(), 2);
+  EXPECT_TRUE(planner->find_user(UserId{newcomer - 1})->links.empty());
+}
+
 TEST_P(PlannerTest, LeasesFollowTheWeightAndTheRateLimitOfChangedTerms) {
   const TerminalReport report = make_report(0, 900'000'000);
   planner->add_user(report, 1, {}, {.max_rate_bps = 4'000'000}, UserPhase::admitted);

@@ -1,0 +1,66 @@
+# Hot regions and leader placement
+
+## Problem
+
+On a loaded machine, a burst of a million requests collapsed its leader: it received 385,000 datagrams for about 27,000 of first
+requests, and sent 2.5 million `commit_timeout` refusals. A successor loaded a million users for 450 ms. The profile was flat, with
+the kernel at 26% and no function above 4%.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Receipts postpone repeats by the leader's backlog of requests | Kept. It reverses part of [overdue-requests.md](overdue-requests.md), but never delays the overdue transmission. A lost answer waits longer: the slowest of a million repeated requests took 1.98 s instead of 1.22 s, so the estimate was halved |
+| Using `backlog_ms` for that | Rejected: it includes reviews, and a leader with an incomplete ledger discards requests |
+| The forecast and bursts of sends on their own threads | Kept. The simulator runs the same tasks inline |
+| A bound on the entries that Raft applies per event | Rejected: a confirmed leader must have applied all committed entries. Proposals are flushed at 4,096 instead |
+| Followers keep a loaded planner | Kept from 250,000 subscribers. For all regions it would cost 1.6 GB in `zanthe` |
+| Deferring idle users' links during a burst | Not built: it raises the rate at the risk of `lost_admission` |
+| Waiting for large lease reports | Kept, for at most 1 s. Without a bound, a starved leader settled for 4.6 s |
+| A window that grows to 1,024 segments for those reports | Rejected (commit db8a847): the read-back took as long, so the leader's thread limits it |
+
+## Measurements
+
+Idle machines with 32 cores, whose memory had been touched once. The changes within a column were not measured one by one.
+The first two columns alternated, with `perf` running during the bursts.
+
+| Measure | 1433075 | Threads, repeats, warm followers | Also waiting for reports | Also the growing window |
+|---|---|---|---|---|
+| Admissions, thousands per second, seeds 101 to 103 | 114, 111, 129 | 205, 211, 311 | | 250, 264, 205 |
+| The same from 5 to 95% | 153, 125, 167 | 251, 280, 378 | | 333, 360, 388 |
+| Datagrams received, thousands | 268, 351, 269 | 110, 105, 96 | | |
+| `million-user-tile`: failover, ms | 714 | 524 | | |
+| `hot-region`: slowest failover, ms | 802 | 580 | 583, 546 | 619, 582, 544 |
+| Slowest answer, s | 4.5 | 3.6 | 3.0, 2.7 | 3.5, 3.1, 2.5 |
+| `unadopted_claim` | 10,017 | 1,400 | 2, 0 | 290, 46, 0 |
+
+The last access nodes get their first plan 1.1 to 1.7 s after the fault. Claims that follow a large report are therefore now adopted with it,
+which came after these runs. With a load average above 30 from other jobs, a shortened `hot-region` broke three promises.
+
+Three further runs had that change, the interference model and service classes. All failed, with up to 16,014 `slow_restore` and 1,136 `unadopted_claim`.
+Terminal hosts used 4.5 to 4.9 cores instead of 2.9, and access nodes 3.2 to 3.4 instead of 2.6. The causes were not separated.
+
+The event loop still takes about 3 µs per admission. The next step would be to divide the ledger and the planner between threads.
+
+## The failover of 844 ms
+
+`zanthe-faults` with the same seed gave at most 561 ms at 1433075, and 559 ms with these changes. Over 120 simulated failovers, the
+median and maximum were 469 and 649 ms at a14b530, 469 and 683 ms at 1433075, and 472 and 656 ms now. No regression of the protocol was found.
+The slow run's logs are gone, so a stall of that machine is only a guess. Vote requests did wait for the construction of the planner, and now leave before it.
+
+## Admission after a mass release
+
+Ledgers regained released quota only in a paced rebuild of all samples. A refusal now starts an urgent rebuild if a tenth of the nearby quota is released.
+Each wave below made 40,000 requests for 2 Mbit/s within 2 s, the second in the tiles between those of the first.
+
+| Radius | First wave | Second wave, before | Now |
+|---|---|---|---|
+| 60 km | 1,651 | 1,667 | 1,681 |
+| 300 km | 3,606 | 432 | 3,406 |
+| 900 km | 16,478 | 61 | 16,124 |
+
+## Leader placement
+
+A central placer would need its own failover, so each leader compares machine loads with its followers. Timer lateness was not used, because a hot
+leader causes it itself. In one run of four launchers on separate CPUs, busy loops took three of one launcher's four CPUs. Its three leaders left
+within 7 s of each other, no other leader moved, and availability was 100%.
