@@ -34,7 +34,8 @@ void Applier::compact_log(Index retention_index) {
   const Index retained_count =
       std::min(std::max(tail_count, required_count), Index{max_retained_entry_count});
   member_.storage.compact_log(
-      {member_.get_log().get_position(applied_index_), member_.host.save_snapshot()},
+      {member_.get_log().get_position(applied_index_), member_.host.save_snapshot(),
+       std::make_shared<Membership>(member_.get_membership(applied_index_))},
       applied_index_ - retained_count);
   bytes_since_snapshot_ = 0;
 }

@@ -9,10 +9,12 @@ namespace skylease::raft {
 namespace {
 
 /// Concurrent candidates get different terms, so votes cannot split. The best rank gets the
-/// highest.
-Term get_candidate_term(Term current_term, const Options& options) {
-  const Term count = options.member_count;
-  return (current_term / count + 1) * count + (count - 1 - options.member_index);
+/// highest, except that a joining member skips a round, because it shares its slot.
+Term get_candidate_term(Term current_term, const LocalMember& member) {
+  const Term count = member.options.member_count;
+  const std::size_t slot = member.find_own_slot().value();
+  const bool is_joining = member.get_membership().slots[slot] != member.options.member_index;
+  return (current_term / count + (is_joining ? 2 : 1)) * count + (count - 1 - slot);
 }
 
 }  // namespace
@@ -76,6 +78,9 @@ void Election::handle_response(std::size_t member_index, const MemberStatus& sta
                                const wire::VoteResponse& response, Time now) {
   if (vote_ && vote_->id == response.ballot_id())
     vote_->first_response_time = std::min(vote_->first_response_time, now);
+  if (const auto slot = member_.find_own_slot(); slot && response.has_membership()) {
+    member_.replaced = response.membership().slots(*slot) > member_.options.member_index;
+  }
   if (!response.granted()) return;
   if (pre_vote_ && pre_vote_->id == response.ballot_id()) pre_vote_->grants[member_index] = status;
   if (vote_ && vote_->id == response.ballot_id()) vote_->grants.try_emplace(member_index, status);
@@ -83,7 +88,7 @@ void Election::handle_response(std::size_t member_index, const MemberStatus& sta
 
 void Election::start_vote(Time now) {
   pre_vote_grants_ = pre_vote_ ? std::move(pre_vote_->grants) : Grants();
-  member_.storage.set_term(get_candidate_term(member_.get_term(), member_.options));
+  member_.storage.set_term(get_candidate_term(member_.get_term(), member_));
   vote_available_ = false;
   cast_vote_.reset();
   vote_ = make_ballot(now);
@@ -94,6 +99,7 @@ void Election::start_vote(Time now) {
 void Election::handle_timer(Time now) {
   const std::size_t own_index = member_.options.member_index;
   send_cast_vote(now);
+  if (!member_.find_own_slot()) return vote_.reset();
   if (pre_vote_ ? now >= pre_vote_->start_time + pre_vote_timeout
                 : now >= get_vote_time() - pre_vote_lead) {
     pre_vote_ = make_ballot(now);
@@ -109,6 +115,7 @@ void Election::handle_timer(Time now) {
 }
 
 Time Election::get_next_timer(Time now) const {
+  if (!member_.find_own_slot()) return infinite_time;
   const Time vote_time = get_vote_time();
   return std::min({pre_vote_ ? pre_vote_->next_request_time : vote_time - pre_vote_lead,
                    now < vote_time ? vote_time : infinite_time,
@@ -146,13 +153,21 @@ Election::Ballot Election::make_ballot(Time now) {
   return {member_.random.draw_bits(), now, now, {}};
 }
 
+// The members of a joint slot come last, the joining one first.
+std::optional<std::size_t> Election::find_order(std::optional<std::size_t> member_index) const {
+  const Membership& membership = member_.get_membership();
+  const auto slot = member_index ? membership.find_slot(*member_index) : std::nullopt;
+  if (!slot || !membership.is_joint_slot(*slot)) return slot;
+  return membership.slots.size() + (membership.slots[*slot] == member_index ? 1 : 0);
+}
+
 int Election::get_rank(Time now) const {
-  const std::size_t own_index = member_.options.member_index;
-  std::size_t rank = own_index;
-  if (last_leader_index_.value_or(own_index) < own_index) --rank;
-  if (const std::optional<std::size_t> replaced_index = get_replaced_leader(now)) {
-    if (*replaced_index < own_index) --rank;
-    if (*replaced_index == own_index) rank = member_.options.member_count - 2;
+  const std::size_t own_order = find_order(member_.options.member_index).value_or(0);
+  std::size_t rank = own_order;
+  if (find_order(last_leader_index_).value_or(own_order) < own_order) --rank;
+  if (const std::optional<std::size_t> order = find_order(get_replaced_leader(now))) {
+    if (*order < own_order) --rank;
+    if (*order == own_order) rank = std::max(rank, member_.options.member_count - 2);
   }
   return static_cast<int>(rank);
 }
@@ -165,7 +180,7 @@ void Election::restart_timeout(Time now) {
 // If this member won first, the better-ranked candidate's higher term would depose it. Yielding
 // only once keeps a candidate that sends but cannot receive from blocking the election.
 void Election::yield_to_candidate(std::size_t candidate_index, Time now) {
-  if (yielded_ || candidate_index > member_.options.member_index ||
+  if (yielded_ || find_order(candidate_index) > find_order(member_.options.member_index) ||
       candidate_index == last_leader_index_) {
     return;
   }
@@ -181,8 +196,8 @@ bool Election::is_disk_ready() const {
 // Equal incarnations in `earlier_grants` and `grants` were all running between the two ballots,
 // which a unanimous quorum requires.
 bool Election::has_quorum(const Grants& grants, const Grants& earlier_grants) const {
-  Tally tally(member_.options.member_count);
-  for (const auto& [index, status] : grants) tally.add_member(status);
+  Tally tally(member_.get_membership());
+  for (const auto& [index, status] : grants) tally.add_member(index, status);
   if (member_.voting && tally.get_majority_value() > 0) return true;
   const auto get_incarnation = [](const auto& grant) { return grant.second.incarnation; };
   return tally.get_unanimous_value() > 0 &&
@@ -208,7 +223,7 @@ void Election::send_requests(Ballot& ballot, bool pre_vote, Time now) {
   request.set_disk_ready(is_disk_ready());
   request.set_last_index(position.index);
   request.set_last_term(position.term);
-  for (std::size_t index = 0; index < member_.options.member_count; ++index) {
+  for (const std::size_t index : member_.get_membership().list_members()) {
     if (index != member_.options.member_index && !ballot.grants.contains(index)) {
       member_.send_message(index, message);
     }
@@ -219,6 +234,10 @@ void Election::send_response(std::size_t member_index, std::uint64_t ballot_id, 
   wire::Message message;
   message.mutable_vote_response()->set_ballot_id(ballot_id);
   message.mutable_vote_response()->set_granted(granted);
+  if (const Membership& committed = member_.get_committed_membership();
+      !committed.contains(member_index)) {
+    *message.mutable_vote_response()->mutable_membership() = encode_membership(committed);
+  }
   member_.send_message(member_index, std::move(message));
 }
 

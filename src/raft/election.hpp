@@ -27,7 +27,7 @@ class Election {
   /// Moves to a new term and requests votes, with or without a preceding pre-vote.
   void start_vote(Time now);
 
-  /// Advances the ballots and sends what is due. Not for a leader.
+  /// Advances the ballots and sends what is due. Not for a leader. Only a member campaigns.
   void handle_timer(Time now);
   Time get_next_timer(Time now) const;
   bool is_campaigning(Time now) const { return (pre_vote_ && now >= deadline_) || vote_; }
@@ -65,6 +65,7 @@ class Election {
   };
 
   Ballot make_ballot(Time now);
+  std::optional<std::size_t> find_order(std::optional<std::size_t> member_index) const;
   int get_rank(Time now) const;
   /// Returns the earliest start of a vote that follows a pre-vote.
   Time get_vote_time() const;

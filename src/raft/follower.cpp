@@ -22,7 +22,7 @@ void Follower::handle_append(const wire::Append& append) {
   if (append.has_chunk()) receive_chunk(previous, append.chunk());
   Index index = previous.index;
   for (const wire::Entry& entry : append.entries()) {
-    entries_.insert_item(++index, {entry.term(), entry.data()});
+    entries_.insert_item(++index, decode_entry(entry));
   }
   store_contiguous_entries();
 
@@ -62,7 +62,8 @@ Time Follower::get_next_timer() const {
 void Follower::receive_chunk(LogPosition position, const wire::SnapshotChunk& chunk) {
   if (position.index <= entries_.get_contiguous()) return;
   if (!incoming_ || incoming_->snapshot.position < position) {
-    incoming_ = {{position, {}}, chunk.chunk_count(), ReceiveWindow<std::string>()};
+    incoming_ = {
+        {position, {}, read_membership(chunk)}, chunk.chunk_count(), ReceiveWindow<std::string>()};
   }
   if (incoming_->snapshot.position != position) return;
 

@@ -36,15 +36,18 @@ class Host {
 };
 
 struct Options {
-  /// This replica's rank in the group. Lower ranks are preferred as leader.
+  /// The members below `member_count` start in the slot of that index. The others are replacements.
   std::size_t member_index = 0;
-  std::size_t member_count = 1;
+  std::size_t member_count = 1;  ///< The number of slots. Lower slots are preferred as leader.
   /// True only when the group is created, never for a restart, even one with an empty disk.
   bool first_start = false;
   /// Must differ between restarts, because it determines the incarnation.
   std::uint64_t random_seed = 0;
   /// The log is compacted once it exceeds both this size and the size of the last snapshot.
   std::size_t snapshot_threshold_bytes = std::size_t{16} << 20;
+  /// Nothing depends on the group's log yet, so a missing file counts as an old one. This creates a
+  /// group without a first start, once all members run.
+  bool is_group_unused = false;
 };
 
 }  // namespace skylease::raft

@@ -15,20 +15,15 @@ Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now, Durati
       voter_incarnations_(std::move(voter_incarnations)),
       last_heartbeat_time_(now),
       next_heartbeat_time_(now) {
-  // Until a follower answers, assume that its log equals this one.
-  const ReplicationStream stream(member.storage.get_state(), term_start_index_ - 1, now);
-  for (std::size_t index = 0; index < member.options.member_count; ++index) {
-    if (index == member.options.member_index) continue;
-    peers_.push_back({index, stream, now + contact_grace});
-  }
+  update_peers(now, now + contact_grace);
   member.storage.append_entry({member.get_term(), {}});
 }
 
 bool Leader::has_quorum_contact(Time now) const {
-  Tally tally(member_.options.member_count);
-  tally.add_member(member_.get_status());
+  Tally tally(member_.get_membership());
+  tally.add_member(member_.options.member_index, member_.get_status());
   for (const Peer& peer : peers_) {
-    if (peer.is_responsive(now)) tally.add_member(peer.status);
+    if (peer.is_responsive(now)) tally.add_member(peer.member_index, peer.status);
   }
   return tally.has_quorum();
 }
@@ -49,6 +44,9 @@ std::uint64_t Leader::request_confirmation() {
 }
 
 bool Leader::start_transfer(std::size_t member_index, Time now) {
+  const Membership& membership = member_.get_membership();
+  const std::optional<std::size_t> slot = membership.find_slot(member_index);
+  if (!slot || !find_peer(member_index) || membership.is_joint_slot(*slot)) return false;
   const Peer& peer = get_peer(member_index);
   // A successor with a slow or full disk must not block one that is ready.
   const bool is_preferred =
@@ -57,6 +55,20 @@ bool Leader::start_transfer(std::size_t member_index, Time now) {
   transfer_ = {member_index, now + transfer_timeout};
   next_heartbeat_time_ = now;
   return true;
+}
+
+void Leader::resign_leadership(Time now) {
+  for (const std::size_t index : member_.get_membership().slots) start_transfer(index, now);
+}
+
+void Leader::request_replacement(Replacement replacement, Time now) {
+  const auto [slot, member_index] = replacement;
+  const Membership& membership = member_.get_membership();
+  const bool is_joint = membership.is_joint_slot(slot);
+  if (member_index <= (is_joint ? membership.joining->member_index : membership.slots.at(slot)))
+    return;
+  learners_[slot] = std::max(learners_[slot], member_index);
+  update_peers(now, now);
 }
 
 void Leader::announce_step_down(Time now) {
@@ -71,7 +83,7 @@ void Leader::handle_acknowledgement(std::size_t member_index, const MemberStatus
   const Index matched_index = acknowledgement.entries().contiguous();
   const Time send_time = start_time_ + Duration(acknowledgement.timestamp_us());
   if (matched_index > last_index || acknowledgement.round() > rounds_.requested ||
-      send_time > now) {
+      send_time > now || !find_peer(member_index)) {
     return;
   }
 
@@ -105,6 +117,7 @@ void Leader::handle_timer(Time now) {
     member_.accept_promotion();
   }
   advance_confirmed_round();
+  if (!transfer_) advance_membership(now);
 
   const bool heartbeat_due = now >= next_heartbeat_time_;
   if (heartbeat_due) {
@@ -127,8 +140,56 @@ Time Leader::get_next_timer() const {
   return timer;
 }
 
-Leader::Peer& Leader::get_peer(std::size_t member_index) {
-  return peers_[member_index < member_.options.member_index ? member_index : member_index - 1];
+Leader::Peer* Leader::find_peer(std::size_t member_index) {
+  const auto found = std::ranges::find(peers_, member_index, &Peer::member_index);
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+void Leader::update_peers(Time now, Time contact_time) {
+  MemberIndexes indexes = member_.get_membership().list_members();
+  for (const auto& [slot, index] : learners_) indexes.push_back(index);
+  std::erase_if(peers_, [&](const Peer& peer) {
+    return std::count(indexes.begin(), indexes.end(), peer.member_index) == 0;
+  });
+  for (const std::size_t index : indexes) {
+    if (index == member_.options.member_index || find_peer(index)) continue;
+    // Until a follower answers, assume that it has all entries of earlier terms.
+    peers_.push_back(
+        {index, {member_.storage.get_state(), term_start_index_ - 1, now}, contact_time});
+  }
+}
+
+// Each step waits until the previous one, and an entry of this term, are committed.
+void Leader::advance_membership(Time now) {
+  const Membership& current = member_.get_membership();
+  if ((!current.joining && learners_.empty()) || member_.get_commit_index() < term_start_index_ ||
+      current != member_.get_committed_membership()) {
+    return;
+  }
+  if (current.joining) {
+    Membership next{current.slots};
+    const std::size_t replaced_index =
+        std::exchange(next.slots[current.joining->slot], current.joining->member_index);
+    if (replaced_index == member_.options.member_index) return resign_leadership(now);
+    return append_membership(std::move(next), now);
+  }
+  for (auto [slot, index] : learners_) {
+    const Peer& peer = get_peer(index);
+    if (!peer.status.voting || !peer.can_succeed(now) ||
+        peer.durable_index + max_backlog_entry_count < member_.get_commit_index()) {
+      continue;
+    }
+    learners_.erase(slot);
+    return append_membership({current.slots, Replacement{slot, index}}, now);
+  }
+}
+
+// A replaced member never receives the entry that removes it. With the newer log it would refuse
+// its vote to candidates that still need it, and could not campaign itself.
+void Leader::append_membership(Membership membership, Time now) {
+  member_.storage.append_entry(
+      {member_.get_term(), {}, std::make_shared<Membership>(std::move(membership))});
+  update_peers(now, now);
 }
 
 void Leader::adopt_incarnation(Peer& peer, const MemberStatus& status, Index matched_index,
@@ -176,9 +237,11 @@ bool Leader::is_ready_successor(const Peer& peer) const {
 
 void Leader::advance_commit_index() {
   // The leader is one member among others, so followers can commit without its disk.
-  Tally tally(member_.options.member_count);
-  tally.add_member(member_.get_status(), member_.storage.get_durable_index());
-  for (const Peer& peer : peers_) tally.add_member(peer.status, peer.durable_index);
+  Tally tally(member_.get_membership());
+  tally.add_member(member_.options.member_index, member_.get_status(),
+                   member_.storage.get_durable_index());
+  for (const Peer& peer : peers_)
+    tally.add_member(peer.member_index, peer.status, peer.durable_index);
 
   // An entry of an earlier term can be overwritten even when a majority stores it.
   if (const Index index = tally.get_majority_value(); index >= term_start_index_) {
@@ -191,9 +254,9 @@ void Leader::advance_commit_index() {
 
 void Leader::advance_confirmed_round() {
   if (rounds_.confirmed == rounds_.requested) return;
-  Tally tally(member_.options.member_count);
-  tally.add_member(member_.get_status(), rounds_.requested);
-  for (const Peer& peer : peers_) tally.add_member(peer.status, peer.round);
+  Tally tally(member_.get_membership());
+  tally.add_member(member_.options.member_index, member_.get_status(), rounds_.requested);
+  for (const Peer& peer : peers_) tally.add_member(peer.member_index, peer.status, peer.round);
   rounds_.confirmed = std::max(rounds_.confirmed, tally.get_majority_value());
   if (const std::uint64_t round = tally.get_unanimous_value(); round >= min_unanimous_round_) {
     rounds_.confirmed = std::max(rounds_.confirmed, round);

@@ -1,6 +1,8 @@
-// What a replica does while it leads one term: commitment, confirmation, promotion and transfer.
+// What a replica does while it leads one term: commitment, confirmation, promotion, transfer and
+// the replacement of members.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,6 +34,11 @@ class Leader {
   /// Followers that still hear this leader then need not wait for their election timeout.
   void announce_step_down(Time now);
   bool start_transfer(std::size_t member_index, Time now);
+  /// Transfers to the member in the lowest slot that can take over.
+  void resign_leadership(Time now);
+  /// Requires that the term's first entry is committed. Otherwise a learner could get a newer log
+  /// than a candidate that needs its vote, without being able to campaign itself.
+  void request_replacement(Replacement replacement, Time now);
   void handle_acknowledgement(std::size_t member_index, const MemberStatus& status,
                               const wire::Acknowledgement& acknowledgement, Time now);
   /// Evaluates the quorums and sends what is due.
@@ -60,7 +67,12 @@ class Leader {
     Time deadline;
   };
 
-  Peer& get_peer(std::size_t member_index);
+  Peer* find_peer(std::size_t member_index);
+  Peer& get_peer(std::size_t member_index) { return *find_peer(member_index); }
+  /// Makes `peers_` the other members and the learners.
+  void update_peers(Time now, Time contact_time);
+  void advance_membership(Time now);
+  void append_membership(Membership membership, Time now);
   void adopt_incarnation(Peer& peer, const MemberStatus& status, Index matched_index, Time now);
   bool needs_barrier() const;
   bool is_caught_up(Index durable_index, Index barrier_index) const;
@@ -80,6 +92,8 @@ class Leader {
   /// The first round requested after all current incarnations had voted or been seen.
   std::uint64_t min_unanimous_round_ = 0;
   std::vector<Peer> peers_;
+  /// By slot: a replica that receives the log, but counts toward no quorum yet.
+  std::map<std::size_t, std::size_t> learners_;
   Time last_heartbeat_time_;
   Time next_heartbeat_time_;
   std::optional<Transfer> transfer_;

@@ -7,15 +7,29 @@
 
 namespace skylease::raft {
 
+namespace {
+
+bool is_initial_start(const Options& options) {
+  return options.first_start && options.member_index < options.member_count;
+}
+
+}  // namespace
+
 LocalMember::LocalMember(const Options& member_options, const DiskImage& disk, Host& member_host,
                          Time now)
     : options(member_options),
       host(member_host),
       random(options.random_seed, options.member_index),
       incarnation(random.draw_bits() | 1),
-      voting(options.first_start && !disk.contains(log_file_name)),
-      storage(disk, options.first_start, host, now) {
-  SKYLEASE_ASSERT(options.member_index < options.member_count);
+      voting(is_initial_start(options) && !disk.contains(log_file_name)),
+      storage(disk, is_initial_start(options) || options.is_group_unused, host, now) {
+  SKYLEASE_ASSERT(options.member_index <= max_member_index);
+}
+
+const Membership& LocalMember::get_membership(Index index) const {
+  if (const Membership* logged = get_log().find_membership(index)) return *logged;
+  const Snapshot& snapshot = *storage.get_state().snapshot;
+  return snapshot.membership ? *snapshot.membership : initial_membership;
 }
 
 void LocalMember::send_message(std::size_t member_index, wire::Message message) const {

@@ -14,6 +14,15 @@ struct LocalMember {
   Term get_term() const { return storage.get_state().term; }
   const Log& get_log() const { return storage.get_state().log; }
   Index get_commit_index() const { return storage.get_state().commit_index; }
+  /// Requires `index` of at least the snapshot's.
+  const Membership& get_membership(Index index) const;
+  /// The membership in force is the last one in the log, committed or not.
+  const Membership& get_membership() const { return get_membership(get_log().get_last_index()); }
+  const Membership& get_committed_membership() const { return get_membership(get_commit_index()); }
+  /// Returns nothing before this replica has joined, and after it was replaced.
+  std::optional<std::size_t> find_own_slot() const {
+    return replaced ? std::nullopt : get_membership().find_slot(options.member_index);
+  }
   MemberStatus get_status() const { return {incarnation, voting, storage.is_data_lost()}; }
 
   /// Adds the version, the term and this member's status to `message`, and sends it.
@@ -28,6 +37,9 @@ struct LocalMember {
   /// False after any restart, because a replica cannot tell whether its disk is old.
   bool voting;
   Storage storage;
+  Membership initial_membership = Membership::make_initial(options.member_count);
+  /// A committed membership gave this replica's slot to a later member. Its own log never says so.
+  bool replaced = false;
 };
 
 }  // namespace skylease::raft

@@ -7,8 +7,10 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "core/identifiers.hpp"
+#include "raft/membership.hpp"
 
 namespace skylease::raft {
 
@@ -28,12 +30,14 @@ struct LogPosition {
 
 struct Entry {
   Term term = 0;
-  std::string data;  ///< Empty in a barrier.
+  std::string data;  ///< Empty in a barrier and in a change of the membership.
+  std::shared_ptr<const Membership> membership;
 };
 
 struct Snapshot {
   LogPosition position;  ///< The last entry that `data` reflects.
   std::string data;
+  std::shared_ptr<const Membership> membership;  ///< Null for the initial one.
 };
 
 /// The entries after a base position. Those up to the base are committed and were discarded.
@@ -51,7 +55,10 @@ class Log {
   const Entry& get_entry(Index index) const;
   bool contains_position(LogPosition position) const;
 
-  void append_entry(Entry entry) { entries_.push_back(std::move(entry)); }
+  /// Returns the membership of the last entry in (base, `index`] that has one, or null.
+  const Membership* find_membership(Index index) const;
+
+  void append_entry(Entry entry);
   /// Requires `index` in [base, last].
   void truncate_after(Index index);
   /// Requires `index` of at most the last index.
@@ -60,6 +67,7 @@ class Log {
  private:
   LogPosition base_;
   std::deque<Entry> entries_;
+  std::vector<Index> membership_indexes_;  ///< Ascending.
 };
 
 /// Invariant: log base <= snapshot index <= `commit_index` <= last log index. No vote is stored,
@@ -78,7 +86,8 @@ struct PersistentState {
 inline constexpr std::size_t entry_overhead_bytes = 17;
 
 inline std::size_t get_encoded_bytes(const Entry& entry) {
-  return entry.data.size() + entry_overhead_bytes;
+  constexpr std::size_t max_membership_bytes = 32;
+  return (entry.membership ? max_membership_bytes : entry.data.size()) + entry_overhead_bytes;
 }
 
 }  // namespace skylease::raft

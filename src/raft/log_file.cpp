@@ -17,7 +17,8 @@ bool apply_update(PersistentState& state, const wire::LogUpdate& update) {
   if (update.term() < state.term || update.first_index() <= state.commit_index ||
       update.first_index() > state.log.get_last_index() + 1 ||
       update.commit_index() < state.commit_index ||
-      update.commit_index() >= update.first_index() + update.entries_size()) {
+      update.commit_index() >= update.first_index() + update.entries_size() ||
+      !std::all_of(update.entries().begin(), update.entries().end(), is_valid_entry)) {
     return false;
   }
   state.term = update.term();
@@ -25,7 +26,7 @@ bool apply_update(PersistentState& state, const wire::LogUpdate& update) {
   state.commit_index = update.commit_index();
   state.log.truncate_after(update.first_index() - 1);
   for (const wire::Entry& entry : update.entries()) {
-    state.log.append_entry({entry.term(), entry.data()});
+    state.log.append_entry(decode_entry(entry));
   }
   return true;
 }
@@ -50,6 +51,7 @@ std::string encode_file(const PersistentState& state) {
   header.set_version(log_file_version);
   header.set_snapshot_index(snapshot.position.index);
   header.set_snapshot_term(snapshot.position.term);
+  if (snapshot.membership) *header.mutable_membership() = encode_membership(*snapshot.membership);
   const std::string update = encode_update(state, snapshot.position.index + 1);
 
   std::string file;
@@ -79,16 +81,18 @@ DecodedFile decode_file(std::string_view file) {
   RecordReader reader(file);
   const auto header = reader.parse_record<wire::FileHeader>();
   if (!header) return decoded;
-  if (header->version() != log_file_version) {
-    throw InputError(fmt::format("{}: format version {} is not supported; expected version {}",
+  if (header->version() == 0 || header->version() > log_file_version) {
+    throw InputError(fmt::format("{}: format version {} is not supported; expected 1 to {}",
                                  log_file_name, header->version(), log_file_version));
   }
+  decoded.version = header->version();
   const auto snapshot_data = reader.read_record();
-  if (!snapshot_data) return decoded;
+  if (!snapshot_data || has_invalid_membership(*header)) return decoded;
 
   const LogPosition position{header->snapshot_term(), header->snapshot_index()};
   PersistentState& state = decoded.state;
-  state.snapshot = std::make_shared<Snapshot>(Snapshot{position, std::string(*snapshot_data)});
+  state.snapshot = std::make_shared<Snapshot>(
+      Snapshot{position, std::string(*snapshot_data), read_membership(*header)});
   state.term = std::max(state.term, position.term);
   state.commit_index = position.index;
   state.log = Log(position);

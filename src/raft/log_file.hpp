@@ -10,7 +10,8 @@
 namespace skylease::raft {
 
 inline constexpr const char* log_file_name = "raft.log";
-inline constexpr std::uint32_t log_file_version = 1;
+/// Version 2 added memberships.
+inline constexpr std::uint32_t log_file_version = 2;
 
 enum class FileCondition : std::uint8_t {
   intact,
@@ -21,6 +22,7 @@ enum class FileCondition : std::uint8_t {
 struct DecodedFile {
   PersistentState state;  ///< As of the last record before the first invalid one.
   FileCondition condition = FileCondition::corrupt;
+  std::uint32_t version = log_file_version;
 };
 
 std::string encode_file(const PersistentState& state);

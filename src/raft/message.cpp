@@ -1,6 +1,7 @@
 #include "raft/message.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "raft/host.hpp"
 
@@ -17,11 +18,12 @@ bool is_valid_append(const wire::Append& append, Term term) {
   }
   if (append.has_chunk()) {
     const wire::SnapshotChunk& chunk = append.chunk();
-    return append.entries().empty() && chunk.number() >= 1 && chunk.number() <= chunk.chunk_count();
+    return append.entries().empty() && chunk.number() >= 1 &&
+           chunk.number() <= chunk.chunk_count() && !has_invalid_membership(chunk);
   }
   return std::all_of(append.entries().begin(), append.entries().end(), [&](const auto& entry) {
     return entry.term() >= append.previous_term() && entry.term() <= term &&
-           entry.data().size() <= max_entry_bytes;
+           entry.data().size() <= max_entry_bytes && is_valid_entry(entry);
   });
 }
 
@@ -62,7 +64,25 @@ wire::Entry encode_entry(const Entry& entry) {
   wire::Entry encoded;
   encoded.set_term(entry.term);
   encoded.set_data(entry.data);
+  if (entry.membership) *encoded.mutable_membership() = encode_membership(*entry.membership);
   return encoded;
+}
+
+bool is_valid_entry(const wire::Entry& entry) {
+  return !entry.has_membership() || (entry.data().empty() && !has_invalid_membership(entry));
+}
+
+Entry decode_entry(const wire::Entry& entry) {
+  return {entry.term(), entry.data(), read_membership(entry)};
+}
+
+bool has_slot_count(const wire::Message& message, std::size_t slot_count) {
+  const auto matches = [&](const auto& holder) {
+    return !holder.has_membership() || std::cmp_equal(holder.membership().slots_size(), slot_count);
+  };
+  const wire::Append& append = message.append();
+  return matches(message.vote_response()) && matches(append.chunk()) &&
+         std::all_of(append.entries().begin(), append.entries().end(), matches);
 }
 
 }  // namespace skylease::raft

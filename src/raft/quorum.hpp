@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "raft/membership.hpp"
+
 namespace skylease::raft {
 
 /// What every message says about its sender.
@@ -20,11 +22,14 @@ constexpr std::size_t get_majority_count(std::size_t member_count) { return memb
 /// that a quorum has reached. Without a quorum the result is 0.
 class Tally {
  public:
-  explicit Tally(std::size_t member_count) : member_count_(member_count) {}
+  /// `membership` must outlive the tally.
+  explicit Tally(const Membership& membership)
+      : membership_(membership), slots_(membership.slots.size()) {}
 
-  void add_member(const MemberStatus& status, std::uint64_t value = 1);
+  /// Ignores a replica that is not a member.
+  void add_member(std::size_t member_index, const MemberStatus& status, std::uint64_t value = 1);
 
-  /// The quorum is a majority of the group that consists of voting members.
+  /// The quorum is a majority of the slots, with voting members only.
   std::uint64_t get_majority_value() const;
   /// The quorum is the whole group, voting or not, unless a majority is known to have lost data.
   /// It is safe only if all counted incarnations were running at one instant before they answered:
@@ -33,11 +38,18 @@ class Tally {
   bool has_quorum() const { return get_majority_value() > 0 || get_unanimous_value() > 0; }
 
  private:
-  std::size_t member_count_;
-  std::size_t added_count_ = 0;
-  std::size_t data_lost_count_ = 0;
-  std::uint64_t min_value_ = UINT64_MAX;
-  boost::container::small_vector<std::uint64_t, 8> voter_values_;  ///< In descending order.
+  struct Slot {
+    std::size_t added_count = 0;
+    bool voting = true;
+    bool data_lost = false;
+    std::uint64_t value = UINT64_MAX;
+  };
+
+  /// Returns 0 unless all members of the slot were added.
+  std::uint64_t get_slot_value(std::size_t slot) const;
+
+  const Membership& membership_;
+  boost::container::small_vector<Slot, 8> slots_;
 };
 
 }  // namespace skylease::raft

@@ -20,7 +20,6 @@ struct Replica::State {
       : member(options, disk, host, now),
         election(member, now),
         applier(member),
-        group_view(options.member_count),
         last_event_time(now) {
     if (member.voting && options.member_index == 0) {
       leader.emplace(member, rounds, now, first_contact_grace);
@@ -28,8 +27,7 @@ struct Replica::State {
   }
 
   bool is_peer(std::size_t member_index) const {
-    return member_index < member.options.member_count &&
-           member_index != member.options.member_index;
+    return member_index <= max_member_index && member_index != member.options.member_index;
   }
 
   void raise_term(Term term, Time now);
@@ -93,7 +91,7 @@ void Replica::State::handle_append(std::size_t sender_index, const wire::Message
   if (!follower) follower.emplace(member, sender_index, now);
   election.handle_leader_contact(sender_index, now);
   follower->handle_append(message.append());
-  if (message.append().transfer_leadership() && member.voting) {
+  if (message.append().transfer_leadership() && member.voting && member.find_own_slot()) {
     follower.reset();
     election.start_vote(now);
   }
@@ -138,7 +136,9 @@ Replica::~Replica() = default;
 
 bool Replica::handle_message(std::size_t member_index, std::string_view payload, Time now) {
   const auto message = parse_message(payload);
-  if (!message || !state_->is_peer(member_index)) return false;
+  if (!message || !state_->is_peer(member_index) ||
+      !has_slot_count(*message, state_->member.options.member_count))
+    return false;
   state_->dispatch_message(member_index, *message, now);
   state_->finish_event(now);
   return true;
@@ -199,7 +199,8 @@ Term Replica::get_term() const { return state_->member.get_term(); }
 
 std::optional<std::size_t> Replica::get_leader() const {
   if (is_leader()) return state_->member.options.member_index;
-  if (!state_->follower || state_->election.is_campaigning(state_->last_event_time))
+  if (!state_->follower || state_->member.replaced ||
+      state_->election.is_campaigning(state_->last_event_time))
     return std::nullopt;
   return state_->follower->get_leader_index();
 }
@@ -229,14 +230,23 @@ std::uint64_t Replica::request_confirmation(Time now) {
 std::uint64_t Replica::get_confirmed_round() const { return state_->rounds.confirmed; }
 
 bool Replica::transfer_leadership(std::size_t member_index, Time now) {
-  return is_leader() && state_->is_peer(member_index) &&
-         state_->leader->start_transfer(member_index, now);
+  return is_leader() && state_->leader->start_transfer(member_index, now);
 }
 
 void Replica::resign_leadership(Time now) {
-  for (std::size_t index = 0; index < state_->member.options.member_count; ++index) {
-    transfer_leadership(index, now);
-  }
+  if (is_leader()) state_->leader->resign_leadership(now);
+}
+
+void Replica::request_replacement(Replacement replacement, Time now) {
+  if (is_ready()) state_->leader->request_replacement(replacement, now);
+}
+
+bool Replica::is_member() const { return state_->member.find_own_slot().has_value(); }
+
+const Membership& Replica::get_membership() const { return state_->member.get_membership(); }
+
+const Membership& Replica::get_committed_membership() const {
+  return state_->member.get_committed_membership();
 }
 
 void Replica::set_candidacy_delay(Duration delay) { state_->election.set_candidacy_delay(delay); }
@@ -272,6 +282,7 @@ void Replica::step_down(Time now) {
 
 std::string Replica::describe_status() const {
   const LocalMember& member = state_->member;
+  if (member.replaced) return "replaced by another member";
   const auto leader_index = get_leader();
   std::string role = is_leader() ? "leader" : "no leader";
   if (leader_index && !is_leader()) role = fmt::format("follower of member {}", *leader_index);
@@ -282,7 +293,10 @@ std::string Replica::describe_status() const {
   if (member.storage.is_failing()) status += "; disk writes are failing";
   if (!member.voting) status += "; not voting until caught up";
   if (is_leader() && !is_ready()) status += "; waiting for a quorum to sync the term's first entry";
-  if (!leader_index) status += "; " + state_->group_view.describe_wait(state_->last_event_time);
+  if (!is_member()) return status + "; not a member yet";
+  if (!leader_index)
+    status +=
+        "; " + state_->group_view.describe_wait(member.get_membership(), state_->last_event_time);
   return status;
 }
 

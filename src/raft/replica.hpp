@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "raft/host.hpp"
+#include "raft/membership.hpp"
 
 namespace skylease::raft {
 
@@ -68,6 +69,15 @@ class Replica {
   bool transfer_leadership(std::size_t member_index, Time now);
   /// As `transfer_leadership`, to the best-ranked member that can take over.
   void resign_leadership(Time now);
+  /// Starts to replace the member of a slot, unless that is already the same or a later one. Has an
+  /// effect only on a ready leader and in its term, so callers repeat it.
+  void request_replacement(Replacement replacement, Time now);
+  /// False until this replica's log makes it a member, and once it knows that it was replaced.
+  bool is_member() const;
+  /// Returns the last membership in the log. These references are valid until the next event.
+  const Membership& get_membership() const;
+  const Membership& get_committed_membership() const;
+
   /// Adds `delay` to this member's election timeout, so that others are elected in preference.
   void set_candidacy_delay(Duration delay);
   /// Has the effect of a message of `min_term`, and so is always safe.

@@ -81,6 +81,7 @@ wire::Append ReplicationStream::take_chunk(std::uint64_t number, Time now) {
   wire::SnapshotChunk& chunk = *append.mutable_chunk();
   chunk.set_number(static_cast<std::uint32_t>(number));
   chunk.set_chunk_count(outgoing_->get_chunk_count());
+  if (snapshot.membership) *chunk.mutable_membership() = encode_membership(*snapshot.membership);
   chunk.set_data(snapshot.data.substr((number - 1) * snapshot_chunk_bytes, snapshot_chunk_bytes));
   outgoing_->chunks.mark_sent(number, now);
   return append;

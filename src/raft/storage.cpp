@@ -30,6 +30,7 @@ Storage::Storage(const DiskImage& disk, bool first_start, Host& host, Time now)
   state_ = std::move(decoded.state);
   state_.data_lost |= corrupt;
   durable_ = get_watermark();
+  needs_replacement_ = decoded.version != log_file_version;
   if (decoded.condition != FileCondition::intact) {
     needs_replacement_ = true;
     spdlog::warn("{} is {} after index {}; later entries will be fetched from the leader",

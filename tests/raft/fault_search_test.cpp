@@ -28,7 +28,8 @@ GroupOptions draw_options(std::uint64_t seed) {
 
 class FaultSearch {
  public:
-  explicit FaultSearch(std::uint64_t seed) : group_(draw_options(seed)) {}
+  FaultSearch(std::uint64_t seed, bool replaces_members)
+      : group_(draw_options(seed)), replaces_members_(replaces_members && slot_count_ > 1) {}
 
   void inject_faults() {
     // A member that crashes before its first sync has an empty disk.
@@ -38,6 +39,9 @@ class FaultSearch {
     group_.start_load(entry_count, draw_choice(random_, {40ms, 150ms, 1500ms}));
     const double max_gap_s = draw_choice(random_, {0.1, 0.4, 1.0});
     for (int step = 0; step < 80; ++step) {
+      if (replaces_members_ && random_.draw_bernoulli(0.08)) {
+        member_count_ = group_.replace_member(random_.draw_index(slot_count_)) + 1;
+      }
       inject_fault(random_.draw_index(member_count_));
       group_.run_for(from_seconds(random_.draw_uniform(0, max_gap_s)));
     }
@@ -126,7 +130,7 @@ class FaultSearch {
       return group_.get_member(other).is_alive() && group_.get_replica(other).is_voting();
     });
     TestMember& member = group_.get_member(index);
-    const bool may_damage = damaged_.contains(index) || damaged_.size() < (member_count_ - 1) / 2;
+    const bool may_damage = damaged_.contains(index) || damaged_.size() < (slot_count_ - 1) / 2;
     if (!may_damage || random_.draw_bernoulli(0.3)) return member.restart_process();
     damaged_.insert(index);
     member.restart_process(draw_damaged_disk(index));
@@ -198,23 +202,29 @@ class FaultSearch {
 
   TestGroup group_;
   Random& random_ = group_.get_random();
-  std::size_t member_count_ = group_.get_options().member_count;
+  std::size_t slot_count_ = group_.get_options().member_count;
+  std::size_t member_count_ = slot_count_;  ///< Includes replaced members, which keep running.
+  bool replaces_members_;
   std::set<Link> cuts_;
   std::vector<Datagram> captured_;
   std::map<std::size_t, std::vector<DiskImage>> old_disks_;
   std::set<std::size_t> damaged_;
 };
 
-TEST(FaultSearchTest, KeepsInvariantsAndRecovers) {
+void search_seeds(bool replaces_members) {
   spdlog::set_level(spdlog::level::err);
   const std::uint64_t first_seed = read_environment_number("SKYLEASE_RAFT_FIRST_SEED", 0);
   const std::uint64_t seed_count = read_environment_number("SKYLEASE_RAFT_SEED_COUNT", 500);
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    FaultSearch search(seed);
+    FaultSearch search(seed, replaces_members);
     ASSERT_NO_THROW(search.inject_faults()) << "seed " << seed;
     ASSERT_NO_THROW(search.check_recovery()) << "seed " << seed;
   }
 }
+
+TEST(FaultSearchTest, KeepsInvariantsAndRecovers) { search_seeds(false); }
+
+TEST(FaultSearchTest, KeepsInvariantsAndCompletesReplacements) { search_seeds(true); }
 
 }  // namespace
 }  // namespace skylease::raft

@@ -36,7 +36,7 @@ class LogFileTest : public testing::Test {
 };
 
 TEST_F(LogFileTest, RoundTripAppliesUpdatesInOrder) {
-  const auto [state, condition] = decode_file(file);
+  const auto [state, condition, version] = decode_file(file);
   EXPECT_EQ(condition, FileCondition::intact);
   EXPECT_EQ(state.term, 4);
   EXPECT_EQ(state.commit_index, 11);
@@ -48,7 +48,7 @@ TEST_F(LogFileTest, RoundTripAppliesUpdatesInOrder) {
 TEST_F(LogFileTest, IncompleteLastRecordIsTorn) {
   for (std::size_t size = last_record_offset + 1; size < file.size(); ++size) {
     for (const std::size_t zero_count : {0, 100}) {
-      const auto [state, condition] =
+      const auto [state, condition, version] =
           decode_file(file.substr(0, size) + std::string(zero_count, '\0'));
       EXPECT_EQ(condition, FileCondition::torn) << size;
       EXPECT_EQ(state.log.get_entry(12).data, "stale");

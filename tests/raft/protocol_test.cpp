@@ -239,7 +239,8 @@ TEST_F(ProtocolTest, MalformedMessagesChangeNothing) {
 
   const std::string status = replica->describe_status();
   for (const auto& message : invalid) replica->handle_message(0, message.SerializeAsString(), now);
-  for (const std::size_t index : {1, 3}) replica->handle_message(index, payload, now);
+  for (const std::size_t index : {std::size_t{1}, max_member_index + 1})
+    replica->handle_message(index, payload, now);
   for (std::size_t size = 0; size < payload.size(); ++size) {
     replica->handle_message(0, payload.substr(0, size), now);
   }

@@ -35,9 +35,17 @@ std::optional<std::size_t> TestGroup::find_leader() {
   return leader;
 }
 
+std::size_t TestGroup::replace_member(std::size_t slot) {
+  const std::size_t index = target_.slots.at(slot) = members_.size();
+  members_.push_back(std::make_unique<TestMember>(*this, index));
+  return index;
+}
+
 bool TestGroup::is_converged() {
   const auto leader = find_leader();
-  return leader && std::all_of(members_.begin(), members_.end(), [&](const auto& member) {
+  return leader && get_replica(*leader).get_committed_membership() == target_ &&
+         std::all_of(target_.slots.begin(), target_.slots.end(), [&](std::size_t index) {
+           const auto& member = members_[index];
            return member->is_running() && member->get_replica().is_voting() &&
                   member->get_replica().get_leader() == leader &&
                   member->get_applied_count() == get_committed_count();

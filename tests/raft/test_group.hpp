@@ -55,12 +55,17 @@ class TestGroup {
   Random& get_random() { return random_; }
   TestMember& get_member(std::size_t index) { return *members_.at(index); }
   const Replica& get_replica(std::size_t index) { return get_member(index).get_replica(); }
+  /// Starts a replacement with an empty disk, which all leaders then request. Returns its index.
+  std::size_t replace_member(std::size_t slot);
+  /// Returns the latest member of each slot.
+  const Membership& get_target_membership() const { return target_; }
+
   /// Returns the running ready leader with the highest term.
   std::optional<std::size_t> find_leader();
   /// The number of application entries that any member has ever applied.
   std::size_t get_committed_count() const { return state_hashes_.size(); }
   std::size_t get_election_count() const { return leaders_.size() - 1; }
-  /// True if there is a leader and every member votes and has applied every committed entry.
+  /// True if there is a leader and every latest member votes and has applied every committed entry.
   bool is_converged();
 
   void schedule_event(Duration delay, std::function<void()> action);
@@ -92,6 +97,7 @@ class TestGroup {
   Time now_{};
   std::multimap<Time, std::function<void()>> events_;
   std::vector<std::unique_ptr<TestMember>> members_;
+  Membership target_ = Membership::make_initial(options_.member_count);
   DatagramFilter filter_;
   std::uint64_t load_generation_ = 0;
   std::vector<std::uint64_t> state_hashes_;

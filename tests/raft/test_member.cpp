@@ -91,6 +91,9 @@ void TestMember::receive_datagram(std::size_t source, const std::string& payload
 }
 
 void TestMember::handle_timer() {
+  for (std::size_t slot = 0; const std::size_t index : group_.get_target_membership().slots) {
+    replica_->request_replacement({slot++, index}, read_clock());
+  }
   replica_->handle_timer(read_clock());
   finish_event();
   check_invariant(process_.next_timer > group_.get_time(), "handle_timer advances the timer");

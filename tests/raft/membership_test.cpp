@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "raft/test_group.hpp"
+
+namespace skylease::raft {
+namespace {
+
+TEST(MembershipTest, ReplacesEveryMemberAndRestartsFromSnapshots) {
+  TestGroup group({.snapshot_threshold_bytes = 100});
+  ASSERT_TRUE(group.commit_entries(50));
+  for (std::size_t slot = 0; slot < 5; ++slot) group.replace_member(slot);
+  ASSERT_TRUE(group.run_until_converged(10s));
+  ASSERT_TRUE(group.commit_entries(50));
+  ASSERT_TRUE(group.run_until_converged());
+  for (std::size_t index = 0; index < 5; ++index) {
+    group.get_member(index).kill_process();
+    group.get_member(index + 5).restart_process();
+  }
+  ASSERT_TRUE(group.run_until_converged());
+  EXPECT_EQ(group.get_member(5).get_applied_count(), 100);
+}
+
+TEST(MembershipTest, CommitsAfterAnyOneFailureAtAnyStep) {
+  for (const std::size_t slot : {0, 1}) {
+    for (std::size_t victim = 0; victim < 4; ++victim) {
+      for (Duration delay = 0ms; delay < 1200ms; delay += 20ms) {
+        TestGroup group({.member_count = 3});
+        ASSERT_TRUE(group.commit_entries(5));
+        group.replace_member(slot);
+        group.start_load(1, 40ms);
+        group.run_for(delay);
+        group.get_member(victim).kill_process();
+        group.run_for(1500ms);
+        const std::size_t committed_count = group.get_committed_count();
+        group.run_for(1s);
+        ASSERT_GT(group.get_committed_count(), committed_count)
+            << "slot " << slot << ", victim " << victim << ", delay_ms " << delay / 1ms;
+      }
+    }
+  }
+}
+
+TEST(MembershipTest, ReplacesADeadMemberAfterADeadReplacement) {
+  TestGroup group({.member_count = 3});
+  ASSERT_TRUE(group.commit_entries(5));
+  group.get_member(2).kill_process();
+  group.get_member(group.replace_member(2)).kill_process();
+  group.run_for(2s);
+  EXPECT_EQ(group.get_replica(0).get_membership(), Membership::make_initial(3));
+  group.replace_member(2);
+  ASSERT_TRUE(group.run_until_converged());
+  group.get_member(1).kill_process();
+  EXPECT_TRUE(group.commit_entries(5));
+}
+
+TEST(MembershipTest, ReplacedMemberFallsSilentAndCountsTowardNoQuorum) {
+  TestGroup group({.member_count = 3});
+  const std::size_t replacement = group.replace_member(2);
+  ASSERT_TRUE(group.run_until_converged());
+  group.run_for(1s);
+  EXPECT_FALSE(group.get_replica(2).is_member());
+  EXPECT_EQ(group.get_member(2).get_next_timer(), infinite_time);
+  group.get_member(1).kill_process();
+  group.get_member(replacement).kill_process();
+  EXPECT_FALSE(group.commit_entries(1));
+}
+
+TEST(MembershipTest, OldDiskAndReplacedMembersElectNoLeader) {
+  TestGroup group({.member_count = 3});
+  ASSERT_TRUE(group.commit_entries(5));
+  const DiskImage old_disk = group.get_member(0).disk;
+  const std::size_t replacements[] = {group.replace_member(1), group.replace_member(2)};
+  ASSERT_TRUE(group.run_until_converged());
+  ASSERT_TRUE(group.commit_entries(5));
+  for (const std::size_t index : replacements) group.get_member(index).kill_process();
+  group.get_member(0).restart_process(old_disk);
+  group.get_member(1).restart_process();
+  group.get_member(2).restart_process();
+  EXPECT_FALSE(group.run_until([&] { return group.find_leader().has_value(); }, 10s));
+}
+
+}  // namespace
+}  // namespace skylease::raft
