@@ -1,7 +1,9 @@
 /* Replica recovery: elections, commits and restarts with kept, old or empty disks.
  *
  * A request and its effect on the receiver are one step. The answer is stored at the requester,
- * which acts on it at any later time, even after the receiver has crashed. */
+ * which acts on it at any later time, even after the receiver has crashed.
+ *
+ * With REPLACEMENT, the last member starts empty and takes over the slot of the one before it. */
 
 #ifndef MEMBERS
 #define MEMBERS 3
@@ -24,13 +26,43 @@
 #define BIT(m) (1 << (m))
 #define HAS(set, m) (((set) >> (m)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
-#define IS_MAJORITY(set) (2 * COUNT(set) > MEMBERS)
 #define POSITION(m) (member[m].log[member[m].last] * (MAX_INDEX + 1) + member[m].last)
+
+#define OLD 0
+#define JOINT 1
+#define NEW 2
+#define PHASE(m) member[m].phase[member[m].last]
+
+/* Quorums count the slots that `set` fills in the last membership of `self`. */
+#ifdef REPLACEMENT
+#define SLOTS (MEMBERS - 1)
+#define OUTGOING (MEMBERS - 2)
+#define INCOMING (MEMBERS - 1)
+#ifdef WEAKEN_JOINT_SLOT_NEEDS_ONE
+#define HAS_JOINT_SLOT(set) (HAS(set, OUTGOING) | HAS(set, INCOMING))
+#else
+#define HAS_JOINT_SLOT(set) (HAS(set, OUTGOING) & HAS(set, INCOMING))
+#endif
+#define COUNT_SLOTS(set) (COUNT((set) & (BIT(OUTGOING) - 1)) + (PHASE(self) == JOINT -> \
+    HAS_JOINT_SLOT(set) : HAS(set, (PHASE(self) == OLD -> OUTGOING : INCOMING))))
+#define IS_MEMBER(m) (PHASE(self) == JOINT || (m) != (PHASE(self) == OLD -> INCOMING : OUTGOING))
+#else
+#define SLOTS MEMBERS
+#define COUNT_SLOTS(set) COUNT(set)
+#define IS_MEMBER(m) true
+#endif
+#define IS_MAJORITY(set) (2 * COUNT_SLOTS(set) > SLOTS)
+
+#ifdef WEAKEN_NO_JOINT_PHASE
+#define NEXT_PHASE NEW
+#else
+#define NEXT_PHASE (PHASE(self) + 1)
+#endif
 
 #ifdef WEAKEN_MAJORITY_COMPARES_LOGS
 #define IS_UNANIMOUS(set) IS_MAJORITY(set)
 #else
-#define IS_UNANIMOUS(set) ((set) == ALL)
+#define IS_UNANIMOUS(set) (COUNT_SLOTS(set) == SLOTS)
 #endif
 
 #define FOLLOWER 0
@@ -40,6 +72,7 @@
 typedef Member {
   byte term = 1;
   byte log[MAX_INDEX + 1]; /* The term of each entry, from index 1. */
+  byte phase[MAX_INDEX + 1]; /* The membership as of each entry. */
   byte last;
   bool voting = true;
   byte role;
@@ -86,6 +119,7 @@ inline promote_member(m) {
 }
 
 inline append_entry(self) {
+  member[self].phase[member[self].last + 1] = PHASE(self);
   member[self].last++;
   member[self].log[member[self].last] = member[self].term;
   member[self].matched[self] = member[self].last
@@ -124,7 +158,7 @@ inline roll_back_disk(m) {
   damaged = damaged | BIT(m);
   if
   :: member[m].term > 1 && member[m].term > member[m].log[member[m].last] -> member[m].term--
-  :: else -> member[m].log[member[m].last] = 0; member[m].last--
+  :: else -> member[m].log[member[m].last] = 0; PHASE(m) = OLD; member[m].last--
   fi
 }
 
@@ -149,8 +183,9 @@ inline replicate_entry(self, peer) {
   j = member[self].matched[peer];
   if
   :: member[peer].log[j] != member[self].log[j] ->
-    for (i : j .. MAX_INDEX) { member[peer].log[i] = 0 }
+    for (i : j .. MAX_INDEX) { member[peer].log[i] = 0; member[peer].phase[i] = OLD }
     member[peer].log[j] = member[self].log[j];
+    member[peer].phase[j] = member[self].phase[j];
     member[peer].last = j
   :: else
   fi;
@@ -207,7 +242,9 @@ proctype run_member(byte self) {
        roll_back_disk(self);
        restart_member(self)
      }
-  :: d_step { HAS(CAMPAIGNING, self) && member[self].term < MAX_TERM -> start_vote(self) }
+  :: d_step {
+       HAS(CAMPAIGNING, self) && IS_MEMBER(self) && member[self].term < MAX_TERM -> start_vote(self)
+     }
   :: d_step {
        member[self].role == CANDIDATE && member[self].last < MAX_INDEX &&
        ((member[self].voting && IS_MAJORITY(member[self].voters)) ||
@@ -215,6 +252,16 @@ proctype run_member(byte self) {
      }
   :: d_step { member[self].role == LEADER && member[self].last < MAX_INDEX -> append_entry(self) }
   :: d_step { member[self].role == LEADER -> advance_commit(self) }
+#ifdef REPLACEMENT
+  :: d_step {
+       member[self].role == LEADER && member[self].last < MAX_INDEX && member[self].commit > 0 &&
+       member[self].phase[member[self].commit] == PHASE(self) &&
+       (PHASE(self) == OLD -> HAS(member[self].voters, INCOMING)
+                            : PHASE(self) == JOINT && self != OUTGOING) ->
+       append_entry(self);
+       PHASE(self) = NEXT_PHASE
+     }
+#endif
   od
 }
 
@@ -222,7 +269,7 @@ proctype run_member(byte self) {
 proctype run_link(byte self; byte peer) {
   end: do
   :: d_step {
-       member[self].role == CANDIDATE && member[peer].term < member[self].term &&
+       member[self].role == CANDIDATE && IS_MEMBER(peer) && member[peer].term < member[self].term &&
        POSITION(peer) <= POSITION(self) -> grant_vote(self, peer)
      }
   :: d_step {
@@ -238,6 +285,9 @@ proctype run_link(byte self; byte peer) {
 
 init {
   atomic {
+#ifdef REPLACEMENT
+    member[INCOMING].voting = false;
+#endif
     become_leader(0);
     for (i : 0 .. MEMBERS - 1) {
       run run_member(i);

@@ -288,7 +288,8 @@ class AccessNode final : public Node, public BeamInspector {
       get_session(fence.region()).handle_advance_fence(envelope, fence);
       return true;
     }
-    if (message.has_successor_offer() && envelope.gateway) {
+    if (message.has_successor_offer() && envelope.gateway &&
+        envelope.source.index < self_.network.controllers.size()) {
       const auto replica = to_id<ControllerId>(envelope.source.index);
       get_session(to_index(self_.network.get_controller(replica).region)).handle_offer(replica);
       return true;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "checker/ground_truth/quorum.hpp"
+#include "checker/ground_truth/tile_owners.hpp"
 #include "checker/records/host_records.hpp"
 
 namespace skylease::checker {
@@ -37,6 +38,9 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
                               find_slow_quorum_times(network, history, region));
     controller_paths.push_back(find_controller_paths(
         network, history, connectivity, to_id<RegionId>(controller_paths.size()), quorum));
+  }
+  for (std::size_t index = 0; index < network.regions.size(); ++index) {
+    split_end_epochs.push_back(find_split_end(*this, to_id<RegionId>(index)));
   }
 }
 

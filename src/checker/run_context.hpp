@@ -51,6 +51,7 @@ struct RunContext {
   std::vector<EpochSet> operating_epochs;
   std::vector<TimeSet> no_quorum_times;           ///< By region: when the deadlines do not run.
   std::vector<ControllerPaths> controller_paths;  ///< By region.
+  std::vector<Epoch> split_end_epochs;            ///< By region; see `find_split_end`.
 };
 
 }  // namespace skylease::checker

@@ -11,6 +11,7 @@ namespace {
 struct BackupArguments : OperatorOptions {
   std::filesystem::path backup_directory;
   std::optional<std::string> host_name;
+  std::optional<std::string> new_host_name;
 
   void print_summary(const char* outcome, const operations::BackupSummary& summary) const {
     print_result({{"time", summary.time},
@@ -48,11 +49,18 @@ void add_backup_commands(CLI::App& app) {
           "--replace-host", arguments->host_name,
           "Prepare this machine of a running cluster, with empty disks, from any machine's backup")
       ->type_name("NAME");
+  restore
+      .add_option("--new-host", arguments->new_host_name,
+                  "The same for a machine that will join with `up --join`")
+      ->type_name("NAME")
+      ->excludes("--replace-host");
   restore.footer("Example:\n  skylease restore backups/monday --state state");
   restore.callback([arguments] {
     arguments->print_summary(
-        "restored", operations::restore_backup(arguments->backup_directory,
-                                               arguments->state_directory, arguments->host_name));
+        "restored", operations::restore_backup(
+                        arguments->backup_directory, arguments->state_directory,
+                        arguments->host_name ? arguments->host_name : arguments->new_host_name,
+                        arguments->new_host_name.has_value()));
   });
 }
 

@@ -10,6 +10,7 @@ namespace skylease {
 void add_run_command(CLI::App& app, ExitStatus& exit_status);
 void add_lifecycle_commands(CLI::App& app, ExitStatus& exit_status);
 void add_maintenance_commands(CLI::App& app);
+void add_layout_commands(CLI::App& app);
 void add_apply_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);
 void add_rotation_commands(CLI::App& app);

@@ -5,8 +5,10 @@
 #include "cli/launch_options.hpp"
 #include "cli/operator_options.hpp"
 #include "history/segments.hpp"
+#include "operations/layout.hpp"
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
+#include "runtime/service/layout_exchange.hpp"
 #include "runtime/system/daemon.hpp"
 #include "scenario/customers.hpp"
 
@@ -17,6 +19,8 @@ struct UpArguments : OperatorOptions {
   std::filesystem::path scenario_path;
   LaunchArguments launch;
   bool stays_in_foreground = false;
+  std::string join_address;
+  std::string join_zone;
 };
 
 void print_status(const OperatorOptions& options, const operations::ClusterState& cluster) {
@@ -47,6 +51,18 @@ void run_launcher(const UpArguments& arguments) {
   }
   launch.options.output_directory = arguments.state_directory;
   launch.options.state = &state;
+  std::optional<HostSpec> joining_host;
+  if (!arguments.join_address.empty())
+    joining_host = {launch.host.name, arguments.join_address, {}, arguments.join_zone};
+  // The others need not run when a machine that has joined starts again.
+  if (joining_host && has_joined(scenario, *joining_host)) joining_host.reset();
+  if (joining_host || (!state.has_started() && !state.is_first_start(launch.options.host))) {
+    runtime::fetch_layout_changes(launch.options, joining_host, scenario);
+    Scenario stored = state.read_scenario();
+    stored.changes = scenario.changes;
+    stored.hosts = scenario.hosts;
+    state.store_scenario(stored);
+  }
   if (!arguments.stays_in_foreground) {
     launch.options.start_handler = [&](const auto& /*control*/) {
       runtime::detach_daemon(
@@ -66,6 +82,7 @@ ExitStatus run_up(const UpArguments& arguments) {
   } else {
     const operations::ClusterClient client = arguments.make_client();
     operations::ClusterState cluster;
+    if (!arguments.join_address.empty()) wait_for_layout(client);
     client.wait_for([&] { return find_service_blocker(cluster = client.query_cluster()); });
     print_status(arguments, cluster);
   }
@@ -96,6 +113,13 @@ void add_up_command(CLI::App& app, ExitStatus& exit_status) {
   add_timeout_option(command, *arguments);
   add_retention_options(command, arguments->launch.options.retention);
   add_launch_options(command, arguments->launch);
+  command
+      .add_option("--join", arguments->join_address,
+                  "Add this machine, which has this address, to a running cluster for controllers")
+      ->type_name("ADDRESS")
+      ->needs("--host");
+  command.add_option("--zone", arguments->join_zone, "The zone of the joining machine")
+      ->needs("--join");
   command.footer("Example:\n  skylease up scenarios/demo.toml --state state");
   command.callback([arguments, &exit_status] { exit_status = run_up(*arguments); });
 }

@@ -23,6 +23,7 @@ ExitStatus run_command_line(int argument_count, char** arguments) {
   add_explain_command(app, exit_status);
   add_lifecycle_commands(app, exit_status);
   add_maintenance_commands(app);
+  add_layout_commands(app);
   add_apply_command(app);
   add_backup_commands(app);
   add_rotation_commands(app);

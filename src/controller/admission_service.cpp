@@ -125,6 +125,11 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   const UserId user = request.report.user;
   const LedgerEntry* committed = environment_.ledger.find_entry(user);
   const bool is_transferred = committed && committed->state == LedgerState::transferred;
+  // A release follows the transfer to the other region, but this one's leases need not wait.
+  if (request.release &&
+      (is_transferred || (committed && committed->state == LedgerState::transferring))) {
+    planner_.remove_user(user);
+  }
   if (is_transferred && request.sequence == committed->sequence) {
     return downlinks_.add_answer(origin.node, make_answer(*committed));
   }
@@ -243,7 +248,7 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     apply_report(report, version, node);
     if (report.needs_token) send_token(user->id);
   }
-  if (!user || report.moving) {
+  if (!user || report.moving || !departures_.empty()) {
     const LedgerEntry* entry = environment_.ledger.find_entry(report.user);
     if (entry && entry->state == LedgerState::transferred)
       downlinks_.add_answer(node, make_answer(*entry));
@@ -279,7 +284,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   if (proposal.is_change) finish_change(proposal);
   // The entry is a transfer or a lowered rank. A review that changes nothing sends the token.
   if (entry.state == LedgerState::admitted && !proposal.uplink_node && entry.terms.min_rate_bps > 0)
-    ranks_.queue_review(proposal.report);
+    ranks_.handle_arrival(epoch_, proposal.report);
   if (proposal.redirected_sequence > 0) {
     Answer redirect = make_answer(entry);
     redirect.sequence = proposal.redirected_sequence;

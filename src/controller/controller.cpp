@@ -4,6 +4,7 @@
 
 #include "controller/border_exchange.hpp"
 #include "controller/gateway_monitor.hpp"
+#include "controller/layout_service.hpp"
 #include "controller/leadership.hpp"
 #include "controller/overdue_responder.hpp"
 #include "controller/peer_router.hpp"
@@ -24,17 +25,18 @@ class Controller final : public Node, private raft::Host {
   Controller(const Network& network, NodeOptions options, NodeContext& context)
       : options_(std::move(options)),
         region_(network.get_controller(to_id<ControllerId>(options_.address.index)).region),
-        members_(network.get_region(region_).replicas),
+        network_(network),
         clock_(context, options_.address, options_.first_start),
         replica_({.member_index = *find_member_index(options_.address),
-                  .member_count = members_.size(),
+                  .member_count = network.count_slots(network.get_region(region_)),
                   .first_start = options_.first_start,
                   .random_seed = context.draw_random(),
                   .snapshot_threshold_bytes =
-                      static_cast<std::size_t>(options_.tunables.snapshot_threshold_kib) << 10},
+                      static_cast<std::size_t>(options_.tunables.snapshot_threshold_kib) << 10,
+                  .is_group_unused = network.get_region(region_).first_epoch == Region::inactive},
                  std::exchange(options_.disk, {}), *this, context.get_time()),
         environment_{network, options_, context, region_, replica_, ledger_},
-        peers_(environment_, find_member_index(options_.address).value(), members_.size()),
+        peers_(environment_, find_member_index(options_.address).value()),
         gateways_(environment_),
         succession_(environment_, peers_, gateways_),
         overdue_responder_(environment_, clock_),
@@ -57,6 +59,7 @@ class Controller final : public Node, private raft::Host {
       succession_.check_gateway_contact();
       succession_.send_deferred_notice();
       succession_.balance_load(!leadership_ || leadership_->is_busy());
+      layout_.request_replacements(get_epoch(clock_.get_time()));
     }
     if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
@@ -68,7 +71,7 @@ class Controller final : public Node, private raft::Host {
     }
     if (now >= next_clock_sample_time_) sample_clock(now);
     if (now >= next_status_log_time_) {
-      if (!replica_.is_voting() || !replica_.get_leader())
+      if (replica_.is_member() && (!replica_.is_voting() || !replica_.get_leader()))
         spdlog::warn("{}", replica_.describe_status());
       next_status_log_time_ = now + status_log_interval;
     }
@@ -111,8 +114,12 @@ class Controller final : public Node, private raft::Host {
     return leadership_ ? leadership_->audit_users() : std::nullopt;
   }
 
-  void force_recovery(Term min_term, bool is_voting) {
-    replica_.force_recovery(min_term, is_voting, environment_.get_time());
+  wire::LayoutAnswer answer_layout_query(const wire::LayoutQuery& query) {
+    return layout_.answer_query(query, leadership_ ? &leadership_->get_sweeper() : nullptr);
+  }
+
+  void force_recovery(Term min_term, bool is_voting, const raft::Membership& membership) {
+    replica_.force_recovery(min_term, is_voting, membership, environment_.get_time());
     update_leadership();
   }
 
@@ -120,7 +127,8 @@ class Controller final : public Node, private raft::Host {
     const Counters& counters = environment_.counters;
     return {{"leader", replica_.is_leader()},
             {"ready", replica_.is_ready() && leadership_},
-            {"voting", replica_.is_voting()},
+            {"voting", replica_.is_voting() && replica_.is_member()},
+            {"non_member", !replica_.is_member()},
             {"has_leader", replica_.get_leader().has_value()},
             {"disk_failing", replica_.is_disk_failing()},
             {"data_lost", replica_.is_data_lost()},
@@ -158,6 +166,8 @@ class Controller final : public Node, private raft::Host {
 
   void apply_entry(std::string_view batch) override {
     if (!is_leadership_current()) leadership_.reset();
+    batch = layout_.apply_changes(batch);
+    if (batch.empty()) return;
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
     for (const LedgerEntry& entry : entries) ledger_.prefetch_index(entry.user);
     if (leadership_) leadership_->prefetch_commits(entries);
@@ -175,7 +185,9 @@ class Controller final : public Node, private raft::Host {
     return ledger_.continue_snapshot() && (!leadership_ || leadership_->has_time_before_pass());
   }
 
-  std::string save_snapshot() override { return ledger_.finish_snapshot(); }
+  std::string save_snapshot() override {
+    return layout_.prepend_changes(ledger_.finish_snapshot());
+  }
 
   void load_snapshot(std::string_view snapshot) override {
     leadership_.reset();
@@ -184,10 +196,14 @@ class Controller final : public Node, private raft::Host {
     if (!snapshot.empty()) apply_entry(snapshot);
   }
 
+  const std::vector<ControllerId>& get_members() const {
+    return network_.get_region(region_).replicas;
+  }
+
   std::optional<std::size_t> find_member_index(NodeAddress address) const {
-    const auto found = std::ranges::find(members_, to_id<ControllerId>(address.index));
-    if (found == members_.end()) return std::nullopt;
-    return found - members_.begin();
+    const auto found = std::ranges::find(get_members(), to_id<ControllerId>(address.index));
+    if (found == get_members().end()) return std::nullopt;
+    return found - get_members().begin();
   }
 
   /// Returns false if `message` is malformed, or of a kind that its sender cannot send.
@@ -250,18 +266,18 @@ class Controller final : public Node, private raft::Host {
                                      return handle_member_message(index, payload);
                                    });
     }
-    if (message.has_border_loads()) return handle_border_loads(message.border_loads());
-    if (!message.has_transfer() && !message.has_transfer_receipt()) return false;
     const RegionId region =
         environment_.network.get_controller(to_id<ControllerId>(source.index)).region;
+    if (message.has_border_loads()) return handle_border_loads(region, message.border_loads());
+    if (!message.has_transfer() && !message.has_transfer_receipt()) return false;
     return !leadership_ || leadership_->handle_region_message(region, message);
   }
 
-  bool handle_border_loads(const wire::BorderLoads& message) {
+  bool handle_border_loads(RegionId source, const wire::BorderLoads& message) {
     const auto loads = decode_rows<TileLoad>(message.tile_loads());
     if (!loads) return false;
     const std::vector<TileLoad> merged =
-        foreign_loads_.merge_loads(*loads, message.term(), message.revision());
+        foreign_loads_.merge_loads(source, *loads, message.term(), message.revision());
     if (leadership_) leadership_->set_foreign_loads(merged);
     return true;
   }
@@ -295,7 +311,9 @@ class Controller final : public Node, private raft::Host {
     ++clock_sample_count_;
     clock_.request_time(to_address(to_id<GatewayId>((options_.address.index + clock_sample_count_) %
                                                     environment_.network.gateways.size())));
-    const NodeAddress peer = to_address(members_[clock_sample_count_ % members_.size()]);
+    const raft::MemberIndexes& slots = replica_.get_membership().slots;
+    const std::size_t peer_index = slots[clock_sample_count_ % slots.size()];
+    const NodeAddress peer = to_address(get_members()[peer_index % get_members().size()]);
     if (peer != options_.address) clock_.request_time(peer);
     next_clock_sample_time_ =
         now + (clock_.needs_samples() ? urgent_clock_sample_interval : clock_sample_interval);
@@ -303,7 +321,7 @@ class Controller final : public Node, private raft::Host {
 
   NodeOptions options_;
   RegionId region_;
-  const std::vector<ControllerId>& members_;
+  const Network& network_;
   EpochClock clock_;
   Ledger ledger_;
   raft::Replica replica_;
@@ -314,6 +332,7 @@ class Controller final : public Node, private raft::Host {
   OverdueResponder overdue_responder_;
   ForeignTileLoads foreign_loads_;
   WarmPlanner warm_planner_{environment_};
+  LayoutService layout_{environment_};
   std::unique_ptr<Leadership> leadership_;
   Term last_leader_term_ = 0;
   bool clock_settled_ = false;
@@ -342,8 +361,13 @@ std::optional<LeaderAudit> audit_leader(const Node& node) {
   return dynamic_cast<const controller::Controller&>(node).audit_users();
 }
 
-void force_replica_recovery(Node& node, Term min_term, bool is_voting) {
-  dynamic_cast<controller::Controller&>(node).force_recovery(min_term, is_voting);
+void force_replica_recovery(Node& node, Term min_term, bool is_voting,
+                            const raft::Membership& membership) {
+  dynamic_cast<controller::Controller&>(node).force_recovery(min_term, is_voting, membership);
+}
+
+wire::LayoutAnswer answer_layout_query(Node& node, const wire::LayoutQuery& query) {
+  return dynamic_cast<controller::Controller&>(node).answer_layout_query(query);
 }
 
 std::unique_ptr<Node> make_controller(const Network& network, NodeOptions options,

@@ -5,12 +5,18 @@
 #include <vector>
 
 #include "core/node.hpp"
+#include "raft/membership.hpp"
 #include "topology/network.hpp"
 
 namespace skylease {
 namespace controller {
 class Ledger;
 }
+
+namespace wire {
+class LayoutAnswer;
+class LayoutQuery;
+}  // namespace wire
 
 /// Starts one replica of a region's controller. `network` and `context` must outlive it.
 std::unique_ptr<Node> make_controller(const Network& network, NodeOptions options,
@@ -20,9 +26,13 @@ std::unique_ptr<Node> make_controller(const Network& network, NodeOptions option
 std::string describe_replica_status(const Node& node);
 /// See `raft::Replica::raise_term`.
 void raise_replica_term(Node& node, Term min_term);
-void force_replica_recovery(Node& node, Term min_term, bool is_voting);
+void force_replica_recovery(Node& node, Term min_term, bool is_voting,
+                            const raft::Membership& membership);
 /// Returns the entries that the replica `node` has applied.
 const controller::Ledger& get_replica_ledger(const Node& node);
+
+/// Also proposes `query.proposal`, if `node` leads.
+wire::LayoutAnswer answer_layout_query(Node& node, const wire::LayoutQuery& query);
 
 struct LeaderAudit {
   Term term = 0;

@@ -47,6 +47,7 @@ struct Environment {
     context.send_message({options.address, to_address(node), gateway}, message.SerializeAsString());
   }
   void send_to_controller(ControllerId controller, const wire::Message& message) const {
+    if (network.get_controller(controller).is_removed) return;
     context.send_message({options.address, to_address(controller)}, message.SerializeAsString());
   }
   /// Sends to every replica, because the other region's leader is not known.

@@ -64,7 +64,7 @@ struct ForecastWorker::SharedState {
     }
     if (is_cancelled || !batch.is_periodic) return;
     forecast.advance_epoch(epoch);
-    batch.messages = borders.make_messages();
+    batch.messages = borders.make_messages(epoch);
   }
 
   CapacityForecast forecast;

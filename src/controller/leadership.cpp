@@ -119,6 +119,7 @@ void Leadership::handle_commit(const LedgerEntry& entry) {
     admissions_.load_entry(entry);
   }
   transfers_.handle_commit(entry);
+  sweeper_.handle_commit(entry);
 }
 
 // Loading overlaps the vote and the fences, and yields so that heartbeats go on.
@@ -246,6 +247,7 @@ void Leadership::begin_epoch(Epoch epoch) {
   loads_.reassign_cells(environment_.ledger, epoch);
   admissions_.begin_epoch(epoch);
   transfers_.begin_epoch(epoch);
+  if (users_loaded_) sweeper_.begin_epoch(epoch);
   sessions_.begin_epoch(epoch);
   schedule_.begin_epoch(
       epoch,

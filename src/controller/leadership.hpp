@@ -7,6 +7,7 @@
 #include "controller/controller.hpp"
 #include "controller/pass_schedule.hpp"
 #include "controller/session_table.hpp"
+#include "controller/split_sweeper.hpp"
 #include "controller/transfer_service.hpp"
 #include "controller/uplink_intake.hpp"
 #include "protocol/epoch_clock.hpp"
@@ -48,6 +49,7 @@ class Leadership {
   /// True if a call of some tens of milliseconds would not delay the periodic pass.
   bool has_time_before_pass() const;
   std::optional<LeaderAudit> audit_users() const;
+  const SplitSweeper& get_sweeper() const { return sweeper_; }
 
  private:
   /// Returns the users that `load_users` must load although the planner is warm.
@@ -77,6 +79,7 @@ class Leadership {
   DownlinkQueue downlinks_;
   AdmissionService admissions_;
   TransferService transfers_;
+  SplitSweeper sweeper_{environment_, planner_, transfers_};
   UplinkIntake uplinks_;
   SessionTable sessions_;
   AdvanceFencer fencer_;

@@ -26,19 +26,25 @@ void PeerRouter::send_message(std::size_t member_index, const wire::Message& mes
   send_directly(*relay_index, copy);
 }
 
+const std::vector<ControllerId>& PeerRouter::get_replicas() const {
+  return environment_.network.get_region(environment_.region).replicas;
+}
+
 void PeerRouter::send_directly(std::size_t member_index, const wire::Message& message) const {
-  const Region& region = environment_.network.get_region(environment_.region);
-  environment_.send_to_controller(region.replicas[member_index], message);
+  if (member_index < get_replicas().size())
+    environment_.send_to_controller(get_replicas()[member_index], message);
 }
 
 std::optional<std::size_t> PeerRouter::select_relay(std::size_t member_index) {
   Peer& peer = peers_[member_index];
   if (environment_.get_time() < peer.detour_expiry) return peer.relay_index;
-  if (environment_.replica.get_leader() || peers_.size() < min_relaying_member_count) {
+  const raft::Membership& membership = environment_.replica.get_membership();
+  if (environment_.replica.get_leader() || membership.slots.size() < min_relaying_member_count) {
     return std::nullopt;
   }
+  std::size_t slot = membership.find_slot(peer.relay_index).value_or(0);
   do {
-    peer.relay_index = (peer.relay_index + 1) % peers_.size();
+    peer.relay_index = membership.slots[++slot % membership.slots.size()];
   } while (peer.relay_index == own_index_ || peer.relay_index == member_index);
   return peer.relay_index;
 }
@@ -49,7 +55,7 @@ bool PeerRouter::handle_message(std::size_t sender_index, const wire::Message& m
   peers_[sender_index].direct_expiry = now + direct_path_lifetime;
   if (!message.has_relayed_message()) return handler(sender_index, message);
   const wire::RelayedMessage& relayed = message.relayed_message();
-  if (relayed.source() >= peers_.size() || relayed.destination() >= peers_.size() ||
+  if (relayed.source() >= get_replicas().size() || relayed.destination() >= get_replicas().size() ||
       relayed.source() == own_index_ || relayed.source() == relayed.destination()) {
     return false;
   }

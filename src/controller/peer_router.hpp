@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -17,8 +18,8 @@ class PeerRouter {
   /// Takes the member index of the source. Returns false if the message is malformed.
   using Handler = std::function<bool(std::size_t, const wire::Message&)>;
 
-  PeerRouter(const Environment& environment, std::size_t own_index, std::size_t member_count)
-      : environment_(environment), own_index_(own_index), peers_(member_count) {}
+  PeerRouter(const Environment& environment, std::size_t own_index)
+      : environment_(environment), own_index_(own_index) {}
 
   void send_message(std::size_t member_index, const wire::Message& message);
   /// Forwards `message`, or gives it to `handler`. Returns false if it is malformed.
@@ -32,13 +33,15 @@ class PeerRouter {
     std::size_t relay_index = 0;
   };
 
+  /// A member that is not among these has been added, and this node has yet to learn of it.
+  const std::vector<ControllerId>& get_replicas() const;
   void send_directly(std::size_t member_index, const wire::Message& message) const;
   /// Returns nothing if the direct path suffices.
   std::optional<std::size_t> select_relay(std::size_t member_index);
 
   const Environment& environment_;
   std::size_t own_index_;
-  std::vector<Peer> peers_;
+  std::map<std::size_t, Peer> peers_;
 };
 
 }  // namespace skylease::controller

@@ -26,6 +26,13 @@ void RankReviewer::handle_report(const TerminalReport& report) {
     queue_review(report);
 }
 
+void RankReviewer::handle_arrival(Epoch epoch, const TerminalReport& report) {
+  // The users that a split brings have not moved, and both regions count them for some seconds.
+  const Region& region = environment_.network.get_region(environment_.region);
+  if (!region.parent || epoch > region.first_epoch + 2 * split_pass_duration / epoch_duration)
+    queue_review(report);
+}
+
 void RankReviewer::queue_review(const TerminalReport& report) {
   if (reports_.insert_or_assign(report.user, report).second) queue_.push_back(report.user);
 }

@@ -18,6 +18,7 @@ class RankReviewer {
   /// Queues a review if a minimum's latest report, which the forecast does not reflect yet, asks
   /// for a token for another tile.
   void handle_report(const TerminalReport& report);
+  void handle_arrival(Epoch epoch, const TerminalReport& report);
   void queue_review(const TerminalReport& report);
   bool contains(UserId user) const {
     return reports_.contains(user) || reviewed_users_.contains(user);

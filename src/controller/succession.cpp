@@ -51,8 +51,8 @@ void Succession::balance_load(bool is_leader_busy) {
     spdlog::info(
         "{}% of this machine's CPU capacity is unavailable; handing leadership to replica {}",
         percent, *successor);
-  } else if (replica.is_voting() && !replica.is_disk_failing() && gateways_.has_stable_contact() &&
-             !is_draining_) {
+  } else if (replica.is_voting() && replica.is_member() && !replica.is_disk_failing() &&
+             gateways_.has_stable_contact() && !is_draining_) {
     wire::Message message;
     message.mutable_successor_load()->set_unavailable_percent(percent);
     peers_.send_message(*leader_index, message);
@@ -91,7 +91,9 @@ void Succession::handle_hello(AccessNodeId node, GatewayId gateway, const wire::
   // Without a quorum there are no offers, so that access nodes send fewer Hellos.
   const bool expects_leader =
       environment_.replica.get_leader() || now < last_leader_time_ + max_election_duration;
-  if (!expects_leader || environment_.replica.is_leader() || !gateways_.has_contact()) return;
+  if (!expects_leader || !environment_.replica.is_member() || environment_.replica.is_leader() ||
+      !gateways_.has_contact())
+    return;
   if (hello_replies_.take_tokens(now, 1)) {
     environment_.send_to_node(node, gateway, make_offer());
   } else if (hello.awaits_offer()) {

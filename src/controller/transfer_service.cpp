@@ -8,8 +8,17 @@ constexpr Epoch offer_interval_epochs = 2;
 
 }  // namespace
 
+RegionId TransferService::find_owner(TileId tile) const {
+  // A new region can get users from its parent before it learns of, or reaches, its first epoch.
+  const RegionId owner = environment_.network.get_tile_region(tile, epoch_);
+  const bool is_early = environment_.network.descends_from(environment_.region, owner) &&
+                        environment_.network.descends_from(
+                            environment_.network.get_tile_region(tile), environment_.region);
+  return is_early ? environment_.region : owner;
+}
+
 void TransferService::handle_report(const TerminalReport& report) {
-  const RegionId region = environment_.network.get_tile_region(report.tile);
+  const RegionId region = find_owner(report.tile);
   if (region == environment_.region || proposals_.contains(report.user) ||
       !environment_.replica.has_applied_earlier_terms()) {
     return;
@@ -58,7 +67,14 @@ void TransferService::handle_commit(const LedgerEntry& entry) {
   }
 }
 
+bool TransferService::has_stationary_transfer() const {
+  return std::ranges::any_of(offer_epochs_, [&](const auto& offer) {
+    return !environment_.ledger.find_entry(offer.first)->moving;
+  });
+}
+
 void TransferService::begin_epoch(Epoch epoch) {
+  epoch_ = epoch;
   std::map<RegionId, std::vector<LedgerEntry>> offers;
   for (auto& [user, offer_epoch] : offer_epochs_) {
     if (offer_epoch > epoch) continue;

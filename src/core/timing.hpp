@@ -128,6 +128,9 @@ inline constexpr int adoption_review_epochs = 8;
 /// release would make the leader plan the floor again.
 inline constexpr int floor_release_epochs = 3;
 
+/// A split transfers its users at a pace that takes this long.
+inline constexpr Duration split_pass_duration = 5s;
+
 // With the default renewal of 3 epochs, a preemption takes effect in the third map after its claim.
 inline constexpr Duration max_claim_latency = 2 * room_query_interval + 4 * epoch_duration;
 inline constexpr Duration restore_deadline = 2s;

@@ -27,6 +27,8 @@ struct Tunables {
   /// The followers of a region with this many subscribers keep its users in a planner, which costs
   /// 200 bytes per user and shortens a failover.
   std::int64_t warm_follower_user_count = 250'000;
+  /// Under `up`, a region splits when it serves this many times `region_user_count`. 0 means never.
+  double region_split_factor = 2;
   /// A replica compacts its log into a snapshot when the log exceeds this size.
   std::int64_t snapshot_threshold_kib = 16'384;
   /// A standby link carries a copy of each minimum: in spare units, or reserved ones if dedicated.
@@ -56,6 +58,7 @@ void visit_tunables(TunablesType& tunables, Visitor&& visit) {
   visit("share_tolerance", tunables.share_tolerance, 0.0, 0.9);
   visit("region_user_count", tunables.region_user_count, 10.0, 1e8);
   visit("warm_follower_user_count", tunables.warm_follower_user_count, 0.0, 1e9);
+  visit("region_split_factor", tunables.region_split_factor, 0.0, 1e6);
   visit("snapshot_threshold_kib", tunables.snapshot_threshold_kib, 1.0, 1e6);
   visit("protection_grants", tunables.protection_grants, 0.0, 1.0);
   visit("copy_level_units", tunables.copy_level_units, 1.0, 10000.0);

@@ -8,6 +8,7 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "deployment/selectors.hpp"
+#include "scenario/host_placement.hpp"
 #include "topology/area_coverage.hpp"
 
 namespace skylease {
@@ -84,33 +85,7 @@ std::vector<NodeAddress> Deployment::list_terminal_hosts(std::size_t population_
 }
 
 std::size_t Deployment::get_host_index(NodeAddress address) const {
-  if (scenario.hosts.empty()) {
-    return 0;
-  }
-  const std::optional<ZoneId> zone = find_zone(network, address);
-  std::vector<std::size_t> zone_hosts;
-  std::vector<std::size_t> general_hosts;
-  for (std::size_t index = 0; index < scenario.hosts.size(); ++index) {
-    const HostSpec& host = scenario.hosts[index];
-    if (std::ranges::count(host.roles, address.role) == 0) {
-      continue;
-    }
-    if (!zone || host.zone.empty()) {
-      general_hosts.push_back(index);
-    } else if (host.zone == network.zones[to_index(*zone)].name) {
-      zone_hosts.push_back(index);
-    }
-  }
-  const std::vector<std::size_t>& hosts = zone_hosts.empty() ? general_hosts : zone_hosts;
-  if (hosts.empty()) {
-    throw InputError(fmt::format("{}: no [[hosts]] entry has the role and zone of {}",
-                                 scenario.name, get_node_name(network, address)));
-  }
-  if (address.role != Role::controller) return hosts[address.index % hosts.size()];
-  // This separates the replicas of a region, and also spreads the first leaders, which have rank 0.
-  const RegionId region = network.controllers[address.index].region;
-  const std::size_t rank = address.index - to_index(network.get_region(region).replicas.front());
-  return hosts[(to_index(region) + rank) % hosts.size()];
+  return find_node_host(scenario, network, address);
 }
 
 }  // namespace skylease

@@ -102,13 +102,16 @@ NodeSet SelectorResolver::select_colocated_nodes(const NodeSet& nodes) const {
 
 NodeSet SelectorResolver::select_replica(RegionId region, bool selects_leader, Mode mode) {
   std::vector<NodeAddress> replicas;
-  for (const ControllerId id : deployment_.network.get_region(region).replicas) {
-    replicas.push_back(to_address(id));
+  const Network& network = deployment_.network;
+  for (const ControllerId id : network.get_region(region).replicas) {
+    if (!network.get_controller(id).is_removed) replicas.push_back(to_address(id));
   }
   if (mode == Mode::candidates) {
     return {replicas.begin(), replicas.end()};
   }
-  std::erase_if(replicas, std::not_fn(is_live_));
+  std::erase_if(replicas, [&](NodeAddress replica) {
+    return !is_live_(replica) || observer_.read_metrics(replica)["non_member"] > 0;
+  });
 
   // The current leader also has the highest term in which any replica led.
   NodeSet leader;
@@ -158,13 +161,14 @@ NodeSet SelectorResolver::select_fault_targets(const std::string& name, Mode mod
 
 RegionId SelectorResolver::find_main_region(std::size_t population_index, Time time) {
   const Population& population = deployment_.world.get_populations()[population_index];
-  const Epoch epoch = population.is_moving() ? get_epoch(time) : 0;
+  const Epoch epoch =
+      population.is_moving() || deployment_.network.regions.back().parent ? get_epoch(time) : 0;
   const auto [entry, inserted] = main_regions_.try_emplace({population_index, epoch});
   if (inserted) {
     std::vector<std::uint32_t> user_counts(deployment_.network.regions.size());
     for (std::uint32_t user = population.first_user; user < population.get_end_user(); ++user) {
       const TileId tile = deployment_.world.get_user_tile(to_id<UserId>(user), epoch);
-      ++user_counts[to_index(deployment_.network.get_tile_region(tile))];
+      ++user_counts[to_index(deployment_.network.get_tile_region(tile, epoch))];
     }
     entry->second = to_id<RegionId>(std::ranges::max_element(user_counts) - user_counts.begin());
   }

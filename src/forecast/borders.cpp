@@ -39,6 +39,7 @@ double BeamReach::get_mean_satellites_in_view() const {
 }
 
 bool BeamReach::is_near_region(TileId tile, RegionId region) {
+  regions_.resize(network_.regions.size());
   RegionIndex& index = regions_[to_index(region)];
   if (index.sampled_centres.empty()) {
     index.sampled_centres = sample_region(region);
@@ -59,7 +60,7 @@ std::vector<Vec3> BeamReach::sample_region(RegionId region) const {
   const std::vector<RegionRun>& runs = network_.region_runs;
   std::vector<Vec3> centres;
   for (std::size_t index = 0; index < runs.size(); ++index) {
-    if (runs[index].region != region) {
+    if (!network_.descends_from(runs[index].region, region)) {
       continue;
     }
     const std::uint32_t end_tile =

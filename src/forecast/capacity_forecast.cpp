@@ -86,6 +86,10 @@ class CapacityForecast::Implementation {
   }
 
   void advance_epoch(Epoch epoch) {
+    if (std::exchange(region_count_, network_.regions.size()) != network_.regions.size()) {
+      for (auto& [cell, budget] : cell_budgets_)
+        budget.capacity = forecast::make_cell_budget(network_, cell, region_).capacity;
+    }
     if (!advance_window(epoch)) return;
     std::size_t work = 0;
     while (work < max_work_per_epoch / 2 && !backlog_.is_empty()) {
@@ -113,7 +117,7 @@ class CapacityForecast::Implementation {
   }
 
   void set_foreign_load(const TileLoad& load) {
-    if (to_index(load.tile) >= tile_count || network_.get_tile_region(load.tile) == region_) return;
+    if (to_index(load.tile) >= tile_count) return;
     const auto set_total = [&](const TileLoad& total) {
       const std::uint32_t index = find_account(total.tile);
       accounts_[index].demand.set_foreign_load(total);
@@ -185,9 +189,10 @@ class CapacityForecast::Implementation {
   void handle_own_demand_change(std::uint32_t index, int sign) {
     update_user_count(sign);
     TileAccount& account = accounts_[index];
-    // A user who awaits a transfer loads a tile that its new region reports.
+    // A user who awaits a transfer loads a tile that its new region reports. After a split, both
+    // regions report their users of a tile.
     if (!std::exchange(account.had_own_load, true) &&
-        network_.get_tile_region(account.tile) == region_) {
+        network_.descends_from(network_.get_tile_region(account.tile), region_)) {
       own_accounts_.push_back(&account);
     }
     handle_demand_change(index);
@@ -379,6 +384,7 @@ class CapacityForecast::Implementation {
   std::vector<const TileAccount*> own_accounts_;
   std::map<RegionId, Border> borders_;
   std::map<AccessNodeId, forecast::CellBudget> cell_budgets_;
+  std::size_t region_count_ = 0;  ///< For which `cell_budgets_` were divided.
   forecast::Backlog backlog_;
   forecast::LocalSampler local_sampler_{network_, window_, accounts_};
 

@@ -27,7 +27,8 @@ std::vector<NodeAddress> list_time_peers(const Network& network, NodeAddress sel
   for (const Role role : {Role::gateway, Role::controller}) {
     if (peers.size() >= min_gateway_peer_count) break;
     for (NodeAddress peer{role}; peer.index < network.get_node_count(role); ++peer.index) {
-      if (peer != self) peers.push_back(peer);
+      if (peer != self && get_end_epoch(network, peer) == Lifetime::unbounded)
+        peers.push_back(peer);
     }
   }
   Random random(seed);
@@ -40,7 +41,8 @@ std::vector<NodeAddress> list_time_peers(const Network& network, NodeAddress sel
 class Gateway final : public Node {
  public:
   Gateway(const Network& network, const NodeOptions& options, NodeContext& context)
-      : context_(context),
+      : network_(network),
+        context_(context),
         self_(options.address),
         clock_(context, self_, options.first_start),
         time_peers_(list_time_peers(network, self_, context.draw_random())),
@@ -66,6 +68,10 @@ class Gateway final : public Node {
     } else if (envelope.source.role == Role::access_node && message.has_time_request()) {
       sample_access_node(envelope.source);
     }
+  }
+
+  void handle_network_change() override {
+    time_peers_ = list_time_peers(network_, self_, context_.draw_random());
   }
 
   void handle_timer() override {
@@ -108,6 +114,7 @@ class Gateway final : public Node {
             has_roles(Role::controller, Role::access_node));
   }
 
+  const Network& network_;
   NodeContext& context_;
   NodeAddress self_;
   EpochClock clock_;

@@ -132,13 +132,14 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
 }
 
 BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& state_directory,
-                             const std::optional<std::string>& host_name) {
+                             const std::optional<std::string>& host_name, bool is_new_host) {
   const Manifest manifest = read_verified_manifest(backup_directory);
   const fs::path state_name = runtime::get_state_path("");
   wire::ServiceState state = runtime::read_state(backup_directory / state_name);
   state.set_is_restored(!host_name);
   if (host_name) {
-    check_host_name(backup_directory, state, *host_name);
+    if (!is_new_host || state.host_name().empty())
+      check_host_name(backup_directory, state, *host_name);
     state.set_host_name(*host_name);
     state.clear_drained_node_keys();
   }

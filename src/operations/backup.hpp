@@ -21,9 +21,9 @@ BackupSummary create_backup(const std::filesystem::path& state_directory,
                             const std::filesystem::path& backup_directory, Duration timeout);
 
 /// Throws InputError, before it writes, if the backup is damaged or `state_directory` is not empty.
-/// With `host_name`, it restores only what all machines share, for a replacement of that host.
+/// With `host_name`, it restores only what all machines share, for a new or replaced host.
 BackupSummary restore_backup(const std::filesystem::path& backup_directory,
                              const std::filesystem::path& state_directory,
-                             const std::optional<std::string>& host_name);
+                             const std::optional<std::string>& host_name, bool is_new_host);
 
 }  // namespace skylease::operations

@@ -14,7 +14,7 @@
 namespace skylease::operations {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, key, name, is_local, is_running, has_answered, faults,
-                                   metrics, region, status)
+                                   metrics, region, status, member_index, slot, is_region_active)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, scenario, time_s, time, is_resuming,
                                    is_rotating_keys, hosts_without_new_key, launcher_pid, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, time_s, targets)
@@ -139,10 +139,12 @@ void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk 
                                      {"erases_disk", disk == RestartDisk::empty}});
 }
 
-void ClusterClient::force_recovery(std::span<const NodeState> replicas, bool is_voting) const {
-  send_operator_request(
-      directory_,
-      {{"command", "recover"}, {"keys", list_keys(replicas)}, {"is_voting", is_voting}});
+void ClusterClient::force_recovery(std::span<const NodeState> replicas, bool is_voting,
+                                   const std::vector<std::size_t>& members) const {
+  send_operator_request(directory_, {{"command", "recover"},
+                                     {"keys", list_keys(replicas)},
+                                     {"is_voting", is_voting},
+                                     {"members", members}});
 }
 
 void ClusterClient::retire_replicas(std::span<const NodeState> replicas) const {

@@ -23,7 +23,10 @@ struct NodeState {
   std::vector<std::string> faults;  ///< The actions in effect, as far as this machine knows.
   Metrics metrics;
   RegionId region{};   ///< Of a controller.
-  std::string status;  ///< Of a controller.
+  std::string status;  ///< Of a controller, like the rest.
+  std::size_t member_index = 0;
+  std::size_t slot = 0;
+  bool is_region_active = true;
 
   NodeAddress get_address() const;
   /// Returns 0 if the node has not answered.
@@ -78,7 +81,8 @@ class ClusterClient {
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
   /// Kills the nodes if they run, and starts them.
   void restart_nodes(std::span<const NodeState> nodes, RestartDisk disk) const;
-  void force_recovery(std::span<const NodeState> replicas, bool is_voting) const;
+  void force_recovery(std::span<const NodeState> replicas, bool is_voting,
+                      const std::vector<std::size_t>& members) const;
   /// Stops the replicas, and sets their disks aside.
   void retire_replicas(std::span<const NodeState> replicas) const;
   void update_network(const Scenario& scenario, Epoch first_epoch) const;

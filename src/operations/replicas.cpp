@@ -20,6 +20,10 @@ std::map<RegionId, Group> query_groups(const ClusterClient& client) {
   return group_by_region(client.select_nodes({"controller:*"}));
 }
 
+std::pair<double, double> get_log_position(const NodeState& replica) {
+  return {replica.get_metric("last_log_term"), replica.get_metric("last_log_index")};
+}
+
 bool counts_toward_quorum(const NodeState& replica) {
   const auto blocks_replication = [](const std::string& action) {
     return action == "cut" || action == "hold" || action == "full_disk";
@@ -33,8 +37,8 @@ std::optional<std::string> find_restart_risk(const Group& group, const NodeState
                                              RestartDisk disk) {
   std::size_t voter_count = 0;
   std::size_t intact_log_count = 0;
-  for (const NodeState& replica : group.replicas) {
-    if (replica.key == target.key) continue;
+  for (const NodeState& replica : group.list_members()) {
+    if (replica.slot == target.slot) continue;
     voter_count += counts_toward_quorum(replica);
     intact_log_count += replica.has_answered && !replica.has_flag("data_lost");
   }
@@ -110,6 +114,18 @@ void repeat_all_requests(const ClusterClient& client) {
 
 }  // namespace
 
+Nodes Group::list_members() const {
+  const auto get_order = [](const NodeState& replica) {
+    return std::tuple(replica.has_answered, get_log_position(replica), replica.member_index);
+  };
+  Nodes members;
+  for (const NodeState& replica : replicas) {
+    members.resize(std::max(members.size(), replica.slot + 1));
+    if (get_order(replica) >= get_order(members[replica.slot])) members[replica.slot] = replica;
+  }
+  return members;
+}
+
 const NodeState* Group::find_leader() const {
   const NodeState* leader = nullptr;
   for (const NodeState& replica : replicas) {
@@ -164,7 +180,10 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
   query_leaderless_group(client, region);
   std::this_thread::sleep_for(leaderless_confirmation_time);
   const Group group = query_leaderless_group(client, region);
-  Nodes present = filter_nodes(group.replicas, &NodeState::has_answered);
+  const Nodes members = group.list_members();
+  std::vector<std::size_t> indexes;
+  for (const NodeState& member : members) indexes.push_back(member.member_index);
+  Nodes present = filter_nodes(members, &NodeState::has_answered);
   const Nodes absent = filter_nodes(group.replicas, std::not_fn(&NodeState::has_answered));
   if (present.size() < group.get_majority_count()) {
     throw InputError(
@@ -172,9 +191,7 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
                     "with `skylease restart` or `skylease up`",
                     to_index(region), group.get_majority_count(), describe_nodes(absent)));
   }
-  std::ranges::stable_sort(present, std::greater(), [](const NodeState& replica) {
-    return std::pair(replica.get_metric("last_log_term"), replica.get_metric("last_log_index"));
-  });
+  std::ranges::stable_sort(present, std::greater(), get_log_position);
   const std::string risk = describe_recovery_risk(region, present.front(), absent);
   if (!accepts_data_loss) throw InputError("recovery needs --accept-data-loss.\n" + risk);
   fmt::print(stderr, "{}", risk);
@@ -182,8 +199,10 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
   client.retire_replicas(filter_nodes(absent, &NodeState::is_local));
   // A leader needs the votes of all of an exact majority, so it has the most up-to-date log.
   const auto voters_end = present.begin() + group.get_majority_count();
-  client.force_recovery(filter_nodes({voters_end, present.end()}, &NodeState::is_local), false);
-  client.force_recovery(filter_nodes({present.begin(), voters_end}, &NodeState::is_local), true);
+  client.force_recovery(filter_nodes({voters_end, present.end()}, &NodeState::is_local), false,
+                        indexes);
+  client.force_recovery(filter_nodes({present.begin(), voters_end}, &NodeState::is_local), true,
+                        indexes);
   const Nodes remote = filter_nodes(present, std::not_fn(&NodeState::is_local));
   if (!remote.empty())
     fmt::print(stderr, "run this command on the hosts of {} too\n", describe_nodes(remote));

@@ -11,7 +11,9 @@ namespace skylease::operations {
 struct Group {
   Nodes replicas;
 
-  std::size_t get_majority_count() const { return replicas.size() / 2 + 1; }
+  /// Returns one replica per slot: during a move, the running one with the most up-to-date log.
+  Nodes list_members() const;
+  std::size_t get_majority_count() const { return list_members().size() / 2 + 1; }
   /// Returns the leader that accepts requests, or null.
   const NodeState* find_leader() const;
   /// Returns what a group without a leader waits for.

@@ -62,7 +62,7 @@ std::string render_regions(const Json& regions) {
 
 std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
   for (const auto& [region, group] : group_by_region(cluster.nodes)) {
-    if (group.find_leader()) continue;
+    if (group.find_leader() || !group.replicas.front().is_region_active) continue;
     return fmt::format("region {} has no leader; {}", to_index(region), group.describe_wait());
   }
   const Nodes gateways = filter_nodes(cluster.nodes, Role::gateway);

@@ -16,7 +16,11 @@ Leader::Leader(LocalMember& member, ConfirmationRounds& rounds, Time now, Durati
       last_heartbeat_time_(now),
       next_heartbeat_time_(now) {
   update_peers(now, now + contact_grace);
-  member.storage.append_entry({member.get_term(), {}});
+  const bool is_forced = member.get_membership() != member.get_membership(term_start_index_ - 1);
+  member.storage.append_entry(
+      {member.get_term(),
+       {},
+       is_forced ? std::make_shared<Membership>(member.get_membership()) : nullptr});
 }
 
 bool Leader::has_quorum_contact(Time now) const {

@@ -17,7 +17,10 @@ struct LocalMember {
   /// Requires `index` of at least the snapshot's.
   const Membership& get_membership(Index index) const;
   /// The membership in force is the last one in the log, committed or not.
-  const Membership& get_membership() const { return get_membership(get_log().get_last_index()); }
+  const Membership& get_membership() const {
+    const bool is_forced = get_log().get_last_position().term < forced_term;
+    return is_forced ? forced_membership : get_membership(get_log().get_last_index());
+  }
   const Membership& get_committed_membership() const { return get_membership(get_commit_index()); }
   /// Returns nothing before this replica has joined, and after it was replaced.
   std::optional<std::size_t> find_own_slot() const {
@@ -40,6 +43,9 @@ struct LocalMember {
   Membership initial_membership = Membership::make_initial(options.member_count);
   /// A committed membership gave this replica's slot to a later member. Its own log never says so.
   bool replaced = false;
+  /// After a forced recovery, this applies until the log has an entry of `forced_term` or later.
+  Membership forced_membership;
+  Term forced_term = 0;
 };
 
 }  // namespace skylease::raft

@@ -251,8 +251,13 @@ const Membership& Replica::get_committed_membership() const {
 
 void Replica::set_candidacy_delay(Duration delay) { state_->election.set_candidacy_delay(delay); }
 
-void Replica::force_recovery(Term min_term, bool is_voting, Time now) {
+void Replica::force_recovery(Term min_term, bool is_voting, const Membership& membership,
+                             Time now) {
   LocalMember& member = state_->member;
+  SKYLEASE_ASSERT(membership.slots.size() == member.options.member_count);
+  member.forced_membership = membership;
+  member.forced_term = min_term;
+  member.replaced = false;
   member.voting = is_voting;
   member.storage.clear_data_lost();
   state_->raise_term(min_term, now);

@@ -84,8 +84,9 @@ class Replica {
   void raise_term(Term min_term, Time now);
   /// Lets a group without a quorum continue, at the risk of losing committed entries. The term
   /// becomes at least `min_term`, a lost log counts as an old one, and `is_voting` is taken on
-  /// trust. Exactly a majority may vote, and it must include the most up-to-date log.
-  void force_recovery(Term min_term, bool is_voting, Time now);
+  /// trust. Exactly a majority of `membership` may vote, and it must include the most up-to-date
+  /// log.
+  void force_recovery(Term min_term, bool is_voting, const Membership& membership, Time now);
   /// Returns the term and the index of the last entry.
   std::pair<Term, std::uint64_t> get_last_position() const;
   /// Whether the log was found missing or corrupt, and this replica has not caught up since.

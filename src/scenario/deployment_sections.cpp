@@ -228,10 +228,12 @@ RelaySpec read_relay(const TableReader& table, SelectorChecker& checker) {
 }  // namespace
 
 void read_deployment(const Documents& documents, Scenario& scenario) {
-  SelectorChecker checker(scenario);
+  SelectorChecker zone_checker(scenario);
   NameRegistry host_names;
   for (const TableReader& table : documents.get_entries("hosts"))
-    scenario.hosts.push_back(read_host(table, host_names, checker));
+    scenario.hosts.push_back(read_host(table, host_names, zone_checker));
+  read_layout_changes(documents, scenario);
+  SelectorChecker checker(scenario);
   read_faults(documents, checker, scenario);
   for (const TableReader& table : documents.get_entries("relay"))
     scenario.relay.push_back(read_relay(table, checker));

@@ -84,7 +84,7 @@ void Documents::add_file(const TextFile& file, const std::filesystem::path& dire
   const TableReader reader(tables_.emplace_back(parse_toml(file)), "", directory);
   reader.check_keys({"include", "run", "radio", "scheduler", "shells", "element_files", "gateways",
                      "ground_cells", "populations", "population_defaults", "service_changes",
-                     "fades", "relay", "faults", "hosts"});
+                     "fades", "relay", "faults", "hosts", "changes"});
   for (const std::string& path :
        reader.read_strings("include").value_or(std::vector<std::string>())) {
     add_include(reader, reader.resolve_path(path));

@@ -85,18 +85,22 @@ World make_world(const Scenario& scenario) {
 }
 
 Network make_network(const Scenario& scenario, const World& world) {
-  return build_network({.start = scenario.run.start,
-                        .elevation_mask_deg = scenario.radio.elevation_mask_deg,
-                        .gso_avoidance_deg = scenario.radio.gso_avoidance_deg,
-                        .frequency_plan = scenario.radio.frequency_plan,
-                        .satellites = scenario.satellites,
-                        .cells = scenario.ground_cells,
-                        .gateways = scenario.gateways,
-                        .subscribers = world.count_subscribers(),
-                        .max_users_per_host = scenario.run.users_per_host,
-                        .revision = scenario.revision,
-                        .customer_host_count = get_customer_host_count(scenario)},
-                       scenario.tunables);
+  Network network = build_network({.start = scenario.run.start,
+                                   .elevation_mask_deg = scenario.radio.elevation_mask_deg,
+                                   .gso_avoidance_deg = scenario.radio.gso_avoidance_deg,
+                                   .frequency_plan = scenario.radio.frequency_plan,
+                                   .satellites = scenario.satellites,
+                                   .cells = scenario.ground_cells,
+                                   .gateways = scenario.gateways,
+                                   .subscribers = world.count_subscribers(),
+                                   .max_users_per_host = scenario.run.users_per_host,
+                                   .revision = scenario.revision,
+                                   .customer_host_count = get_customer_host_count(scenario)},
+                                  scenario.tunables);
+  for (std::size_t index = 0; index < scenario.changes.size(); ++index) {
+    apply_layout_change(scenario, index, network);
+  }
+  return network;
 }
 
 }  // namespace skylease

@@ -11,6 +11,7 @@
 #include "core/identifiers.hpp"
 #include "core/time.hpp"
 #include "core/tunables.hpp"
+#include "scenario/layout_change.hpp"
 #include "scenario/skipped_record.hpp"
 #include "topology/network.hpp"
 #include "topology/network_builder.hpp"
@@ -106,7 +107,7 @@ struct FaultSpec {
 struct HostSpec {
   std::string name;
   std::string address;
-  std::vector<Role> roles;  ///< All four by default.
+  std::vector<Role> roles;  ///< All four by default. None if a layout change added it.
   std::string zone;         ///< Empty: any zone.
 
   bool operator==(const HostSpec&) const = default;
@@ -122,6 +123,7 @@ struct Scenario {
   std::vector<GroundCell> ground_cells;
   std::vector<PopulationSpec> populations;
   std::vector<FadeSpec> fades;
+  std::vector<LayoutChange> changes;  ///< In order of time.
   std::vector<RelaySpec> relay;
   std::vector<FaultSpec> faults;  ///< In file order, included files first.
   std::vector<HostSpec> hosts;

@@ -18,7 +18,9 @@ void read_ground_cells(const Documents& documents, Scenario& scenario);
 void read_populations(const Documents& documents, Scenario& scenario);
 void read_service_changes(const Documents& documents, Scenario& scenario);
 void read_fades(const Documents& documents, Scenario& scenario);
-/// Reads `[[hosts]]`, `[[faults]]` and `[[relay]]`, which refer to nodes by name.
+/// Reads `[[changes]]`, once `scenario` has its hosts.
+void read_layout_changes(const Documents& documents, Scenario& scenario);
+/// Reads `[[hosts]]`, `[[changes]]`, `[[faults]]` and `[[relay]]`, which refer to nodes by name.
 void read_deployment(const Documents& documents, Scenario& scenario);
 
 /// Implements `parse_fault`.

@@ -11,6 +11,12 @@
 #include "scenario/scenario.hpp"
 
 namespace skylease {
+namespace topology {
+inline namespace {
+BOOST_DESCRIBE_STRUCT(HalfSpace, (), (axis, offset_km))
+}
+}  // namespace topology
+
 // Argument-dependent lookup finds the descriptions only in an inline namespace.
 inline namespace {
 
@@ -20,6 +26,8 @@ BOOST_DESCRIBE_ENUM(DemandDistribution, fixed, pareto)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, pause, cut, hold, replay, clock_step, slow_disk, full_disk,
                     rerequest, drain)
 BOOST_DESCRIBE_ENUM(FrequencyPlan, orthogonal, eight_colours, one_colour)
+BOOST_DESCRIBE_ENUM(LayoutAction, move, split, add_host, retire_host, activate_region,
+                    remove_replicas)
 BOOST_DESCRIBE_ENUM(Protection, shared, dedicated)
 BOOST_DESCRIBE_ENUM(RestartDisk, kept, empty, old)
 BOOST_DESCRIBE_ENUM(Role, controller, access_node, gateway, terminal_host)
@@ -64,10 +72,11 @@ BOOST_DESCRIBE_STRUCT(FaultSpec, (),
                       (name, at, action, target, except, duration, spread, end_spread, disk,
                        disk_at, peer, direction, deliver_at, window_start, window_end, clock_offset,
                        sync_duration))
+BOOST_DESCRIBE_STRUCT(LayoutChange, (), (action, at, replicas, region, part, host, address, zone))
 BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (name, run, radio, tunables, satellites, gateways, ground_cells, populations,
-                       fades, relay, faults, hosts, revision))
+                       fades, relay, faults, hosts, revision, changes))
 
 using nlohmann::json;
 
@@ -157,6 +166,18 @@ std::string serialize_scenario(const Scenario& scenario) {
   document["format_version"] = format_version;
   // The name comes from a path, which need not be UTF-8.
   return document.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+std::string serialize_layout_change(const LayoutChange& change) {
+  return encode_value(change).dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+LayoutChange deserialize_layout_change(std::string_view text) {
+  try {
+    return decode_value<LayoutChange>(json::parse(text));
+  } catch (const json::exception& error) {
+    throw InputError(fmt::format("a layout change is corrupt: {}", error.what()));
+  }
 }
 
 Scenario deserialize_scenario(std::string_view text) {

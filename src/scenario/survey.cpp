@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "scenario/layout_change.hpp"
 #include "topology/avoidance.hpp"
 
 namespace skylease {
@@ -117,10 +118,10 @@ void add_zone_failures(const Network& network, std::vector<std::string>& failure
   std::map<ZoneId, int> lost_quorum_counts;
   for (const Region& region : network.regions) {
     std::map<ZoneId, std::size_t> replica_counts;
-    for (const ControllerId replica : region.replicas)
+    for (const ControllerId replica : list_latest_replicas(network, region))
       ++replica_counts[network.get_controller(replica).zone];
     for (const auto& [zone, count] : replica_counts) {
-      if (2 * count >= region.replicas.size()) ++lost_quorum_counts[zone];
+      if (2 * count >= network.count_slots(region)) ++lost_quorum_counts[zone];
     }
   }
   for (const auto& [zone, count] : lost_quorum_counts) {

@@ -231,8 +231,11 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
   if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
   if (!std::exchange(admission.is_bound, true)) {
-    admission.region = network_.get_tile_region(radio_.get_observation(terminal.user).tile);
+    const TileId tile = radio_.get_observation(terminal.user).tile;
+    admission.region = network_.get_tile_region(tile, clock_.get_current_epoch());
     changes_.mark_request_changed(terminal.user);
+    // After a crash and the coming split, the tile would no longer tell which region was asked.
+    if (admission.region != network_.get_tile_region(tile)) changes_.require_save(terminal.user);
   }
   if (!changes_.is_request_blocked(terminal.user)) return true;
   reviews_.request_review(terminal.user, Priority::routine);

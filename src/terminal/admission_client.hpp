@@ -60,6 +60,7 @@ class AdmissionClient {
   void schedule_token_renewal(Terminal& terminal);
 
   /// Returns how much longer than usual the leader of `region` takes for first links.
+  void handle_network_change() { leader_backlogs_.resize(network_.regions.size()); }
   Duration get_leader_backlog(RegionId region) const { return leader_backlogs_[to_index(region)]; }
   void set_leader_backlog(RegionId region, Duration backlog) {
     leader_backlogs_[to_index(region)] = std::min(backlog, max_leader_backlog);

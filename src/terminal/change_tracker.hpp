@@ -35,8 +35,15 @@ class ChangeTracker {
     mark_changed(user);
     if (has_write_ahead(user)) required_batches_[user] = last_required_batch_ = open_batch_;
   }
+  /// Call if the application saves all users, and not only those with write-ahead.
+  void enable_saving() { is_saving_ = true; }
+  /// Applies write-ahead to the present change only.
+  void require_save(UserId user) {
+    if (is_saving_) awaited_batches_[user] = last_required_batch_ = open_batch_;
+  }
   bool is_request_blocked(UserId user) const {
-    return has_write_ahead(user) && !is_saved(required_batches_.at(user));
+    return awaited_batches_.contains(user) ||
+           (has_write_ahead(user) && !is_saved(required_batches_.at(user)));
   }
   bool has_blocked_requests() const { return !is_saved(last_required_batch_); }
 
@@ -46,7 +53,10 @@ class ChangeTracker {
     return std::exchange(open_users_, {});
   }
   /// Call once the users of all closed batches are durable.
-  void confirm_closed_batches() { saved_batch_ = open_batch_ - 1; }
+  void confirm_closed_batches() {
+    saved_batch_ = open_batch_ - 1;
+    erase_if(awaited_batches_, [this](const auto& entry) { return is_saved(entry.second); });
+  }
   /// Returns the users of all batches so far.
   std::vector<UserId> list_changed_users() const {
     std::vector<UserId> users;
@@ -65,6 +75,8 @@ class ChangeTracker {
   std::vector<UserId> open_users_;
   /// The batch that the next transmission of each write-ahead user waits for.
   boost::unordered_flat_map<UserId, BatchNumber> required_batches_;
+  boost::unordered_flat_map<UserId, BatchNumber> awaited_batches_;  ///< Of `require_save`.
+  bool is_saving_ = false;
   BatchNumber last_required_batch_ = 0;
   BatchNumber saved_batch_ = 0;
   BatchNumber open_batch_ = 1;

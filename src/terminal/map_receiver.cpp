@@ -60,10 +60,8 @@ std::optional<MapReceiver::MapPart> MapReceiver::parse_part(const std::string& p
   }
   auto grants = decode_grants(map.grants());
   const auto is_local = [&](UserId user) { return terminals_.contains_user(user); };
-  const auto is_region = [&](std::uint32_t index) { return index < network_.regions.size(); };
   if (!grants || !std::ranges::all_of(*grants, is_local, &Grant::user) ||
-      !std::ranges::all_of(map.removed_users(), is_local, to_id<UserId>) ||
-      !std::ranges::all_of(map.terms(), is_region, &wire::RegionTerm::region)) {
+      !std::ranges::all_of(map.removed_users(), is_local, to_id<UserId>)) {
     return std::nullopt;
   }
   return MapPart{std::move(map), std::move(*grants)};
@@ -272,6 +270,8 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     links_.remove_link(terminals_.get_terminal(to_id<UserId>(user)), header);
   }
   for (const wire::RegionTerm& entry : map.terms()) {
+    // The access node can have learned of a new region before this host.
+    if (entry.region() >= network_.regions.size()) continue;
     observe_term_(to_id<RegionId>(entry.region()), entry.term());
   }
   if (map.no_gateway()) {

@@ -357,7 +357,7 @@ void TerminalGroup::assume_request(UserId user, const ServiceTerms& terms, TileI
     (admission.is_changing ? admission.requested_terms : admission.terms) = terms;
   }
   if (admission.phase == Phase::requesting && !admission.is_bound)
-    admission.region = network_.get_tile_region(tile);
+    admission.region = network_.get_tile_region(tile, clock_.get_current_epoch());
   admission.is_bound |= admission.phase != Phase::released;
 }
 

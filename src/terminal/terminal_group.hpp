@@ -84,7 +84,11 @@ class TerminalGroup : public Node {
   void handle_message(const Envelope& envelope, std::string_view payload) override;
   void handle_timer() override;
   Time get_next_timer() const override;
-  void handle_network_change() override { nodes_.set_node_count(network_.get_access_node_count()); }
+  void handle_network_change() override {
+    nodes_.set_node_count(network_.get_access_node_count());
+    terms_.resize(network_.regions.size());
+    admissions_.handle_network_change();
+  }
   void handle_stop() override;
   Metrics get_metrics() const override;
 

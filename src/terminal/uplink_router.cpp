@@ -126,7 +126,7 @@ std::optional<AccessNodeId> UplinkRouter::select_node(const Terminal& terminal) 
   const UserId user = terminal.user;
   const TileId tile = terminal.report.tile;
   const RegionId region = terminal.admission.last_transmission == initial_time
-                              ? network_.get_tile_region(tile)
+                              ? network_.get_tile_region(tile, clock_.get_current_epoch())
                               : terminal.admission.region;
   const std::pair key(get_tile_group(tile), region);
   if (const auto route = routes_.find(key); route != routes_.end()) {

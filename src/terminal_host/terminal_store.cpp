@@ -34,6 +34,7 @@ TerminalStore::TerminalStore(terminal::UserRange users, terminal::TerminalGroup&
       changes_(terminals.get_change_tracker()),
       external_terminals_(external_terminals),
       context_(context) {
+  changes_.enable_saving();
   for (const char* file_name : version_1_file_names) {
     if (disk.contains(file_name)) obsolete_file_names_.emplace_back(file_name);
   }

@@ -54,6 +54,28 @@ RegionId Network::get_tile_region(TileId tile) const {
   return std::prev(std::ranges::upper_bound(region_runs, tile, {}, &RegionRun::first_tile))->region;
 }
 
+RegionId Network::get_tile_region(TileId tile, Epoch epoch) const {
+  RegionId id = get_tile_region(tile);
+  while (get_region(id).parent && epoch < get_region(id).first_epoch) id = *get_region(id).parent;
+  return id;
+}
+
+bool Network::descends_from(RegionId region, RegionId ancestor) const {
+  while (region != ancestor && get_region(region).parent) region = *get_region(region).parent;
+  return region == ancestor;
+}
+
+std::size_t Network::count_slots(const Region& region) const {
+  std::size_t count = 0;
+  while (count < region.replicas.size() && get_slot(region, count) == count) ++count;
+  return count;
+}
+
+std::size_t Network::get_slot(const Region& region, std::size_t member_index) const {
+  const ControllerReplica& replica = get_controller(region.replicas[member_index]);
+  return replica.addition ? replica.addition->slot : member_index;
+}
+
 std::uint32_t Network::get_subscriber_count(TileId tile) const {
   const auto entry = std::ranges::lower_bound(subscribers, tile, {}, &TileSubscribers::tile);
   return entry != subscribers.end() && entry->tile == tile ? entry->subscriber_count : 0;
@@ -68,6 +90,9 @@ void adopt_network_update(Network updated, Network& network) {
   network.excerpt = std::move(updated.excerpt);
   network.gateways = std::move(updated.gateways);
   network.zones = std::move(updated.zones);
+  network.controllers = std::move(updated.controllers);
+  network.regions = std::move(updated.regions);
+  network.region_runs = std::move(updated.region_runs);
 }
 
 std::uint32_t get_node_revision(const Network& network, NodeAddress node) {
@@ -79,6 +104,8 @@ std::uint32_t get_node_revision(const Network& network, NodeAddress node) {
 }
 
 Epoch get_end_epoch(const Network& network, NodeAddress node) {
+  if (node.role == Role::controller && network.controllers[node.index].is_removed)
+    return -Lifetime::unbounded;
   if (node.role != Role::access_node) return Lifetime::unbounded;
   const auto id = to_id<AccessNodeId>(node.index);
   return (network.is_satellite(id) ? network.get_satellite(id).lifetime

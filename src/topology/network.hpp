@@ -96,19 +96,36 @@ struct Zone {
   bool operator==(const Zone&) const = default;
 };
 
+/// How a layout change added a replica.
+struct ReplicaAddition {
+  std::uint32_t slot = 0;  ///< In the Raft group.
+  Epoch first_epoch = 0;   ///< From which it replaces the slot's earlier replicas.
+  std::uint32_t host_index = 0;
+
+  bool operator==(const ReplicaAddition&) const = default;
+};
+
 struct ControllerReplica {
   std::string name;  ///< `REGION.RANK`, such as `3.0`.
   RegionId region{};
   ZoneId zone{};
   GatewayId site{};
+  std::optional<ReplicaAddition> addition;
+  bool is_removed = false;  ///< Its replacement is committed, and its process never runs again.
 
   bool operator==(const ControllerReplica&) const = default;
 };
 
 struct Region {
-  std::vector<ControllerId> replicas;  ///< In rank order: the nearest to `centre` first.
-  Vec3 centre;                         ///< The subscribers' centroid, on the surface.
+  /// The `first_epoch` of a region whose split is not scheduled yet.
+  static constexpr Epoch inactive = Lifetime::unbounded;
+
+  /// By Raft member index: one per slot in rank order, then their replacements.
+  std::vector<ControllerId> replicas;
+  Vec3 centre;  ///< The subscribers' centroid, on the surface.
   std::uint32_t subscriber_count = 0;
+  std::optional<RegionId> parent;  ///< The region that has its tiles before `first_epoch`.
+  Epoch first_epoch = 0;
 
   bool operator==(const Region&) const = default;
 };
@@ -247,8 +264,14 @@ struct Network {
   /// Returns the number of processes that have `role`.
   std::uint32_t get_node_count(Role role) const;
 
-  /// A binary search over a few thousand runs.
+  /// Returns the region of `tile` after all splits. A binary search over a few thousand runs.
   RegionId get_tile_region(TileId tile) const;
+  RegionId get_tile_region(TileId tile, Epoch epoch) const;
+  /// Whether `region` is `ancestor` or was split from it, directly or not.
+  bool descends_from(RegionId region, RegionId ancestor) const;
+  /// Returns the number of members that the Raft group of `region` has.
+  std::size_t count_slots(const Region& region) const;
+  std::size_t get_slot(const Region& region, std::size_t member_index) const;
   std::uint32_t get_subscriber_count(TileId tile) const;
 
   bool operator==(const Network&) const = default;

@@ -112,15 +112,7 @@ void add_regions(Network& network, std::int64_t region_user_count) {
   network.region_runs =
       topology::partition_tiles(network.subscribers, static_cast<int>(region_count));
   network.regions.resize(region_count);
-  for (const auto& [tile, subscriber_count] : network.subscribers) {
-    Region& region = network.regions[to_index(network.get_tile_region(tile))];
-    region.subscriber_count += subscriber_count;
-    region.centre = region.centre + get_tile_centre(tile) * subscriber_count;
-  }
-  for (Region& region : network.regions) {
-    region.centre = region.centre == Vec3{} ? network.gateways.front().position
-                                            : normalize(region.centre) * earth_radius_km;
-  }
+  topology::summarize_regions(network);
 }
 
 /// Picks each site from the least used zone, then the least used site, then the nearest.

@@ -106,6 +106,11 @@ void encode_control_plane(const Network& network, stored::Network& message) {
     entry.set_region(to_index(controller.region));
     entry.set_zone(to_index(controller.zone));
     entry.set_site(to_index(controller.site));
+    entry.set_is_removed(controller.is_removed);
+    if (!controller.addition) continue;
+    entry.mutable_addition()->set_slot(controller.addition->slot);
+    entry.mutable_addition()->set_first_epoch(controller.addition->first_epoch);
+    entry.mutable_addition()->set_host_index(controller.addition->host_index);
   }
   for (const Region& region : network.regions) {
     auto& entry = *message.add_regions();
@@ -114,6 +119,8 @@ void encode_control_plane(const Network& network, stored::Network& message) {
     }
     encode_position(region.centre, *entry.mutable_centre());
     entry.set_subscriber_count(region.subscriber_count);
+    if (region.parent) entry.set_parent(to_index(*region.parent));
+    entry.set_first_epoch(region.first_epoch);
   }
 }
 
@@ -210,11 +217,24 @@ void decode_control_plane(const stored::Network& message, Network& network) {
   }
   for (const auto& entry : message.controllers()) {
     network.controllers.push_back(
-        {entry.name(), decode_region(entry.region()), decode_zone(entry.zone()),
-         decode_id<GatewayId>(entry.site(), message.gateways_size(), "site")});
+        {entry.name(),
+         decode_region(entry.region()),
+         decode_zone(entry.zone()),
+         decode_id<GatewayId>(entry.site(), message.gateways_size(), "site"),
+         {},
+         entry.is_removed()});
+    if (const auto& addition = entry.addition(); entry.has_addition()) {
+      network.controllers.back().addition = {addition.slot(), addition.first_epoch(),
+                                             addition.host_index()};
+    }
   }
   for (const auto& entry : message.regions()) {
-    network.regions.push_back({{}, decode_position(entry.centre()), entry.subscriber_count()});
+    network.regions.push_back(
+        {{}, decode_position(entry.centre()), entry.subscriber_count(), {}, entry.first_epoch()});
+    if (entry.has_parent()) {
+      network.regions.back().parent =
+          decode_id<RegionId>(entry.parent(), network.regions.size() - 1, "parent");
+    }
     for (const std::uint32_t replica : entry.replicas()) {
       network.regions.back().replicas.push_back(
           decode_id<ControllerId>(replica, message.controllers_size(), "replica"));

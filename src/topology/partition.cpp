@@ -156,6 +156,24 @@ void merge_exclaves(std::vector<RegionId>& regions, std::span<const TileSubscrib
   });
 }
 
+std::vector<WeightedPoint> make_weighted_points(std::span<const TileSubscribers> tiles) {
+  std::vector<WeightedPoint> points;
+  for (const auto& [tile, subscriber_count] : tiles) {
+    points.push_back({get_tile_centre(tile), static_cast<double>(subscriber_count)});
+  }
+  return points;
+}
+
+std::vector<RegionRun> encode_runs(std::span<const RegionId> regions) {
+  std::vector<RegionRun> runs;
+  for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
+    if (runs.empty() || runs.back().region != regions[tile]) {
+      runs.push_back({to_id<TileId>(tile), regions[tile]});
+    }
+  }
+  return runs;
+}
+
 }  // namespace
 
 BisectionTree::BisectionTree(std::vector<WeightedPoint> points, int part_count) {
@@ -213,21 +231,51 @@ std::vector<RegionRun> partition_tiles(std::span<const TileSubscribers> subscrib
   if (region_count == 1) {
     return {RegionRun{}};
   }
-  std::vector<WeightedPoint> points;
-  for (const auto& [tile, subscriber_count] : subscribers) {
-    points.push_back({get_tile_centre(tile), static_cast<double>(subscriber_count)});
-  }
-  const BisectionTree tree(std::move(points), region_count);
+  const BisectionTree tree(make_weighted_points(subscribers), region_count);
   std::vector<RegionId> regions = assign_tiles(tree);
   merge_exclaves(regions, subscribers, region_count);
+  return encode_runs(regions);
+}
 
-  std::vector<RegionRun> runs;
-  for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
-    if (runs.empty() || runs.back().region != regions[tile]) {
-      runs.push_back({to_id<TileId>(tile), regions[tile]});
-    }
+std::optional<Bisection> bisect_tiles(std::span<const TileSubscribers> tiles) {
+  if (tiles.size() < 2) return std::nullopt;
+  std::vector<WeightedPoint> points = make_weighted_points(tiles);
+  const HalfSpace cut = BisectionTree(points, 2).get_first_cut();
+  const double total_weight = sum_weights(points);
+  std::erase_if(points, [&](const WeightedPoint& point) { return !cut.contains(point.position); });
+  const double share = sum_weights(points) / total_weight;
+  return share <= 0.5 ? Bisection{cut, share}
+                      : Bisection{{cut.axis * -1, -cut.offset_km}, 1 - share};
+}
+
+RegionId split_region(RegionId parent, const HalfSpace& part, Network& network) {
+  const auto child = to_id<RegionId>(network.regions.size());
+  std::vector<RegionId> regions(tile_count);
+  for (std::uint32_t index = 0; index < tile_count; ++index) {
+    const auto tile = to_id<TileId>(index);
+    regions[index] = network.get_tile_region(tile);
+    if (regions[index] == parent && part.contains(get_tile_centre(tile))) regions[index] = child;
   }
-  return runs;
+  network.region_runs = encode_runs(regions);
+  network.regions.push_back({.parent = parent, .first_epoch = Region::inactive});
+  summarize_regions(network);
+  return child;
+}
+
+void summarize_regions(Network& network) {
+  for (Region& region : network.regions) {
+    region.subscriber_count = 0;
+    region.centre = {};
+  }
+  for (const auto& [tile, subscriber_count] : network.subscribers) {
+    Region& region = network.regions[to_index(network.get_tile_region(tile))];
+    region.subscriber_count += subscriber_count;
+    region.centre = region.centre + get_tile_centre(tile) * subscriber_count;
+  }
+  for (Region& region : network.regions) {
+    region.centre = region.centre == Vec3{} ? network.gateways.front().position
+                                            : normalize(region.centre) * earth_radius_km;
+  }
 }
 
 }  // namespace skylease::topology

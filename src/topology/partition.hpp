@@ -14,6 +14,15 @@ struct WeightedPoint {
   double weight = 1;
 };
 
+/// The positions whose projection on `axis` is at least `offset_km`.
+struct HalfSpace {
+  Vec3 axis;
+  double offset_km = 0;
+
+  bool contains(const Vec3& position) const { return dot(position, axis) >= offset_km; }
+  bool operator==(const HalfSpace&) const = default;
+};
+
 /// A tree of plane cuts, each perpendicular to the principal axis of the points that it divides.
 class BisectionTree {
  public:
@@ -23,6 +32,7 @@ class BisectionTree {
   int find_part(const Vec3& position) const { return find_enclosing_part(position, 0).value(); }
   /// Returns the part of `position`, or nothing if one of its cuts is nearer than `radius_km`.
   std::optional<int> find_enclosing_part(const Vec3& position, double radius_km) const;
+  HalfSpace get_first_cut() const { return {cuts_.at(0).axis, cuts_.at(0).offset}; }
 
  private:
   struct Cut {
@@ -40,5 +50,19 @@ class BisectionTree {
 /// `region_count` is 1, or at most the number of populated tiles.
 std::vector<RegionRun> partition_tiles(std::span<const TileSubscribers> subscribers,
                                        int region_count);
+
+struct Bisection {
+  HalfSpace smaller_part;
+  double share = 0;  ///< Of the users, in `smaller_part`.
+};
+
+/// Cuts distinct tiles into two parts of about equal users. Returns nothing for fewer than 2 tiles.
+std::optional<Bisection> bisect_tiles(std::span<const TileSubscribers> tiles);
+
+/// Adds an inactive region without replicas, and gives it the tiles of `parent` in `part`.
+RegionId split_region(RegionId parent, const HalfSpace& part, Network& network);
+
+/// Sets the `subscriber_count` and `centre` of all regions from their tiles.
+void summarize_regions(Network& network);
 
 }  // namespace skylease::topology

@@ -1,5 +1,6 @@
 """A small cluster for the tests of `up` and the commands that operate it."""
 
+import concurrent.futures
 import json
 import os
 import re
@@ -11,6 +12,7 @@ from process_cluster import SAFETY_COUNTERS, TIMEOUT_S, find_node_processes, wai
 
 USER_COUNT = 120
 SATELLITE_COUNT = 48
+SUBNET = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
 REPLICAS = ["controller:0.0", "controller:0.1", "controller:0.2"]
 # `up` starts every satellite. An equatorial ring covers the equator at all times with few of them.
 NETWORK = f"""
@@ -125,7 +127,8 @@ class Cluster:
             users, region = status["users"], status["regions"][0]
             return (
                 status["serving"] and not status["nodes_down"] and region["voting_count"] == 3
-                and users["admitted"] == region["user_count"] == user_count
+                and users["admitted"] == user_count
+                and sum(each["user_count"] for each in status["regions"]) == user_count
                 and users["minimums_served"] == users["minimums"]
             )
 
@@ -150,3 +153,10 @@ class Cluster:
         for report in reports:
             assert not any(report["violations"][name] for name in SAFETY_COUNTERS), report
         return reports
+
+
+def start_hosts(hosts):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        statuses = list(executor.map(Cluster.start_cluster, hosts.values()))
+    assert all(status["serving"] for status in statuses)
+    hosts["edge"].wait_until_healthy()

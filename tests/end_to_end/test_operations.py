@@ -1,7 +1,5 @@
 """`up` and the commands that operate a running cluster. tests/simulator asserts "no gap"."""
 
-import concurrent.futures
-import contextlib
 import json
 import os
 import re
@@ -14,10 +12,10 @@ import urllib.request
 import pytest
 
 from lasting_cluster import (
-    REPLICAS, SATELLITE_COUNT, USER_COUNT, Cluster, write_ring, write_scenario,
+    REPLICAS, SATELLITE_COUNT, USER_COUNT, Cluster, start_hosts, write_ring, write_scenario,
 )
 from process_cluster import (
-    TIMEOUT_S, export_table, find_node_processes, format_time, read_until, start_process,
+    TIMEOUT_S, export_table, find_node_processes, read_until, start_process,
     wait_until,
 )
 
@@ -413,33 +411,6 @@ def test_apply_changes_orbits_and_gateways_at_the_epoch(cluster, run_skylease, t
 
     assert cluster.start_cluster()["node_count"] == SATELLITE_COUNT + 12
     assert cluster.run_command("apply", "--elements", elements)["updated_satellites"] == []
-
-
-@pytest.fixture
-def make_hosts(program, tmp_path):
-    """Returns a function from a start time to the clusters of four hosts, by name."""
-    subnet = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
-    entries = [f'name = "edge", address = "{subnet}.11", roles = ["access_node", "terminal_host"]']
-    entries += [f'name = "{name}", address = "{subnet}.{index}", zone = "{name}", '
-                'roles = ["controller", "gateway"]' for index, name in enumerate("abc", start=12)]
-    scenario = write_scenario(tmp_path, f"hosts = [{{ {' }, { '.join(entries)} }}]")
-    key_file = tmp_path / "key"
-    key_file.touch(mode=0o600)
-    key_file.write_bytes(os.urandom(32))
-    with contextlib.ExitStack() as stack:
-        yield lambda start_time_s: {
-            name: stack.enter_context(Cluster(
-                program, tmp_path / name, scenario, "--host", name, "--key-file", key_file,
-                "--start-time", format_time(start_time_s)))
-            for name in ("edge", "a", "b", "c")
-        }
-
-
-def start_hosts(hosts):
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        statuses = list(executor.map(Cluster.start_cluster, hosts.values()))
-    assert all(status["serving"] for status in statuses)
-    hosts["edge"].wait_until_healthy()
 
 
 def test_hosts_start_together_and_a_machine_can_be_replaced(make_hosts):

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "core/errors.hpp"
+#include "fault_search/layout_generator.hpp"
 #include "fault_search/realistic_generator.hpp"
 #include "fault_search/search.hpp"
 #include "fault_search/small_generator.hpp"
@@ -21,19 +22,26 @@ struct Arguments {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 100;
   int max_fault_count = std::numeric_limits<int>::max();
+  double change_share = 0.15;
   std::string scenario_path;
   std::vector<std::string> replay_paths;
   std::uint64_t reseed_count = 0;
   SearchOptions search{.job_count = std::max(1U, std::thread::hardware_concurrency())};
 };
 
-std::string generate_scenario(std::string_view class_name, std::uint64_t seed,
-                              int max_fault_count) {
+std::string generate_class_scenario(std::string_view class_name, std::uint64_t seed,
+                                    int max_fault_count) {
   if (class_name == "small") return generate_small_scenario(seed, max_fault_count);
   const std::map<std::string_view, FaultMode> modes = {{"no-fault", FaultMode::none},
                                                        {"single", FaultMode::single},
                                                        {"several", FaultMode::several}};
   return generate_realistic_scenario(seed, modes.at(class_name), max_fault_count);
+}
+
+std::string generate_scenario(std::string_view class_name, std::uint64_t seed,
+                              const Arguments& arguments) {
+  const std::string toml = generate_class_scenario(class_name, seed, arguments.max_fault_count);
+  return toml + generate_layout_changes(toml, seed, arguments.change_share);
 }
 
 /// Returns true if every seed passes.
@@ -43,7 +51,7 @@ bool search_class(const std::string& class_name, const Arguments& arguments) {
   for (std::uint64_t offset = 0; offset < arguments.seed_count; ++offset) {
     const std::uint64_t seed = arguments.first_seed + offset;
     search.start_check(prefix + std::to_string(seed),
-                       {generate_scenario(class_name, seed, arguments.max_fault_count)});
+                       {generate_scenario(class_name, seed, arguments)});
   }
   return search.finish_checks(class_name);
 }
@@ -88,6 +96,9 @@ void add_options(CLI::App& app, Arguments& arguments) {
       ->check(CLI::PositiveNumber);
   app.add_option("--max-faults", arguments.max_fault_count, "Keep only each seed's first faults")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--change-share", arguments.change_share,
+                 "Share of the seeds in which replicas move and regions split")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--limit-percent", search.limit_percent,
                  "Shorten the 2 s and 5 s limits to this percentage, to find near misses")
       ->check(CLI::Range(10, 100));
@@ -124,8 +135,8 @@ ExitStatus run_search(int argument_count, char** argument_values) {
 
   if (!arguments.scenario_path.empty()) {
     fmt::output_file(arguments.scenario_path)
-        .print("{}", generate_scenario(arguments.class_names.front(), arguments.first_seed,
-                                       arguments.max_fault_count));
+        .print("{}",
+               generate_scenario(arguments.class_names.front(), arguments.first_seed, arguments));
     return ExitStatus::promises_kept;
   }
   if (!arguments.search.output_directory.empty()) {

@@ -106,7 +106,7 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
 
 std::string minimize_scenario(std::string toml, const std::string& counter, int limit_percent) {
   for (const std::string_view header :
-       {"\n[[faults]]", "\n[[relay]]", "\n[[fades]]", "\n[[service_changes]]"}) {
+       {"\n[[faults]]", "\n[[relay]]", "\n[[fades]]", "\n[[service_changes]]", "\n[[changes]]"}) {
     for (std::size_t start = toml.find(header); start != std::string::npos;
          start = toml.find(header, start)) {
       std::string reduced = toml;

@@ -79,5 +79,23 @@ TEST(MembershipTest, OldDiskAndReplacedMembersElectNoLeader) {
   EXPECT_FALSE(group.run_until([&] { return group.find_leader().has_value(); }, 10s));
 }
 
+TEST(MembershipTest, ForcedRecoveryRestoresAMembershipThatAllDisksLost) {
+  TestGroup group({.member_count = 3});
+  for (std::size_t slot = 0; slot < 3; ++slot) group.replace_member(slot);
+  ASSERT_TRUE(group.run_until_converged());
+  for (std::size_t slot = 0; slot < 3; ++slot) {
+    group.get_member(slot).kill_process();
+    group.get_member(slot + 3).kill_process();
+  }
+  group.run_for(1s);
+  for (const std::size_t index : {3, 4, 5}) {
+    group.get_member(index).restart_process(DiskImage{});
+    group.get_member(index).force_recovery(1000, index < 5);
+  }
+  ASSERT_TRUE(group.run_until_converged());
+  for (const std::size_t index : {3, 4, 5}) group.get_member(index).restart_process();
+  EXPECT_TRUE(group.run_until_converged());
+}
+
 }  // namespace
 }  // namespace skylease::raft

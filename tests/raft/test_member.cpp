@@ -77,7 +77,7 @@ void TestMember::transfer_leadership(std::size_t member_index) {
 }
 
 void TestMember::force_recovery(Term min_term, bool is_voting) {
-  replica_->force_recovery(min_term, is_voting, read_clock());
+  replica_->force_recovery(min_term, is_voting, group_.get_target_membership(), read_clock());
   finish_event();
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Epoch planning_lead_epochs = 2;
 
+enum class Membership : std::uint8_t { learner, joining, member, replaced };
+
 struct Replica {
   NodeAddress address;
   TimeSet gateway_times;
@@ -17,14 +19,26 @@ struct Replica {
   std::set<Time> voting_times;  ///< Of its `VotingRecord`s.
   bool votes = true;
   std::optional<Time> catch_up_start;
+  std::size_t slot = 0;
+  Membership membership = Membership::member;
+  Time move_time = Time::min();  ///< From when a learner receives the log.
+
+  bool is_counted() const {
+    return membership == Membership::joining || membership == Membership::member;
+  }
 };
 
-std::vector<Replica> make_replicas(const RunSummary& summary, const Connectivity& connectivity,
-                                   const Region& region) {
+std::vector<Replica> make_replicas(const Network& network, const RunSummary& summary,
+                                   const Connectivity& connectivity, const Region& region) {
   std::vector<Replica> replicas;
   for (const ControllerId id : region.replicas) {
     Replica& replica = replicas.emplace_back();
     replica.address = to_address(id);
+    replica.slot = network.get_slot(region, replicas.size() - 1);
+    if (replica.slot != replicas.size() - 1) {
+      replica.membership = Membership::learner;
+      replica.move_time = get_epoch_start(network.get_controller(id).addition->first_epoch);
+    }
     replica.gateway_times = connectivity.get_gateway_reach_times(replica.address);
     for (const ControllerId peer : region.replicas) {
       replica.peer_times.push_back(
@@ -44,17 +58,35 @@ std::vector<Replica> make_replicas(const RunSummary& summary, const Connectivity
 
 bool can_lead(const Replica& candidate, std::span<const Replica> replicas, Time time) {
   // Only the most up-to-date log can win a comparison of all logs, and any replica can have it.
-  const bool is_fully_connected = std::ranges::all_of(replicas, [&](const Replica& replica) {
-    return std::ranges::all_of(replica.peer_times,
-                               [&](const TimeSet& times) { return times.contains(time); });
-  });
-  std::size_t vote_count = 0;
+  bool is_fully_connected = true;
+  std::set<std::size_t> slots;
+  std::set<std::size_t> failed_slots;
   for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
-    if (!candidate.peer_times[rank].contains(time)) continue;
-    vote_count += replicas[rank].votes;
+    const Replica& replica = replicas[rank];
+    if (!replica.is_counted()) continue;
+    is_fully_connected &= std::ranges::all_of(replicas, [&](const Replica& peer) {
+      return !peer.is_counted() || peer.peer_times[rank].contains(time);
+    });
+    slots.insert(replica.slot);
+    if (!replica.votes || !candidate.peer_times[rank].contains(time))
+      failed_slots.insert(replica.slot);
   }
-  return candidate.gateway_times.contains(time) &&
-         (is_fully_connected || (candidate.votes && 2 * vote_count > replicas.size()));
+  return candidate.is_counted() && candidate.gateway_times.contains(time) &&
+         (is_fully_connected || (candidate.votes && 2 * failed_slots.size() < slots.size()));
+}
+
+void complete_moves(std::span<Replica> replicas, Time time) {
+  for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
+    Replica& replica = replicas[rank];
+    if (replica.membership != Membership::joining || !replica.catch_up_start ||
+        time - *replica.catch_up_start < replica_catch_up_time) {
+      continue;
+    }
+    replica.membership = Membership::member;
+    for (Replica& earlier : replicas.first(rank)) {
+      if (earlier.slot == replica.slot) earlier.membership = Membership::replaced;
+    }
+  }
 }
 
 /// Applies the events at `time` and returns whether the group has a quorum from then on.
@@ -66,6 +98,7 @@ bool advance_group(std::span<Replica> replicas, Time time) {
     if (replica.restarts.contains(time)) replica.votes = false;
     if (replica.voting_times.contains(time)) replica.votes = true;
   }
+  complete_moves(replicas, time);
   std::vector<std::size_t> leader_ranks;
   for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
     if (can_lead(replicas[rank], replicas, time)) leader_ranks.push_back(rank);
@@ -73,10 +106,11 @@ bool advance_group(std::span<Replica> replicas, Time time) {
   for (Replica& replica : replicas) {
     const bool reaches_leader = std::ranges::any_of(
         leader_ranks, [&](std::size_t rank) { return replica.peer_times[rank].contains(time); });
-    if (!reaches_leader) {
+    if (!reaches_leader || time < replica.move_time) {
       replica.catch_up_start.reset();
     } else if (!replica.catch_up_start) {
       replica.catch_up_start = time;
+      if (replica.membership == Membership::learner) replica.membership = Membership::joining;
     }
   }
   return !leader_ranks.empty();
@@ -92,7 +126,7 @@ bool has_several_failures(const Network& network, const Connectivity& connectivi
   };
   std::vector<ZoneId> zones;
   for (const Replica& replica : replicas) {
-    if (!replica.votes || has_failed(replica.address)) {
+    if (replica.is_counted() && (!replica.votes || has_failed(replica.address))) {
       zones.push_back(network.controllers[replica.address.index].zone);
     }
   }
@@ -114,7 +148,12 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
     }
   }
   for (const VotingRecord& record : summary.voting_replicas) event_times.insert(record.time);
-  std::vector<Replica> replicas = make_replicas(summary, connectivity, region);
+  std::vector<Replica> replicas = make_replicas(network, summary, connectivity, region);
+  for (const Replica& replica : replicas) {
+    if (replica.membership != Membership::learner) continue;
+    for (const Time time : {replica.move_time, replica.move_time + replica_catch_up_time})
+      event_times.insert(std::min(time, summary.end));
+  }
   QuorumHistory quorum{.eligible_times = std::vector<TimeSet>(replicas.size())};
   for (Time time{}; time < summary.end;) {
     const Time next_time = *event_times.upper_bound(time);

@@ -7,7 +7,7 @@
 namespace skylease::checker {
 
 /// A restarted replica votes again after this long in contact with a quorum, or from an earlier
-/// `VotingRecord` on.
+/// `VotingRecord` on. A move takes as long, and meanwhile its slot needs both replicas.
 inline constexpr Duration replica_catch_up_time = 2s;
 
 struct QuorumHistory {

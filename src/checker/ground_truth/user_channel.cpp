@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checker/ground_truth/tile_owners.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::checker {
@@ -83,13 +84,12 @@ Isolation UserChannel::get_isolation(AccessNodeId node) const {
   Isolation total;
   if (!context_.has_isolations()) return total;
   for (const auto& [epochs, tile] : path_.tile_spans) {
-    const RegionId region = context_.network.get_tile_region(tile);
-    const Isolation& isolation =
-        context_.controller_paths[to_index(region)].isolations[to_index(node)];
-    // The region that a vehicle has left serves it until it has committed the transfer.
-    const EpochSpan responsible = {epochs.start, epochs.end + answer_timeout / epoch_duration};
-    total.epochs |= isolation.epochs & responsible;
-    total.epochs_without_term |= isolation.epochs_without_term & responsible;
+    for (const auto& [region, responsible] : list_tile_owners(context_, tile, epochs)) {
+      const Isolation& isolation =
+          context_.controller_paths[to_index(region)].isolations[to_index(node)];
+      total.epochs |= isolation.epochs & responsible;
+      total.epochs_without_term |= isolation.epochs_without_term & responsible;
+    }
   }
   return total;
 }

@@ -120,7 +120,8 @@ bool coincides_with_controller_fault(const UserTimeline& user, Time time) {
   if (!user.exemptions.quorum_times.contains(time)) return true;
   const Network& network = user.context.network;
   const TileId tile = user.channel.get_path().get_segment(get_epoch(time)).tile;
-  for (const ControllerId replica : network.get_region(network.get_tile_region(tile)).replicas) {
+  for (const ControllerId replica :
+       network.get_region(network.get_tile_region(tile, get_epoch(time))).replicas) {
     for (const FaultRecord* fault : user.context.connectivity.get_faults(to_address(replica))) {
       if (is_failure(*fault) && abs(fault->start - time) <= restore_timeout) return true;
     }

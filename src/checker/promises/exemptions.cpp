@@ -1,5 +1,7 @@
 #include "checker/promises/exemptions.hpp"
 
+#include "checker/ground_truth/tile_owners.hpp"
+
 namespace skylease::checker {
 namespace {
 
@@ -10,12 +12,12 @@ constexpr Epoch token_lifetime_epochs = 15min / epoch_duration;
 TimeSet find_quorum_times(const RunContext& context, const VehiclePath& path) {
   TimeSet times = to_times(context.epochs);
   for (const PathSegment& segment : path.segments) {
-    const RegionId region = context.network.get_tile_region(segment.tile);
-    const TimeSpan responsible = {get_epoch_start(segment.epochs.start),
-                                  get_epoch_start(segment.epochs.end) + answer_timeout};
-    for (const TimeSpan no_quorum : context.no_quorum_times[to_index(region)]) {
-      if (no_quorum.clip_to(responsible).is_empty()) continue;
-      times = times - TimeSpan{std::max(no_quorum.start, responsible.start), no_quorum.end};
+    for (const auto& [region, epochs] : list_tile_owners(context, segment.tile, segment.epochs)) {
+      const TimeSpan responsible = {get_epoch_start(epochs.start), get_epoch_start(epochs.end)};
+      for (const TimeSpan no_quorum : context.no_quorum_times[to_index(region)]) {
+        if (no_quorum.clip_to(responsible).is_empty()) continue;
+        times = times - TimeSpan{std::max(no_quorum.start, responsible.start), no_quorum.end};
+      }
     }
   }
   return times;

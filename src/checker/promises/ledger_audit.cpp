@@ -4,18 +4,20 @@
 
 #include <ranges>
 
+#include "checker/ground_truth/tile_owners.hpp"
 #include "history/history_reader.hpp"
 
 namespace skylease::checker {
 namespace {
 
 /// Two regions list a user during its transfer. That starts with its entry into another region, and
-/// ends with that region's first grant, which a fault can delay.
+/// ends with that region's first grant, which a fault can delay. A split transfers users too.
 bool is_in_transfer(const UserTimeline& user, EpochSpan epochs) {
   const auto get_region = [&](const TileSpan& span) {
     return user.context.network.get_tile_region(span.tile);
   };
   const auto spans = user.channel.get_path().tile_spans | std::views::reverse;
+  if (list_tile_owners(user.context, spans.front().tile, epochs).size() > 1) return true;
   const auto entry = std::ranges::adjacent_find(spans, std::not_equal_to(), get_region);
   if (entry == spans.end()) return false;
   std::optional<Epoch> first_grant_epoch;

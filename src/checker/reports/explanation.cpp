@@ -97,7 +97,9 @@ bool concerns_user(const UserTimeline& user, const FaultRecord& fault) {
     return fault.node == to_address(link.access_node);
   };
   const auto is_in_region = [&](const PathSegment& segment) {
-    return fault.region == user.context.network.get_tile_region(segment.tile);
+    const Network& network = user.context.network;
+    return fault.region &&
+           network.descends_from(network.get_tile_region(segment.tile), *fault.region);
   };
   return std::ranges::any_of(user.records.links, is_target) ||
          std::ranges::any_of(user.channel.get_path().segments, is_in_region);
@@ -166,7 +168,7 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
           {"lat_deg", to_lat_lon(position).lat_deg},
           {"lon_deg", to_lat_lon(position).lon_deg},
           {"tile", tile},
-          {"region", context.network.get_tile_region(tile)}};
+          {"region", context.network.get_tile_region(tile, epoch)}};
 }
 
 Json describe_event(const Event& event) {

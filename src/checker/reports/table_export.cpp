@@ -260,8 +260,8 @@ void export_coverage(const ExportJob& job, const RunContext& context) {
 void export_tiles(const ExportJob& job, const RunContext& context) {
   write_channels(job, context, [&](UserId user, const UserChannel& channel, CsvBuffer& csv) {
     for (const auto& [epochs, tile] : channel.get_path().tile_spans) {
-      csv.add_row(user, tile, context.network.get_tile_region(tile), get_epoch_start(epochs.start),
-                  get_epoch_start(epochs.end));
+      csv.add_row(user, tile, context.network.get_tile_region(tile, epochs.start),
+                  get_epoch_start(epochs.start), get_epoch_start(epochs.end));
     }
   });
 }

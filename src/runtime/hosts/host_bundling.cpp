@@ -30,7 +30,7 @@ std::size_t read_route_payload_bytes(Endpoint endpoint) {
 HostBundling::HostBundling(Endpoint launcher, std::span<const Endpoint> launchers,
                            std::size_t max_bytes)
     : launcher_(launcher), max_bytes_(max_bytes), last_port_(launcher.port) {
-  for (const Endpoint endpoint : launchers) confirmed_sizes_[endpoint.ipv4_address] = 0;
+  add_hosts(launchers);
   const Endpoint any_port{launcher.ipv4_address, 0};
   forwarders_.emplace_back(bind_udp_socket(get_forwarder(launcher.ipv4_address)),
                            bind_udp_socket(any_port),
@@ -39,6 +39,11 @@ HostBundling::HostBundling(Endpoint launcher, std::span<const Endpoint> launcher
   outbound_port_ = get_local_endpoint(input).port;
   forwarders_.emplace_back(std::move(input), bind_udp_socket(any_port),
                            std::bind_front(&HostBundling::find_outbound_route, this));
+}
+
+void HostBundling::add_hosts(std::span<const Endpoint> launchers) {
+  const std::scoped_lock lock(keys_mutex_);
+  for (const Endpoint endpoint : launchers) confirmed_sizes_.try_emplace(endpoint.ipv4_address, 0);
 }
 
 std::vector<std::size_t> HostBundling::list_probe_sizes(std::uint32_t ipv4_address) const {
@@ -65,11 +70,13 @@ void HostBundling::confirm_size(std::uint32_t ipv4_address, std::size_t size) {
 
 std::optional<BundleRoute> HostBundling::find_inbound_route(Endpoint destination) const {
   const bool is_local = destination.ipv4_address == launcher_.ipv4_address &&
-                        destination.port >= launcher_.port && destination.port <= last_port_;
+                        destination.port != get_forwarder(launcher_.ipv4_address).port &&
+                        destination.port >= first_port_ && destination.port <= last_port_;
   return is_local ? std::optional(BundleRoute{destination}) : std::nullopt;
 }
 
 std::optional<BundleRoute> HostBundling::find_outbound_route(Endpoint destination) const {
+  const std::scoped_lock lock(keys_mutex_);
   const auto entry = confirmed_sizes_.find(destination.ipv4_address);
   if (entry == confirmed_sizes_.end()) return std::nullopt;
   const std::size_t size = entry->second;

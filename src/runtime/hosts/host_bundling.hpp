@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,10 @@ class HostBundling {
   std::uint16_t get_outbound_port() const { return outbound_port_; }
   /// Inbound entries may go to the launcher's port and to the next `node_count` ports.
   void set_node_count(std::size_t node_count) { last_port_ = launcher_.port + node_count; }
+
+  /// They may also go to the ports from `port` on, which added replicas have below the launcher's.
+  void extend_port_range(std::size_t port) { first_port_ = std::min(first_port_.load(), port); }
+  void add_hosts(std::span<const Endpoint> launchers);
 
   /// Returns the sizes that would improve on the confirmed one: the route's MTU, and Ethernet's.
   std::vector<std::size_t> list_probe_sizes(std::uint32_t ipv4_address) const;
@@ -44,9 +49,11 @@ class HostBundling {
   Endpoint launcher_;
   std::size_t max_bytes_;
   std::uint16_t outbound_port_ = 0;
-  // The forwarders' threads read these two. The map's keys never change.
+  // The forwarders' threads read these three.
+  std::atomic<std::size_t> first_port_ = launcher_.port;
   std::atomic<std::size_t> last_port_;
   std::map<std::uint32_t, std::atomic<std::size_t>> confirmed_sizes_;
+  mutable std::mutex keys_mutex_;  ///< Guards the keys of that map against the forwarders.
   std::vector<BundleForwarder> forwarders_;
 };
 

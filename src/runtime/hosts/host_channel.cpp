@@ -28,7 +28,7 @@ HostChannel::HostChannel(asio::io_context& io, const RunClock& clock, const File
   set_keys({&run_key, 1}, {});
   socket_.non_blocking(true);
   receive_messages();
-  probe_timer_.schedule_call(clock_.get_time());
+  if (own_index_ != unknown_index) probe_timer_.schedule_call(clock_.get_time());
 }
 
 void HostChannel::send_observation(std::size_t host_index, const wire::Observation& observation) {
@@ -41,6 +41,31 @@ void HostChannel::set_keys(std::span<const Key> run_keys, wire::KeyStatus status
   keys_.clear();
   for (const Key& run_key : run_keys) keys_.push_back(derive_key(run_key, "launchers"));
   own_key_status_ = std::move(status);
+}
+
+void HostChannel::broadcast_gossip(wire::LayoutGossip gossip) {
+  gossip.set_reply_ipv4_address(socket_.local_endpoint().address().to_v4().to_uint());
+  gossip.set_reply_port(socket_.local_endpoint().port());
+  wire::HostMessage message;
+  *message.mutable_layout() = std::move(gossip);
+  for (std::size_t index = 0; index < endpoints_.size(); ++index) {
+    if (index != own_index_) send_message(index, message);
+  }
+}
+
+void HostChannel::reply_to_gossip(const wire::LayoutGossip& request,
+                                  const wire::LayoutGossip& reply) {
+  wire::HostMessage message;
+  *message.mutable_layout() = reply;
+  send_packet({{request.reply_ipv4_address(), static_cast<std::uint16_t>(request.reply_port())},
+               seal_message(std::move(message))});
+}
+
+void HostChannel::add_hosts(std::vector<Endpoint> endpoints) {
+  endpoints_ = std::move(endpoints);
+  clock_samples_.resize(endpoints_.size());
+  heartbeats_.resize(endpoints_.size());
+  if (bundling_) bundling_->add_hosts(endpoints_);
 }
 
 std::string HostChannel::seal_message(wire::HostMessage message) const {
@@ -78,10 +103,12 @@ void HostChannel::handle_datagram(std::string_view bytes) {
   for (auto key = keys_.begin(); key != keys_.end() && !body; ++key) body = verify_tag(*key, bytes);
   wire::HostMessage message;
   if (!body || !message.ParseFromArray(body->data(), body->size()) ||
-      message.version() != message_version || message.sender_host_index() >= endpoints_.size()) {
+      message.version() != message_version) {
     return;
   }
   const std::size_t sender = message.sender_host_index();
+  if (message.has_layout() && gossip_handler_) return gossip_handler_(sender, message.layout());
+  if (message.has_layout() || sender >= endpoints_.size() || own_index_ == unknown_index) return;
   key_statuses_[sender] = message.key_status();
   const Time now = clock_.get_time();
   if (message.has_observation()) {

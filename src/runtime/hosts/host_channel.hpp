@@ -25,6 +25,11 @@ class HostChannel {
  public:
   using ObservationHandler = std::function<void(std::size_t host_index, const wire::Observation&)>;
 
+  using GossipHandler = std::function<void(std::size_t host_index, const wire::LayoutGossip&)>;
+
+  /// The `own_index` of a launcher that does not know its index yet. It sends no clock probes.
+  static constexpr std::size_t unknown_index = UINT32_MAX;
+
   /// `endpoints` has one entry per host. `socket` is bound to the entry `own_index`. The channel
   /// probes the bundle sizes for `bundling`, unless that is null.
   HostChannel(asio::io_context& io, const RunClock& clock, const FileDescriptor& socket,
@@ -40,6 +45,13 @@ class HostChannel {
   const wire::KeyStatus& get_key_status(std::size_t host_index) {
     return key_statuses_[host_index];
   }
+  void set_gossip_handler(GossipHandler handler) { gossip_handler_ = std::move(handler); }
+  /// Sends `gossip` to all other hosts, and asks for their replies.
+  void broadcast_gossip(wire::LayoutGossip gossip);
+  void reply_to_gossip(const wire::LayoutGossip& request, const wire::LayoutGossip& reply);
+
+  /// `endpoints` starts with the present ones.
+  void add_hosts(std::vector<Endpoint> endpoints);
 
   /// Probes tell the other hosts that this host's nodes were running at `time`.
   void set_heartbeat(Time time) { heartbeats_[own_index_] = time; }
@@ -77,6 +89,7 @@ class HostChannel {
   std::map<std::size_t, wire::KeyStatus> key_statuses_;
   HostBundling* bundling_;
   ObservationHandler handler_;
+  GossipHandler gossip_handler_;
   std::vector<char> receive_buffer_;
   std::vector<std::optional<ClockSample>> clock_samples_;
   std::vector<std::optional<Time>> heartbeats_;

@@ -10,17 +10,16 @@
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/system/child_process.hpp"
+#include "scenario/host_placement.hpp"
 #include "scenario/utc_time.hpp"
 
 namespace skylease::runtime {
 namespace {
 
 std::size_t find_host_index(const Scenario& scenario, const std::string& name) {
-  std::vector<std::string_view> names;
-  for (const HostSpec& host : scenario.hosts) {
-    if (host.name == name) return names.size();
-    names.emplace_back(host.name);
-  }
+  if (const std::optional<std::size_t> index = find_named_host(scenario, name)) return *index;
+  std::vector<std::string_view> names(scenario.hosts.size());
+  std::ranges::transform(scenario.hosts, names.begin(), &HostSpec::name);
   throw InputError(fmt::format("--host {}: the [[hosts]] of scenario {} are [{}]", name,
                                scenario.name, fmt::join(names, ", ")));
 }
@@ -37,28 +36,36 @@ std::uint32_t resolve_address(const HostSpec& host) {
   return results.begin()->endpoint().address().to_v4().to_uint();
 }
 
-/// Gives out consecutive ports per address: to the launchers, then to the nodes in order.
+Endpoint make_endpoint(std::uint32_t address, std::uint16_t base_port, int offset) {
+  const int port = base_port + offset;
+  if (port < 1 || port > 65'535) {
+    throw InputError(fmt::format("--base-port {}: the ports {}", base_port,
+                                 port < 1 ? "of added replicas are below 1" : "exceed 65535"));
+  }
+  return {address, static_cast<std::uint16_t>(port)};
+}
+
+/// Gives out consecutive ports per address: to the launchers, then to the nodes in order. Added
+/// replicas count down from below the bundles' port, so they and `apply` shift none of each
+/// other's.
 EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_port,
                              std::vector<Endpoint>& launcher_endpoints) {
-  std::map<std::uint32_t, std::uint32_t> port_counts;
-  const auto take_endpoint = [&](std::uint32_t address) {
-    const std::uint32_t port = base_port + port_counts[address]++;
-    if (port > 65'535) {
-      throw InputError(fmt::format("--base-port {}: the ports exceed 65535", base_port));
-    }
-    return Endpoint{address, static_cast<std::uint16_t>(port)};
-  };
-  for (const HostSpec& host : deployment.scenario.hosts) {
-    launcher_endpoints.push_back(take_endpoint(resolve_address(host)));
-  }
+  launcher_endpoints = list_launcher_endpoints(deployment.scenario.hosts, base_port);
+  std::map<std::uint32_t, int> port_counts;
+  std::map<std::uint32_t, int> added_replica_counts;
+  for (const Endpoint launcher : launcher_endpoints) ++port_counts[launcher.ipv4_address];
   // Nodes that were added to the running cluster come last, so that no other port changes.
   std::vector<NodeAddress> nodes = deployment.nodes;
   std::ranges::stable_sort(
       nodes, {}, [&](NodeAddress node) { return get_node_revision(deployment.network, node); });
   EndpointMap endpoints;
   for (const NodeAddress node : nodes) {
-    endpoints[node] =
-        take_endpoint(launcher_endpoints[deployment.get_host_index(node)].ipv4_address);
+    const std::uint32_t address = launcher_endpoints[deployment.get_host_index(node)].ipv4_address;
+    const bool is_added_replica =
+        node.role == Role::controller && deployment.network.controllers[node.index].addition;
+    endpoints[node] = make_endpoint(
+        address, base_port,
+        is_added_replica ? -2 - added_replica_counts[address]++ : port_counts[address]++);
   }
   return endpoints;
 }
@@ -88,21 +95,6 @@ void warn_about_socket_buffers(const Network& network) {
   }
 }
 
-void warn_about_colocated_replicas(const Deployment& deployment, std::size_t host_index) {
-  const std::vector<Region>& regions = deployment.network.regions;
-  for (std::size_t index = 0; index < regions.size(); ++index) {
-    const std::vector<ControllerId>& replicas = regions[index].replicas;
-    const std::size_t local_count = std::ranges::count_if(replicas, [&](ControllerId replica) {
-      return deployment.get_host_index(to_address(replica)) == host_index;
-    });
-    if (2 * local_count >= replicas.size()) {
-      print_line(fmt::format(
-          "warning: this host runs {} of the {} replicas of region {}; its loss stops the region",
-          local_count, replicas.size(), index));
-    }
-  }
-}
-
 EndpointMap set_up_loopback(const Deployment& deployment, MachineSetup& setup) {
   setup.ipv4_address = asio::ip::address_v4::loopback().to_uint();
   setup.run_key = generate_key();
@@ -126,13 +118,18 @@ void start_bundling(std::size_t max_bytes, std::size_t node_count, HostSetup& ho
   }
 }
 
+void extend_bundle_ports(const SocketMap& sockets, const MachineSetup& setup) {
+  if (!setup.host || !setup.host->bundling) return;
+  for (const auto& [node, socket] : sockets)
+    setup.host->bundling->extend_port_range(setup.endpoints.at(node).port);
+}
+
 EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& options,
                         const ClusterDirectory& directory, MachineSetup& setup) {
   HostSetup& host = setup.host.emplace();
   host.host_index = find_host_index(deployment.scenario, options.host->name);
   const std::string scenario = options.state ? options.state->get_scenario_digest()
                                              : serialize_scenario(deployment.scenario);
-  const std::string start_time = format_utc_time(options.host->start_time);
   setup.run_key = derive_run_key(options, scenario);
   const std::string run_identity =
       fmt::format("1:{:02x}", fmt::join(derive_key(setup.run_key, "identity"), ""));
@@ -146,7 +143,10 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   // This fails while another launcher of this host is running, before any file has changed.
   host.launcher_socket = bind_udp_socket(host.launcher_endpoints[host.host_index]);
   setup.sockets = bind_node_sockets(nodes, endpoints, setup);
-  warn_about_colocated_replicas(deployment, host.host_index);
+  for (const std::string& risk :
+       list_colocation_risks(deployment.scenario, deployment.network, host.host_index)) {
+    print_line("warning: " + risk);
+  }
   start_bundling(options.host->bundle_bytes, nodes.size(), host);
   if (options.state) return endpoints;
 
@@ -158,7 +158,7 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   if (!setup.is_first_start && !nodes.empty() && nodes.back().role == Role::terminal_host) {
     throw InputError(fmt::format(
         "--start-time {}: the run has begun, and host {} runs terminal hosts, which cannot restart",
-        start_time, options.host->name));
+        format_utc_time(options.host->start_time), options.host->name));
   }
   if (!is_rejoining) {
     directory.create_exclusively(scenario);
@@ -170,6 +170,17 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
 }
 
 }  // namespace
+
+std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
+                                              std::uint16_t base_port) {
+  std::vector<Endpoint> endpoints;
+  for (const HostSpec& host : hosts) {
+    const std::uint32_t address = resolve_address(host);
+    endpoints.push_back(make_endpoint(
+        address, base_port, std::ranges::count(endpoints, address, &Endpoint::ipv4_address)));
+  }
+  return endpoints;
+}
 
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario) {
   // Machines that disagree on any of these values cannot exchange a datagram.
@@ -196,6 +207,7 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
   // Without a key file, each start has another run key, and stored tokens must stay valid.
   if (options.state && !options.host) token_key = options.state->load_or_store_token_key(token_key);
   setup.keys = KeyRing(setup.run_key, token_key, directory.read_previous_keys());
+  extend_bundle_ports(setup.sockets, setup);
   directory.write_network(deployment.network);
   directory.write_world(deployment.scenario);
   std::vector<NodeAddress> local_nodes;
@@ -221,6 +233,8 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
   }
   SocketMap sockets = bind_node_sockets(local_nodes, added, setup);
   setup.endpoints.merge(added);
+  if (setup.host) setup.host->launcher_endpoints = std::move(launcher_endpoints);
+  extend_bundle_ports(sockets, setup);
   if (setup.host && setup.host->bundling)
     setup.host->bundling->set_node_count(setup.local_node_count);
   return sockets;

@@ -33,6 +33,9 @@ struct MachineSetup {
   std::optional<HostSetup> host;
 };
 
+std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
+                                              std::uint16_t base_port);
+
 /// Reads the key file of `options.host`. `scenario` identifies the scenario.
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario);
 inline Key derive_token_key(const Key& run_key) { return derive_key(run_key, "admission tokens"); }

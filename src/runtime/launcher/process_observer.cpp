@@ -50,7 +50,7 @@ Metrics ProcessObserver::read_metrics(NodeAddress address) {
     const Network& network = deployment_.network;
     for (const ControllerId replica :
          network.get_region(network.controllers[address.index].region).replicas) {
-      nodes.push_back(to_address(replica));
+      if (!network.get_controller(replica).is_removed) nodes.push_back(to_address(replica));
     }
   }
   const auto& metrics = observe_nodes(nodes, {}).front()->observation.answer().metrics();

@@ -219,7 +219,8 @@ void NodeLoop::handle_commands(Node& node) {
       resources_.reload_peers(node);
     } else if (command.has_force_recovery()) {
       const wire::ForcedRecovery& recovery = command.force_recovery();
-      force_replica_recovery(node, recovery.min_term(), recovery.is_voting());
+      force_replica_recovery(node, recovery.min_term(), recovery.is_voting(),
+                             {{recovery.members().begin(), recovery.members().end()}});
     } else {
       handle_query(node, command.query(), command.query_id());
     }
@@ -275,6 +276,10 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
+  if (query.has_layout()) {
+    *answer.mutable_layout() = answer_layout_query(node, query.layout());
+    return answer;
+  }
   if (query.has_ledger_users()) {
     if (node.get_metrics().at("ready") > 0)
       *answer.mutable_ledger_page() = read_ledger_page(node, query.ledger_users());

@@ -18,9 +18,12 @@ constexpr Duration retirement_stop_delay = 5s;
 }  // namespace
 
 nlohmann::json Service::update_network(const Json& request) {
-  const Scenario updated = deserialize_scenario(request.at("scenario").get<std::string>());
+  Scenario updated = deserialize_scenario(request.at("scenario").get<std::string>());
   check_update_epoch(request.at("epoch"), clock_.get_time());
   if (options_.host) check_remote_revisions();
+  // The layout can have changed since the client read the scenario.
+  updated.changes = deployment_.scenario.changes;
+  updated.hosts = deployment_.scenario.hosts;
   const auto [added_nodes, reload_time] = deploy_scenario(updated);
   const Duration lead = get_epoch_start(request.at("epoch")) - reload_time;
   if (lead < orbit_cache_horizon) {
@@ -34,9 +37,9 @@ nlohmann::json Service::update_network(const Json& request) {
 
 Service::Rollout Service::deploy_scenario(const Scenario& updated) {
   Deployment next(updated);
+  SocketMap sockets = bind_added_nodes(next, options_, setup_);
   std::erase_if(next.nodes,
                 [this](NodeAddress node) { return deployment_.retired_nodes.contains(node); });
-  SocketMap sockets = bind_added_nodes(next, options_, setup_);
   std::vector<NodeAddress> added;
   for (const auto& [node, socket] : sockets) added.push_back(node);
   try {
@@ -53,6 +56,9 @@ Service::Rollout Service::deploy_scenario(const Scenario& updated) {
   scenario.satellites = updated.satellites;
   scenario.ground_cells = updated.ground_cells;
   scenario.gateways = updated.gateways;
+  scenario.changes = updated.changes;
+  scenario.hosts = updated.hosts;
+  if (host_channel_) host_channel_->add_hosts(setup_.host->launcher_endpoints);
   current_deployment_.network = std::move(next.network);
   const bool adds_nodes = std::exchange(current_deployment_.nodes, next.nodes) != next.nodes;
   std::vector<NodeAddress> running = supervisor_.list_nodes();
@@ -64,6 +70,9 @@ Service::Rollout Service::deploy_scenario(const Scenario& updated) {
   command.set_reload_network(true);
   reload_nodes(std::move(running), command);
   const Time reload_time = clock_.get_time();
+  // A machine that was down can learn of a node and of its removal at once.
+  remove_retired_nodes(reload_time);
+  std::erase_if(added, [this](NodeAddress node) { return !supervisor_.is_local(node); });
   for (std::size_t index = 0; index < added.size(); ++index) {
     executor_.restart_node(added[index]);
     if (index % reload_batch_size == 0) wait_for_commands({added[index]});

@@ -100,6 +100,10 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
     loaded.radio.frequency_plan = stored.radio.frequency_plan;
   }
   if (loaded.faults.empty()) stored.faults.clear();
+  // Changes at run time follow those of the file.
+  stored.changes.resize(std::min(stored.changes.size(), loaded.changes.size()));
+  while (stored.hosts.size() > loaded.hosts.size() && stored.hosts.back().roles.empty())
+    stored.hosts.pop_back();
   remove_applied_gateways(stored, loaded);
   remove_applied_nodes(stored.satellites, loaded.satellites);
   remove_applied_nodes(stored.ground_cells, loaded.ground_cells);

@@ -40,6 +40,7 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
 
 void Service::run_cluster() {
   start_nodes();
+  layout_.start_polling();
   while (!interrupt_.is_interrupted() && !is_stop_requested_) {
     run_until(io_, std::min(schedule_.get_next_time(), next_tick_) - clock_.get_time(),
               [this] { return should_abort() || control_->has_tasks() || socket_.has_requests(); });
@@ -109,6 +110,7 @@ void Service::handle_tick() {
   const Time now = clock_.get_time();
   state_.record_time(now);
   remove_retired_nodes(now);
+  apply_layout_changes();
   observer_.discard_observations(now - observation_lifetime);
   advance_key_rotation();
   const bool restarts_hosts = !host_restart_times_.empty() &&
@@ -145,7 +147,10 @@ bool Service::has_service_resumed() {
     unserved_user_count +=
         get_metric(answer, "min_rate_users") - get_metric(answer, "min_rate_users_served");
   }
-  if (running_host_count < host_count || ready_leader_count < deployment_.network.regions.size()) {
+  const auto active_count = std::ranges::count_if(
+      deployment_.network.regions,
+      [](const Region& region) { return region.first_epoch != Region::inactive; });
+  if (running_host_count < host_count || ready_leader_count < active_count) {
     return false;
   }
   if (!has_recovered_terminals_) {

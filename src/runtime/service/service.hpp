@@ -5,6 +5,7 @@
 
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/launcher_base.hpp"
+#include "runtime/service/layout_exchange.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "runtime/system/memory_monitor.hpp"
 
@@ -83,12 +84,20 @@ class Service : private LauncherBase {
   void reload_nodes(std::vector<NodeAddress> nodes, const wire::LauncherCommand& command);
   void remove_retired_nodes(Time now);
 
+  // These are in layout_requests.cpp.
+  void apply_layout_changes();
+  LayoutAnswers query_layout(const wire::LayoutQuery& query);
+  Json prepare_layout_change(const Json& request);
+  Json propose_layout_change(const Json& request);
+  Json describe_unfinished_change(const Json& request);
+
   Deployment& current_deployment_;
   const LaunchOptions& options_;
   StateDirectory& state_;
   SegmentStore segments_;
   OperatorSocket socket_;
   MemoryMonitor memory_;
+  LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
   bool is_stop_requested_ = false;
   bool has_recovered_terminals_ = false;  ///< Since the last start of any terminal host.
   bool is_segment_intact_ = true;         ///< False after an I/O error in the current segment.

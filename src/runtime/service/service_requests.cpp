@@ -14,15 +14,37 @@ namespace {
 
 using Json = nlohmann::json;
 
+Json describe_membership(const Network& network, NodeAddress node) {
+  const bool is_controller = node.role == Role::controller;
+  const RegionId id = is_controller ? network.controllers[node.index].region : RegionId{};
+  const Region& region = network.get_region(id);
+  const std::size_t member_index =
+      is_controller ? std::ranges::find(region.replicas, to_id<ControllerId>(node.index)) -
+                          region.replicas.begin()
+                    : 0;
+  return {{"region", id},
+          {"member_index", member_index},
+          {"slot", network.get_slot(region, member_index)},
+          {"is_region_active", region.first_epoch != Region::inactive}};
+}
+
 }  // namespace
 
 Json Service::handle_request(const Json& request) {
   static const std::map<std::string, Json (Service::*)(const Json&)> handlers = {
-      {"describe", &Service::describe_cluster}, {"inject_fault", &Service::inject_fault},
-      {"end_faults", &Service::end_faults},     {"drain", &Service::drain_nodes},
-      {"restart", &Service::restart_nodes},     {"recover", &Service::recover_replicas},
-      {"retire", &Service::retire_replicas},    {"update_network", &Service::update_network},
-      {"rotate_keys", &Service::rotate_keys},   {"rotate_token", &Service::rotate_token}};
+      {"describe", &Service::describe_cluster},
+      {"inject_fault", &Service::inject_fault},
+      {"end_faults", &Service::end_faults},
+      {"drain", &Service::drain_nodes},
+      {"restart", &Service::restart_nodes},
+      {"recover", &Service::recover_replicas},
+      {"retire", &Service::retire_replicas},
+      {"update_network", &Service::update_network},
+      {"rotate_keys", &Service::rotate_keys},
+      {"rotate_token", &Service::rotate_token},
+      {"prepare_layout_change", &Service::prepare_layout_change},
+      {"propose_layout_change", &Service::propose_layout_change},
+      {"describe_unfinished_change", &Service::describe_unfinished_change}};
   const std::string command = request.at("command");
   Json result;
   if (command == "stop") {
@@ -57,8 +79,7 @@ Json Service::describe_cluster(const Json& request) {
       const auto metric = answer->metrics().find(name.get<std::string>());
       if (metric != answer->metrics().end()) entry["metrics"][metric->first] = metric->second;
     }
-    entry["region"] =
-        node.role == Role::controller ? network.controllers[node.index].region : RegionId{};
+    entry.update(describe_membership(network, node));
     ++answer;
   }
   const Time now = clock_.get_time();
@@ -134,6 +155,9 @@ Json Service::recover_replicas(const Json& request) {
   wire::LauncherCommand command;
   command.mutable_force_recovery()->set_min_term(get_term_bound(clock_.get_time()));
   command.mutable_force_recovery()->set_is_voting(request.at("is_voting"));
+  for (const Json& member : request.at("members")) {
+    command.mutable_force_recovery()->add_members(member);
+  }
   const NodeSet replicas = select_local_nodes(request);
   if (!replicas.empty() && replicas.rbegin()->role != Role::controller) {
     throw InputError("only controllers can be recovered");

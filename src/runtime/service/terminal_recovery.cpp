@@ -28,9 +28,10 @@ void describe_entry(const controller::LedgerEntry& entry, wire::LedgerTerminal& 
 /// Returns false if the leader of `region` did not answer.
 bool merge_region_entries(const Network& network, ProcessObserver& observer, RegionId region,
                           const wire::UserInterval& users, NewestEntries& entries) {
+  if (network.get_region(region).first_epoch == Region::inactive) return true;
   std::vector<NodeAddress> replicas;
   for (const ControllerId replica : network.get_region(region).replicas) {
-    replicas.push_back(to_address(replica));
+    if (!network.get_controller(replica).is_removed) replicas.push_back(to_address(replica));
   }
   wire::NodeQuery query;
   *query.mutable_ledger_users() = users;

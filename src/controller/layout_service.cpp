@@ -1,0 +1,94 @@
+#include "controller/layout_service.hpp"
+
+#include "storage/checksummed_records.hpp"
+#include "topology/partition.hpp"
+
+namespace skylease::controller {
+namespace {
+
+/// No protobuf message, and so no ledger batch, starts with this byte.
+constexpr char change_list_marker = '\0';
+
+std::string encode_change_list(const wire::ChangeList& list) {
+  std::string bytes(1, change_list_marker);
+  storage::append_record(bytes, list.SerializeAsString());
+  return bytes;
+}
+
+void describe_bisection(const SplitSweeper& sweeper, std::uint32_t min_user_count,
+                        wire::LayoutAnswer& answer) {
+  std::vector<TileSubscribers> tiles;
+  std::uint64_t total_count = 0;
+  for (const auto& [tile, user_count] : sweeper.estimate_tile_users()) {
+    tiles.push_back({tile, user_count});
+    total_count += user_count;
+  }
+  if (total_count < min_user_count) return;
+  const std::optional<topology::Bisection> bisection = topology::bisect_tiles(tiles);
+  if (!bisection) return;
+  const auto& [axis, offset_km] = bisection->smaller_part;
+  wire::RegionBisection& message = *answer.mutable_bisection();
+  message.set_axis_x(axis.x);
+  message.set_axis_y(axis.y);
+  message.set_axis_z(axis.z);
+  message.set_offset_km(offset_km);
+  message.set_share(bisection->share);
+}
+
+}  // namespace
+
+void LayoutService::request_replacements(Epoch epoch) const {
+  const Network& network = environment_.network;
+  const Region& region = network.get_region(environment_.region);
+  for (std::size_t index = network.count_slots(region); index < region.replicas.size(); ++index) {
+    const ReplicaAddition& addition =
+        network.get_controller(region.replicas[index]).addition.value();
+    if (addition.first_epoch > epoch) continue;
+    environment_.replica.request_replacement({addition.slot, index}, environment_.get_time());
+  }
+}
+
+wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
+                                               const SplitSweeper* sweeper) const {
+  raft::Replica& replica = environment_.replica;
+  wire::LayoutAnswer answer;
+  if (const auto next = changes_.find(query.change_count()); next != changes_.end()) {
+    *answer.mutable_next_change() = next->second;
+  }
+  for (const std::size_t index : replica.get_committed_membership().slots)
+    answer.add_committed_members(index);
+  if (!sweeper || !replica.is_ready()) return answer;
+
+  answer.set_is_ready_leader(true);
+  answer.set_is_splitting(sweeper->is_splitting());
+  if (query.has_min_split_user_count() &&
+      environment_.ledger.get_entries().size() >= query.min_split_user_count()) {
+    describe_bisection(*sweeper, query.min_split_user_count(), answer);
+  }
+  if (query.has_proposal() && !changes_.contains(query.proposal().index()) &&
+      replica.can_propose()) {
+    wire::ChangeList list;
+    *list.add_changes() = query.proposal();
+    std::string entry = encode_change_list(list);
+    if (entry.size() <= raft::max_entry_bytes)
+      replica.propose_entry(std::move(entry), environment_.get_time());
+  }
+  return answer;
+}
+
+std::string_view LayoutService::apply_changes(std::string_view bytes) {
+  if (!bytes.starts_with(change_list_marker)) return bytes;
+  const auto list = storage::RecordReader(bytes.substr(1)).parse_record<wire::ChangeList>().value();
+  for (const wire::NumberedChange& change : list.changes())
+    changes_.try_emplace(change.index(), change);
+  return bytes.substr(1 + storage::record_header_bytes + list.ByteSizeLong());
+}
+
+std::string LayoutService::prepend_changes(std::string ledger_snapshot) const {
+  if (changes_.empty()) return ledger_snapshot;
+  wire::ChangeList list;
+  for (const auto& [index, change] : changes_) *list.add_changes() = change;
+  return encode_change_list(list) + std::move(ledger_snapshot);
+}
+
+}  // namespace skylease::controller

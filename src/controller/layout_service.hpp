@@ -1,0 +1,33 @@
+// A replica's part in layout changes. See docs/growth.md.
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "controller/environment.hpp"
+#include "controller/layout.pb.h"
+#include "controller/split_sweeper.hpp"
+
+namespace skylease::controller {
+
+class LayoutService {
+ public:
+  explicit LayoutService(const Environment& environment) : environment_(environment) {}
+
+  /// Makes a leader replace the members whose replacements are due in `epoch`.
+  void request_replacements(Epoch epoch) const;
+  /// `sweeper` is null unless this replica leads.
+  wire::LayoutAnswer answer_query(const wire::LayoutQuery& query,
+                                  const SplitSweeper* sweeper) const;
+
+  /// Stores the changes at the start of a Raft entry or snapshot. Returns the rest, a ledger batch.
+  std::string_view apply_changes(std::string_view bytes);
+  std::string prepend_changes(std::string ledger_snapshot) const;
+
+ private:
+  const Environment& environment_;
+  std::map<std::uint32_t, wire::NumberedChange> changes_;
+};
+
+}  // namespace skylease::controller

@@ -1,0 +1,95 @@
+#include "controller/split_sweeper.hpp"
+
+#include <algorithm>
+
+#include "core/timing.hpp"
+
+namespace skylease::controller {
+namespace {
+
+constexpr Epoch pass_epoch_count = split_pass_duration / epoch_duration;
+constexpr Epoch min_pass_epoch_count = 5;
+/// A prime above any ledger's size. As a stride it spreads the users of one tile, which are
+/// neighbours in the ledger and share beams, over the whole pass.
+constexpr std::size_t stride = 2'654'435'761;
+
+}  // namespace
+
+void SplitSweeper::begin_epoch(Epoch epoch) {
+  if (!environment_.replica.has_applied_earlier_terms()) return;
+  const auto& entries = environment_.ledger.get_entries();
+  const std::size_t child_count = count_children(epoch);
+  if (std::exchange(active_child_count_, child_count) != child_count) {
+    begin_pass(epoch);
+  }
+  for (const UserId user : std::exchange(late_users_, {}))
+    try_transfer_user(*environment_.ledger.find_entry(user));
+  std::size_t transfer_quota = pass_entry_count_ / pass_epoch_count + 1;
+  for (std::size_t count = std::min(entries_per_epoch_, remaining_entry_count_);
+       count > 0 && transfer_quota > 0; --count) {
+    transfer_quota -=
+        try_transfer_user(entries[--remaining_entry_count_ * stride % pass_entry_count_]);
+  }
+}
+
+// The later a new leader starts, the fewer users are left, so it scans faster and ends on time.
+void SplitSweeper::begin_pass(Epoch epoch) {
+  Epoch epoch_count = min_pass_epoch_count;
+  for (const Region& region : environment_.network.regions) {
+    if (region.parent != environment_.region || region.first_epoch > epoch) continue;
+    epoch_count = std::max(epoch_count, region.first_epoch + pass_epoch_count - epoch);
+  }
+  remaining_entry_count_ = pass_entry_count_ = environment_.ledger.get_entries().size();
+  entries_per_epoch_ = pass_entry_count_ / epoch_count + 1;
+}
+
+void SplitSweeper::handle_commit(const LedgerEntry& entry) {
+  if (active_child_count_ > 0 && entry.state == LedgerState::admitted &&
+      (entry.moving || transfers_.find_owner(entry.tile) != environment_.region)) {
+    late_users_.push_back(entry.user);
+  }
+}
+
+bool SplitSweeper::is_splitting() const {
+  return transfers_.has_stationary_transfer() || remaining_entry_count_ > 0 ||
+         count_children(get_epoch(environment_.get_time())) > active_child_count_;
+}
+
+std::map<TileId, std::uint32_t> SplitSweeper::estimate_tile_users() const {
+  constexpr std::size_t max_sample_count = 2048;
+  const auto& entries = environment_.ledger.get_entries();
+  const std::size_t step = entries.size() / max_sample_count + 1;
+  std::map<TileId, std::uint32_t> user_counts;
+  for (std::size_t index = 0; index < entries.size(); index += step) {
+    const scheduler::UserState* const user = planner_.find_user(entries[index].user);
+    if (user && environment_.network.get_tile_region(user->tile) == environment_.region)
+      user_counts[user->tile] += step;
+  }
+  return user_counts;
+}
+
+std::size_t SplitSweeper::count_children(Epoch epoch) const {
+  return std::ranges::count_if(environment_.network.regions, [&](const Region& region) {
+    return region.parent == environment_.region && region.first_epoch <= epoch;
+  });
+}
+
+bool SplitSweeper::try_transfer_user(const LedgerEntry& entry) {
+  const scheduler::UserState* const user =
+      entry.state == LedgerState::admitted ? planner_.find_user(entry.user) : nullptr;
+  // The ledger's tile of a vehicle is old. Its first report to this leader starts any transfer.
+  if (!user || (entry.moving && user->report_version == 0) ||
+      transfers_.find_owner(user->tile) == environment_.region) {
+    return false;
+  }
+  transfers_.handle_report({.user = user->id,
+                            .tile = user->tile,
+                            .lat_deg = user->lat_deg,
+                            .lon_deg = user->lon_deg,
+                            .satellite_loss_db = user->satellite_loss_db,
+                            .cell_loss_db = user->cell_loss_db,
+                            .moving = user->moving});
+  return true;
+}
+
+}  // namespace skylease::controller

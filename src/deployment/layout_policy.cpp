@@ -1,0 +1,106 @@
+#include "deployment/layout_policy.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace skylease {
+namespace {
+
+/// Lets the nodes reload, and the new region learn its neighbours' loads.
+constexpr Duration activation_delay = 3s;
+/// A smaller part would not relieve the leader.
+constexpr double min_split_share = 0.2;
+/// Keeps a change within one Raft entry.
+constexpr std::size_t max_removed_replica_count = 48;
+
+std::vector<std::string> list_replaced_replicas(const Network& network,
+                                                const LayoutAnswers& answers) {
+  std::vector<std::string> names;
+  for (const auto& [id, answer] : answers) {
+    const Region& region = network.get_region(network.get_controller(id).region);
+    for (std::size_t index = 0; answer.is_ready_leader() && index < region.replicas.size();
+         ++index) {
+      const ControllerReplica& replica = network.get_controller(region.replicas[index]);
+      if (!replica.is_removed &&
+          index < answer.committed_members(network.get_slot(region, index)) &&
+          names.size() < max_removed_replica_count) {
+        names.push_back(replica.name);
+      }
+    }
+  }
+  return names;
+}
+
+std::optional<std::string> find_unfinished_move(const Network& network, const Region& region,
+                                                Time now) {
+  const std::vector<ControllerId> latest = list_latest_replicas(network, region);
+  for (std::size_t index = 0; index < region.replicas.size(); ++index) {
+    const ControllerReplica& replica = network.get_controller(region.replicas[index]);
+    const ControllerReplica& successor =
+        network.get_controller(latest[network.get_slot(region, index)]);
+    if (!replica.is_removed && &successor != &replica &&
+        successor.addition->first_epoch <= get_epoch(now)) {
+      return fmt::format("controller:{} has not replaced controller:{} yet", successor.name,
+                         replica.name);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> get_split_user_count(const Tunables& tunables) {
+  if (tunables.region_split_factor == 0) return std::nullopt;
+  return std::min<double>(std::max(tunables.region_split_factor, 1.0) * tunables.region_user_count,
+                          UINT32_MAX);
+}
+
+topology::HalfSpace decode_half_space(const wire::RegionBisection& bisection) {
+  return {{bisection.axis_x(), bisection.axis_y(), bisection.axis_z()}, bisection.offset_km()};
+}
+
+std::optional<LayoutChange> choose_layout_change(const Network& network,
+                                                 const LayoutAnswers& answers, Time now,
+                                                 bool may_activate, bool may_split) {
+  if (std::vector<std::string> names = list_replaced_replicas(network, answers); !names.empty()) {
+    return LayoutChange{LayoutAction::remove_replicas, now, std::move(names)};
+  }
+  for (const auto& [id, answer] : answers) {
+    if (!answer.is_ready_leader()) continue;
+    const RegionId region = network.get_controller(id).region;
+    if (may_activate && network.get_region(region).first_epoch == Region::inactive) {
+      return LayoutChange{
+          LayoutAction::activate_region, now + activation_delay, {}, to_index(region)};
+    }
+    if (may_split && !answer.is_splitting() && answer.bisection().share() >= min_split_share) {
+      return LayoutChange{
+          LayoutAction::split, {}, {}, to_index(region), decode_half_space(answer.bisection())};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> find_unfinished_change(const Network& network,
+                                                  const LayoutAnswers& answers, Time now) {
+  for (std::size_t index = 0; index < network.regions.size(); ++index) {
+    const Region& region = network.regions[index];
+    if (auto move = find_unfinished_move(network, region, now)) return move;
+    if (region.first_epoch == Region::inactive) {
+      return fmt::format("region {} is not active yet; all of its replicas must run", index);
+    }
+    const auto confirms_split = [&](const auto& entry) {
+      return network.get_controller(entry.first).region == region.parent &&
+             entry.second.is_ready_leader() && !entry.second.is_splitting();
+    };
+    if (region.parent && region.first_epoch <= get_epoch(now + 2 * activation_delay) &&
+        (region.first_epoch + 2 > get_epoch(now) ||
+         std::ranges::none_of(answers, confirms_split))) {
+      return fmt::format("region {} has not transferred all users to region {}",
+                         to_index(*region.parent), index);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace skylease

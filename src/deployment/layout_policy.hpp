@@ -1,0 +1,28 @@
+// The layout changes that a running cluster makes by itself. See docs/growth.md.
+#pragma once
+
+#include <map>
+
+#include "controller/layout.pb.h"
+#include "scenario/scenario.hpp"
+
+namespace skylease {
+
+using LayoutAnswers = std::map<ControllerId, wire::LayoutAnswer>;
+
+/// Returns how many users make a region split by itself, or nothing if it never does.
+std::optional<std::uint32_t> get_split_user_count(const Tunables& tunables);
+
+topology::HalfSpace decode_half_space(const wire::RegionBisection& bisection);
+
+/// Returns the change that `answers` call for. `may_activate` says that all running machines know
+/// the current layout, and `may_split` that all machines with controllers run.
+std::optional<LayoutChange> choose_layout_change(const Network& network,
+                                                 const LayoutAnswers& answers, Time now,
+                                                 bool may_activate, bool may_split);
+
+/// Describes a move or split that has begun and not ended. `answers` covers all controllers.
+std::optional<std::string> find_unfinished_change(const Network& network,
+                                                  const LayoutAnswers& answers, Time now);
+
+}  // namespace skylease

@@ -1,0 +1,40 @@
+#include "operations/layout.hpp"
+
+#include <fmt/format.h>
+
+#include "runtime/service/operator_socket.hpp"
+
+namespace skylease::operations {
+
+using nlohmann::json;
+using runtime::send_operator_request;
+
+json change_layout(const ClusterClient& client, const LayoutChange& change) {
+  json proposal;
+  client.wait_for([&]() -> std::optional<std::string> {
+    if (proposal.is_null()) {
+      proposal = send_operator_request(
+          client.get_directory(),
+          {{"command", "prepare_layout_change"}, {"change", serialize_layout_change(change)}});
+      proposal["command"] = "propose_layout_change";
+    }
+    const json state = send_operator_request(client.get_directory(), proposal);
+    if (state == "applied") return std::nullopt;
+    if (state == "overtaken") proposal = nullptr;
+    return "region 0 has not committed the change, or the launcher has not stored it";
+  });
+  for (const json& warning : proposal.at("warnings"))
+    fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
+  wait_for_layout(client);
+  return proposal.at("added_replicas");
+}
+
+void wait_for_layout(const ClusterClient& client) {
+  client.wait_for([&] {
+    const std::string text =
+        send_operator_request(client.get_directory(), {{"command", "describe_unfinished_change"}});
+    return text.empty() ? std::nullopt : std::optional(text);
+  });
+}
+
+}  // namespace skylease::operations

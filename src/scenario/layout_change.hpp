@@ -1,0 +1,65 @@
+// Changes of the layout: the regions, their replicas and the replicas' hosts. See docs/growth.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/time.hpp"
+#include "topology/partition.hpp"
+
+namespace skylease {
+
+struct HostSpec;
+struct Scenario;
+
+enum class LayoutAction : std::uint8_t {
+  move,
+  split,
+  add_host,
+  retire_host,
+  // A launcher adds these when it sees that an earlier change has progressed far enough.
+  activate_region,
+  remove_replicas,
+};
+
+struct LayoutChange {
+  LayoutAction action = LayoutAction::move;
+  std::optional<Time> at;             ///< Absent in a `split` that waits for `activate_region`.
+  std::vector<std::string> replicas;  ///< `move` and `remove_replicas`: names such as `3.0`.
+  /// `split`: the region to divide. `activate_region`: the new one.
+  std::uint32_t region = 0;
+  std::optional<topology::HalfSpace> part;  ///< `split`; by default half of the subscribers.
+  std::string host;                         ///< Optional in a `move`.
+  std::string address;                      ///< `add_host`
+  std::string zone;                         ///< `add_host`
+
+  bool operator==(const LayoutChange&) const = default;
+};
+
+/// Applies `scenario.changes[change_index]` to `network`, which has the earlier ones. The result
+/// depends only on those changes and on the first scenario, so all machines compute the same.
+/// Throws `InputError` if the change is impossible; `network` is then unusable.
+void apply_layout_change(const Scenario& scenario, std::size_t change_index, Network& network);
+/// Adds `change` to `scenario`, and applies it. After an `InputError`, both are unusable.
+void append_layout_change(LayoutChange change, Scenario& scenario, Network& network);
+
+/// Throws `InputError` unless `change` can be appended at `now`. Returns the resulting network.
+Network check_layout_change(const LayoutChange& change, Scenario scenario, Network network,
+                            Time now);
+
+/// Returns the time of a `[[changes]]` entry that is still to come at `now`.
+std::optional<Time> find_scheduled_change(const Scenario& scenario, Time now);
+/// Whether `host` takes controllers, with this address and zone.
+bool has_joined(const Scenario& scenario, const HostSpec& host);
+
+/// Returns the latest replica of each slot of `region`, which is or will become its member.
+std::vector<ControllerId> list_latest_replicas(const Network& network, const Region& region);
+
+std::string serialize_layout_change(const LayoutChange& change);
+/// Throws `InputError` if `text` is corrupt.
+LayoutChange deserialize_layout_change(std::string_view text);
+
+}  // namespace skylease
