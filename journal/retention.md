@@ -16,6 +16,7 @@ attributed to a cause.
 | A large waiter collected freed units in a partial floor, beside small waiters that they would have served | Freed units go to whole floors |
 | A restarted host claimed a second floor for every user before maps showed the first | No claim precedes the maps |
 | A terminal released a floor that was predicted to fail, and the fade ended in that epoch | In a fade, only a granted replacement ends a floor that works now |
+| An interference penalty made a rising signal dip between two predictions, and a floor failed unnoticed for 4 s | Predictions include every start of an interval |
 | A floor stayed demoted after its host had returned | A demotion ends with the silence |
 | A reordered probe reply cleared the alert of a cut node | Only the newest round shows liveness |
 | A reordered `commit_timeout` followed its acknowledgement across a host restart: `lost_admission` | A timeout applies only to the incarnation that asked |
@@ -43,9 +44,13 @@ Fresh seeds then failed 18 of 900 (from 80000), and after fixes for those 13 of 
   kept there only after an interruption.
 - **Claiming a share once a terminal reports that it is underserved** fixed two `slow_restore` seeds, but claims then raced ordinary plans.
 
-Deferring a release frees no capacity. It lets the user keep units that nobody else could get for that epoch.
+**Deferring a release** to the next epoch was built and removed. The [review](reviews.md) showed that it only evades the check: one seed
+fell from 3,998 `unserved_minimum` to 0, while its lost epochs stayed at 583,000. The figures above include it.
 
 ## What no protocol can avoid
 
 A cut or pause that is shorter than the probe interval can leave no trace. Users who wait in a shortage then get no first unit,
 and count as `slow_restore`. Giving each waiter a unit every 2 s would take those units from minimums.
+
+A user that releases after a map was sent leaves its units unused for that epoch. They count as spare unless a waiter gets them next,
+and often a served user that needs more units does. Steady departures in a shortage therefore count as `unserved_minimum`.

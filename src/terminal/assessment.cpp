@@ -46,7 +46,17 @@ std::uint64_t get_rate_bps(const Grant& grant) {
 Epoch LinkAssessor::find_horizon(const Link& link, BeamMask beams, Cqi cqi) const {
   for (const Epoch horizon : horizon_epochs) {
     const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), horizon);
-    if (radio_.get_cqi(link.grant.user, link.node, beams, test_epoch) >= cqi) return horizon;
+    const auto works_in = [&](Epoch epoch) {
+      return radio_.get_cqi(link.grant.user, link.node, beams, epoch) >= cqi;
+    };
+    bool is_working = works_in(test_epoch);
+    // A penalty can make a rising signal dip. Leaders foresee that, but a floor must not need them.
+    for (Epoch epoch = get_interval_start(test_epoch);
+         is_working && link.grant.floor.unit_count > 0 && epoch > clock_.get_current_epoch();
+         epoch -= avoidance_interval_epochs) {
+      is_working = works_in(epoch);
+    }
+    if (is_working) return horizon;
   }
   return 1;
 }

@@ -219,7 +219,7 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
     Time time = initial_time;
     for (const FloorPart& part : parts) {
       const NodeState& node = nodes_.get_node(part.node);
-      time = std::max({time, node.overdue_end, view.is_contended() ? time : node.alert_time});
+      time = std::max({time, node.resumption_time, view.is_contended() ? time : node.alert_time});
     }
     return time + suspicion_duration;
   };

@@ -76,8 +76,9 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     }
     view->is_pending = true;
     view->awaits_result = !pending.is_granted;
-    view->is_guaranteed =
-        pending.guaranteed_epoch == epoch + 1 && works_already(pending.node, view->floor);
+    view->is_guaranteed = pending.guaranteed_epoch == epoch + 1 &&
+                          works_already(pending.node, view->floor) &&
+                          (!is_monitored || node.is_healthy());
     const Epoch epoch_count = count_epochs(pending.node, view->floor);
     view->is_durable = epoch_count == claim_lead_epochs;
     const std::int64_t claimed_bps = epoch_count > 0 ? get_rate_bps(pending.claim.floor) : 0;

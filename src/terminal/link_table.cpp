@@ -225,14 +225,15 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   reviews_.request_review(terminal.user, Priority::routine);
 }
 
-void LinkTable::adopt_waiting_link(Terminal& terminal, const MapHeader& map) {
-  const auto link = find_link(terminal, map.node);
+void LinkTable::adopt_waiting_link(Terminal& terminal, AccessNodeId node) {
+  const auto link = find_link(terminal, node);
   if (link == terminal.links.end() || link->held ||
       find_end_reason(terminal, *link) != LinkEndReason::none) {
     return;
   }
   link->received = clock_.get_time();
-  link->start_epoch = get_first_usable_epoch(map.epoch, clock_.get_time());
+  // A map that was sent early also shows that the version holds until its epoch.
+  link->start_epoch = get_first_usable_epoch(link->version, clock_.get_time());
   try_adopt(terminal, *link, false);
   reviews_.request_review(terminal.user, Priority::routine);
 }
@@ -272,7 +273,7 @@ void LinkTable::register_waiting_links(Terminal& terminal) {
       NodeState& node = nodes_.get_node(link.node);
       if (link.has_units() && link.version_recorded &&
           nodes_.get_expiry_epoch(link) > clock_.get_current_epoch() + 1) {
-        adopt_waiting_link(terminal, {link.node, std::max(node.renewed_epoch, link.version)});
+        adopt_waiting_link(terminal, link.node);
       } else {
         node.waiting_users.insert(terminal.user);
       }

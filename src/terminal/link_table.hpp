@@ -44,8 +44,8 @@ class LinkTable {
   /// Records `grant` as discarded, without a change to the link.
   void discard_grant(const MapHeader& map, Grant grant, Term term);
   void remove_link(Terminal& terminal, const MapHeader& map);
-  /// Adopts the link that `map` renews, if the terminal has a signal and a slot for it.
-  void adopt_waiting_link(Terminal& terminal, const MapHeader& map);
+  /// Adopts the link that `node` has renewed, if the terminal has a signal and a slot for it.
+  void adopt_waiting_link(Terminal& terminal, AccessNodeId node);
   /// Ends the links whose node does not serve, whose signal is lost or whose user has released.
   void drop_unusable_links(Terminal& terminal);
   /// Ends the links above a lowered `max_links`. Those with units stay until the limit applies.

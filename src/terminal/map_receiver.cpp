@@ -311,13 +311,16 @@ void MapReceiver::renew_links(Session& session, const MapHeader& header) {
 void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   NodeState& node = nodes_.get_node(session.node);
   if (!node.is_serving()) node.waiting_users = node.users;
+  const bool has_returned =
+      session.first_epoch == header.epoch && node.failure_time != initial_time;
+  if (node.has_caused_recoveries || has_returned) node.resumption_time = clock_.get_time();
   const bool was_silent = std::exchange(node.has_caused_recoveries, false) || node.map_overdue;
   if (was_silent) note_false_alarm(session);
   end_silence(session);
   session.expected_lateness = congestion_.expects_lateness(node);
   node.end_reason = LinkEndReason::none;
   terminals_.visit_terminals(std::exchange(node.waiting_users, {}), [&](Terminal& terminal) {
-    links_.adopt_waiting_link(terminal, header);
+    links_.adopt_waiting_link(terminal, header.node);
   });
 
   // An outlier must not delay the detection of the next missing map.
@@ -334,8 +337,6 @@ void MapReceiver::set_alerts(AccessNodeId node_id, bool map_overdue, bool probe_
   NodeState& node = nodes_.get_node(node_id);
   if (node.map_overdue == map_overdue && node.probe_missed == probe_missed) return;
   if (!node.map_overdue && !node.probe_missed) node.alert_time = clock_.get_time();
-  if (node.map_overdue && !map_overdue && node.interruption_time >= node.alert_time)
-    node.overdue_end = clock_.get_time();
   node.map_overdue = map_overdue;
   node.probe_missed = probe_missed;
   alerted_nodes_.push_back(node_id);

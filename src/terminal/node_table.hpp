@@ -31,7 +31,7 @@ struct NodeState {
   Time failure_time = initial_time;
   bool probe_missed = false;
   Time alert_time = initial_time;         ///< Since when `map_overdue` or `probe_missed` holds.
-  Time overdue_end = initial_time;        ///< When `map_overdue` last ended after an interruption.
+  Time resumption_time = initial_time;    ///< When the node last served again after a failure.
   bool beacon_missed = false;             ///< No message has arrived since a beacon was due.
   bool has_caused_recoveries = false;     ///< Since its last usable map.
   Time interruption_time = initial_time;  ///< When the node last stopped serving.

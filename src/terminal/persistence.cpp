@@ -23,7 +23,7 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   const AdmissionState& admission = terminal.admission;
   row.set_user(to_index(terminal.user));
   row.set_sequence(admission.sequence);
-  row.set_phase(to_index(admission.queued_release_time ? Phase::released : admission.phase));
+  row.set_phase(to_index(admission.phase));
   row.set_reason(to_index(admission.reason));
   row.set_region(to_index(admission.region));
   row.set_is_bound(admission.is_bound);

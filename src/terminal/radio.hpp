@@ -9,6 +9,7 @@
 #include "core/resources.hpp"
 #include "core/time.hpp"
 #include "orbit/geometry.hpp"
+#include "topology/avoidance.hpp"
 #include "topology/beams.hpp"
 
 namespace skylease::terminal {
@@ -68,6 +69,9 @@ class Radio {
     for (Epoch epoch = first_epoch; epoch < last_epoch; epoch += step) {
       cqi = std::min(cqi, get_cqi(user, node, to_beam_mask(beam), epoch));
     }
+    // Penalties change only at the start of an interval.
+    if (const Epoch epoch = get_interval_start(last_epoch); epoch > first_epoch)
+      cqi = std::min(cqi, get_cqi(user, node, to_beam_mask(beam), epoch));
     return cqi;
   }
 

@@ -51,8 +51,7 @@ struct AdmissionState {
   Time next_transmission = infinite_time;  ///< Of the request or release.
   Time first_transmission = initial_time;  ///< Since the last answer.
   Time last_transmission = initial_time;
-  Time token_renewal_time = initial_time;   ///< From when an admitted terminal asks for a token.
-  std::optional<Time> queued_release_time;  ///< See `TerminalGroup::release_admission`.
+  Time token_renewal_time = initial_time;  ///< From when an admitted terminal asks for a token.
   AdmissionToken token;          ///< The newest of this admission. Read it with `get_token`.
   ServiceTerms terms;            ///< Those in force, or those of the request until it is admitted.
   ServiceTerms requested_terms;  ///< Valid while `is_changing`.

@@ -116,7 +116,6 @@ Terminal& TerminalGroup::begin_update(UserId user) {
 void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
   Terminal& terminal = begin_update(user);
-  start_queued_release(terminal);
   if (terminal.is_active()) return admissions_.change_terms(terminal, terms);
   terminal.admission.terms = terms;
   admissions_.start_request(terminal);
@@ -130,16 +129,7 @@ void TerminalGroup::repeat_request(UserId user) {
 void TerminalGroup::release_admission(UserId user) {
   Terminal& terminal = begin_update(user);
   if (std::exchange(terminal.admission.has_queued_request, false)) changes_.mark_changed(user);
-  if (!terminal.is_active()) return;
-  // The release, a waiter's query and its claim must all precede the maps.
-  const Epoch epoch = get_last_unaffected_epoch(clock_.get_time() + 2 * room_query_interval);
-  terminal.admission.queued_release_time = get_epoch_start(epoch) + 1us;
-  if (!terminal.has_contended_floor()) start_queued_release(terminal);
-}
-
-void TerminalGroup::start_queued_release(Terminal& terminal) {
-  if (std::exchange(terminal.admission.queued_release_time, std::nullopt))
-    admissions_.start_release(terminal);
+  if (terminal.is_active()) admissions_.start_release(terminal);
 }
 
 void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps) {
@@ -246,13 +236,6 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
 }
 
 void TerminalGroup::review_terminal(Terminal& terminal) {
-  if (terminal.admission.queued_release_time) {
-    const Time due_time = *terminal.admission.queued_release_time;
-    if (clock_.get_time() >= due_time)
-      start_queued_release(terminal);
-    else
-      reviews_.schedule_review(terminal.user, due_time);
-  }
   links_.drop_unusable_links(terminal);
   Assessment assessment;
   if (terminal.is_active()) {

@@ -49,8 +49,6 @@ class TerminalGroup : public Node {
   void request_admission(UserId user, const ServiceTerms& terms);
   /// Sends the request again, unless the user has never requested or has released.
   void repeat_request(UserId user);
-  /// If the next maps can no longer give a contended floor to another minimum, the user keeps it,
-  /// and the release starts with their epoch.
   void release_admission(UserId user);
   /// An active user offers at least its minimum, and at most its `max_rate_bps`.
   void set_demand(UserId user, std::uint32_t demand_bps);
@@ -97,7 +95,6 @@ class TerminalGroup : public Node {
   bool dispatch_message(const Envelope& envelope, std::string_view payload);
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
   void observe_term(RegionId region, Term term);
-  void start_queued_release(Terminal& terminal);
   void review_terminals();
   void run_searches();
   void update_demand(Terminal& terminal);

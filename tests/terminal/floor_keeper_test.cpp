@@ -329,18 +329,6 @@ TEST_F(Floors, CopyThatComesToCarryTheMinimumIsClaimedBeforeTheNextMap) {
   EXPECT_EQ(claims[0].row.floor, planned_floor);
 }
 
-TEST_F(Floors, ContendedFloorIsReleasedOnceItsLastMappedEpochHasBegun) {
-  planned_grant.floor.contended = true;
-  start_minimum();
-  renew_links({0, 1}, 6, 6);
-  group.release_admission(user);
-  run_until(get_epoch_start(6));
-  EXPECT_EQ(get_last_event(), AdmissionEvent::admitted);
-  run_until(get_epoch_start(6) + 20ms);
-  EXPECT_EQ(get_last_event(), AdmissionEvent::released);
-  EXPECT_THAT(claims, ElementsAre(IsClaim(0, release)));
-}
-
 TEST_F(Floors, SlowSearchesContinueInTheNextTimerCallInOrderOfRank) {
   rooms.fill(make_room(0));
   admit_user({.min_rate_bps = min_rate_bps}, 0, other_user);

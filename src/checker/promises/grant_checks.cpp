@@ -125,14 +125,17 @@ void check_versions(const UserTimeline& user, const AcceptedTerms& terms, Violat
 
 /// A grant can overtake an acknowledgement, and the recording can end between the two. A
 /// `commit_timeout` leaves its request undecided.
-bool may_be_admitted(const AdmissionHistory& admission, Time time) {
-  const std::optional<AdmissionRecord>& refusal = admission.last_refusal;
-  const bool ends_with_timeout = refusal && refusal->reason == AdmissionReason::commit_timeout;
+bool may_be_admitted(const UserTimeline& user, Time time) {
+  const AdmissionHistory& admission = user.admission;
+  const auto is_undecided = [&](const Exchange& exchange) {
+    return std::ranges::none_of(user.records.admissions, [&](const AdmissionRecord& row) {
+      return row.event == AdmissionEvent::refused &&
+             row.reason != AdmissionReason::commit_timeout && row.sequence >= exchange.sequence;
+    });
+  };
   return admission.acknowledgement || admission.starts_with_release ||
          std::ranges::any_of(admission.exchanges, [&](const Exchange& exchange) {
-           return exchange.pending.start <= time &&
-                  (!exchange.answered ||
-                   (ends_with_timeout && exchange.sequence == refusal->sequence));
+           return exchange.pending.start <= time && (!exchange.answered || is_undecided(exchange));
          });
 }
 
@@ -143,7 +146,7 @@ void check_entitlement(const UserTimeline& user, const GrantRecord& grant, Viola
   if (end_unit > units_per_beam ||
       grant.beam >= user.context.network.get_beam_count(grant.access_node)) {
     problem = "do not all exist";
-  } else if (!may_be_admitted(user.admission, grant.received)) {
+  } else if (!may_be_admitted(user, grant.received)) {
     problem = "were granted to a user who was never admitted";
   } else {
     return;
