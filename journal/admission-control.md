@@ -98,3 +98,23 @@ A threshold such as 25% was rejected, because no scan runs until a tile passes i
 | `iquitos`, which has few tiles | 11,225; 11,225 | 2; 2 |
 
 The tightest place of `clinics` changed from Bengal to Italy. No run was compared with these worldwide capacities.
+
+## Accuracy with interference
+
+| Overloaded area | Minimum, kbit/s | Admitted | Share of the optimum |
+|---|---|---|---|
+| One tile at the equator | 256 | 5,491 | 99% |
+| One tile at latitude 48 | 64 | 82,916 | 91% |
+| One tile at latitude 69 | 256 | 10,447 | 97% |
+| Two adjacent tiles | 256 | 8,290 | 95% |
+| Three cities, 300 to 450 km apart | 256 | 32,919 | 92% |
+| Radius 50 km | 256 | 6,754 | 99% |
+| Radius 100 km | 256 | 13,421 | 96% |
+| Radius 250 km | 2,000 | 1,970 | 88% |
+| Radius 800 km, 79 of its tiles | 256 | 120,004 | 83% |
+| Two adjacent tiles under 12,000 satellites | 256 | 105,304 | 95% |
+
+In 300 random overloads under 300 to 1,600 satellites without interference, the forecast admitted 89% of the optimum on average and at most
+99.5%. It samples time, so this is not a proof. In 24 of them it **missed** the target of 80%, with 72% at worst (with interference, 1 of 12, at 70%): each tile
+reserves its own failure headroom and ignores the overlap of beams, while the linear program uses overlaps and may move every
+user after a failure.

@@ -90,3 +90,26 @@ tables of 86 regression scenarios extended to 230 s, and their reports with one 
 
 On a full-size cluster 30 s after its start, `explain` took 1.23 to 1.36 s with the earlier program and 1.30 to 1.53 s
 with this one, in three alternating runs. On the stopped cluster it took 0.58 s; the rest is the rotation of the history.
+
+## Cost by run length
+
+The time of `check` is proportional to the length of the run. These are single runs on a loaded 32-core machine:
+
+| Users | Satellites | Run, s | Threads | Core-seconds | Peak memory, MiB | Temporary files, MiB |
+|---|---|---|---|---|---|---|
+| 500,000 | 300 | 450 | 2 | 110 | 140 | 214 |
+| 500,000 | 300 | 1,800 | 3 | 390 | 202 | 1,078 |
+| 20,000 | 300 | 1,600 | 2 | 20 | 104 | 60 |
+| 20,000 | 300 | 6,400 | 2 | 76 | 161 | 283 |
+| 20,000 (`demo.toml`) | 1,200 | 19,200 | 8 | 248 | 558 | 1,023 |
+
+`export grants` needs 41 to 54 MiB, for 20,000 users over 6,400 s as for 2 million over 140 s.
+
+Memory does not grow with the number of rows. Three smaller terms depend on the length of the run:
+
+- A cache of satellite positions fills up to 160 KiB per satellite.
+- Each thread holds the rows of one user, the coverage of 16 tiles and five totals per epoch: about 35 MiB, with its
+  buffers, in a run of five hours.
+- Each displacement and each long outage of a minimum takes 100 to 500 bytes.
+
+[`up`](../docs/operations.md) is checked in windows of at most 10 minutes, which bounds all three.

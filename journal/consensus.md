@@ -39,7 +39,7 @@ Votes are not stored. A restarted member treats its stored term as one in which 
 
 Time from the leader's kill to the election of a successor that goes on to commit, in virtual
 milliseconds, as p50 / p99 / max of 5,000 kills of a group of five. Each row changes one thing.
-[replication.md](../docs/replication.md) has the final figures over 20,000 kills.
+[The last section](#final-figures) has the final figures over 20,000 kills.
 
 | Variant | No other fault | 1% loss, first successor dead | Delay drawn per pair |
 |---|---|---|---|
@@ -91,3 +91,33 @@ The first Spin model of recovery passed because no member ever became leader. Tw
 that also passed exposed this, which is why the tests run them. The corrected model has 7.5 million
 states with three members and three terms, and no counterexample; that search takes 42 s, so the tests
 use smaller bounds.
+
+## Final figures
+
+These are in virtual time, so they do not depend on hardware and include no CPU cost. One-way delay
+is uniform from 20 to 80 ms per datagram, a sync takes 1 ms, and groups have five members unless
+stated.
+
+```sh
+SKYLEASE_RAFT_SEED_COUNT=20000 build/release/tests/raft/raft_test \
+  --gtest_filter='Kills*:*Saturating*:*TwentyMegabytes*'
+```
+
+| Leader killed, 20,000 times each | Elected, ms: p50 / p99 / max | Ready, ms: p50 / p99 / max |
+|---|---|---|
+| No other fault | 428 / 477 / 503 | 524 / 585 / 612 |
+| Three members | 429 / 491 / 534 | 525 / 604 / 652 |
+| First successor dead | 513 / 567 / 589 | 622 / 689 / 722 |
+| First successor restarting | 496 / 562 / 590 | 606 / 685 / 732 |
+| 1% loss | 430 / 485 / 539 | 531 / 642 / 716 |
+| 1% loss, first successor dead | 512 / 571 / 633 | 633 / 775 / 998 |
+| Delay drawn per pair of members | 427 / 495 / 516 | 528 / 638 / 668 |
+| The same, first successor dead | 521 / 582 / 597 | 644 / 733 / 753 |
+
+| Saturating load of 1,200-byte entries | Entries/s | Datagrams per entry and follower |
+|---|---|---|
+| No loss | 30,057 | 1.002 |
+| 1% loss | 15,521 | 1.014 |
+
+In a group of three at 8,000 entries/s and 1% loss, a member with an empty disk installs a 20 MB
+snapshot and is voting 1.55 s after its start.

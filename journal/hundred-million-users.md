@@ -5,7 +5,7 @@
 No machine runs 42,000 satellites and 100 million users. `measure_locality.py` adds only satellites that its town never sees.
 `measure_region.py` instead starts the nodes of 200,000 users with the files of the whole network. Its leaders keep fencing
 satellites and probing gateways that do not run, which overstates their cost. Its access nodes serve no other region.
-[docs/locality.md](../docs/locality.md) has the figures. All are single runs on a loaded machine.
+[large-runs.md](large-runs.md#42000-satellites-and-100-million-users) has the figures. All are single runs on a loaded machine.
 
 | Finding | Options | Choice |
 |---|---|---|

@@ -61,3 +61,20 @@ would free at most 2.6%. The rest needs users to exchange beams, each to where i
 
 Plan proposals cannot do that. A new floor is offered only in free units, and waiting minimums claim every freed unit at once. An
 exchange without a gap needs two access nodes to switch two floors in the same epoch, and adds link changes for minimums.
+
+## Further results
+
+| `joint` with three links | `fleet` | `cruise` | `monsoon` | `zanthe-peak` |
+|---|---|---|---|---|
+| Target: Mbit/s, traffic, link changes | 150, 90%, 1.1 | 825, 90%, 2.0 | 1.72, 88%, 1.1 | none, 90%, 1.1 |
+| **Missed** | Rate | Rate, traffic | Rate, traffic | Traffic |
+| With `radio.frequency_plan = "orthogonal"` | 150.8, 91.1%, 1.02 | 811, 84.8%, 1.72 | 1.67, 83.8%, 0.87 | not measured |
+| At an untuned place, seed 32 | 161.2, 90.0%, 1.17 | 854, 85.8%, 1.91 | 1.35, 82.1%, 1.22 | not measured |
+| `price` at that place | 147.8, 82.9%, 1.15 | 789, 80.1%, 2.11 | 1.30, 80.0%, 1.29 | not measured |
+| One epoch's plan and its dual bound, Mbit/s | 136, 149 | 730, 868 | 1.48, 1.62 | 1.45, 1.59 |
+| Full beams of the used ones, in that epoch | 154 of 174 | 125 of 137 | 214 of 255 | 3,914 of 6,476 |
+| One planner's time per epoch for all users, p99 | 0.5 ms | 0.3 ms | 5.6 ms | 72 ms |
+
+The untuned places are 31° S, 105° E for the ships, and 6° S, 23° E for `monsoon`, with its rain at 4° S, 21° E. The last three rows
+are from [`scheduler_benchmark`](../docs/benchmarks.md#scheduler) with `--seed 31 --seconds 120`, or 30 s for `zanthe-peak`, on one core of a
+busy 32-core VM. A cluster divides `zanthe-peak` among about ten leaders.

@@ -4,7 +4,7 @@
 
 No node's work may grow with the whole network, and a place with a million users must not miss epochs. `zanthe-10x` cannot
 show the first: each node's own sky grows there too. Its densest tile has 588,000 users.
-[docs/locality.md](../docs/locality.md) has the hardware and the present figures.
+[large-runs.md](large-runs.md#a-growing-network) has the hardware and the later figures.
 
 ## Distant satellites and cells
 

@@ -3,7 +3,7 @@
 ## Problem
 
 `zanthe-10x.toml` must run in real time on at most 400 cores. Each user sees 120 to 300 satellites there.
-[docs/scaling.md](../docs/scaling.md) has the hardware and the results. Every figure below is from a single run.
+[large-runs.md](large-runs.md) has the hardware and the results. Every figure below is from a single run.
 Changes between two cluster runs were made together, so their gains were not measured one by one.
 
 ## Before the first large run
@@ -178,7 +178,7 @@ The layout is that of runs 35 to 43. Runs 44 to 48 used a build with added log l
 
 From run 53 the contended machine swapped roles with a B machine, to tell its effect from a regression after run 47. The first
 guess had been that only its own satellites' users restored slowly, but the satellite of the largest storm ran elsewhere. The swap
-shortened the restores and lengthened failovers and answers. [docs/scaling.md](../docs/scaling.md) has both sets.
+shortened the restores and lengthened failovers and answers. [large-runs.md](large-runs.md) has both sets.
 
 Why 25 minimums of run 55 lost a third epoch is not known. They were on twelve terminal hosts. The two that were examined had
 restored on the same satellite, so one late map would explain them.
