@@ -213,15 +213,15 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
   // A map that is still due can preempt another floor, and a release could then not be undone.
   if (is_between_maps(clock_.get_time()))
     return reviews_.schedule_review(terminal.user, get_end_of_maps(clock_.get_time()));
-  // A node that has just been suspected may be failing again. A missed probe alone does not justify
-  // contended units.
+  // A node that has just been suspected may be failing again. Contended units are kept
+  // only after a failure, and only until another would have shown.
   const auto get_trust_time = [&](const FloorView& view) {
     Time time = initial_time;
     for (const FloorPart& part : parts) {
       const NodeState& node = nodes_.get_node(part.node);
       time = std::max({time, node.resumption_time, view.is_contended() ? time : node.alert_time});
     }
-    return time + suspicion_duration;
+    return time + (view.is_contended() ? max_drop_detection_time : suspicion_duration);
   };
   for (const FloorView& view : floors) {
     const auto part = std::ranges::find(parts, view.node, &FloorPart::node);
