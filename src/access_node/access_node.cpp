@@ -45,9 +45,9 @@ Duration get_startup_silence(const Tunables& tunables) {
 class AccessNode final : public Node, public BeamInspector {
  public:
   AccessNode(const Network& network, const NodeOptions& options, NodeContext& context)
-      : self_{network, context, to_id<AccessNodeId>(options.address.index),
-              context.draw_random() | 1},
-        tunables_(options.tunables),
+      : tunables_(options.tunables),
+        self_{network, context, to_id<AccessNodeId>(options.address.index),
+              context.draw_random() | 1, tunables_.load_limits},
         map_lead_(get_map_lead(self_.id)),
         beacon_link_count_(options.tunables.beacon_link_count),
         startup_silence_(get_startup_silence(options.tunables)),
@@ -377,8 +377,8 @@ class AccessNode final : public Node, public BeamInspector {
     return true;
   }
 
-  Identity self_;
   Tunables tunables_;
+  Identity self_;
   Duration map_lead_;
   MapAdvance map_advance_{map_lead_};
   std::size_t beacon_link_count_;

@@ -7,11 +7,7 @@
 #include "radio/link_budget.hpp"
 
 namespace skylease::access_node {
-namespace {
-
-constexpr std::size_t max_early_request_count = 4096;
-
-}  // namespace
+namespace {}  // namespace
 
 std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
                                                   std::span<const AdmissionToken> tokens,
@@ -44,7 +40,7 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
   Time& highest_time = request_times_.try_emplace(host, Time::min()).first->second;
   if (sent < std::max(highest_time, now - max_claim_age) || sent > now + max_claim_age) return true;
   if (get_last_mapped_epoch(sent) >= status.next_map_epoch && !decoded->claims.empty()) {
-    if (early_requests_.size() < max_early_request_count)
+    if (early_requests_.size() < self_.limits.max_early_request_count)
       early_requests_.emplace_back(host, request);
     return true;
   }

@@ -27,8 +27,6 @@ constexpr std::size_t max_tracked_round_count = 16;
 constexpr Epoch search_backoff_epochs = 20;
 constexpr Epoch max_search_interval_epochs = 3;
 
-/// The first search probes all gateways only if there are at most this many.
-constexpr std::size_t first_search_probe_count = 48;
 constexpr std::size_t later_search_probe_count = 4;
 
 }  // namespace
@@ -66,15 +64,16 @@ void GatewayPaths::send_probes(bool samples_clock) {
   }
   if (total_silence_.get_count() >= failover_epochs) {
     const bool is_first = total_silence_.get_count() == failover_epochs &&
-                          ranking_.size() <= first_search_probe_count;
-    const std::size_t probe_count = is_first ? first_search_probe_count : later_search_probe_count;
+                          ranking_.size() <= self_.limits.first_search_probe_count;
+    const std::size_t probe_count =
+        is_first ? self_.limits.first_search_probe_count : later_search_probe_count;
     for (std::size_t count = 0; count < probe_count; ++count) {
       gateways.insert(ranking_[search_rank_++ % ranking_.size()]);
     }
   }
   // A node that stays disconnected asks its other gateways only in some epochs.
   const Epoch search_interval_epochs = std::max<Epoch>(
-      get_backoff_factor(self_.network),
+      get_backoff_factor(self_.network, self_.limits),
       std::min(1 + total_silence_.get_count() / search_backoff_epochs, max_search_interval_epochs));
   if (total_silence_.get_count() > get_disconnect_epochs() &&
       total_silence_.get_count() % search_interval_epochs != 0) {

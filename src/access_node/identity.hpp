@@ -13,6 +13,7 @@ struct Identity {
   NodeContext& context;
   AccessNodeId id{};
   std::uint64_t incarnation = 0;  ///< Random and not 0.
+  const LoadLimits& limits = default_load_limits;
 };
 
 }  // namespace skylease::access_node

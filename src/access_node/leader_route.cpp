@@ -24,10 +24,6 @@ constexpr Duration detour_lifetime = 30s;
 constexpr Duration detour_timeout = 300ms;
 /// A host has repeated an older uplink through another access node.
 constexpr Duration uplink_lifetime = 1s;
-constexpr std::size_t max_queued_uplinks = 64;
-/// The newest uplinks are sent again to a new leader. The old one can have failed after its
-/// receipt.
-constexpr std::size_t max_retained_uplinks = 8;
 
 }  // namespace
 
@@ -83,7 +79,7 @@ void LeaderRoute::note_downlink() { awaiting_receipt_since_.reset(); }
 
 void LeaderRoute::note_offer(ControllerId replica) {
   offer_expiries_[replica] =
-      self_.context.get_time() + offer_lifetime * get_backoff_factor(self_.network);
+      self_.context.get_time() + offer_lifetime * get_backoff_factor(self_.network, self_.limits);
 }
 
 bool LeaderRoute::has_input_backlog() const {
@@ -112,7 +108,7 @@ void LeaderRoute::send_message(const std::string& payload, bool is_urgent) {
   if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);
   } else if ((is_urgent || is_path_in_doubt()) && now >= next_copy_time_) {
-    next_copy_time_ = now + copy_interval * get_backoff_factor(self_.network);
+    next_copy_time_ = now + copy_interval * get_backoff_factor(self_.network, self_.limits);
     send_copy(payload, gateway);
   }
 }
@@ -131,9 +127,9 @@ bool LeaderRoute::forward_uplink(std::string payload, bool is_urgent) {
   if (leader_) {
     if (!awaiting_receipt_since_) awaiting_receipt_since_ = now;
     send_message(payload, is_urgent && !has_input_backlog());
-    if (queued_uplinks_.size() == max_retained_uplinks)
+    if (queued_uplinks_.size() == self_.limits.max_retained_uplinks)
       queued_uplinks_.erase(queued_uplinks_.begin());
-  } else if (queued_uplinks_.size() == max_queued_uplinks) {
+  } else if (queued_uplinks_.size() >= self_.limits.max_queued_uplinks) {
     return false;
   }
   queued_uplinks_.push_back({now + uplink_lifetime, std::move(payload)});
@@ -189,7 +185,8 @@ void LeaderRoute::send_hello(Term term, std::uint64_t session, bool has_claims) 
     self_.context.send_message({to_address(self_.id), to_address(replica), gateway}, payload);
     if (hello_count_ == 1 && to_address(replica) == leader_) send_copy(payload, gateway);
   }
-  int factor = hello_count_ < prompt_hello_count ? 1 : get_backoff_factor(self_.network);
+  int factor =
+      hello_count_ < prompt_hello_count ? 1 : get_backoff_factor(self_.network, self_.limits);
   if (hello_count_ >= election_hello_count && offer_expiries_.empty()) factor *= 2;
   next_hello_time_ = now + factor * (hello.urgent() ? urgent_hello_interval : hello_interval);
 }

@@ -12,9 +12,6 @@ namespace {
 constexpr int heartbeat_epochs = 2;
 /// A leader sends each fence through this many gateways.
 constexpr int fence_path_count = 2;
-constexpr std::size_t max_backlog_segments = 16'384;
-/// Reports of claims are repeated, so none is queued behind a longer backlog.
-constexpr std::size_t max_report_backlog_segments = ReliableStream::window_segments;
 /// A segment also carries a foreign load row of up to 8 bytes for each beam.
 constexpr std::size_t report_budget_bytes = row_budget_bytes - 8 * beams_per_satellite;
 
@@ -113,7 +110,8 @@ void RegionSession::handle_advance_fence(const Envelope& envelope, const wire::F
 void RegionSession::open_session(const wire::Fence& fence) {
   open_id_ = {fence.term(), fence.session()};
   highest_opened_id_ = std::max(highest_opened_id_, open_id_);
-  stream_.emplace(relay_stream_timeouts).set_max_backoff_factor(get_backoff_factor(self_.network));
+  stream_.emplace(relay_stream_timeouts)
+      .set_max_backoff_factor(get_backoff_factor(self_.network, self_.limits));
   fence_repeat_count_ = 0;
   if (!has_leases_) lease_expiry_ = self_.context.get_time() + shared_.lease_duration;
 
@@ -167,7 +165,7 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
 }
 
 PlanResult RegionSession::apply_plan(const std::string& payload, std::uint64_t sequence) {
-  if (stream_->get_backlog() >= max_backlog_segments) return PlanResult::stale_session;
+  if (stream_->get_backlog() >= self_.limits.max_backlog_segments) return PlanResult::stale_session;
   const std::optional<DecodedPlan> plan = decode_plan(self_, payload);
   if (!plan) return PlanResult::malformed;
   const std::optional<std::vector<UserId>> unmet_users =
@@ -226,7 +224,7 @@ void RegionSession::handle_epoch() {
 }
 
 void RegionSession::report_claims() {
-  if (!shared_.serving || stream_->get_backlog() > max_report_backlog_segments) return;
+  if (!shared_.serving || stream_->get_backlog() > self_.limits.max_report_backlog_segments) return;
   wire::LeaseReport report;
   split_rows(
       shared_.links.list_due_reports(region_), *report.mutable_claims(),

@@ -9,8 +9,7 @@ namespace {
 constexpr Duration start_delay = 3s;
 constexpr Duration step_interval = 20ms;
 constexpr std::size_t steps_per_sweep = 25;
-/// In one step, a coverage test counts as 1 and a fence as `fence_work`.
-constexpr int max_step_work = 96;
+/// The cost of a fence, in coverage tests.
 constexpr int fence_work = 8;
 constexpr Duration coverage_test_interval = 30s;
 constexpr Duration first_retry_interval = 400ms;
@@ -38,7 +37,8 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
   const Time start = get_epoch_start(epoch);
   const std::size_t satellite_count = environment_.network.get_satellite_count();
   int work = 0;
-  for (std::size_t count = 0; count * steps_per_sweep < satellite_count && work < max_step_work;
+  for (std::size_t count = 0; count * steps_per_sweep < satellite_count &&
+                              work < environment_.get_limits().max_fence_step_work;
        ++count) {
     const AccessNodeId satellite =
         environment_.network.get_satellite_id(next_index_++ % satellite_count);

@@ -35,6 +35,7 @@ struct Environment {
   Counters counters;
   IncarnationTable incarnations;
 
+  const LoadLimits& get_limits() const { return options.tunables.load_limits; }
   Time get_time() const { return context.get_time(); }
   /// Timeouts use this time, up to which all datagrams that arrived have been handled.
   Time get_input_time() const { return get_time() - context.get_input_delay(); }

@@ -6,13 +6,7 @@
 #include "controller/border_exchange.hpp"
 
 namespace skylease::controller {
-namespace {
-
-constexpr std::size_t commands_per_batch = 1024;
-/// Keeps the task thread busy during the longest planning pass.
-constexpr std::size_t max_started_batch_count = 64;
-
-}  // namespace
+namespace {}  // namespace
 
 struct ForecastWorker::Batch {
   std::vector<TileLoad> foreign_loads;
@@ -86,9 +80,9 @@ void ForecastWorker::push_command(const ForecastCommand& command) {
   open_batch_->commands.push_back(command);
   open_batch_->has_verdicts |= command.has_verdict();
   pending_verdict_count_ += command.has_verdict();
-  if (open_batch_->commands.size() < commands_per_batch) return;
+  if (open_batch_->commands.size() < environment_.get_limits().commands_per_forecast_batch) return;
   start_batch();
-  open_batch_->commands.reserve(commands_per_batch);
+  open_batch_->commands.reserve(environment_.get_limits().commands_per_forecast_batch);
 }
 
 void ForecastWorker::set_foreign_loads(std::span<const TileLoad> loads) {
@@ -107,7 +101,9 @@ void ForecastWorker::flush_commands() {
   if (open_batch_->has_verdicts) start_batch();
 }
 
-bool ForecastWorker::is_full() const { return started_batches_.size() >= max_started_batch_count; }
+bool ForecastWorker::is_full() const {
+  return started_batches_.size() >= environment_.get_limits().max_forecast_batch_count;
+}
 
 void ForecastWorker::start_batch() {
   const std::shared_ptr<Batch> batch = std::exchange(open_batch_, std::make_shared<Batch>());

@@ -18,15 +18,11 @@ constexpr Duration admission_slice_duration = 4ms;
 /// About twice what one core needs, because a repeated row costs more than a late repeat.
 constexpr Duration time_per_request = 4us;
 constexpr Duration time_per_review = 8us;
-/// The plans of a small, urgent pass take two paths, so that a failed gateway costs no timeout.
-constexpr std::size_t max_duplicated_user_count = 256;
-constexpr std::size_t max_unapplied_entry_count = 64;
 constexpr Duration stall_threshold = 150ms;
 /// A leader whose passes take whole epochs still answers requests.
 constexpr Duration min_slice_duration = 500us;
 /// Behind a backlog, receipts and answers wait this long, so that they fill their datagrams.
 constexpr Duration burst_downlink_interval = 20ms;
-constexpr std::size_t burst_proposal_count = 20'000;
 constexpr Duration max_snapshot_deferral = 10s;
 
 }  // namespace
@@ -136,9 +132,9 @@ void Leadership::load_users(Time deadline) {
   // A leader plans as soon as it has applied all but the last few entries, as every voter has.
   // Those can be acknowledged admissions, whose leases the planner keeps until the first commit.
   const raft::Replica& replica = environment_.replica;
-  users_loaded_ =
-      replica.is_leader() &&
-      (replica.is_voting() || replica.list_unapplied_entries().size() <= max_unapplied_entry_count);
+  users_loaded_ = replica.is_leader() &&
+                  (replica.is_voting() || replica.list_unapplied_entries().size() <=
+                                              environment_.get_limits().max_unapplied_entry_count);
   if (users_loaded_)
     spdlog::info("leading term {} with {} users, {} ms after the vote began", term_,
                  planner_.get_user_count(), (environment_.get_time() - start_time_) / 1ms);
@@ -189,7 +185,7 @@ Time Leadership::get_slice_deadline(Duration duration) const {
 
 bool Leadership::is_busy() const {
   return !can_admit() || admissions_.has_unregistered_users() ||
-         proposals_.size() >= burst_proposal_count;
+         proposals_.size() >= environment_.get_limits().burst_proposal_count;
 }
 
 bool Leadership::can_encode_snapshot() const {
@@ -244,7 +240,7 @@ void Leadership::begin_epoch(Epoch epoch) {
   record_.missed = epoch > epoch_ + 1;
   epoch_ = epoch;
   planner_.begin_epoch(epoch);
-  loads_.reassign_cells(environment_.ledger, epoch);
+  loads_.reassign_cells(environment_.ledger, epoch, environment_.get_limits());
   admissions_.begin_epoch(epoch);
   transfers_.begin_epoch(epoch);
   if (users_loaded_) sweeper_.begin_epoch(epoch);
@@ -284,7 +280,8 @@ void Leadership::run_pass(bool periodic) {
   pass_ = result.pass;
   record_.changed_count += result.planned_count;
   environment_.counters.planned_users += result.planned_count;
-  if (has_urgent_users && result.planned_count <= max_duplicated_user_count) {
+  if (has_urgent_users &&
+      result.planned_count <= environment_.get_limits().max_duplicated_user_count) {
     sessions_.duplicate_next_plans();
   }
   sessions_.send_plans(pass_, plan_epoch, periodic);

@@ -83,7 +83,7 @@ class Leadership {
   UplinkIntake uplinks_;
   SessionTable sessions_;
   AdvanceFencer fencer_;
-  PassSchedule schedule_;
+  PassSchedule schedule_{environment_.get_limits()};
 
   /// The ledger's users when the term began. Their order keeps those of a tile together in memory.
   std::vector<UserId> inherited_users_;

@@ -84,10 +84,10 @@ void LoadRegistry::remove_user(UserId user) {
   if (loads_.contains(user)) push_command(Kind::remove, user, loads_.take_value(user));
 }
 
-void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch) {
-  constexpr int users_per_epoch = 4096;
+void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch, const LoadLimits& limits) {
   if (cells_.set_epoch(epoch) && loads_.size() > 0) users_to_reassign_ = ledger.list_users();
-  for (int count = 0; count < users_per_epoch && !users_to_reassign_.empty(); ++count) {
+  for (int count = 0; count < limits.reassigned_users_per_epoch && !users_to_reassign_.empty();
+       ++count) {
     const LedgerEntry* const entry = ledger.find_entry(users_to_reassign_.back());
     users_to_reassign_.pop_back();
     if (!entry || !loads_.contains(entry->user)) continue;

@@ -27,7 +27,7 @@ class LoadRegistry {
   void remove_user(UserId user);
 
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
-  void reassign_cells(const Ledger& ledger, Epoch epoch);
+  void reassign_cells(const Ledger& ledger, Epoch epoch, const LoadLimits& limits);
 
   std::optional<TileId> find_tile(UserId user) {
     return loads_.contains(user) ? std::optional(loads_.get_value(user).tile) : std::nullopt;

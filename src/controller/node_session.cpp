@@ -14,8 +14,6 @@ constexpr std::size_t ranking_growth_factor = 8;
 constexpr Duration fence_interval = 170ms;
 /// A plan is acknowledged within one round trip and one epoch, which is at most 260 ms.
 constexpr Duration unresponsive_timeout = 330ms;
-/// With this many unacknowledged passes, a node gets only periodic plans.
-constexpr std::size_t max_pending_pass_count = 8;
 constexpr Duration session_timeout = 2500ms;
 /// Slightly less than 2 epochs and 1 s, so that timer jitter never skips a renewal.
 constexpr Duration renewal_interval = 150ms;
@@ -110,7 +108,8 @@ void NodeSession::handle_segment(const wire::SessionSegment& message, GatewayId 
   // The session timeout starts with the first segment, even if that overtook an earlier one.
   if (!state_.incarnation) last_reply_time_ = environment_.get_time();
   state_.incarnation = message.incarnation();
-  state_.stream.set_max_backoff_factor(get_backoff_factor(environment_.network));
+  state_.stream.set_max_backoff_factor(
+      get_backoff_factor(environment_.network, environment_.get_limits()));
   auto foreign_loads = decode_rows<ForeignLoad>(message.foreign_loads());
   const std::vector<std::string> payloads = state_.stream.receive_segment(message.segment());
   if (!foreign_loads || !std::ranges::all_of(payloads, [&](const auto& payload) {
@@ -225,14 +224,15 @@ void NodeSession::send_fence() {
   state_.provisional = !environment_.replica.is_leader();
   fence.set_provisional(state_.provisional);
   send_on_two_paths(message);
-  const int factor =
-      ++state_.fence_count < prompt_fence_count ? 1 : get_backoff_factor(environment_.network);
+  const int factor = ++state_.fence_count < prompt_fence_count
+                         ? 1
+                         : get_backoff_factor(environment_.network, environment_.get_limits());
   state_.next_fence_time = environment_.get_time() + factor * fence_interval;
 }
 
 /// A plan per urgent pass would keep a late node late, so it gets all changes once per epoch.
 bool NodeSession::holds_changes() const {
-  return state_.pending_passes.size() >= max_pending_pass_count;
+  return state_.pending_passes.size() >= environment_.get_limits().max_pending_pass_count;
 }
 
 void NodeSession::enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch) {
@@ -298,9 +298,11 @@ void NodeSession::enqueue_plans(std::span<const BeamLevel> levels, scheduler::Pa
   pending.last_sequence = state_.enqueued_sequence;
   state_.pending_passes.push_back(pending);
   state_.next_renewal_time =
-      pending.sent + (load.get_lease_count() > 0
-                          ? renewal_interval
-                          : min_idle_renewal_interval * get_backoff_factor(environment_.network));
+      pending.sent +
+      (load.get_lease_count() > 0
+           ? renewal_interval
+           : min_idle_renewal_interval *
+                 get_backoff_factor(environment_.network, environment_.get_limits()));
 }
 
 void NodeSession::send_segments(bool acknowledge) {
@@ -326,7 +328,7 @@ void NodeSession::send_segments(bool acknowledge) {
     *segment.mutable_segment() = std::move(*next);
     if (uses_two_paths) {
       send_on_two_paths(message);
-      uses_two_paths = get_backoff_factor(environment_.network) == 1;
+      uses_two_paths = get_backoff_factor(environment_.network, environment_.get_limits()) == 1;
     } else {
       send_message(message);
     }

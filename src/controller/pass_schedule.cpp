@@ -7,24 +7,22 @@ using scheduler::Priority;
 
 constexpr Duration latest_planning_offset = 55ms;
 constexpr Duration planning_budget = 20ms;
-/// This few users cannot overload the first access node that replies, so they do not wait for more.
-constexpr std::size_t max_unsettled_user_count = 256;
 /// The quota covers a whole region in this time. An admitted user is owed a link within 5 s.
 constexpr std::size_t review_cycle_epochs = 25;
-constexpr std::size_t min_review_quota = 2000;
 
 }  // namespace
 
 void PassSchedule::begin_epoch(Epoch epoch, std::size_t user_count) {
   epoch_ = epoch;
-  review_quota_ = std::max(min_review_quota, user_count / review_cycle_epochs);
+  review_quota_ = std::max(limits_.min_review_quota, user_count / review_cycle_epochs);
   has_backlog_ = true;
 }
 
 std::optional<Priority> PassSchedule::choose_lowest_priority(
     const PassConditions& conditions) const {
   if (conditions.is_settling) {
-    if (!conditions.has_responsive_node || conditions.urgent_user_count > max_unsettled_user_count)
+    if (!conditions.has_responsive_node ||
+        conditions.urgent_user_count > limits_.max_unsettled_user_count)
       return std::nullopt;
   } else if (conditions.has_input_backlog && !conditions.periodic) {
     if (conditions.urgent_user_count == 0) return std::nullopt;

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/load_limits.hpp"
 #include "scheduler/user_state.hpp"
 
 namespace skylease::controller {
@@ -28,6 +29,8 @@ struct PassConditions {
 /// paces them, so that a burst reaches access nodes and terminal hosts at a bounded rate.
 class PassSchedule {
  public:
+  explicit PassSchedule(const LoadLimits& limits = default_load_limits) : limits_(limits) {}
+
   /// `user_count` is that of the region's subscribers, or of its users if there are more.
   void begin_epoch(Epoch epoch, std::size_t user_count);
   /// Returns the lowest priority that a pass plans now, or nothing if no pass is due.
@@ -40,6 +43,7 @@ class PassSchedule {
                    std::size_t review_count);
 
  private:
+  const LoadLimits& limits_;
   Epoch epoch_ = 0;
   std::size_t review_quota_ = 0;
   /// No pass of this epoch has finished the changed users, so the next tick continues with them.

@@ -29,7 +29,9 @@ class ProposalQueue {
   void prefetch_proposal(UserId user) const { proposals_.prefetch_value(user); }
   /// True if no further new user may wait for a decision.
   bool is_full() const { return !has_room(1); }
-  bool has_room(std::size_t count) const { return size() + count <= max_proposal_count; }
+  bool has_room(std::size_t count) const {
+    return size() + count <= environment_.get_limits().max_proposal_count;
+  }
 
   /// Blocks other decisions on the user until `release_proposal`.
   void hold_proposal(const Proposal& proposal) {
@@ -45,7 +47,8 @@ class ProposalQueue {
   /// Passes the released entries to Raft.
   void flush_proposals() {
     const Time now = environment_.get_time();
-    const bool is_due = now >= next_flush_time_ || unproposed_.size() >= max_unproposed_count;
+    const bool is_due = now >= next_flush_time_ ||
+                        unproposed_.size() >= environment_.get_limits().max_unproposed_count;
     if (unproposed_.empty() || !is_due || !environment_.replica.can_propose()) {
       return;
     }
@@ -60,11 +63,8 @@ class ProposalQueue {
   Proposal take_proposal(UserId user) { return proposals_.take_value(user); }
 
  private:
-  static constexpr std::size_t max_proposal_count = 250'000;
   /// Each flush costs every replica a disk sync, which can take a millisecond of CPU time.
   static constexpr Duration min_flush_interval = 35ms;
-  /// A flush commits as a whole, and applying it must not delay a planning pass.
-  static constexpr std::size_t max_unproposed_count = 4096;
 
   const Environment& environment_;
   UserTable<Proposal> proposals_;

@@ -14,9 +14,7 @@ constexpr Duration settling_timeout = 160ms;
 /// links.
 constexpr Duration max_report_wait = 1s;
 constexpr Epoch idle_session_epochs = 50;
-constexpr std::size_t congested_session_count = 12;
 constexpr Duration congestion_lifetime = 5s;
-constexpr std::size_t large_session_count = 100;
 constexpr Duration min_large_tenure = 10s;
 constexpr Duration min_isolated_tenure = 3s;
 constexpr Duration recent_reply_age = 700ms;
@@ -27,7 +25,8 @@ SessionTable::SessionTable(Environment& environment, scheduler::Planner& planner
     : environment_(environment),
       planner_(planner),
       start_time_(environment.get_time()),
-      reachability_(get_backoff_factor(environment.network), start_time_) {}
+      reachability_(get_backoff_factor(environment.network, environment.get_limits()),
+                    start_time_) {}
 
 NodeSession& SessionTable::open_session(AccessNodeId node) {
   auto found = sessions_.find(node);
@@ -102,8 +101,9 @@ bool SessionTable::is_handover_harmful(Time now) const {
     has_recent_reply |= entry.session.get_last_reply_time() > now - recent_reply_age;
   }
   const Duration min_tenure = has_recent_reply ? min_large_tenure : min_isolated_tenure;
-  return (has_recent_reply && late_count >= congested_session_count) ||
-         (sessions_.size() >= large_session_count && now < start_time_ + min_tenure);
+  return (has_recent_reply && late_count >= environment_.get_limits().congested_session_count) ||
+         (sessions_.size() >= environment_.get_limits().large_session_count &&
+          now < start_time_ + min_tenure);
 }
 
 void SessionTable::handle_unserved_node(const wire::UnservedNode& notice,

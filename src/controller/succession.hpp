@@ -46,8 +46,7 @@ class Succession {
   bool is_draining_ = false;
   std::optional<DeferredNotice> deferred_notice_;
   Time last_leader_time_ = Time::min();
-  /// A congested leader causes Hellos from all access nodes, and a handover needs only some.
-  TokenBucket hello_replies_{200, 5ms};
+  TokenBucket hello_replies_{environment_.get_limits().hello_replies};
 };
 
 }  // namespace skylease::controller

@@ -1,11 +1,7 @@
 #include "controller/warm_planner.hpp"
 
 namespace skylease::controller {
-namespace {
-
-constexpr std::size_t entries_per_step = 8192;
-
-}  // namespace
+namespace {}  // namespace
 
 std::unique_ptr<scheduler::Planner> make_planner(const Environment& environment, Epoch epoch) {
   return std::make_unique<scheduler::Planner>(environment.network, environment.options.tunables,
@@ -27,7 +23,8 @@ bool WarmPlanner::needs_loading() const {
 void WarmPlanner::continue_loading(Epoch epoch) {
   if (!planner_) planner_ = make_planner(environment_, epoch);
   const auto& entries = environment_.ledger.get_entries();
-  const std::size_t end_index = std::min(entries.size(), loaded_count_ + entries_per_step);
+  const std::size_t end_index = std::min(
+      entries.size(), loaded_count_ + environment_.get_limits().preloaded_entries_per_step);
   while (loaded_count_ < end_index) load_entry(entries[loaded_count_++]);
 }
 

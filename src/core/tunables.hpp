@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "core/load_limits.hpp"
+
 namespace skylease {
 
 struct Tunables {
@@ -40,6 +42,8 @@ struct Tunables {
   /// An access node with at least this many links sends a beacon between two maps, so that
   /// terminals detect its failure earlier. See journal/beacons.md.
   std::int64_t beacon_link_count = 4000;
+  /// Not a scenario key: only the fault search and tests change them.
+  LoadLimits load_limits{};
 
   bool operator==(const Tunables&) const = default;
 };

@@ -23,9 +23,6 @@ constexpr double mass_release_fraction = 0.05;
 /// Unreserved load nearby may be this fraction of a tile's spare capacity. A neighbour shares only
 /// some of the tile's beams, but takes failure headroom from them too.
 constexpr double tolerated_backlog_fraction = 1.0 / 3;
-/// Above this mean number of satellites in view, capacity varies little over time and between
-/// nearby tiles. The forecast then merges foreign tiles and adds no local samples.
-constexpr double dense_sky_satellite_count = 64;
 /// Work is counted in links, because time would make the forecast non-deterministic.
 constexpr std::size_t max_work_per_epoch = 8000;
 /// Applies while minimums are refused: rebuilds also rebalance the ledgers, which frees capacity.
@@ -51,7 +48,8 @@ class CapacityForecast::Implementation {
         unit_costs_(tunables),
         beam_reach_(network),
         window_(network),
-        has_dense_sky_(beam_reach_.get_mean_satellites_in_view() > dense_sky_satellite_count),
+        has_dense_sky_(beam_reach_.get_mean_satellites_in_view() >
+                       tunables.load_limits.dense_sky_satellite_count),
         surveyor_(window_, has_dense_sky_) {}
 
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch,

@@ -152,7 +152,7 @@ class Allocator {
   bool can_carry_copy(const Candidate& candidate) const {
     // A copy also gets units above the copy level. Among sampled candidates one nearly always has
     // idle units, and following those would change the link about once per minute.
-    if (candidate.link && SatelliteSampler::is_sampled(*user_.tile_table) &&
+    if (candidate.link && SatelliteSampler::is_sampled(*user_.tile_table, tunables_.load_limits) &&
         candidate.share_units >= static_cast<float>(2 * tunables_.copy_level_units)) {
       return true;
     }

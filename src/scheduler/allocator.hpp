@@ -20,7 +20,7 @@ inline std::uint16_t clamp_to_beam(std::int64_t units) {
 inline float get_link_preference(const UserState& user, const Tunables& tunables) {
   constexpr double best_effort_fraction = 1.0 / 3;
   const bool has_full_hysteresis =
-      user.has_minimum() || SatelliteSampler::is_sampled(*user.tile_table);
+      user.has_minimum() || SatelliteSampler::is_sampled(*user.tile_table, tunables.load_limits);
   return static_cast<float>(1 + tunables.move_hysteresis *
                                     (has_full_hysteresis ? 1 : best_effort_fraction));
 }

@@ -102,7 +102,8 @@ inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
     for (const PlannedLink& link : user_.links) add_node(link.node, &link);
     return get_candidates();
   }
-  if (scope_ == SearchScope::all_nodes && SatelliteSampler::is_sampled(tile_)) {
+  if (scope_ == SearchScope::all_nodes &&
+      SatelliteSampler::is_sampled(tile_, finder_.tunables_.load_limits)) {
     add_sampled_satellites();
   } else {
     for (const TilePass& pass : tile_.get_passes())
@@ -113,7 +114,8 @@ inline std::span<Candidate> CandidateFinder::Search::collect_candidates() {
 }
 
 inline std::span<Candidate> CandidateFinder::Search::collect_faster_beams(float min_rate_bps) {
-  if (SatelliteSampler::is_sampled(tile_)) return collect_candidates();
+  if (SatelliteSampler::is_sampled(tile_, finder_.tunables_.load_limits))
+    return collect_candidates();
   const auto is_faster = [&](AccessNodeId id, BeamIndex beam, Cqi cqi) {
     const NodeLoad& node = finder_.nodes_[to_index(id)];
     return node.status != NodeStatus::disconnected &&

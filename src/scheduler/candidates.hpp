@@ -78,7 +78,7 @@ class CandidateFinder {
         tunables_(tunables),
         coverage_(coverage),
         nodes_(nodes),
-        sampler_(network, region) {}
+        sampler_(network, region, tunables.load_limits) {}
 
   /// Returns the beams of connected access nodes that a plan sent in `epoch` can use. The result
   /// is valid until the next search. The user's tile table is that of `epoch`.

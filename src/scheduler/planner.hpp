@@ -173,7 +173,7 @@ class Planner {
   std::vector<UserIndex> free_indexes_;
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
-  TokenBucket prompt_reservation_tokens_{200, 25ms};
+  TokenBucket prompt_reservation_tokens_{tunables_.load_limits.prompt_reservations};
   ReviewSchedule reviews_;
   /// The idle users that await their first links, with the epoch of their report.
   std::deque<std::pair<Epoch, UserIndex>> unlinked_users_;

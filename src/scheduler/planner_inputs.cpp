@@ -16,7 +16,6 @@ constexpr Epoch max_first_link_wait_epochs = 10;
 /// lookahead of a view.
 constexpr Epoch tile_sweep_epochs = 16;
 constexpr Epoch needed_epochs = 4 * tile_sweep_epochs;
-constexpr int initial_tile_count = 1000;
 constexpr int prefetch_batch_size = 64;
 
 bool changes_only_demand(const UserState& user, const TerminalReport& report) {
@@ -54,7 +53,8 @@ void Planner::restart_at(Epoch epoch) {
   epoch_ = first_epoch_ = epoch;
   // Computing every view of a wide region would block a new leader for longer than an election.
   // A sample finds nearly all access nodes, and the first sweep finds the others.
-  for (const auto& [tile, table] : tiles_ | std::views::take(initial_tile_count)) {
+  for (const auto& [tile, table] :
+       tiles_ | std::views::take(tunables_.load_limits.initial_tile_count)) {
     mark_needed_nodes(*table);
   }
 }

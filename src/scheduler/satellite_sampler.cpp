@@ -10,16 +10,17 @@ namespace {
 /// 2^32 over the golden ratio. Neighbouring regions have close indexes, and any run of consecutive
 /// multiples is evenly spaced, so their prefixes overlap as little as possible.
 constexpr std::uint32_t region_rank_stride = 0x9e37'79b9;
-/// Where all beams are contended, a longer prefix only adds datagrams.
-constexpr std::size_t min_prefix_limit = 48;
 constexpr std::size_t subscribers_per_satellite = 5000;
 
 }  // namespace
 
-SatelliteSampler::SatelliteSampler(const Network& network, RegionId region)
-    : rank_offset_(to_index(region) * region_rank_stride),
-      max_prefix_size_(std::max(min_prefix_limit, network.get_region(region).subscriber_count /
-                                                      subscribers_per_satellite)) {}
+SatelliteSampler::SatelliteSampler(const Network& network, RegionId region,
+                                   const LoadLimits& limits)
+    : limits_(limits),
+      rank_offset_(to_index(region) * region_rank_stride),
+      max_prefix_size_(
+          std::max(limits.min_sampled_prefix_size,
+                   network.get_region(region).subscriber_count / subscribers_per_satellite)) {}
 
 SatelliteSampler::Sample SatelliteSampler::draw_sample(TileTable& tile) {
   const std::span<const AccessNodeId> satellites = rank_satellites(tile);
@@ -62,7 +63,7 @@ std::span<const AccessNodeId> SatelliteSampler::rank_satellites(TileTable& tile)
 void SatelliteSampler::accumulate_weights(TileTable& tile) {
   TileSampling& sampling = tile.get_sampling();
   std::optional<std::uint32_t> max_rank;
-  if (is_sampled(tile)) {
+  if (is_sampled(tile, limits_)) {
     const std::span<const AccessNodeId> satellites = rank_satellites(tile);
     max_rank = get_rank(satellites[sampling.prefix_size - 1]);
   }

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
+#include "core/load_limits.hpp"
 #include "core/random.hpp"
 #include "scheduler/tile_table.hpp"
 
@@ -28,12 +29,11 @@ class SatelliteSampler {
   static constexpr std::size_t sample_size = 12;
   using Sample = boost::container::static_vector<AccessNodeId, sample_size>;
 
-  SatelliteSampler(const Network& network, RegionId region);
+  SatelliteSampler(const Network& network, RegionId region, const LoadLimits& limits);
 
   /// False if the view is small enough to be searched completely.
-  static bool is_sampled(const TileTable& tile) {
-    constexpr std::size_t max_unsampled_pass_count = 72;
-    return tile.get_passes().size() > max_unsampled_pass_count;
+  static bool is_sampled(const TileTable& tile, const LoadLimits& limits) {
+    return tile.get_passes().size() > limits.max_unsampled_pass_count;
   }
 
   Sample draw_sample(TileTable& tile);
@@ -64,6 +64,7 @@ class SatelliteSampler {
   std::uint32_t get_rank(AccessNodeId satellite) const;
   void accumulate_weights(TileTable& tile);
 
+  const LoadLimits& limits_;
   std::uint32_t rank_offset_;
   std::size_t max_prefix_size_;
   Random random_{0};

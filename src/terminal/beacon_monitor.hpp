@@ -38,9 +38,8 @@ class BeaconMonitor {
   std::uint64_t missed_beacon_count_ = 0;
   /// The beacons of each node since it last missed a deadline.
   boost::container::flat_map<AccessNodeId, Series> series_;
-  Time next_deadline_ = infinite_time;  ///< A lower bound of all deadlines.
-  /// More missing beacons than this are late or lost, and restores would only add load.
-  TokenBucket alarms_{3, 2s};
+  Time next_deadline_ = infinite_time;
+  TokenBucket alarms_{congestion_.get_limits().beacon_alarms};
 };
 
 }  // namespace skylease::terminal

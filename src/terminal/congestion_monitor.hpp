@@ -15,7 +15,10 @@ inline constexpr Duration map_window_end = 90ms;
 /// cause is probably a shared lack of CPU time, which a reaction of every terminal would prolong.
 class CongestionMonitor {
  public:
-  explicit CongestionMonitor(const HostClock& clock) : clock_(clock) {}
+  CongestionMonitor(const HostClock& clock, const LoadLimits& limits)
+      : clock_(clock), limits_(limits) {}
+
+  const LoadLimits& get_limits() const { return limits_; }
 
   void note_congestion() { congestion_end_ = clock_.get_time() + congestion_duration; }
   /// A map or the host's timer was late.
@@ -40,6 +43,7 @@ class CongestionMonitor {
   static constexpr Duration lateness_duration = 150ms;
 
   const HostClock& clock_;
+  LoadLimits limits_;
   Time congestion_end_ = initial_time;
   Time lateness_end_ = initial_time;
 };

@@ -20,8 +20,6 @@ constexpr Duration min_overdue_delay = 40ms;
 constexpr int arrival_smoothing_divisor = 8;
 /// Two maps, and the retransmission that the second one triggers if only the first was lost.
 constexpr Duration map_timeout = 2 * epoch_duration + 40ms;
-/// The host is congested if this many nodes with a quarter of its links are silent together.
-constexpr int widespread_node_count = 4;
 constexpr Duration extended_map_timeout = 1200ms;
 constexpr Duration node_lateness_duration = 3s;
 /// A node that skips more epochs has not merely waited for a CPU.
@@ -32,7 +30,6 @@ constexpr Epoch gateway_overdue_epochs = 2;
 constexpr Duration repeat_interval = 50ms;
 /// The links of a node that is silent for this long are forgotten.
 constexpr Epoch session_timeout_epochs = 30;
-constexpr std::size_t max_lapse_count = 256;
 /// After an interruption, the reviews of the node's terminals are paced.
 constexpr Duration recovery_interval = 40us;
 
@@ -73,7 +70,9 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   std::optional<MapPart> part = parse_part(segment.segment().payload());
   if (!part || segment.session() > clock_.get_current_epoch() + max_lead_epochs) return false;
 
-  Session& session = sessions_[node];
+  const auto [entry, is_new] = sessions_.try_emplace(node);
+  Session& session = entry->second;
+  if (is_new) session.false_alarms = TokenBucket(congestion_.get_limits().false_alarms_per_node);
   session.node = node;
   active_sessions_.try_emplace(node, &session);
   if (!select_session(session, segment)) {
@@ -147,7 +146,7 @@ MapReceiver::OverdueNodes MapReceiver::count_overdue_nodes() const {
 /// would then have been wasted work.
 bool MapReceiver::keeps_links(const NodeState& node) const {
   return congestion_.expects_lateness(node) ||
-         count_overdue_nodes().node_count >= widespread_node_count;
+         count_overdue_nodes().node_count >= congestion_.get_limits().widespread_node_count;
 }
 
 void MapReceiver::handle_timeout(Session& session) {
@@ -289,7 +288,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
 
 void MapReceiver::add_lapse(NodeState& node, Epoch start_epoch) {
   if (!node.lapses.empty() && node.lapses.back().start_epoch == start_epoch) return;
-  if (node.lapses.size() == max_lapse_count) {
+  if (node.lapses.size() == congestion_.get_limits().max_lapse_count) {
     for (const UserId user : node.users_with_units)
       recorder_.record_lapses(terminals_.get_terminal(user));
     node.lapses.clear();
@@ -348,7 +347,7 @@ void MapReceiver::review_alerted_nodes() {
   };
   if (std::ranges::any_of(alerted_nodes_, is_overdue, get_node)) {
     const OverdueNodes overdue = count_overdue_nodes();
-    if (overdue.node_count >= widespread_node_count &&
+    if (overdue.node_count >= congestion_.get_limits().widespread_node_count &&
         4 * overdue.link_count >= overdue.host_link_count) {
       congestion_.note_congestion();
     }

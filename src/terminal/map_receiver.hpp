@@ -66,8 +66,7 @@ class MapReceiver {
     bool expected_lateness = false;  ///< At the last usable map.
     Epoch unserved_epochs = 0;       ///< Since that map, as far as later maps prove it.
     Time previous_silence_time = initial_time;
-    /// A node that returns from a silence more often than this is late.
-    TokenBucket false_alarms{2, 2s};
+    TokenBucket false_alarms{default_load_limits.false_alarms_per_node};
     Time last_repeat_request = initial_time;
     Time acknowledgement_time = infinite_time;  ///< In input time.
     /// The moving average of a complete map's arrival time minus the start of its epoch.
@@ -138,12 +137,9 @@ class MapReceiver {
   Time next_recovery_ = initial_time;
   Epoch restart_epoch_ = initial_epoch;
   std::uint64_t late_map_count_ = 0;
-  /// More missing maps than this are late, not lost, and repeating them would delay them further.
-  TokenBucket repeat_requests_{100, 5ms};
-  /// Nodes that return from a silence more often than this were late, and have not failed.
-  TokenBucket false_alarms_{8, 250ms};
-  /// Recoveries after short gaps of nodes that were late already.
-  TokenBucket stall_recoveries_{4000, 2ms};
+  TokenBucket repeat_requests_{congestion_.get_limits().map_repeat_requests};
+  TokenBucket false_alarms_{congestion_.get_limits().false_alarms};
+  TokenBucket stall_recoveries_{congestion_.get_limits().stall_recoveries};
   Time detection_start_ = initial_time;
 };
 

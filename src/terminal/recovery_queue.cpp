@@ -6,12 +6,7 @@
 #include "core/timing.hpp"
 
 namespace skylease::terminal {
-namespace {
-
-/// Best-effort users leave this many loss reports to minimums.
-constexpr int minimum_token_count = 128;
-
-}  // namespace
+namespace {}  // namespace
 
 void RecoveryQueue::add_users(NodeState& node) {
   node.silence_time = clock_.get_time();
@@ -22,7 +17,9 @@ void RecoveryQueue::add_users(NodeState& node) {
 
 /// A recovery needs a node that runs, so few terminals search if they know of none.
 bool RecoveryQueue::may_find_other_node(const Terminal& terminal) {
-  const int reserved_count = terminal.admission.terms.min_rate_bps > 0 ? 0 : minimum_token_count;
+  const int reserved_count = terminal.admission.terms.min_rate_bps > 0
+                                 ? 0
+                                 : congestion_.get_limits().reserved_loss_report_count;
   // If a node has just returned from a silence, the terminal's own nodes are about to.
   const auto is_alternative = [&](AccessNodeId node_id) {
     const NodeState& node = nodes_.get_node(node_id);

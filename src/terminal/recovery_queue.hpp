@@ -73,11 +73,9 @@ class RecoveryQueue {
   std::size_t deferral_count_ = 0;  ///< Of the elements of `deferrals_` other than `none`.
   std::uint64_t lost_link_count_ = 0;
   std::size_t cursor_ = 0;
-  Time last_sweep_time_ = infinite_time;  ///< Infinite while no recovery is deferred.
-  /// Lets the cursor run ahead of its schedule, so that a few recoveries start at once.
-  TokenBucket early_recoveries_{512, 200us};
-  /// Each report moves a user, needlessly if its access nodes were only late.
-  TokenBucket loss_reports_{512, 2ms};
+  Time last_sweep_time_ = infinite_time;
+  TokenBucket early_recoveries_{congestion_.get_limits().early_recoveries};
+  TokenBucket loss_reports_{congestion_.get_limits().loss_reports};
 };
 
 }  // namespace skylease::terminal

@@ -42,8 +42,7 @@ class ShareKeeper {
   const LinkAssessor& assessor_;
   BeamSurvey& survey_;
   ClaimSender& claims_;
-  /// Limits the claims that no promise needs.
-  TokenBucket optional_claims_{60'000, 200us};
+  TokenBucket optional_claims_{congestion_.get_limits().optional_claims};
 };
 
 }  // namespace skylease::terminal

@@ -11,7 +11,6 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr int reviews_per_slice = 1024;
 constexpr int reviews_per_prefetch = 16;
 /// After a new term, the reviews of idle terminals are this far apart.
 constexpr Duration idle_review_interval = 10us;
@@ -61,7 +60,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       context_(context),
       clock_(context),
       sender_(context, options.address),
-      congestion_(clock_),
+      congestion_(clock_, options.tunables.load_limits),
       reviews_(get_initial_users(network, options.address.index), clock_.get_time()),
       terminals_(get_initial_users(network, options.address.index),
                  get_host_users(network, options.address.index).user_count, radio, reviews_),
@@ -77,7 +76,8 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
             [this](RegionId region, Term term) { observe_term(region, term); }),
       beacons_(clock_, nodes_, congestion_, links_),
       uplink_(clock_, radio, terminals_, reviews_, congestion_, admissions_, reporter_, sender_,
-              UplinkRouter(network, clock_, radio, nodes_, context.draw_random())),
+              UplinkRouter(network, clock_, radio, nodes_, context.draw_random(),
+                           options.tunables.load_limits.uplink_probes)),
       rooms_(clock_),
       survey_(clock_, radio, nodes_, rooms_),
       claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
@@ -274,7 +274,7 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
 
 void TerminalGroup::review_terminals() {
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
-  for (int review_count = 0; review_count < reviews_per_slice;
+  for (int review_count = 0; review_count < congestion_.get_limits().reviews_per_slice;
        review_count += reviews_per_prefetch) {
     boost::container::static_vector<UserId, reviews_per_prefetch> users;
     while (users.size() < users.capacity()) {

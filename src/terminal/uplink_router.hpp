@@ -23,8 +23,13 @@ class UplinkRouter {
   using Path = std::pair<AccessNodeId, RegionId>;
 
   UplinkRouter(const Network& network, const HostClock& clock, Radio& radio, const NodeTable& nodes,
-               std::uint64_t salt)
-      : network_(network), clock_(clock), radio_(radio), nodes_(nodes), salt_(salt) {}
+               std::uint64_t salt, RateLimit probe_limit)
+      : network_(network),
+        clock_(clock),
+        radio_(radio),
+        nodes_(nodes),
+        salt_(salt),
+        probe_tokens_(probe_limit) {}
 
   /// Returns nothing if `terminal` has no signal from any access node.
   std::optional<AccessNodeId> select_node(const Terminal& terminal);
@@ -68,7 +73,7 @@ class UplinkRouter {
   Time ranking_time_ = initial_time;
   boost::unordered_flat_map<Path, PathState> paths_;
   std::vector<Path> probes_;
-  TokenBucket probe_tokens_{32, 10ms};
+  TokenBucket probe_tokens_;
 };
 
 }  // namespace skylease::terminal

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration recovery_flush_delay = 10ms;
 /// 50,000 requests take 90 ms, at 14 datagrams per millisecond.
 constexpr Duration slice_interval = 1ms;
-constexpr int rows_per_slice = 560;
 constexpr std::size_t rows_per_prefetch = 16;
 constexpr Duration max_receipt_timeout = 1500ms;
 constexpr Duration max_timeout_per_row = 4ms;
@@ -22,7 +21,6 @@ constexpr int max_immediate_repeat_count = 6;
 constexpr int max_unwindowed_repeat_count = 2;
 constexpr Duration fast_repeat_interval = 30ms;
 constexpr Duration early_repeat_interval = 80ms;
-constexpr std::size_t max_early_repeat_rows = 1024;
 constexpr Duration repeat_backoff = 500ms;
 
 }  // namespace
@@ -59,7 +57,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
 
 void UplinkSender::enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority) {
   ReportState& report = terminal.report;
-  RowQueue& queue = regions_[terminal.admission.region].queues[row_class];
+  RowQueue& queue = get_queues(terminal.admission.region).queues[row_class];
   const bool is_queued = (report.queue_mask >> row_class & 1) != 0;
   if (row_class == idle_report) priority = Priority::routine;
   if (priority == Priority::urgent && !(is_queued && report.queued == Priority::urgent)) {
@@ -88,8 +86,14 @@ void UplinkSender::postpone_repeat(Terminal& terminal, Duration request_backlog)
     schedule_repeat(terminal, time);
 }
 
+UplinkSender::RegionQueues& UplinkSender::get_queues(RegionId region) {
+  const auto [entry, is_new] = regions_.try_emplace(region);
+  if (is_new) entry->second.window_rows = congestion_.get_limits().max_window_rows;
+  return entry->second;
+}
+
 void UplinkSender::begin_term(RegionId region) {
-  regions_[region].window_rows = max_window_rows;
+  get_queues(region).window_rows = congestion_.get_limits().max_window_rows;
   next_flush_ = clock_.get_time();
   mean_receipt_delay_ = {};
   for (const auto& [time, users] : repeats_) {
@@ -160,7 +164,8 @@ void UplinkSender::send_slice() {
     for (auto& [id, region] : regions_) {
       while (!is_slice_full && region.can_send(row_class)) {
         row_count += append_row_group(region, row_class);
-        is_slice_full = row_count >= rows_per_slice || clock_.read_precise_time() >= slice_end;
+        is_slice_full = row_count >= congestion_.get_limits().rows_per_slice ||
+                        clock_.read_precise_time() >= slice_end;
       }
     }
   }
@@ -244,14 +249,16 @@ bool UplinkSender::schedule_early_repeat(Terminal& terminal) {
   const bool is_unserved = (terminal.recovery_epoch && !terminal.had_recovery_grant) ||
                            (!terminal.minimum_served && !terminal.admission.suspended);
   const bool used_other_node = std::exchange(terminal.report.repeats_on_other_node, false);
-  const RegionQueues& region = regions_[terminal.admission.region];
+  const RegionQueues& region = get_queues(terminal.admission.region);
   if (!is_unserved || terminal.report.timeout_count == 0 ||
-      region.sent_rows >= max_early_repeat_rows) {
+      region.sent_rows >= congestion_.get_limits().max_early_repeat_rows) {
     return false;
   }
   terminal.mark_changed(Priority::routine);
   terminal.report.repeats_on_other_node = !used_other_node && !congestion_.is_congested();
-  const bool has_room = 2 * region.sent_rows < std::min(region.window_rows, max_early_repeat_rows);
+  const bool has_room =
+      2 * region.sent_rows <
+      std::min(region.window_rows, congestion_.get_limits().max_early_repeat_rows);
   terminal.report.backoff_end =
       clock_.get_time() + (has_room ? fast_repeat_interval : early_repeat_interval);
   reviews_.schedule_review(terminal.user, terminal.report.backoff_end);
@@ -273,8 +280,8 @@ void UplinkSender::send_batch(Destination destination, Batch& batch) {
 
   for (const UserId user : batch.users)
     terminals_.get_terminal(user).report.batch_id = last_batch_id_;
-  regions_[region].sent_rows += batch.users.size();
-  regions_[region].repeated_rows += batch.repeated_rows;
+  get_queues(region).sent_rows += batch.users.size();
+  get_queues(region).repeated_rows += batch.repeated_rows;
   sent_batches_.emplace(last_batch_id_,
                         SentBatch{destination, clock_.get_time(), clock_.get_running_time(),
                                   std::move(batch.users), batch.repeated_rows});
@@ -288,12 +295,13 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
   router_.handle_receipt(entry.mapped().destination);
   const Duration delay = clock_.get_running_time() - entry.mapped().running_time;
   mean_receipt_delay_ += (delay - mean_receipt_delay_) / delay_smoothing_divisor;
-  RegionQueues& region = regions_[entry.mapped().destination.second];
+  RegionQueues& region = get_queues(entry.mapped().destination.second);
   const std::size_t row_count = is_late ? 0 : entry.mapped().users.size();
   may_have_due_rows_ |= region.sent_rows >= region.window_rows;
   region.sent_rows -= row_count;
   if (!is_late) region.repeated_rows -= entry.mapped().repeated_rows;
-  region.window_rows = std::min(region.window_rows + row_count, max_window_rows);
+  region.window_rows =
+      std::min(region.window_rows + row_count, congestion_.get_limits().max_window_rows);
   terminals_.prefetch_terminals(entry.mapped().users);
   for (const UserId user : entry.mapped().users) {
     Terminal& terminal = terminals_.get_terminal(user);
@@ -309,7 +317,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
 
 // Repeating a few rows cannot overload anything, so they keep the fast detection of a failed path.
 Duration UplinkSender::get_receipt_timeout(RegionId region) {
-  const auto row_count = static_cast<std::int64_t>(regions_[region].get_distinct_rows());
+  const auto row_count = static_cast<std::int64_t>(get_queues(region).get_distinct_rows());
   return std::clamp(std::min(mean_receipt_delay_ * 3 / 2, row_count * max_timeout_per_row),
                     timing::min_receipt_timeout, max_receipt_timeout);
 }
@@ -325,11 +333,12 @@ void UplinkSender::expire_batches() {
     if (now < batch.running_time + get_receipt_timeout(batch.destination.second)) return;
     ++receipt_timeout_count_;
     router_.handle_timeout(batch.destination);
-    RegionQueues& region = regions_[batch.destination.second];
+    RegionQueues& region = get_queues(batch.destination.second);
     region.sent_rows -= batch.users.size();
     region.repeated_rows -= batch.repeated_rows;
     if (!batch.users.empty() && batch.sent >= region.last_decrease) {
-      region.window_rows = std::max(region.window_rows / 2, min_window_rows);
+      region.window_rows =
+          std::max(region.window_rows / 2, congestion_.get_limits().min_window_rows);
       region.last_decrease = clock_.get_time();
     }
     for (const UserId user : batch.users) {

@@ -45,9 +45,6 @@ class UplinkSender {
   Metrics get_metrics() const;
 
  private:
-  static constexpr std::size_t min_window_rows = 256;
-  static constexpr std::size_t max_window_rows = 32'768;
-
   /// In order of transmission.
   enum RowClass : std::uint8_t {
     minimum_report,
@@ -79,7 +76,7 @@ class UplinkSender {
 
     std::array<RowQueue, class_count> queues;
     std::size_t sent_rows = 0;
-    std::size_t window_rows = max_window_rows;
+    std::size_t window_rows = 0;
     Time last_decrease = initial_time;
   };
 
@@ -117,6 +114,7 @@ class UplinkSender {
   Duration get_receipt_timeout(RegionId region);
   void expire_batches();
   void repeat_report(Terminal& terminal);
+  RegionQueues& get_queues(RegionId region);
 
   const HostClock& clock_;
   Radio& radio_;
@@ -127,8 +125,7 @@ class UplinkSender {
   Reporter& reporter_;
   const MessageSender& sender_;
   UplinkRouter router_;
-  /// Beyond this many datagrams outside full slices, a congested host sends once per epoch.
-  TokenBucket partial_batches_{96, 40ms};
+  TokenBucket partial_batches_{congestion_.get_limits().partial_batches};
   std::map<RegionId, RegionQueues> regions_;
   /// When each transmitted request is due again. A user's `next_transmission` names its valid
   /// entry.

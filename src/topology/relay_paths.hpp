@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/load_limits.hpp"
 #include "core/time.hpp"
 #include "topology/network.hpp"
 #include "topology/satellite_mesh.hpp"
@@ -19,8 +20,10 @@ inline constexpr Duration relay_path_lifetime = 30s;
 /// Returns the factor by which idle renewals and persistent retries on relay paths are slowed. It
 /// is 1 below 3,000 satellites. Without it, retries alone overload a large network. It is at most
 /// 8, because idle sessions must be renewed within a lease, and retries must meet the deadlines.
-inline int get_backoff_factor(const Network& network) {
-  return std::clamp(static_cast<int>(network.get_satellite_count() / 1500), 1, 8);
+inline int get_backoff_factor(const Network& network,
+                              const LoadLimits& limits = default_load_limits) {
+  return std::clamp(
+      static_cast<int>(network.get_satellite_count() / limits.satellites_per_backoff_step), 1, 8);
 }
 
 /// The access legs at one instant, computed on demand. Only a satellite that does not see the

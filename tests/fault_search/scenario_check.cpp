@@ -4,6 +4,7 @@
 
 #include "checker/checker.hpp"
 #include "core/errors.hpp"
+#include "fault_search/lowered_limits.hpp"
 #include "simulator/simulator.hpp"
 
 namespace skylease::fault_search {
@@ -54,6 +55,13 @@ std::string describe_first_violation(const nlohmann::json& examples) {
                      first.at("explanation").get<std::string>());
 }
 
+/// Lowered limits delay work, so they can break the deadlines of service, but no other promise.
+bool is_tolerated(std::string_view violation, const Scenario& scenario) {
+  return scenario.tunables.load_limits != default_load_limits && !getenv("STRICT") &&
+         (violation == "unserved_minimum" || violation == "slow_restore" ||
+          violation == "unadopted_claim");
+}
+
 CheckResult check_run(const Deployment& deployment, const RunHistory& history, int limit_percent) {
   const Scenario& scenario = deployment.scenario;
   // A drawn fault can miss its target, for example when all replicas are dead. That is no failure.
@@ -68,7 +76,7 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
                          report.at("admissions").at("refused_by_reason").contains("no_capacity"),
                      .min_rate_availability = verdict.min_rate_availability};
   for (const auto& [name, count] : report.at("violations").items()) {
-    if (count > 0) result.counters[name] = count;
+    if (count > 0 && !is_tolerated(name, scenario)) result.counters[name] = count;
   }
   if (const nlohmann::json& count = report.at("interfered_grant_epochs"); count > 0) {
     result.counters["interfered_grant_epochs"] = count;
@@ -89,6 +97,7 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
 CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
   Scenario scenario = parse_scenario(source.toml, source.base_directory);
   scenario.run.seed = source.seed.value_or(scenario.run.seed);
+  scenario.tunables.load_limits = parse_load_limits(source.toml);
   const Deployment deployment(std::move(scenario));
   const SimulationResult simulation = simulate_deployment(deployment, parse_options(source.toml));
   if (const std::vector<std::string>& failures = simulation.node_failures; !failures.empty()) {
@@ -105,12 +114,14 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
 }
 
 std::string minimize_scenario(std::string toml, const std::string& counter, int limit_percent) {
-  for (const std::string_view header :
-       {"\n[[faults]]", "\n[[relay]]", "\n[[fades]]", "\n[[service_changes]]", "\n[[changes]]"}) {
+  for (const std::string_view header : std::initializer_list<std::string_view>{
+           divisor_prefix, "\n[[faults]]", "\n[[relay]]", "\n[[fades]]", "\n[[service_changes]]",
+           "\n[[changes]]"}) {
+    const std::string_view terminator = header == divisor_prefix ? "\n" : "\n[";
     for (std::size_t start = toml.find(header); start != std::string::npos;
          start = toml.find(header, start)) {
       std::string reduced = toml;
-      reduced.erase(start, toml.find("\n[", start + 1) - start);
+      reduced.erase(start, toml.find(terminator, start + 1) - start);
       if (has_failure(reduced, counter, limit_percent)) {
         toml = std::move(reduced);
       } else {
