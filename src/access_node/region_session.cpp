@@ -165,7 +165,10 @@ void RegionSession::handle_segment(const Envelope& envelope, const wire::Session
 }
 
 PlanResult RegionSession::apply_plan(const std::string& payload, std::uint64_t sequence) {
-  if (stream_->get_backlog() >= self_.limits.max_backlog_segments) return PlanResult::stale_session;
+  // A healthy session can have a whole window in flight.
+  if (stream_->get_backlog() >=
+      std::max(self_.limits.max_backlog_segments, ReliableStream::window_segments))
+    return PlanResult::stale_session;
   const std::optional<DecodedPlan> plan = decode_plan(self_, payload);
   if (!plan) return PlanResult::malformed;
   const std::optional<std::vector<UserId>> unmet_users =

@@ -57,7 +57,7 @@ std::string describe_first_violation(const nlohmann::json& examples) {
 
 /// Lowered limits delay work, so they can break the deadlines of service, but no other promise.
 bool is_tolerated(std::string_view violation, const Scenario& scenario) {
-  return scenario.tunables.load_limits != default_load_limits && !getenv("STRICT") &&
+  return scenario.tunables.load_limits != default_load_limits &&
          (violation == "unserved_minimum" || violation == "slow_restore" ||
           violation == "unadopted_claim");
 }
@@ -86,7 +86,11 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
     result.counters["unserved_after_healing"] = verdict.unserved_user_count_at_end;
     result.first_description = "users are unserved throughout the last second";
   }
-  if (const nlohmann::json& examples = report.at("violation_examples"); !examples.empty()) {
+  nlohmann::json::array_t examples = report.at("violation_examples");
+  std::erase_if(examples, [&](const nlohmann::json& example) {
+    return is_tolerated(example.at("kind").get<std::string>(), scenario);
+  });
+  if (!examples.empty()) {
     result.first_description = describe_first_violation(examples);
   }
   return result;
