@@ -14,19 +14,22 @@ the first two. The review's method is not recorded, so the script below counts b
 Both aims were **missed**. The list of 22 was drawn up knowing the review's total, so the agreement confirms nothing.
 [architecture.md](../docs/architecture.md#mechanisms) names the 15.
 
-190 protocol timings remain outside `core/timing.hpp`, besides those of `raft/limits.hpp`:
+## Moving the timings into one header
 
-| Module | Count | Mainly |
+At 96786ce, 190 protocol timings were outside `core/timing.hpp`. A script moved them, and gave generic names a prefix.
+
+| Count | 62abf90 | After the move |
 |---|---|---|
-| `terminal` | 58 | Map timeouts, congestion, pacing of recoveries, uplink repeats, token renewal |
-| `controller` | 54 | Sessions, passes, gateway probes, leadership transfers, advance fences |
-| `access_node` | 32 | Map leads, gateway probes, Hellos |
-| `scheduler` | 19 | Handover leads, reservation timeout |
-| `protocol`, `forecast`, `gateway`, `core` | 13, 7, 5, 2 | Clocks, token lifetime, scans |
+| Mechanisms | 15 | 15 |
+| Time constants in `src` | 390 | 389 |
+| Of those, in the protocol's modules | 245 | 244 |
+| Of those, in `core/timing.hpp` | 39 | 222 |
+| Size thresholds | 17 | 17, of which 14 are in [`LoadLimits`](load-limits.md) |
 
-`max_drop_detection_time` is a literal. It is not derived from `map_timeout`, `extended_map_timeout` or `min_disconnect_epochs`,
-and no assertion includes `max_recovery_delay` or `sweep_duration`. No structure holds the size thresholds, and only
-`beacon_link_count` can be changed without a rebuild.
+Four constants were merged into others, two became derived, three were added for two more asserted deadlines, and none was
+unused. Halving the count needs different values to be merged, which changes behaviour. The 22 outside the header are the
+forecast's 8, the planner's 6 scoring values, 4 sentinels, the epoch, the timer wheel's tick, `change_delay_epochs` and one
+more. Raft's timings and the two `StreamTimeouts` also stay in their modules.
 
 ## Method
 

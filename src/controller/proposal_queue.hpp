@@ -29,9 +29,8 @@ class ProposalQueue {
   void prefetch_proposal(UserId user) const { proposals_.prefetch_value(user); }
   /// True if no further new user may wait for a decision.
   bool is_full() const { return !has_room(1); }
-  /// An empty queue has room for any `count`, because waiting cannot add room.
   bool has_room(std::size_t count) const {
-    return size() == 0 || size() + count <= environment_.get_limits().max_proposal_count;
+    return size() + count <= environment_.get_limits().max_proposal_count;
   }
 
   /// Blocks other decisions on the user until `release_proposal`.

@@ -1,0 +1,25 @@
+# Load limits in one structure
+
+## Problem
+
+Queue bounds, quotas and token buckets were constants in 25 files. Scenarios of 300 users reached few of them, so the code
+behind them ran only at full size.
+
+## Decision
+
+`LoadLimits` is a member of `Tunables`, which every role already receives. It has no scenario keys, because those would become
+a released interface and a stored format. The class `low-limits` writes its divisors as comment lines, so `--replay` and
+`--minimize` work on them.
+
+Not in the structure: Raft's limits, `exact_rank_count` (bounded by a datagram), `entries_per_snapshot_step`,
+`contention_threshold_units`, the scenario keys `beacon_link_count` and `warm_follower_user_count`, and CPU time slices.
+
+With default limits, eight seeds (small 3 to 8, `single` 3, `several` 4) gave byte-identical output directories before and after.
+
+## Findings
+
+| Lowered limits | Failure | Outcome |
+|---|---|---|
+| `max_backlog_segments` of 1 or 2 | Segments in flight count as a backlog, so a healthy session rejects plans | Fixed: the bound is at least one stream window |
+| `max_proposal_count` of at most 16, `max_window_rows` of at most 4 (seeds 347, 588, 844, 1349) | Batches wait `max_room_wait` for room that never suffices, and users are unserved at 18 s | Open. Minimized seed 1349 passes in a run of 40 s. Giving an empty queue room for any batch did not fix it |
+| `reviews_per_slice` of 3 (seed 322) | `leaked_lease`: a moving user is in two regions' planners at the end | Open. The same scenario passes when it lasts 19, 20, 25 or 40 s, so it is probably a transfer in progress |
