@@ -2,7 +2,7 @@
 
 ## Problem
 
-Queue bounds, quotas and token buckets were constants in 25 files. Scenarios of 300 users reached few of them, so the code
+Queue bounds, quotas and token buckets were constants of each file. Scenarios of 300 users reached few of them, so the code
 behind them ran only at full size.
 
 ## Decision
@@ -18,8 +18,11 @@ With default limits, eight seeds (small 3 to 8, `single` 3, `several` 4) gave by
 
 ## Findings
 
+Seeds 1 to 1,500 first had 10 failures. After the fix, 8 of seeds 1 to 4,000 failed.
+
 | Lowered limits | Failure | Outcome |
 |---|---|---|
 | `max_backlog_segments` of 1 or 2 | Segments in flight count as a backlog, so a healthy session rejects plans | Fixed: the bound is at least one stream window |
-| `max_proposal_count` of at most 16, `max_window_rows` of at most 4 (seeds 347, 588, 844, 1349) | Batches wait `max_room_wait` for room that never suffices, and users are unserved at 18 s | Open. Minimized seed 1349 passes in a run of 40 s. Giving an empty queue room for any batch did not fix it |
+| `max_proposal_count` of at most 16, `max_window_rows` of at most 11 (seeds 347, 588, 844, 1349, 3352, 3373) | Batches wait `max_room_wait` for room that never suffices, and users are unserved at 18 s | Open. Minimized seed 1349 passes in a run of 40 s. Giving an empty queue room for any batch did not fix it |
 | `reviews_per_slice` of 3 (seed 322) | `leaked_lease`: a moving user is in two regions' planners at the end | Open. The same scenario passes when it lasts 19, 20, 25 or 40 s, so it is probably a transfer in progress |
+| `max_window_rows` of 1, `rows_per_slice` of 2 (seed 3866) | Users are unserved at 18 s | Open, not diagnosed |

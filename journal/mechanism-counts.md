@@ -18,12 +18,12 @@ Both aims were **missed**. The list of 22 was drawn up knowing the review's tota
 
 At 96786ce, 190 protocol timings were outside `core/timing.hpp`. A script moved them, and gave generic names a prefix.
 
-| Count | 62abf90 | After the move |
+| Count | 7c834b6 | After the move |
 |---|---|---|
 | Mechanisms | 15 | 15 |
-| Time constants in `src` | 390 | 389 |
-| Of those, in the protocol's modules | 245 | 244 |
-| Of those, in `core/timing.hpp` | 39 | 222 |
+| Time constants in `src` | 405 | 404 |
+| Of those, in the protocol's modules | 252 | 251 |
+| Of those, in `core/timing.hpp` | 40 | 229 |
 | Size thresholds | 17 | 17, of which 14 are in [`LoadLimits`](load-limits.md) |
 
 Four constants were merged into others, two became derived, three were added for two more asserted deadlines, and none was

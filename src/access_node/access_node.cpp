@@ -20,15 +20,6 @@ namespace skylease {
 namespace access_node {
 namespace {
 
-constexpr Duration min_map_lead = 30ms;
-constexpr Duration max_map_lead = 45ms;
-/// Covers the flight of a beacon, its timeout and the flight of a restore before the first maps.
-constexpr Duration beacon_lead = max_map_lead + 40ms;
-/// From the reply to a fence until the first plan arrives.
-constexpr Duration first_plan_lead = 350ms;
-/// A restarted node waits this long for a calibrated gateway before it asks terminals for the time.
-constexpr Duration terminal_time_delay = 500ms;
-constexpr Duration host_request_interval = 10ms;
 constexpr Epoch no_epoch = std::numeric_limits<Epoch>::min();
 
 /// Returns how long before an epoch node `id` sends its maps. Nodes differ, to spread the load.
@@ -132,7 +123,7 @@ class AccessNode final : public Node, public BeamInspector {
   /// The grant horizon allows for a renewal of one epoch from a clock that is `max_error` ahead, so
   /// an advance can use only the part of that bound that this clock provably does not.
   Duration get_advance() const {
-    return std::min(map_advance_.get_advance(), EpochClock::max_error - clock_.get_max_lead());
+    return std::min(map_advance_.get_advance(), max_clock_error - clock_.get_max_lead());
   }
   Time get_map_time(Epoch epoch) const {
     return get_epoch_start(epoch) - map_lead_ - get_advance();
@@ -236,7 +227,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (is_starting() || !clock_.is_synchronized()) mode = silent;
     if (mode != mode_ && mode == silent) {
       spdlog::warn("access node {} announces nothing: its clock error can exceed {} s",
-                   self_.network.get_access_node_name(self_.id), to_seconds(EpochClock::max_error));
+                   self_.network.get_access_node_name(self_.id), to_seconds(max_clock_error));
     }
     mode_ = mode;
     if (mode != silent) silence_start_.reset();
@@ -327,8 +318,7 @@ class AccessNode final : public Node, public BeamInspector {
     if (clock_.get_step_count() > step_count) {
       last_epoch_ = no_epoch;
       if (has_announced_)
-        silence_start_ =
-            self_.context.get_time() + 2 * EpochClock::max_error - max_unshortened_earliness;
+        silence_start_ = self_.context.get_time() + 2 * max_clock_error - max_unshortened_earliness;
     }
     if (next_epoch_) next_epoch_ = std::min(*next_epoch_, get_due_epoch() + 1);
   }

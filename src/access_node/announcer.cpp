@@ -9,15 +9,8 @@
 namespace skylease::access_node {
 namespace {
 
-/// A session without links is discarded after this many epochs without a reply.
-constexpr int reply_timeout_epochs = 24;
 /// A host acknowledges every 5 maps, and at once after the retransmission timeout of 950 ms.
 constexpr std::size_t max_unacknowledged_maps = 15;
-constexpr Epoch probe_interval_epochs = 2;
-/// A younger segment can have crossed the host's `map_overdue` in flight.
-constexpr Duration min_repeat_age = 15ms;
-/// Maps continue after the last removal, so that the host learns of a cut that preceded it.
-constexpr int linger_epochs = 3;
 /// The tags and the length of one element of `GrantMap.terms`, beyond its own size.
 constexpr std::size_t term_overhead_bytes = 2;
 
@@ -53,7 +46,7 @@ void Announcer::announce_epoch(Epoch epoch, Duration lead, Mode mode,
   std::vector<GrantChange> all_links;
   for (auto& [host, session] : hosts_) {
     const bool has_links = !session.link_counts.empty();
-    if ((++session.epochs_since_reply > reply_timeout_epochs && !has_links) ||
+    if ((++session.epochs_since_reply > host_reply_timeout_epochs && !has_links) ||
         mode == Mode::silent) {
       session.close();
     }
@@ -111,7 +104,7 @@ void Announcer::continue_session(HostSession& session, Epoch epoch,
   session.withheld_changes.assign(changes.begin(), changes.end());
   ++withheld_map_count_;
   if (session.mode >= Mode::probe_missed) ++session.withheld_map_count;
-  if (epoch % probe_interval_epochs == 0) session.stream.repeat_last_segment();
+  if (epoch % host_probe_interval_epochs == 0) session.stream.repeat_last_segment();
 }
 
 void Announcer::enqueue_map(HostSession& session, Epoch epoch,

@@ -4,11 +4,11 @@
 #include <utility>
 
 #include "core/errors.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::access_node {
 namespace {
 
-constexpr Epoch growth_retry_epochs = 10;
 /// Only a floor takes more ranges than this.
 constexpr std::size_t max_share_range_count = max_ranges_per_row;
 

@@ -9,23 +9,15 @@
 namespace skylease::access_node {
 namespace {
 
-constexpr Duration review_interval = 5s;
 /// A third of the round trips on a lossy relay can be lost or late. This many probes per epoch then
 /// all fail for two epochs once in 10^7.
 constexpr std::size_t lossy_probe_count = 8;
 /// Three clocks outvote a wrong one.
 constexpr std::size_t preferred_gateway_count = 3;
 
-// Thresholds in silent epochs. Jitter alone often causes one, and seldom two.
-constexpr Epoch backup_probe_epochs = 1;
-constexpr Epoch failover_epochs = 2;
-constexpr Epoch min_disconnect_epochs = 3;
 /// A cut has occurred if this many epochs of probes in a row got no reply.
 constexpr std::size_t cut_round_count = 3;
 constexpr std::size_t max_tracked_round_count = 16;
-/// The interval between searches grows by one epoch after each silence of this length.
-constexpr Epoch search_backoff_epochs = 20;
-constexpr Epoch max_search_interval_epochs = 3;
 
 constexpr std::size_t later_search_probe_count = 4;
 
@@ -50,7 +42,7 @@ void GatewayPaths::send_probes(bool samples_clock) {
   const bool reviews = self_.context.get_time() >= next_review_time_ && clock_.is_synchronized();
   if (reviews) {
     update_ranking();
-    next_review_time_ = self_.context.get_time() + review_interval;
+    next_review_time_ = self_.context.get_time() + gateway_review_interval;
   }
 
   boost::container::flat_set<GatewayId> gateways{active_};
@@ -125,9 +117,9 @@ void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
 void GatewayPaths::detect_overload(Duration round_trip) {
   const Time now = self_.context.get_time();
   min_round_trip_ = std::min(min_round_trip_, round_trip);
-  const bool is_late = round_trip - min_round_trip_ > timing::max_round_trip;
+  const bool is_late = round_trip - min_round_trip_ > max_round_trip;
   lateness_start_ = is_late ? std::min(lateness_start_, now) : infinite_time;
-  if (now - timing::max_reorder_delay > lateness_start_) overload_expiry_ = now + loss_memory;
+  if (now - max_reorder_delay > lateness_start_) overload_expiry_ = now + loss_memory;
 }
 
 void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gateway_time) {

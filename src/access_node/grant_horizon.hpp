@@ -3,13 +3,11 @@
 
 #include <algorithm>
 
+#include "core/timing.hpp"
 #include "core/tunables.hpp"
 #include "protocol/epoch_clock.hpp"
 
 namespace skylease::access_node {
-
-/// A map that is at most this early has the full renewals. It exceeds a relay's one-way delay.
-inline constexpr Duration max_unshortened_earliness = 100ms;
 
 /// Returns the bound on a grant's renewal plus the *earliness* of its map: the time by which the
 /// node's clock can be ahead of cluster time, and the map's advance.
@@ -17,12 +15,12 @@ constexpr Duration get_grant_horizon(const Tunables& tunables) {
   const Epoch renewal_epochs =
       std::max(tunables.min_rate_grant_epochs, tunables.best_effort_grant_epochs);
   return std::max<Duration>(renewal_epochs * epoch_duration + max_unshortened_earliness,
-                            epoch_duration + EpochClock::max_error);
+                            epoch_duration + max_clock_error);
 }
 
-/// Returns the longest renewal within the horizon. `earliness` is at most `EpochClock::max_error`.
+/// Returns the longest renewal within the horizon. `earliness` is at most `max_clock_error`.
 constexpr std::uint8_t get_max_renewal_epochs(const Tunables& tunables, Duration earliness) {
-  const Duration margin = std::clamp(earliness, max_unshortened_earliness, EpochClock::max_error);
+  const Duration margin = std::clamp(earliness, max_unshortened_earliness, max_clock_error);
   return static_cast<std::uint8_t>((get_grant_horizon(tunables) - margin) / epoch_duration);
 }
 

@@ -8,22 +8,10 @@
 namespace skylease::access_node {
 namespace {
 
-constexpr Duration leader_timeout = 450ms;
-constexpr Duration hello_interval = 200ms;
-/// Applies while a terminal without service waits for the leader.
-constexpr Duration urgent_hello_interval = 100ms;
-/// Bounds the traffic that a late leader causes on second paths.
-constexpr Duration copy_interval = 45ms;
 /// After this many Hellos no election is in progress, so the interval doubles unless a follower
 /// answers.
 constexpr std::size_t election_hello_count = 10;
-constexpr Duration offer_lifetime = 600ms;
 constexpr std::size_t prompt_hello_count = 2;
-constexpr Duration detour_lifetime = 30s;
-/// A detour is not probed, so only the leader's messages show that its gateway is alive.
-constexpr Duration detour_timeout = 300ms;
-/// A host has repeated an older uplink through another access node.
-constexpr Duration uplink_lifetime = 1s;
 
 }  // namespace
 
@@ -32,7 +20,7 @@ void LeaderRoute::set_leader(const Envelope& envelope) {
     // An election explains the silence. Only the paths of the fence show which gateways work.
     hello_count_ = 0;
     awaiting_receipt_since_.reset();
-    detour_expiry_ = leader_ ? self_.context.get_time() + detour_lifetime : Time::min();
+    detour_expiry_ = leader_ ? self_.context.get_time() + leader_detour_lifetime : Time::min();
     note_first_fence(envelope);
   }
   leader_ = envelope.source;
@@ -51,7 +39,7 @@ void LeaderRoute::note_gateway(GatewayId gateway) {
   last_heard_time_ = self_.context.get_time();
   last_heard_gateway_ = gateway;
   if (is_path_in_doubt() && last_heard_gateway_ != paths_.get_active_gateway()) {
-    detour_expiry_ = last_heard_time_ + detour_lifetime;
+    detour_expiry_ = last_heard_time_ + leader_detour_lifetime;
   }
 }
 
@@ -90,25 +78,26 @@ bool LeaderRoute::is_path_in_doubt() const {
   if (has_input_backlog()) return false;
   return reply_overdue_ || hello_count_ > 0 ||
          (awaiting_receipt_since_ &&
-          self_.context.get_time() - *awaiting_receipt_since_ >= timing::downlink_timeout);
+          self_.context.get_time() - *awaiting_receipt_since_ >= downlink_timeout);
 }
 
 GatewayId LeaderRoute::select_gateway() const {
   const Time now = self_.context.get_time();
   const bool avoids_active = now < detour_expiry_ || !paths_.is_active_confirmed();
-  return avoids_active && now - last_heard_time_ < detour_timeout ? last_heard_gateway_
-                                                                  : paths_.get_active_gateway();
+  return avoids_active && now - last_heard_time_ < leader_detour_timeout
+             ? last_heard_gateway_
+             : paths_.get_active_gateway();
 }
 
 void LeaderRoute::send_message(const std::string& payload, bool is_urgent) {
   const Time now = self_.context.get_time();
   const GatewayId gateway = select_gateway();
   self_.context.send_message({to_address(self_.id), *leader_, gateway}, payload);
-  // An idle session is quiet for longer than `detour_timeout`.
+  // An idle session is quiet for longer than `leader_detour_timeout`.
   if (now < detour_expiry_ && gateway != last_heard_gateway_) {
     self_.context.send_message({to_address(self_.id), *leader_, last_heard_gateway_}, payload);
   } else if ((is_urgent || is_path_in_doubt()) && now >= next_copy_time_) {
-    next_copy_time_ = now + copy_interval * get_backoff_factor(self_.network, self_.limits);
+    next_copy_time_ = now + uplink_copy_interval * get_backoff_factor(self_.network, self_.limits);
     send_copy(payload, gateway);
   }
 }
@@ -160,8 +149,7 @@ Time LeaderRoute::get_hello_time(bool has_leases) const {
   if ((!has_leases && !unanswered_since_) || !paths_.is_connected()) return infinite_time;
   if (reply_overdue_) return std::max(last_heard_time_, next_hello_time_);
   const Time receipt_deadline =
-      unanswered_since_ ? *unanswered_since_ + (leader_ ? timing::downlink_timeout : 0us)
-                        : infinite_time;
+      unanswered_since_ ? *unanswered_since_ + (leader_ ? downlink_timeout : 0us) : infinite_time;
   const Time plan_deadline = has_leases ? last_heard_time_ + leader_timeout : infinite_time;
   return std::max(std::min(receipt_deadline, plan_deadline), next_hello_time_);
 }

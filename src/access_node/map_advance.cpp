@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "core/timing.hpp"
+
 namespace skylease::access_node {
 namespace {
 
 /// The next delay can exceed the recent ones, so the advance is a multiple of their lateness.
 constexpr int safety_factor = 2;
-/// A faster decrease would leave a gap between two maps that looks like a failure.
-constexpr Duration max_decrease_per_epoch = 5ms;
 
 }  // namespace
 
@@ -28,7 +28,8 @@ void MapAdvance::begin_epoch(Duration timer_delay) {
   const Duration lateness =
       get_second_highest(timer_delays_) + get_second_highest(delivery_delays_) - usual_lead_;
   advance_ = std::clamp<Duration>(
-      std::max(safety_factor * lateness, advance_ - max_decrease_per_epoch), 0ms, max_advance);
+      std::max(safety_factor * lateness, advance_ - max_advance_decrease_per_epoch), 0ms,
+      max_map_advance);
   index_ = (index_ + 1) % timer_delays_.size();
   delivery_delays_[index_] = 0ms;
 }

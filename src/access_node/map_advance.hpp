@@ -4,14 +4,13 @@
 #include <array>
 
 #include "core/time.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::access_node {
 
 /// Follows the delays that recur. A single one, such as a pause, changes nothing.
 class MapAdvance {
  public:
-  static constexpr Duration max_advance = 150ms;
-
   /// Without an advance, maps leave `usual_lead` before their epoch.
   explicit MapAdvance(Duration usual_lead) : usual_lead_(usual_lead) {}
 

@@ -9,8 +9,6 @@
 namespace skylease::access_node {
 namespace {
 
-constexpr Epoch load_lifetime_epochs = 3;
-
 std::uint16_t limit_to_beam(int unit_count) { return std::min(unit_count, units_per_beam); }
 
 }  // namespace

@@ -4,12 +4,12 @@
 #include <tuple>
 #include <utility>
 
+#include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::access_node {
 namespace {
 
-constexpr int heartbeat_epochs = 2;
 /// A leader sends each fence through this many gateways.
 constexpr int fence_path_count = 2;
 /// A segment also carries a foreign load row of up to 8 bytes for each beam.

@@ -5,6 +5,8 @@
 #include <tuple>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::access_node {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr int max_unused_units = 250;
 /// A correction leaves this many units unused, so that the next arrivals change no other grant.
 constexpr int headroom_units = 100;
 constexpr float max_level_drift = 0.05F;
-/// A request that takes turns is due after this many epochs without a unit.
-constexpr std::uint16_t turn_wait_epochs = 3;
 
 float scale_level(float level, const ShareRequest& request) {
   return level * static_cast<float>(request.weight);

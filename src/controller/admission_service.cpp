@@ -1,6 +1,7 @@
 #include "controller/admission_service.hpp"
 
 #include "controller/answers.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::controller {
 namespace {
@@ -8,10 +9,6 @@ namespace {
 using scheduler::UserEvent;
 using scheduler::UserPhase;
 
-/// A minimum is acknowledged this long after its commit, when its first grant has arrived.
-constexpr Epoch min_rate_answer_delay_epochs = 4;
-/// A transferred user keeps its leases this long, so that the new region's begin before they end.
-constexpr Epoch departure_epochs = 30;
 constexpr std::size_t prefetch_distance = 8;
 constexpr int users_per_deadline_check = 1024;
 

@@ -1,22 +1,15 @@
 #include "controller/advance_fencer.hpp"
 
+#include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
 namespace {
 
-/// A failover has restored service by then.
-constexpr Duration start_delay = 3s;
-constexpr Duration step_interval = 20ms;
 constexpr std::size_t steps_per_sweep = 25;
 /// The cost of a fence, in coverage tests.
 constexpr int fence_work = 8;
-constexpr Duration coverage_test_interval = 30s;
-constexpr Duration first_retry_interval = 400ms;
-/// A satellite that restarts has lost the term.
-constexpr Duration refresh_interval = 100s;
 constexpr std::uint32_t max_backoff_exponent = 8;
-constexpr Duration horizon = min_token_validity + 2 * coverage_test_interval;
 /// An aircraft travels this far within `horizon`.
 constexpr double travel_margin_km = 250;
 
@@ -27,12 +20,13 @@ AdvanceFencer::AdvanceFencer(Environment& environment, const LoadRegistry& loads
     : environment_(environment),
       loads_(loads),
       sessions_(sessions),
-      next_step_time_(environment.get_time() + start_delay) {}
+      next_step_time_(environment.get_time() + advance_fence_start_delay) {}
 
 void AdvanceFencer::handle_timer(Epoch epoch) {
   const Time now = environment_.get_time();
-  if (now < next_step_time_ || environment_.context.get_input_delay() > step_interval) return;
-  next_step_time_ = now + step_interval;
+  if (now < next_step_time_ || environment_.context.get_input_delay() > advance_fence_step_interval)
+    return;
+  next_step_time_ = now + advance_fence_step_interval;
   add_new_areas();
   const Time start = get_epoch_start(epoch);
   const std::size_t satellite_count = environment_.network.get_satellite_count();
@@ -51,7 +45,8 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
     const auto untested_areas = std::span(areas_).subspan(target.uncovered_area_count);
     if (untested_areas.empty()) continue;
     ++work;
-    if (may_cover_areas(environment_.network, satellite, start, start + horizon, untested_areas)) {
+    if (may_cover_areas(environment_.network, satellite, start, start + advance_fence_horizon,
+                        untested_areas)) {
       send_fence(satellite, epoch);
       work += fence_work;
     } else {
@@ -86,9 +81,9 @@ void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
                                 .value_or(gateways[target.unanswered_count % gateways.size()]);
   environment_.send_to_node(satellite, gateway, message);
   ++environment_.counters.advance_fences;
-  target.fence_time =
-      environment_.get_time() +
-      first_retry_interval * (1 << std::min(target.unanswered_count++, max_backoff_exponent));
+  target.fence_time = environment_.get_time() +
+                      advance_fence_retry_interval *
+                          (1 << std::min(target.unanswered_count++, max_backoff_exponent));
 }
 
 void AdvanceFencer::handle_receipt(AccessNodeId node, GatewayId gateway,
@@ -102,11 +97,11 @@ void AdvanceFencer::handle_receipt(AccessNodeId node, GatewayId gateway,
   const Time now = environment_.get_time();
   target.gateway = gateway;
   if (receipt.highest_term() > 0) {
-    target.fence_time = now + refresh_interval;
+    target.fence_time = now + advance_fence_refresh_interval;
     target.unanswered_count = 0;
   } else if (std::exchange(target.incarnation, receipt.incarnation()) != receipt.incarnation()) {
     target.confirmation_round = replica.request_confirmation(now);
-    target.fence_time = now + first_retry_interval;
+    target.fence_time = now + advance_fence_retry_interval;
     target.unanswered_count = 0;
   }
 }

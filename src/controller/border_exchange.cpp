@@ -1,5 +1,7 @@
 #include "controller/border_exchange.hpp"
 
+#include "core/timing.hpp"
+
 namespace skylease {
 
 auto RowCodec<TileLoad>::encode_row(const TileLoad& row) -> Values {
@@ -13,9 +15,6 @@ std::optional<TileLoad> RowCodec<TileLoad>::decode_row(const Values& values) {
 
 namespace controller {
 namespace {
-
-constexpr std::uint64_t publish_interval_epochs = 4;
-constexpr std::uint64_t repair_interval_epochs = 25 * publish_interval_epochs;
 
 /// A new region has missed the earlier loads, and must know them before it admits a user.
 bool is_about_to_serve(const Region& region, Epoch epoch) {

@@ -10,15 +10,11 @@
 #include "controller/peer_router.hpp"
 #include "controller/succession.hpp"
 #include "controller/warm_planner.hpp"
+#include "core/timing.hpp"
 
 namespace skylease {
 namespace controller {
 namespace {
-
-constexpr Duration clock_sample_interval = 1s;
-constexpr Duration urgent_clock_sample_interval = 50ms;
-constexpr Duration status_log_interval = 5s;
-constexpr Duration preload_interval = 5ms;
 
 class Controller final : public Node, private raft::Host {
  public:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/random.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::controller {
 namespace {
@@ -14,10 +15,6 @@ constexpr int min_sample_count = 7;
 constexpr int max_sample_count = 14;
 /// A transfer discards the undecided requests, so a busy leader waits for its burst to end.
 constexpr int busy_sample_count = 20;
-/// Tolerates one lost sample.
-constexpr Duration sample_lifetime = 5 * load_sample_interval / 2;
-constexpr Duration min_backoff = 30s;
-constexpr Duration max_backoff = 30min;
 
 }  // namespace
 

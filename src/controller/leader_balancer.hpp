@@ -6,10 +6,9 @@
 #include <optional>
 
 #include "core/node.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::controller {
-
-inline constexpr Duration load_sample_interval = 1s;
 
 /// Decides from one sample per `load_sample_interval`. It sends nothing itself.
 class LeaderBalancer {

@@ -3,27 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/warm_planner.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::controller {
 namespace {
 
-/// The interval of batched proposals, answers, and passes for users that lost a link.
-constexpr Duration tick_interval = 10ms;
-/// The longest that a new leader loads users or leases before it handles messages again.
-constexpr Duration slice_duration = 16ms;
 constexpr std::size_t prefetch_distance = 16;
 constexpr std::size_t entries_per_deadline_check = 1024;
-/// Raft sends one burst of entries per timer call, so a slice must not decide more than fit in it.
-constexpr Duration admission_slice_duration = 4ms;
-/// About twice what one core needs, because a repeated row costs more than a late repeat.
-constexpr Duration time_per_request = 4us;
-constexpr Duration time_per_review = 8us;
-constexpr Duration stall_threshold = 150ms;
-/// A leader whose passes take whole epochs still answers requests.
-constexpr Duration min_slice_duration = 500us;
-/// Behind a backlog, receipts and answers wait this long, so that they fill their datagrams.
-constexpr Duration burst_downlink_interval = 20ms;
-constexpr Duration max_snapshot_deferral = 10s;
 
 }  // namespace
 
@@ -146,7 +132,7 @@ void Leadership::set_foreign_loads(std::span<const TileLoad> loads) {
 
 void Leadership::handle_timer() {
   const Time started = environment_.get_time();
-  if (started > next_timer_ + stall_threshold) sessions_.handle_stall();
+  if (started > next_timer_ + leader_stall_threshold) sessions_.handle_stall();
   const Epoch epoch = get_epoch(clock_.get_time() - planning_offset);
   const bool periodic = epoch > epoch_;
   if (periodic) begin_epoch(epoch);
@@ -214,7 +200,8 @@ Duration Leadership::get_tick_interval() const {
   const bool is_loading =
       users_loaded_ ? uplinks_.has_due_batches() : loaded_entry_count_ < inherited_users_.size();
   if (is_loading) return 0ms;
-  return can_admit() && admissions_.has_queued_users() ? admission_slice_duration : tick_interval;
+  return can_admit() && admissions_.has_queued_users() ? admission_slice_duration
+                                                       : leader_tick_interval;
 }
 
 void Leadership::flush_downlinks() {

@@ -4,6 +4,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
@@ -11,17 +12,7 @@ namespace {
 
 /// A session ranks this many gateways first, because sorting thousands would delay a failover.
 constexpr std::size_t ranking_growth_factor = 8;
-constexpr Duration fence_interval = 170ms;
-/// A plan is acknowledged within one round trip and one epoch, which is at most 260 ms.
-constexpr Duration unresponsive_timeout = 330ms;
-constexpr Duration session_timeout = 2500ms;
-/// Slightly less than 2 epochs and 1 s, so that timer jitter never skips a renewal.
-constexpr Duration renewal_interval = 150ms;
-constexpr Duration min_idle_renewal_interval = 950ms;
 constexpr int prompt_fence_count = 4;
-constexpr std::size_t large_report_lease_count = 4000;
-/// The time in which a lost segment of a lease report is repeated.
-constexpr Duration max_report_gap = 400ms;
 
 }  // namespace
 
@@ -147,7 +138,8 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   for (const UserId user : *unmet_users) planner_.handle_unmet_lease(node_, user);
   for (const UserLease& in_force : *claims) {
     if (in_force.lease.beam >= environment_.network.get_beam_count(node_)) return false;
-    if (state_.connected || state_.reported_leases.size() >= large_report_lease_count)
+    if (state_.connected ||
+        state_.reported_leases.size() >= environment_.get_limits().large_report_lease_count)
       state_.reported_claims.push_back(in_force);
   }
   if (state_.connected) adopt_claims();
@@ -181,7 +173,7 @@ bool NodeSession::is_responsive(Time now) const {
 }
 
 bool NodeSession::is_reading_leases(Time now) const {
-  return state_.reported_leases.size() >= large_report_lease_count &&
+  return state_.reported_leases.size() >= environment_.get_limits().large_report_lease_count &&
          now < last_reply_time_ + max_report_gap;
 }
 
@@ -227,7 +219,7 @@ void NodeSession::send_fence() {
   const int factor = ++state_.fence_count < prompt_fence_count
                          ? 1
                          : get_backoff_factor(environment_.network, environment_.get_limits());
-  state_.next_fence_time = environment_.get_time() + factor * fence_interval;
+  state_.next_fence_time = environment_.get_time() + factor * max_round_trip;
 }
 
 /// A plan per urgent pass would keep a late node late, so it gets all changes once per epoch.

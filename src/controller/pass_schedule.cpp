@@ -1,14 +1,11 @@
 #include "controller/pass_schedule.hpp"
 
+#include "core/timing.hpp"
+
 namespace skylease::controller {
 namespace {
 
 using scheduler::Priority;
-
-constexpr Duration latest_planning_offset = 55ms;
-constexpr Duration planning_budget = 20ms;
-/// The quota covers a whole region in this time. An admitted user is owed a link within 5 s.
-constexpr std::size_t review_cycle_epochs = 25;
 
 }  // namespace
 

@@ -4,16 +4,10 @@
 #include <optional>
 
 #include "core/load_limits.hpp"
+#include "core/timing.hpp"
 #include "scheduler/user_state.hpp"
 
 namespace skylease::controller {
-
-/// A plan made in epoch k is for epoch k + 2. Its grant map leaves 155 ms after the start of k at
-/// the earliest and the relay takes up to 80 ms, so the plan must leave within 75 ms.
-inline constexpr Epoch plan_lead_epochs = 2;
-inline constexpr Duration latest_send_offset = 75ms;
-/// The periodic pass starts this long after its epoch.
-inline constexpr Duration planning_offset = 15ms;
 
 struct PassConditions {
   bool periodic = false;

@@ -1,11 +1,10 @@
 #include "controller/peer_router.hpp"
 
+#include "core/timing.hpp"
+
 namespace skylease::controller {
 namespace {
 
-constexpr Duration direct_path_lifetime = 200ms;
-/// Longer than a round trip through a relay, which has four hops.
-constexpr Duration detour_lifetime = 500ms;
 constexpr std::size_t min_relaying_member_count = 3;
 /// The tags, lengths and fields of a RelayedMessage, and of the Messages inside and around it.
 constexpr std::size_t relay_overhead_bytes = 16;
@@ -67,7 +66,7 @@ bool PeerRouter::handle_message(std::size_t sender_index, const wire::Message& m
   }
   if (Peer& peer = peers_[relayed.source()];
       !relayed.hears_destination() || now >= peer.direct_expiry) {
-    peer.detour_expiry = now + detour_lifetime;
+    peer.detour_expiry = now + peer_detour_lifetime;
     peer.relay_index = sender_index;
   }
   wire::Message payload;

@@ -4,6 +4,7 @@
 
 #include "controller/environment.hpp"
 #include "controller/user_table.hpp"
+#include "core/timing.hpp"
 
 namespace skylease::controller {
 
@@ -63,9 +64,6 @@ class ProposalQueue {
   Proposal take_proposal(UserId user) { return proposals_.take_value(user); }
 
  private:
-  /// Each flush costs every replica a disk sync, which can take a millisecond of CPU time.
-  static constexpr Duration min_flush_interval = 35ms;
-
   const Environment& environment_;
   UserTable<Proposal> proposals_;
   std::vector<LedgerEntry> unproposed_;

@@ -2,24 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/timing.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease::controller {
-namespace {
-
-/// After a failover, planning waits for the leases of all access nodes, so that it does not move
-/// every user to the first that replied. Round trips differ by at most 120 ms.
-constexpr Duration settling_timeout = 160ms;
-/// A large report takes several round trips. Planning its users meanwhile would replace their
-/// links.
-constexpr Duration max_report_wait = 1s;
-constexpr Epoch idle_session_epochs = 50;
-constexpr Duration congestion_lifetime = 5s;
-constexpr Duration min_large_tenure = 10s;
-constexpr Duration min_isolated_tenure = 3s;
-constexpr Duration recent_reply_age = 700ms;
-
-}  // namespace
 
 SessionTable::SessionTable(Environment& environment, scheduler::Planner& planner)
     : environment_(environment),

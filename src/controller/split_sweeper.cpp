@@ -7,8 +7,6 @@
 namespace skylease::controller {
 namespace {
 
-constexpr Epoch pass_epoch_count = split_pass_duration / epoch_duration;
-constexpr Epoch min_pass_epoch_count = 5;
 /// A prime above any ledger's size. As a stride it spreads the users of one tile, which are
 /// neighbours in the ledger and share beams, over the whole pass.
 constexpr std::size_t stride = 2'654'435'761;
@@ -24,7 +22,7 @@ void SplitSweeper::begin_epoch(Epoch epoch) {
   }
   for (const UserId user : std::exchange(late_users_, {}))
     try_transfer_user(*environment_.ledger.find_entry(user));
-  std::size_t transfer_quota = pass_entry_count_ / pass_epoch_count + 1;
+  std::size_t transfer_quota = pass_entry_count_ / split_pass_epochs + 1;
   for (std::size_t count = std::min(entries_per_epoch_, remaining_entry_count_);
        count > 0 && transfer_quota > 0; --count) {
     transfer_quota -=
@@ -34,10 +32,10 @@ void SplitSweeper::begin_epoch(Epoch epoch) {
 
 // The later a new leader starts, the fewer users are left, so it scans faster and ends on time.
 void SplitSweeper::begin_pass(Epoch epoch) {
-  Epoch epoch_count = min_pass_epoch_count;
+  Epoch epoch_count = min_split_pass_epochs;
   for (const Region& region : environment_.network.regions) {
     if (region.parent != environment_.region || region.first_epoch > epoch) continue;
-    epoch_count = std::max(epoch_count, region.first_epoch + pass_epoch_count - epoch);
+    epoch_count = std::max(epoch_count, region.first_epoch + split_pass_epochs - epoch);
   }
   remaining_entry_count_ = pass_entry_count_ = environment_.ledger.get_entries().size();
   entries_per_epoch_ = pass_entry_count_ / epoch_count + 1;

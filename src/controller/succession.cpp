@@ -4,14 +4,10 @@
 
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::controller {
 namespace {
-
-/// Ranks a replica without gateway contact after all others.
-constexpr Duration isolated_candidacy_delay = 400ms;
-/// An access node that still hears no leader has sent another Hello by then.
-constexpr Duration deferred_notice_lifetime = 200ms;
-constexpr Duration max_election_duration = 1s;
 
 wire::Message make_offer() {
   wire::Message offer;

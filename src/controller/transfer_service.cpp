@@ -1,12 +1,8 @@
 #include "controller/transfer_service.hpp"
 
+#include "core/timing.hpp"
+
 namespace skylease::controller {
-namespace {
-
-/// The destination commits within this time, and answers the next offer with a receipt.
-constexpr Epoch offer_interval_epochs = 2;
-
-}  // namespace
 
 RegionId TransferService::find_owner(TileId tile) const {
   // A new region can get users from its parent before it learns of, or reaches, its first epoch.

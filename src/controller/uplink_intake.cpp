@@ -8,12 +8,6 @@ namespace {
 constexpr std::size_t typical_row_bytes = 28;
 constexpr std::size_t max_rows_per_batch =
     max_payload_bytes / std::tuple_size_v<RowCodec<AdmissionRequest>::Values>;
-/// The host has repeated the rows of an older batch. This bounds the queue.
-constexpr Duration batch_lifetime = 2 * timing::max_request_period;
-/// A receipt lets the host postpone that repeat until the requests are overdue.
-constexpr Duration received_batch_lifetime = timing::overdue_request_age;
-/// Requests wait this long for room among the proposals, before new users are refused.
-constexpr Duration max_room_wait = 1s;
 
 }  // namespace
 
@@ -57,7 +51,7 @@ bool UplinkIntake::apply_only_reports(Source source, const wire::UplinkBatchOutl
 
 void UplinkIntake::expire_batches() {
   const auto is_expired = [now = environment_.get_time()](const QueuedBatch& batch) {
-    return now >= batch.arrival + (batch.has_receipt ? received_batch_lifetime : batch_lifetime);
+    return now >= batch.arrival + (batch.has_receipt ? overdue_request_age : batch_lifetime);
   };
   for (; !queue_.empty() && is_expired(queue_.front()); queue_.pop_front()) {
     queued_byte_count_ -= queue_.front().bytes.size();

@@ -78,6 +78,7 @@ struct LoadLimits {
   std::size_t min_review_quota = 2000;
   /// With this many unacknowledged passes, a node gets only periodic plans.
   std::size_t max_pending_pass_count = 8;
+  std::size_t large_report_lease_count = 4000;
   std::size_t max_proposal_count = 250'000;
   /// A flush commits as a whole, and applying it must not delay a planning pass.
   std::size_t max_unproposed_count = 4096;
@@ -145,6 +146,7 @@ constexpr void visit_load_limits(LoadLimits& limits, Visitor&& visit) {
   visit("max_unsettled_user_count", limits.max_unsettled_user_count);
   visit("min_review_quota", limits.min_review_quota);
   visit("max_pending_pass_count", limits.max_pending_pass_count);
+  visit("large_report_lease_count", limits.large_report_lease_count);
   visit("max_proposal_count", limits.max_proposal_count);
   visit("max_unproposed_count", limits.max_unproposed_count);
   visit("max_duplicated_user_count", limits.max_duplicated_user_count);

@@ -4,20 +4,14 @@
 #include <vector>
 
 #include "core/random.hpp"
+#include "core/timing.hpp"
 #include "protocol/epoch_clock.hpp"
 #include "topology/network.hpp"
 
 namespace skylease {
 namespace {
 
-constexpr Duration synchronized_request_interval = 1s;
-constexpr Duration unsynchronized_request_interval = 20ms;
-/// Requests stay frequent for this long, so that a corrected clock has many samples.
-constexpr Duration startup_time = 1s;
-constexpr Duration node_request_interval = 2ms;
 constexpr std::size_t min_gateway_peer_count = 5;
-/// The sender of an older message has timed out, so forwarding it would only delay newer ones.
-constexpr Duration max_input_delay = 400ms;
 
 /// Returns the other gateways and, where those are too few to outvote a wrong one, the controllers.
 /// They are shuffled, because neighbours in a network's lists share a zone and its faults.
@@ -50,7 +44,7 @@ class Gateway final : public Node {
         next_request_time_(time_peers_.empty() ? infinite_time : start_time_) {}
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
-    if (context_.get_input_delay() > max_input_delay) {
+    if (context_.get_input_delay() > max_gateway_input_delay) {
       ++expired_count_;
       return;
     }
@@ -77,10 +71,9 @@ class Gateway final : public Node {
   void handle_timer() override {
     const Time now = context_.get_time();
     clock_.request_time(time_peers_[request_count_++ % time_peers_.size()]);
-    const bool settled =
-        clock_.is_synchronized() && !clock_.is_calibrating() && now - start_time_ >= startup_time;
-    next_request_time_ =
-        now + (settled ? synchronized_request_interval : unsynchronized_request_interval);
+    const bool settled = clock_.is_synchronized() && !clock_.is_calibrating() &&
+                         now - start_time_ >= gateway_startup_time;
+    next_request_time_ = now + (settled ? clock_sample_interval : unsynchronized_request_interval);
   }
 
   Time get_next_timer() const override { return next_request_time_; }

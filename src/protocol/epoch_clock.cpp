@@ -3,30 +3,15 @@
 #include <algorithm>
 #include <functional>
 
+#include "core/timing.hpp"
+
 namespace skylease {
 namespace {
 
-constexpr Duration request_timeout = 1s;
 constexpr std::size_t max_request_count = 128;
 constexpr std::size_t max_source_count = 9;
 constexpr std::size_t max_sample_count = 32;
-constexpr Duration source_timeout = 60s;
-/// Correct clocks differ by up to this much, because each process reads the wall clock only once.
-constexpr Duration sample_tolerance = 1ms;
-/// A slower round trip can have been held or congested in one direction only.
-constexpr Duration max_fast_round_trip = 170ms;
 constexpr int fast_samples_per_midpoint = 30;
-/// With that many fast samples, the midpoint is trusted to this error. That exposes an offset which
-/// is below the one-way delay, yet large enough to make grant maps late.
-constexpr Duration max_midpoint_error = 16ms;
-/// Distant peers need this long to answer. Near ones can share the node's wrong wall clock.
-constexpr Duration settling_time = 250ms;
-/// A restarted controller or access node waits this long for a gateway to find a running clock.
-constexpr Duration synchronized_peer_timeout = 650ms;
-/// Calibration lasts this long from the first response of a calibrated peer...
-constexpr Duration calibration_duration = 3s;
-/// ...and ends this long after the start in any case.
-constexpr Duration calibration_timeout = 20s;
 constexpr std::uint64_t responses_per_step = 6;
 /// The offset changes by 1 us per this many microseconds.
 constexpr int slew_divisor = 20;
@@ -78,14 +63,15 @@ bool EpochClock::is_synchronized() const {
 }
 
 Duration EpochClock::get_max_lag() const {
-  if (!consensus_ || is_provisional_) return max_error;
+  if (!consensus_ || is_provisional_) return max_clock_error;
   return std::clamp(proven_consensus_.high - get_offset(context_.get_time()), Duration{},
-                    max_error);
+                    max_clock_error);
 }
 
 Duration EpochClock::get_max_lead() const {
-  if (!consensus_ || is_provisional_) return max_error;
-  return std::clamp(get_offset(context_.get_time()) - proven_consensus_.low, Duration{}, max_error);
+  if (!consensus_ || is_provisional_) return max_clock_error;
+  return std::clamp(get_offset(context_.get_time()) - proven_consensus_.low, Duration{},
+                    max_clock_error);
 }
 
 Metrics EpochClock::get_metrics() const {
@@ -96,7 +82,7 @@ Metrics EpochClock::get_metrics() const {
 void EpochClock::request_time(NodeAddress peer) {
   const Time now = context_.get_time();
   std::erase_if(requests_,
-                [&](const Request& request) { return now - request.sent > request_timeout; });
+                [&](const Request& request) { return now - request.sent > clock_request_timeout; });
   if (requests_.size() == max_request_count) requests_.erase(requests_.begin());
   requests_.push_back({peer, context_.draw_random(), now});
   wire::Message message;
@@ -109,7 +95,7 @@ std::optional<Duration> EpochClock::get_round_trip(NodeAddress peer,
   const auto request = std::ranges::find(requests_, response.nonce(), &Request::nonce);
   if (request == requests_.end() || request->peer != peer) return std::nullopt;
   const Duration round_trip = context_.get_time() - request->sent;
-  if (round_trip > request_timeout) return std::nullopt;
+  if (round_trip > clock_request_timeout) return std::nullopt;
   return round_trip;
 }
 
@@ -154,7 +140,7 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
     calibration_end_ = std::min(calibration_end_, now + calibration_duration);
   }
   const Duration low = Time{response.time_us()} - now;
-  source.add_sample({low - sample_tolerance, low + *round_trip + sample_tolerance});
+  source.add_sample({low - clock_sample_tolerance, low + *round_trip + clock_sample_tolerance});
   if (!first_response_time_) first_response_time_ = now;
   if (peer.role == Role::gateway)
     gateway_wait_end_ = std::min(gateway_wait_end_, now + synchronized_peer_timeout);
@@ -164,7 +150,7 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
 
 EpochClock::Source& EpochClock::touch_source(NodeAddress peer, Time now) {
   std::erase_if(sources_,
-                [&](const Source& source) { return now - source.updated > source_timeout; });
+                [&](const Source& source) { return now - source.updated > clock_source_timeout; });
   const auto source = std::ranges::find(sources_, peer, &Source::peer);
   if (source != sources_.end()) {
     std::rotate(source, source + 1, sources_.end());
@@ -191,7 +177,7 @@ void EpochClock::Source::add_sample(Interval sample) {
   samples.push_back(sample);
   if (samples.size() > max_sample_count) samples.erase(samples.begin());
   const auto fast_sample_count = std::ranges::count_if(samples, [](const Interval& interval) {
-    return interval.high - interval.low <= max_fast_round_trip;
+    return interval.high - interval.low <= max_round_trip;
   });
   if (fast_sample_count < fast_samples_per_midpoint) return;
   const Duration midpoint = bounds.get_midpoint();
@@ -242,14 +228,14 @@ EpochClock::Interval EpochClock::find_majority(std::vector<Interval> votes) {
 
 void EpochClock::update_estimate(Time now) {
   std::vector<Interval> votes = collect_votes(now, &Source::bounds);
-  if (votes.empty() || now - *first_response_time_ < settling_time) return;
+  if (votes.empty() || now - *first_response_time_ < clock_settling_time) return;
 
   const Interval majority = find_majority(votes);
   const Duration offset = get_offset(now);
   contradicted_ =
       std::ranges::any_of(votes, [&](const Interval& vote) { return !vote.contains(offset); });
   // Slow round trips that agree with the clock are no evidence against its earlier bounds.
-  if (majority.high - majority.low > 2 * max_error ||
+  if (majority.high - majority.low > 2 * max_clock_error ||
       (consensus_ && majority.contains(offset) && !majority.is_near(offset))) {
     return;
   }
@@ -262,7 +248,7 @@ void EpochClock::update_estimate(Time now) {
   // Restarted clocks that followed the midpoints of slow round trips to each other would drift
   // away together.
   const bool trusts_midpoint = get_required_quality() > Quality::provisional ||
-                               majority.high - majority.low <= max_fast_round_trip;
+                               majority.high - majority.low <= max_round_trip;
   const bool follows_peers =
       is_calibrating() ? !majority.contains(0us) ||
                              (trusts_midpoint && std::chrono::abs(estimate) > max_midpoint_error)
@@ -272,11 +258,12 @@ void EpochClock::update_estimate(Time now) {
   // With a consensus, a clock follows only synchronized peers. It must therefore become
   // synchronized without another sample, or all clocks can wait for each other.
   if (!consensus_ && !majority.is_near(target)) return;
-  const bool is_far_off = std::chrono::abs(estimate - offset) > max_error;
+  const bool is_far_off = std::chrono::abs(estimate - offset) > max_clock_error;
   const bool tolerates_step = self_.role == Role::gateway ||
                               (is_far_off && (self_.role == Role::controller || is_provisional_));
   const bool can_step = !consensus_ || (is_calibrating() && tolerates_step);
-  target_offset_ = std::clamp(target, majority.high - max_error, majority.low + max_error);
+  target_offset_ =
+      std::clamp(target, majority.high - max_clock_error, majority.low + max_clock_error);
   start_offset_ = can_step ? target_offset_ : offset;
   if (start_offset_ != offset) ++step_count_;
   slew_start_ = now;

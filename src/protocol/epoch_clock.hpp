@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/node.hpp"
+#include "core/timing.hpp"
 #include "protocol/messages.pb.h"
 
 namespace skylease {
@@ -20,20 +21,17 @@ namespace skylease {
 /// it meanwhile. If none kept running, access nodes take the time of terminal hosts.
 class EpochClock {
  public:
-  /// A synchronized clock is provably within this distance of cluster time.
-  static constexpr Duration max_error = 250ms;
-
   EpochClock(NodeContext& context, NodeAddress self, bool first_start = true);
 
   /// Returns cluster time. It can step only before `is_synchronized()` first returns true, or
-  /// while calibrating. A controller or access node then steps only by more than `max_error`.
+  /// while calibrating. A controller or access node then steps only by more than `max_clock_error`.
   Time get_time() const;
   /// Returns the first reading of the node's clock at which `get_time()` reaches `cluster_time`.
   Time to_local_time(Time cluster_time) const;
   std::uint64_t get_step_count() const { return step_count_; }
   bool is_synchronized() const;
-  /// Returns how far a synchronized clock can be behind cluster time. It is below `max_error` only
-  /// after round trips to calibrated peers.
+  /// Returns how far a synchronized clock can be behind cluster time. It is below `max_clock_error`
+  /// only after round trips to calibrated peers.
   Duration get_max_lag() const;
   /// Likewise, how far it can be ahead.
   Duration get_max_lead() const;
@@ -62,7 +60,7 @@ class EpochClock {
     Duration get_midpoint() const { return (low + high) / 2; }
     bool contains(Duration offset) const { return low <= offset && offset <= high; }
     bool is_near(Duration offset) const {
-      return high - offset <= max_error && offset - low <= max_error;
+      return high - offset <= max_clock_error && offset - low <= max_clock_error;
     }
   };
 

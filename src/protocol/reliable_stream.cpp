@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease {
 namespace {
 
@@ -11,7 +13,6 @@ constexpr int prompt_transmission_count = 3;
 constexpr int max_requested_transmissions = 6;
 /// A timeout repeats this many of the oldest segments, and the newest one.
 constexpr std::size_t oldest_probe_count = 2;
-constexpr Duration max_timeout_extension = 1s;
 
 }  // namespace
 

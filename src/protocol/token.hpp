@@ -2,13 +2,10 @@
 #pragma once
 
 #include "core/node.hpp"
+#include "core/timing.hpp"
 #include "protocol/packed_rows.hpp"
 
 namespace skylease {
-
-inline constexpr Duration token_lifetime = 30min;
-/// While its region has a leader, a terminal's token stays valid for at least this long.
-inline constexpr Duration min_token_validity = 15min;
 
 struct AdmissionToken {
   UserId user{};

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/minimum_split.hpp"
 
@@ -12,8 +13,6 @@ namespace {
 constexpr int margin_floor_count = 3;
 /// Traffic is split onto a further link only for this relative gain in rate.
 constexpr double min_split_gain = 0.2;
-/// Makes the planner look for a whole floor again after 1 to 2 s.
-constexpr int kept_floor_valid_epochs = max_handover_lead_epochs + 10;
 /// A factor that outweighs any difference between the scores of a policy.
 constexpr float tier_factor = 1e7F;
 

@@ -1,5 +1,6 @@
 #include "scheduler/candidates.hpp"
 
+#include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "topology/beams.hpp"
 
@@ -10,8 +11,6 @@ namespace {
 constexpr double fixed_position_error_km = 0.02;
 constexpr double moving_position_error_km = 0.6;
 constexpr int moving_cell_visible_epochs = 600;
-/// The validity of a beam that the user is about to leave at an unknown time.
-constexpr int uncertain_valid_epochs = 3;
 constexpr int uncontended_idle_units = units_per_beam / 5;
 
 /// Limits `candidate` to what also holds on the tile of `next_view`.

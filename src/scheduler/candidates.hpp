@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "core/timing.hpp"
 #include "core/tunables.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/node_load.hpp"
@@ -12,9 +13,6 @@
 
 namespace skylease::scheduler {
 
-/// A user leaves a beam at most this long before the beam stops covering it. Beams overlap by 3 s,
-/// so the next beam already covers the user then.
-inline constexpr int max_handover_lead_epochs = 28;
 static_assert(max_handover_lead_epochs < min_view_lookahead_epochs);
 
 /// A plan takes effect one or two epochs after it is sent in `epoch`.

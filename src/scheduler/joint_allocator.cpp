@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "core/timing.hpp"
+
 namespace skylease::scheduler {
 namespace {
 
@@ -11,11 +13,6 @@ constexpr double split_cost = 0.002;
 constexpr double start_cost_per_hysteresis = 0.03;
 /// The caps of a split stay while their errors sum to less than this fraction of the user's rate.
 constexpr double cap_tolerance = 0.02;
-/// The users of a beam together are reviewed this often, which bounds the work per beam.
-constexpr int beam_review_epochs = 3;
-constexpr int min_review_epochs = 5;
-/// A user that is reviewed more often than this also searches more often than `dwell_epochs`.
-constexpr int full_dwell_review_epochs = 30;
 
 bool has_required_links(const UserState& user, const LinkSet& links) {
   return std::ssize(links) >= user.get_required_link_count();

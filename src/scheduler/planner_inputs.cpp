@@ -9,13 +9,6 @@
 namespace skylease::scheduler {
 namespace {
 
-constexpr Epoch avoid_epochs = 15;
-/// An admitted user is owed a link within 5 s, which can include a failover.
-constexpr Epoch max_first_link_wait_epochs = 10;
-/// Every populated tile is searched for rising satellites this often, which is well within the
-/// lookahead of a view.
-constexpr Epoch tile_sweep_epochs = 16;
-constexpr Epoch needed_epochs = 4 * tile_sweep_epochs;
 constexpr int prefetch_batch_size = 64;
 
 bool changes_only_demand(const UserState& user, const TerminalReport& report) {

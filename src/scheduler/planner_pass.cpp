@@ -8,19 +8,7 @@ namespace {
 
 constexpr std::uint32_t users_per_deadline_check = 256;
 constexpr std::size_t prefetch_distance = 4;
-/// The review delay of a user whose state is about to change again.
-constexpr int retry_epochs = 2;
-/// An access node that has not acknowledged a plan after this time is unresponsive.
-constexpr int confirmation_timeout_epochs = 4;
-constexpr int max_review_delay_epochs = 600;
-/// Handovers are spread from `max_handover_lead_epochs` down to these leads. That of a minimum
-/// outlasts a failover.
-constexpr int min_rate_handover_lead_epochs = 20;
-constexpr int best_effort_handover_lead_epochs = 8;
 constexpr int max_unmet_reservation_count = 3;
-constexpr Epoch unreported_timeout_epochs = 30;
-constexpr Epoch reservation_timeout_epochs = 15;
-constexpr Epoch inherited_state_timeout_epochs = 10;
 
 bool is_served(const UserState& user) {
   return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);

@@ -13,13 +13,6 @@ namespace {
 /// A terminal uses at most one sequence number per epoch on average. The epoch plus this gap
 /// therefore exceeds all numbers that it used before a restart, whether they were saved or not.
 constexpr std::uint32_t sequence_gap = 1024;
-/// A renewal starts this long before the token expires, and up to `renewal_spread` earlier.
-constexpr Duration min_renewal_lead = min_token_validity + 1min;
-constexpr Duration renewal_spread = (token_lifetime - min_renewal_lead) / 2;
-/// Restored tokens are renewed within this time, because the token key can have been replaced.
-constexpr Duration restart_renewal_spread = 1min;
-constexpr Duration min_renewal_backoff = 400ms;
-constexpr Duration max_renewal_backoff = 15s;
 
 Time choose_renewal_time(const AdmissionToken& token) {
   const std::uint64_t hash =
@@ -247,7 +240,7 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
   AdmissionState& admission = terminal.admission;
   if (!admission.awaits_answer) admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
-  admission.next_transmission = clock_.get_time() + timing::request_repeat_interval;
+  admission.next_transmission = clock_.get_time() + request_repeat_interval;
   admission.awaits_answer = true;
 
   const bool is_release = admission.phase == Phase::released;
@@ -260,7 +253,7 @@ bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
   // A `commit_timeout` could contradict an acknowledgement from before a restart.
   return terminal.is_active() &&
          (terminal.admission.is_changing || !terminal.admission.may_be_admitted) &&
-         clock_.get_time() >= terminal.admission.first_transmission + timing::overdue_request_age;
+         clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
 }
 
 void AdmissionClient::schedule_token_renewal(Terminal& terminal) {

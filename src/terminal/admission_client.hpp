@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/timing.hpp"
 #include "terminal/change_tracker.hpp"
 #include "terminal/radio.hpp"
 #include "terminal/review_queue.hpp"
@@ -9,9 +10,6 @@
 #include "topology/network.hpp"
 
 namespace skylease::terminal {
-
-/// A terminal without a link still reports that in time for a plan within 5 s.
-inline constexpr Duration max_leader_backlog = 2s;
 
 /// Runs each terminal's requests and releases, applies the answers, and writes the `admissions`
 /// history. Sequence numbers only rise, and a request is repeated until it has a committed answer.

@@ -1,12 +1,9 @@
 #pragma once
 
+#include "core/timing.hpp"
 #include "terminal/node_table.hpp"
 
 namespace skylease::terminal {
-
-/// A grant is *durable* if it works for this many epochs: the time that a claim without a floor
-/// needs.
-inline constexpr Epoch durable_epochs = 3;
 
 /// Rates are those of the grants that work in the next epoch.
 struct Assessment {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 namespace {
 
-/// A restore that is sent this long after a beacon was due still precedes every node's next map.
-constexpr Duration arrival_tolerance = 15ms;
 /// After fewer punctual beacons in a row, loss or jitter explains a missing one.
 constexpr int min_beacon_count = 10;
 
@@ -20,7 +20,7 @@ void BeaconMonitor::handle_beacon(AccessNodeId node, const wire::Beacon& beacon)
   }
   Series& series = series_[node];
   series.beacon_count = std::min(series.beacon_count + 1, min_beacon_count);
-  series.deadline = clock_.get_time() + epoch_duration + arrival_tolerance;
+  series.deadline = clock_.get_time() + epoch_duration + beacon_arrival_tolerance;
   next_deadline_ = std::min(next_deadline_, series.deadline);
 }
 

@@ -1,13 +1,10 @@
 #pragma once
 
+#include "core/timing.hpp"
 #include "terminal/host_clock.hpp"
 #include "terminal/node_table.hpp"
 
 namespace skylease::terminal {
-
-/// Access nodes send their maps in this part of an epoch.
-inline constexpr Duration map_window_start = 50ms;
-inline constexpr Duration map_window_end = 90ms;
 
 /// Tells whether missing messages are more probably late than lost.
 ///
@@ -38,10 +35,6 @@ class CongestionMonitor {
   }
 
  private:
-  static constexpr Duration congestion_duration = 1s;
-  /// Every access node sends a map within this time.
-  static constexpr Duration lateness_duration = 150ms;
-
   const HostClock& clock_;
   LoadLimits limits_;
   Time congestion_end_ = initial_time;

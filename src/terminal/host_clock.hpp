@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/node.hpp"
+#include "core/timing.hpp"
 #include "terminal/timer_wheel.hpp"
 
 namespace skylease::terminal {
@@ -11,13 +12,6 @@ namespace skylease::terminal {
 /// Before every event, and far enough from the limits of its type for arithmetic.
 inline constexpr Epoch initial_epoch = -(Epoch{1} << 40);
 inline constexpr Time initial_time = get_epoch_start(initial_epoch);
-
-/// A slice of reviews or of uplink rows ends after this time, so that maps do not wait for it.
-inline constexpr Duration max_slice_duration = 2ms;
-
-/// All hosts send routine messages this long into an epoch, so that one wake-up of an access node
-/// serves them all. They then precede its maps, and most reports the leader's next pass.
-inline constexpr Duration uplink_offset = 40ms;
 
 constexpr Time get_next_uplink_instant(Time time) {
   return get_next_multiple(time - uplink_offset, epoch_duration) + uplink_offset;
@@ -36,8 +30,8 @@ class HostClock {
     input_delay_ = context_.get_input_delay();
     const Duration lateness =
         std::max(now_ - timer_deadline, input_delay_ - max_normal_input_delay);
-    if (lateness <= stall_threshold) return Duration::zero();
-    stall_duration_ += std::min(lateness - stall_threshold, now_ - previous_time);
+    if (lateness <= host_stall_threshold) return Duration::zero();
+    stall_duration_ += std::min(lateness - host_stall_threshold, now_ - previous_time);
     return lateness;
   }
 
@@ -58,13 +52,6 @@ class HostClock {
   }
 
  private:
-  /// A host whose timer is later than this is stalled: messages that seem missing can be queued.
-  static constexpr Duration stall_threshold = 3ms;
-  /// The maps of one epoch arrive together, so they can wait this long on a host that keeps up.
-  static constexpr Duration max_normal_input_delay = 20ms;
-  /// Reviews and uplinks cause more input, so they get a small share of a host that is behind.
-  static constexpr Duration backlog_slice_pause = 10 * max_slice_duration;
-
   NodeContext& context_;
   Time now_;
   Duration input_delay_{};

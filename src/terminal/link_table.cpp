@@ -10,10 +10,6 @@
 namespace skylease::terminal {
 namespace {
 
-/// An access node announces `no_gateway` within this time of a cut.
-constexpr Duration cut_detection_time = 800ms;
-/// A user can hold units for this long after its demand has ended.
-constexpr Duration recent_demand_duration = 1s;
 /// Links are a third of a host's memory, so a terminal keeps no spare capacity beyond this.
 constexpr std::size_t usual_link_count = 2;
 

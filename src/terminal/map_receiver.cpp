@@ -8,30 +8,7 @@
 namespace skylease::terminal {
 namespace {
 
-/// The clock error of an access node is at most 250 ms, so its maps stay within these bounds.
-constexpr Epoch max_lead_epochs = 4;
-constexpr Epoch max_lag_epochs = 3;
-constexpr Duration acknowledgement_interval = 500ms;
-/// How long after a map's usual arrival time the host asks for its retransmission.
-constexpr Duration arrival_tolerance = 14ms;
-/// A claim that is sent this long into an epoch still precedes every map for the next one.
-constexpr Duration overdue_offset = 20ms;
-constexpr Duration min_overdue_delay = 40ms;
 constexpr int arrival_smoothing_divisor = 8;
-/// Two maps, and the retransmission that the second one triggers if only the first was lost.
-constexpr Duration map_timeout = 2 * epoch_duration + 40ms;
-constexpr Duration extended_map_timeout = 1200ms;
-constexpr Duration node_lateness_duration = 3s;
-/// A node that skips more epochs has not merely waited for a CPU.
-constexpr Epoch max_stall_epochs = 2;
-/// A node announces `gateway_overdue` after this many epochs without a gateway.
-constexpr Epoch gateway_overdue_epochs = 2;
-/// While a map is missing, the host asks for its retransmission this often.
-constexpr Duration repeat_interval = 50ms;
-/// The links of a node that is silent for this long are forgotten.
-constexpr Epoch session_timeout_epochs = 30;
-/// After an interruption, the reviews of the node's terminals are paced.
-constexpr Duration recovery_interval = 40us;
 
 bool is_overdue(const NodeState& node) { return node.is_serving() && node.map_overdue; }
 
@@ -52,7 +29,7 @@ wire::Message make_reply(std::uint64_t incarnation, Epoch first_epoch) {
 std::optional<MapReceiver::MapPart> MapReceiver::parse_part(const std::string& payload) const {
   wire::GrantMap map;
   if (!map.ParseFromString(payload) || map.epoch() <= initial_epoch ||
-      map.epoch() > clock_.get_current_epoch() + max_lead_epochs) {
+      map.epoch() > clock_.get_current_epoch() + max_map_lead_epochs) {
     return std::nullopt;
   }
   auto grants = decode_grants(map.grants());
@@ -68,7 +45,7 @@ bool MapReceiver::handle_segment(AccessNodeId node, const wire::MapSegment& segm
   if (segment.segment().sequence() == 0) return true;
   // A delta cannot be skipped, so an invalid one must not enter the stream.
   std::optional<MapPart> part = parse_part(segment.segment().payload());
-  if (!part || segment.session() > clock_.get_current_epoch() + max_lead_epochs) return false;
+  if (!part || segment.session() > clock_.get_current_epoch() + max_map_lead_epochs) return false;
 
   const auto [entry, is_new] = sessions_.try_emplace(node);
   Session& session = entry->second;
@@ -106,8 +83,8 @@ bool MapReceiver::select_session(Session& session, const wire::MapSegment& segme
     return node.has_session;
   }
   // An earlier incarnation of this host can have acknowledged the start of a session.
-  if (segment.session() <= std::max(session.last_epoch, restart_epoch_ + max_lead_epochs) ||
-      segment.session() < clock_.get_current_epoch() - session_timeout_epochs) {
+  if (segment.session() <= std::max(session.last_epoch, restart_epoch_ + max_map_lead_epochs) ||
+      segment.session() < clock_.get_current_epoch() - map_session_timeout_epochs) {
     return false;
   }
   close_session(session.node);
@@ -122,12 +99,12 @@ bool MapReceiver::select_session(Session& session, const wire::MapSegment& segme
 }
 
 Time MapReceiver::get_resynchronization_time() const {
-  return get_end_of_maps(get_epoch_start(restart_epoch_ + max_lead_epochs));
+  return get_end_of_maps(get_epoch_start(restart_epoch_ + max_map_lead_epochs));
 }
 
 /// A map that waited in this host's queue still shows that its node served.
 bool MapReceiver::is_expired(Epoch epoch) const {
-  return epoch < get_epoch(clock_.get_input_time()) - max_lag_epochs;
+  return epoch < get_epoch(clock_.get_input_time()) - max_map_lag_epochs;
 }
 
 MapReceiver::OverdueNodes MapReceiver::count_overdue_nodes() const {
@@ -328,7 +305,7 @@ void MapReceiver::resume_service(Session& session, const MapHeader& header) {
   const Duration offset = std::max(actual_offset, map_window_start - epoch_duration);
   const Duration average = session.arrival_offset.value_or(offset);
   session.arrival_offset =
-      average + std::min(offset - average, 2 * arrival_tolerance) / arrival_smoothing_divisor;
+      average + std::min(offset - average, 2 * map_arrival_tolerance) / arrival_smoothing_divisor;
   session.last_map_time = clock_.get_running_time() + offset - actual_offset;
 }
 
@@ -362,8 +339,9 @@ void MapReceiver::schedule_acknowledgement(Session& session, bool is_urgent) {
   if (is_urgent && !clock_.has_input_backlog()) return send_acknowledgement(session, false);
   const Duration offset = uplink_offset + to_index(session.node) * epoch_duration;
   const Time time =
-      is_urgent ? clock_.get_time()
-                : get_next_multiple(clock_.get_time() - offset, acknowledgement_interval) + offset;
+      is_urgent
+          ? clock_.get_time()
+          : get_next_multiple(clock_.get_time() - offset, map_acknowledgement_interval) + offset;
   session.acknowledgement_time = std::min(session.acknowledgement_time, time);
   next_acknowledgement_ = std::min(next_acknowledgement_, time);
 }
@@ -403,7 +381,7 @@ Time MapReceiver::get_overdue_deadline(const Session& session) const {
     return infinite_time;
   }
   return get_expected_epoch_start(session) +
-         std::max(overdue_offset, *session.arrival_offset + min_overdue_delay);
+         std::max(map_overdue_offset, *session.arrival_offset + min_overdue_delay);
 }
 
 Time MapReceiver::get_repeat_deadline(const Session& session) const {
@@ -412,15 +390,16 @@ Time MapReceiver::get_repeat_deadline(const Session& session) const {
       session.timeout_extended) {
     return infinite_time;
   }
-  return std::max(get_expected_epoch_start(session) + *session.arrival_offset + arrival_tolerance,
-                  session.last_repeat_request + repeat_interval);
+  return std::max(
+      get_expected_epoch_start(session) + *session.arrival_offset + map_arrival_tolerance,
+      session.last_repeat_request + map_repeat_interval);
 }
 
 Time MapReceiver::get_timeout_deadline(const Session& session) const {
   const NodeState& node = nodes_.get_node(session.node);
   if (node.users.empty()) return infinite_time;
   const Time start = session.last_map_time + clock_.get_stall_duration();
-  if (!node.is_serving()) return start + session_timeout_epochs * epoch_duration;
+  if (!node.is_serving()) return start + map_session_timeout_epochs * epoch_duration;
   if (session.timeout_extended) return start + extended_map_timeout;
   // If the second map arrived, the node runs, and the third triggers another retransmission.
   const bool has_second_map = session.received_epoch > node.renewed_epoch + 1;

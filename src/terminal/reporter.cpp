@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/timing.hpp"
+
 namespace skylease::terminal {
 namespace {
 
 constexpr double position_report_distance_km = 0.25;
-constexpr Duration loss_decrease_delay = 1s;
-constexpr Duration lost_node_timeout = 1500ms;
-/// A leader that failed may not have acted on a report of this age.
-constexpr Duration recent_report_age = 3s;
-constexpr Duration underserved_interval = 400ms;
 constexpr int max_backoff_exponent = 3;
 
 void update_location(Terminal& terminal, const Observation& observation, Epoch epoch) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/timing.hpp"
 #include "protocol/rows.hpp"
 #include "terminal/host_clock.hpp"
 #include "terminal/radio.hpp"
@@ -41,10 +42,6 @@ struct Link {
 };
 
 enum class Phase : std::uint8_t { inactive, requesting, refused, admitted, released };
-
-/// A grant carries nothing while its node has no gateway, which can go unnoticed for 3 epochs. Of
-/// two grants this far apart, one has worked.
-inline constexpr Epoch grant_confirmation_epochs = 4;
 
 /// Written by `AdmissionClient`.
 struct AdmissionState {

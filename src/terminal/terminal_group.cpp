@@ -12,12 +12,6 @@ namespace skylease::terminal {
 namespace {
 
 constexpr int reviews_per_prefetch = 16;
-/// After a new term, the reviews of idle terminals are this far apart.
-constexpr Duration idle_review_interval = 10us;
-/// The runtime delivers the datagrams that have arrived during this pause.
-constexpr Duration slice_pause = 250us;
-/// The cause of a long stall has probably delayed the access nodes too.
-constexpr Duration max_stall_recovery = 150ms;
 
 ServiceReview make_service_review(Radio& radio, const Terminal& terminal,
                                   const Assessment& assessment, Epoch epoch) {
@@ -289,7 +283,7 @@ void TerminalGroup::review_terminals() {
     if (clock_.read_precise_time() >= slice_end) break;
   }
   run_searches();
-  if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(slice_pause);
+  if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(review_slice_pause);
 }
 
 void TerminalGroup::run_searches() {

@@ -4,19 +4,10 @@
 #include <tuple>
 
 #include "core/random.hpp"
+#include "core/timing.hpp"
 #include "topology/tiles.hpp"
 
 namespace skylease::terminal {
-namespace {
-
-constexpr Duration failure_penalty_duration = 3s;
-/// A receipt shows for this long that a node without maps works.
-constexpr Duration receipt_lifetime = 2s;
-constexpr Duration probe_interval = 280ms;
-/// Answers return through the node that carried the request. A power of two.
-constexpr Epoch answer_epochs = 8;
-
-}  // namespace
 
 void UplinkRouter::handle_timeout(Path path) { paths_[path].timeout_time = clock_.get_time(); }
 
@@ -40,13 +31,13 @@ UplinkRouter::Health UplinkRouter::get_health(Path path) {
 }
 
 bool UplinkRouter::keeps_signal(UserId user, AccessNodeId node) const {
-  const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), answer_epochs);
+  const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), uplink_answer_epochs);
   return radio_.get_cqi(user, node, all_beams, test_epoch) > 0;
 }
 
 void UplinkRouter::request_probe(Path path) {
   Time& probe_time = paths_[path].probe_time;
-  if (clock_.get_time() - probe_time < probe_interval) return;
+  if (clock_.get_time() - probe_time < uplink_probe_interval) return;
   if (!probe_tokens_.take_tokens(clock_.get_time(), 1)) return;
   probe_time = clock_.get_time();
   probes_.push_back(path);

@@ -8,20 +8,11 @@
 namespace skylease::terminal {
 namespace {
 
-constexpr Duration recovery_flush_delay = 10ms;
-/// 50,000 requests take 90 ms, at 14 datagrams per millisecond.
-constexpr Duration slice_interval = 1ms;
 constexpr std::size_t rows_per_prefetch = 16;
-constexpr Duration max_receipt_timeout = 1500ms;
-constexpr Duration max_timeout_per_row = 4ms;
 constexpr int delay_smoothing_divisor = 8;
-constexpr Duration signal_search_interval = 200ms;
 /// This many timeouts outlast an election. After them the region is probably without a quorum.
 constexpr int max_immediate_repeat_count = 6;
 constexpr int max_unwindowed_repeat_count = 2;
-constexpr Duration fast_repeat_interval = 30ms;
-constexpr Duration early_repeat_interval = 80ms;
-constexpr Duration repeat_backoff = 500ms;
 
 }  // namespace
 
@@ -81,7 +72,7 @@ void UplinkSender::schedule_repeat(Terminal& terminal, Time time) {
 void UplinkSender::postpone_repeat(Terminal& terminal, Duration request_backlog) {
   const AdmissionState& admission = terminal.admission;
   const Time time = std::min(clock_.get_time() + request_backlog,
-                             admission.first_transmission + timing::overdue_request_age);
+                             admission.first_transmission + overdue_request_age);
   if (admission.awaits_answer && time > admission.next_transmission)
     schedule_repeat(terminal, time);
 }
@@ -100,7 +91,7 @@ void UplinkSender::begin_term(RegionId region) {
     for (const UserId user : users) {
       Terminal& terminal = terminals_.get_terminal(user);
       const AdmissionState& admission = terminal.admission;
-      const Time regular_time = admission.last_transmission + timing::request_repeat_interval;
+      const Time regular_time = admission.last_transmission + request_repeat_interval;
       if (admission.region == region && admission.next_transmission == time && regular_time < time)
         schedule_repeat(terminal, regular_time);
     }
@@ -155,7 +146,7 @@ bool UplinkSender::flush_queues(std::initializer_list<RowClass> row_classes) {
 }
 
 void UplinkSender::send_slice() {
-  next_slice_ = clock_.get_next_slice(slice_interval);
+  next_slice_ = clock_.get_next_slice(uplink_slice_interval);
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
   int row_count = 0;
   bool is_slice_full = false;
@@ -172,7 +163,7 @@ void UplinkSender::send_slice() {
   may_have_due_rows_ = is_slice_full;
   // Unlike reports, requests keep their rate on a host that is behind its input.
   if (std::ranges::any_of(regions_ | std::views::values, &RegionQueues::has_due_requests)) {
-    next_slice_ = std::min(next_slice_, clock_.read_precise_time() + slice_interval);
+    next_slice_ = std::min(next_slice_, clock_.read_precise_time() + uplink_slice_interval);
   }
   for (const Destination& probe : router_.take_probes()) open_batches_[probe].is_urgent = true;
   for (auto& [destination, batch] : open_batches_) send_batch(destination, batch);
@@ -319,7 +310,7 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
 Duration UplinkSender::get_receipt_timeout(RegionId region) {
   const auto row_count = static_cast<std::int64_t>(get_queues(region).get_distinct_rows());
   return std::clamp(std::min(mean_receipt_delay_ * 3 / 2, row_count * max_timeout_per_row),
-                    timing::min_receipt_timeout, max_receipt_timeout);
+                    min_receipt_timeout, max_receipt_timeout);
 }
 
 void UplinkSender::expire_batches() {
@@ -354,7 +345,7 @@ void UplinkSender::repeat_report(Terminal& terminal) {
   ReportState& report = terminal.report;
   Priority priority = Priority::routine;
   if (report.timeout_count == max_immediate_repeat_count) {
-    report.backoff_end = clock_.get_time() + repeat_backoff;
+    report.backoff_end = clock_.get_time() + uplink_repeat_backoff;
   } else {
     // The first timeout can start a restore.
     if (++report.timeout_count == 1 && terminal.demand_bps > 0 && !congestion_.is_congested()) {

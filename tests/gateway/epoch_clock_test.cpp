@@ -67,7 +67,7 @@ TEST(EpochClockTest, CorrectClockIgnoresJitterAndAMinorityOfWrongPeers) {
 TEST(EpochClockTest, MaxLagBoundsTheTrueLagWithinOneRoundTrip) {
   for (Duration error = -300ms; error <= 300ms; error += 10ms) {
     ClockHarness harness(error);
-    EXPECT_EQ(harness.clock.get_max_lag(), EpochClock::max_error);
+    EXPECT_EQ(harness.clock.get_max_lag(), max_clock_error);
     for (int round = 0; round < 20; ++round) {
       harness.run_round_trips(3, {0us, 0us, 0us});
       if (!harness.clock.is_synchronized()) continue;
