@@ -156,7 +156,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
       is_admitted && !request.release && !request.keeps_terms && committed->terms != request.terms;
   if (committed && committed->state == LedgerState::transferring) {
     // The destination may already own the user. The terminal's next attempt is redirected.
-    if (request.release) planner_.remove_user(user);
+    if (request.release) stop_serving(user);
   } else if (request.release) {
     proposal.entry.state = LedgerState::released;
     proposal.entry.reason = AdmissionReason::none;

@@ -179,6 +179,9 @@ void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms
   const std::uint32_t min_valid_sequence = admission.min_valid_sequence;
   start_sequence(terminal, terminal.is_admitted() ? Phase::admitted : Phase::requesting);
   admission.min_valid_sequence = min_valid_sequence;
+  if (!admission.is_changing)
+    admission.replaced_max_links =
+        std::min(admission.replaced_max_links, admission.terms.max_links);
   (admission.is_changing ? admission.requested_terms : admission.terms) = terms;
   admission.next_transmission = clock_.get_time();
 }
@@ -291,6 +294,7 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   if (is_interim && !admission.is_changing) continue_as_change(admission);
   if ((is_applicable || is_interim) && answer.kind == AnswerKind::admitted) {
     admission.min_valid_sequence = answer.sequence;
+    admission.replaced_max_links = max_links_per_user;
     adopt_terms(terminal, answer.terms, clock_.get_current_epoch());
     if (answer.token && try_store_token(terminal, sender, *answer.token)) {
       changes_.mark_changed(terminal.user);

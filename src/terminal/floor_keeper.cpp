@@ -24,8 +24,7 @@ Floor get_covered_floor(const Terminal& terminal, const Grant& grant) {
   if (grant.cqi == 0) return {};
   const auto rate_bps =
       std::min<std::int64_t>(get_rate_bps(grant), terminal.admission.terms.min_rate_bps);
-  return {grant.beam, grant.cqi,
-          static_cast<std::uint16_t>(get_required_units(rate_bps, grant.cqi))};
+  return {grant.beam, grant.cqi, get_beam_units(rate_bps, grant.cqi)};
 }
 
 }  // namespace
@@ -36,6 +35,9 @@ FloorSet FloorKeeper::read_floors(const Terminal& terminal, const ClaimState& cl
 
 void FloorKeeper::claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
                               std::optional<Epoch> preemption_delay_epochs, ClaimKind kind) {
+  // A former region can still offer the floor of a higher minimum, which the token does not cover.
+  floor.unit_count =
+      std::min(floor.unit_count, get_beam_units(terminal.admission.terms.min_rate_bps, floor.cqi));
   const bool is_whole = get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps;
   const std::uint16_t demand_units = is_whole ? get_beam_units(terminal.demand_bps, floor.cqi) : 0;
   claims_.send_claim(terminal, node,

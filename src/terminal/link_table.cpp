@@ -18,7 +18,8 @@ auto find_link(Terminal& terminal, AccessNodeId node) {
 }
 
 bool has_free_slot(const Terminal& terminal) {
-  return std::ranges::count_if(terminal.links, &Link::held) < terminal.admission.terms.max_links;
+  return std::ranges::count_if(terminal.links, &Link::held) <
+         std::min(terminal.admission.terms.max_links, terminal.admission.replaced_max_links);
 }
 
 void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time now) {

@@ -74,6 +74,9 @@ struct AdmissionState {
   bool has_timed_out = false;
   /// A restart can have lost an acknowledgement, and no committed answer has arrived since.
   bool may_be_admitted = false;
+  /// The lowest link limit of the undecided requests that `terms` has replaced. Any can be
+  /// admitted.
+  std::uint8_t replaced_max_links = max_links_per_user;
   bool last_answer_refused = false;
   bool suspended = false;
   /// `region`, or one that it redirects to, can hold the user, so all rows go there. This ends with
