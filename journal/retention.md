@@ -17,6 +17,7 @@ attributed to a cause.
 | A restarted host claimed a second floor for every user before maps showed the first | No claim precedes the maps |
 | A terminal released a floor that was predicted to fail, and the fade ended in that epoch | In a fade, only a granted replacement ends a floor that works now |
 | An interference penalty made a rising signal dip between two predictions, and a floor failed unnoticed for 4 s | Predictions include every start of an interval |
+| Split floors kept their rain modulation, and waiters stayed suspended in clear sky | A terminal shrinks a contended floor by itself |
 | A floor stayed demoted after its host had returned | A demotion ends with the silence |
 | A reordered probe reply cleared the alert of a cut node | Only the newest round shows liveness |
 | A reordered `commit_timeout` followed its acknowledgement across a host restart: `lost_admission` | A timeout applies only to the incarnation that asked |

@@ -35,7 +35,7 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
       user && needs_service && (!user->links.empty() || user->report_version > 0);
   if (early_users_.erase(entry.user) > 0 && keeps_state) unregistered_users_.push_back(entry.user);
   if (keeps_state) changes_.apply_terms(entry);
-  if (user && !keeps_state) stop_serving(entry.user);
+  if (!keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }

@@ -11,6 +11,9 @@
 namespace skylease::terminal {
 namespace {
 
+/// A plan with the default fade margin is at most this far below the channel.
+constexpr int max_margin_cqi_steps = 2;
+
 std::size_t hash_search(TileId tile, const FloorNeed& need, std::span<const BeamOption> options) {
   std::size_t hash = boost::hash_value(std::tuple(tile, need.rate_bps, need.max_part_count));
   for (const BeamOption& option : options) {
@@ -47,9 +50,22 @@ void FloorKeeper::claim_floor(const Terminal& terminal, AccessNodeId node, Floor
                       .preemption_delay_epochs = preemption_delay_epochs});
 }
 
+std::optional<Floor> FloorKeeper::find_smaller_floor(const Terminal& terminal,
+                                                     const FloorView& view, Floor floor) const {
+  if (!view.is_contended()) return std::nullopt;
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+  const Cqi channel_cqi = radio_.get_lowest_cqi(terminal.user, view.node, floor.beam, epoch,
+                                                epoch + preferred_claim_epochs);
+  if (channel_cqi <= floor.cqi + max_margin_cqi_steps) return std::nullopt;
+  const Cqi cqi = channel_cqi - 1;
+  return Floor{floor.beam, cqi, get_beam_units(get_rate_bps(floor), cqi)};
+}
+
 bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
                                 Floor proposal) const {
-  if (proposal.is_empty() || proposal == view.link->grant.get_floor()) return false;
+  if (proposal.is_empty() || proposal == view.link->grant.get_floor() ||
+      find_smaller_floor(terminal, view, proposal))
+    return false;
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   const auto part_bps = std::min<std::uint32_t>(get_rate_bps(view.floor), min_rate_bps);
   // A whole floor in place of a part, or a change of beam, leaves units unneeded for an epoch.
@@ -110,6 +126,8 @@ bool FloorKeeper::accept_plans(Terminal& terminal, const ClaimState& claims,
     } else if (view.expected_bps > 0 &&
                (grant.floor.kind == FloorKind::offered || (is_outdated && !has_notice))) {
       claim_floor(terminal, view.node, view.held_floor);
+    } else if (const auto floor = find_smaller_floor(terminal, view, view.held_floor)) {
+      claim_floor(terminal, view.node, *floor);
     } else {
       continue;
     }

@@ -59,6 +59,9 @@ class FloorKeeper {
   /// Returns true if it sent a claim.
   bool consolidate_floors(const Terminal& terminal, const ClaimState& claims,
                           const FloorSet& floors);
+  /// Returns the rate of `floor` at a higher modulation, if it wastes contended units after a fade.
+  std::optional<Floor> find_smaller_floor(const Terminal& terminal, const FloorView& view,
+                                          Floor floor) const;
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
   /// Returns true if it sent a claim.
   bool retain_units(const Terminal& terminal, const FloorSet& floors);
