@@ -57,6 +57,7 @@ def main() -> None:
     parser.add_argument("--towns", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout-s", type=float, default=60)
+    parser.add_argument("--move", action="store_true", help="then move all to their antipodes")
     arguments = parser.parse_args()
     client = Client.from_directory(arguments.state_directory)
     fleet = f"benchmark-{arguments.seed}"
@@ -76,6 +77,13 @@ def main() -> None:
         sys.exit("the listed customers differ from the created ones")
     if counts["admitted"] != arguments.count:
         sys.exit(f"not all customers are admitted: {dict(counts)}")
+    if arguments.move:
+        start_s = time.monotonic()
+        client.update_terminals(
+            {"user": state.user, "lat_deg": -state.lat_deg, "lon_deg": state.lon_deg % 360 - 180}
+            for state in listed
+        )
+        print(f"moved after {time.monotonic() - start_s:.2f} s")
 
 
 if __name__ == "__main__":

@@ -26,7 +26,7 @@ a move needs that region's leader. Six seeds of 20 customers with all first lead
 One real run moved 100,000 at once while other work raised the load average of the 32 cores to 339. The cluster got 3 to 4
 cores, and broke the restore and admission promises for tens of seconds. A second run, at a load average of 50 to 99, used 5 cores
 and failed too: minimums were restored after a median of 19 s, and there were 17,786 `leaked_lease` violations. No unit was granted
-twice. Whether the cause is only the shortage of CPU is unknown.
+twice. The cause was a [lack of backpressure](backpressure-on-terminal-changes.md).
 
 **Speed.** Six runs of `benchmarks/admit_customers.py` took 5.6, 7.3, 7.3, 9.6, 23.7 and 43.5 s on 32 cores that other work had loaded to an
 average of 50 to 108. The target is 10 s.

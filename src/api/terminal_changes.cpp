@@ -3,12 +3,17 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <thread>
 
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
 
 namespace skylease::api {
 namespace {
+
+constexpr Duration retry_interval = epoch_duration / 2;
+/// With a host's query timeout, this is below the Python client's default timeout.
+constexpr Duration retry_timeout = 5s;
 
 /// Indexes into the changes of one request.
 using Indexes = std::vector<std::size_t>;
@@ -61,13 +66,43 @@ struct ChangeSender {
       const wire::TerminalChange& first = changes[pending.front()];
       if (is_creation(first))
         return create_terminals(first.commands(0).create_terminal().population_index(), pending);
-      const wire::HostAnswer answer = view.query_host(make_query(first.user(), pending));
-      for (auto result = answer.results().begin(); const std::size_t index : pending) {
-        results[index] = to_result(changes[index], *result++);
-      }
+      update_terminals(pending);
+      if (!pending.empty()) retry_updates(pending);
     } catch (const runtime::UnavailableError& error) {
       fail_changes(pending, HttpError(HttpStatus::unavailable, error.what()));
     }
+  }
+
+  /// Leaves those in `pending` that the host throttled.
+  void update_terminals(Indexes& pending) {
+    const wire::HostAnswer answer =
+        view.query_host(make_query(changes[pending.front()].user(), pending));
+    auto result = answer.results().begin();
+    for (const std::size_t index : std::exchange(pending, {})) {
+      if (result->is_throttled()) {
+        pending.push_back(index);
+      } else {
+        results[index] = to_result(changes[index], *result);
+      }
+      ++result;
+    }
+  }
+
+  /// One caller retries at a time, so the load on a host does not grow with the waiting changes.
+  void retry_updates(Indexes& pending) {
+    using Clock = std::chrono::steady_clock;
+    const auto deadline = Clock::now() + retry_timeout;
+    const std::scoped_lock lock(retry_mutex);
+    for (auto retry_time = Clock::now(); !pending.empty() && Clock::now() < deadline;) {
+      std::this_thread::sleep_until(retry_time);
+      retry_time = Clock::now() + retry_interval;
+      update_terminals(pending);
+    }
+    fail_changes(pending,
+                 HttpError(HttpStatus::too_many_requests,
+                           fmt::format("the terminal's host throttled the change for {} s; the "
+                                       "terminal is unchanged, so send it again",
+                                       retry_timeout / 1s)));
   }
 
   void fail_changes(const Indexes& indexes, const HttpError& error) {
@@ -143,6 +178,7 @@ struct ChangeSender {
 
   ClusterView& view;
   IssuedUsers& issued_users;
+  std::mutex& retry_mutex;
   const std::vector<wire::TerminalChange>& changes;
   std::vector<ChangeResult> results = std::vector<ChangeResult>(changes.size());
 };
@@ -166,7 +202,7 @@ std::vector<wire::UserSnapshot> find_named_terminals(ClusterView& view,
 
 std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& registry,
                                         const std::vector<wire::TerminalChange>& changes) {
-  ChangeSender sender{view, registry.issued_users, changes};
+  ChangeSender sender{view, registry.issued_users, registry.retry_mutex, changes};
   const std::map<std::string, std::size_t> name_indexes = index_names(changes);
   std::vector<std::string> names;
   names.reserve(name_indexes.size());

@@ -54,13 +54,14 @@ class NameLocks {
   std::set<std::string> names_;
 };
 
-/// What keeps identifiers and names unique across hosts. It outlives changes of the deployment.
+/// The state that concurrent changes of terminals share. It outlives changes of the deployment.
 struct TerminalRegistry {
   explicit TerminalRegistry(const std::filesystem::path& cluster_directory)
       : issued_users(cluster_directory) {}
 
   IssuedUsers issued_users;
   NameLocks name_locks;
+  std::mutex retry_mutex;  ///< Held while throttled changes are sent again.
 };
 
 }  // namespace skylease::api

@@ -289,6 +289,7 @@ void TerminalGroup::review_terminals() {
 void TerminalGroup::run_searches() {
   floors_.run_searches();
   claims_.flush_requests();
+  if (!has_backlog()) last_idle_time_ = clock_.get_time();
 }
 
 void TerminalGroup::handle_timer() {

@@ -61,6 +61,10 @@ class TerminalGroup : public Node {
   /// Returns the first epoch in which the units of `link` are invalid unless a map renews them.
   Epoch get_expiry_epoch(const Link& link) const { return nodes_.get_expiry_epoch(link); }
   const ServiceMeter& get_service_meter() const { return service_meter_; }
+  /// True if reviews or searches have been waiting without interruption for over an epoch.
+  bool is_overloaded() const {
+    return has_backlog() && clock_.read_precise_time() > last_idle_time_ + epoch_duration;
+  }
 
   ChangeTracker& get_change_tracker() { return changes_; }
   // A restart calls these three in this order, before the first message or timer.
@@ -91,6 +95,7 @@ class TerminalGroup : public Node {
   Metrics get_metrics() const override;
 
  private:
+  bool has_backlog() const { return reviews_.has_backlog() || floors_.is_searching(); }
   void read_clock();
   bool dispatch_message(const Envelope& envelope, std::string_view payload);
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
@@ -132,7 +137,8 @@ class TerminalGroup : public Node {
   std::function<void(const Terminal&)> review_observer_;
   std::vector<Term> terms_;  ///< The highest seen, by region.
   Time next_review_slice_;
-  Time next_tick_;  ///< The first tick after the last timer call.
+  Time last_idle_time_ = clock_.get_time();  ///< When a slice last left no backlog.
+  Time next_tick_;                           ///< The first tick after the last timer call.
   std::uint64_t review_count_ = 0;
   std::uint64_t rejected_message_count_ = 0;
 };

@@ -4,12 +4,20 @@
 
 #include "core/errors.hpp"
 #include "terminal_host/wire_terms.hpp"
+#include "topology/tiles.hpp"
 
 namespace skylease::terminal_host {
 namespace {
 
+/// An overloaded host still accepts 40 changes per second.
+constexpr int overloaded_change_token_count = 50;
+
 LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
+}
+
+TileId get_position_tile(const wire::TerminalPosition& position) {
+  return get_tile(to_position(to_lat_lon(position)));
 }
 
 }  // namespace
@@ -90,6 +98,23 @@ void ExternalTerminals::recover_terminal(const wire::LedgerTerminal& entry) {
              .phase = entry.is_admitted() ? terminal::Phase::admitted : terminal::Phase::released,
              .is_bound = entry.is_admitted()});
   apply_demand(terminal);
+}
+
+bool ExternalTerminals::try_accept_change(const wire::TerminalChange& change) {
+  const wire::ExternalTerminal* const terminal = find_settings(to_id<UserId>(change.user()));
+  if (terminal == nullptr || terminal->is_deleted()) return true;
+  bool changes_tile = false;
+  bool changes_admission = false;
+  for (const wire::HostQuery& command : change.commands()) {
+    changes_tile |= command.has_set_position() && get_position_tile(command.set_position()) !=
+                                                      get_position_tile(terminal->position());
+    changes_admission |= command.has_request_admission() || command.has_release_admission() ||
+                         command.has_delete_terminal();
+  }
+  const Time now = context_.get_time();
+  if ((changes_tile || changes_admission) && terminals_.is_overloaded())
+    return change_tokens_.take_tokens(now, overloaded_change_token_count);
+  return !changes_tile || change_tokens_.take_tokens(now, 1);
 }
 
 std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuery& command) {

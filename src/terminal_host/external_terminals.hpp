@@ -5,11 +5,17 @@
 #include <string>
 #include <unordered_map>
 
+#include "core/token_bucket.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/host_queries.pb.h"
 #include "terminal_host/world_radio.hpp"
 
 namespace skylease::terminal_host {
+
+/// A move to another tile can drop every link of a terminal without a prediction, and start a
+/// transfer. A host therefore accepts such moves only at this rate, after a burst.
+inline constexpr Duration tile_move_interval = 500us;
+inline constexpr int max_tile_move_burst = 250;
 
 /// Drives the terminals of external populations with commands instead of generated load, and
 /// records what the checker cannot derive from the scenario.
@@ -26,6 +32,9 @@ class ExternalTerminals {
   void recover_terminal(const wire::LedgerTerminal& entry);
   /// Returns nothing if this host has no unused identifier of the population.
   std::optional<UserId> create_terminal(const wire::TerminalCreation& creation);
+  /// Returns false if `change` must be throttled, because it would start the clock of a promise
+  /// that the host cannot yet work on.
+  bool try_accept_change(const wire::TerminalChange& change);
   /// Applies a command that changes or deletes one terminal. Returns why it is rejected, if it is.
   std::optional<std::string> apply_command(const wire::HostQuery& command);
 
@@ -60,6 +69,7 @@ class ExternalTerminals {
   NodeContext& context_;
   std::map<UserId, wire::ExternalTerminal> settings_;      ///< Deleted terminals too.
   std::unordered_map<std::string, UserId> users_by_name_;  ///< Without deleted terminals.
+  TokenBucket change_tokens_{max_tile_move_burst, tile_move_interval};
 };
 
 /// Returns the users of `population` among `users`.

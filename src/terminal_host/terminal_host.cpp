@@ -176,6 +176,8 @@ wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
 wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) {
   Components& host = *components_;
   wire::HostAnswer answer;
+  answer.set_is_throttled(!host.external_terminals.try_accept_change(change));
+  if (answer.is_throttled()) return answer;
   auto user = to_id<UserId>(change.user());
   for (wire::HostQuery command : change.commands()) {
     command.set_user(to_index(user));

@@ -7,6 +7,7 @@ import runpy
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import skylease
@@ -221,6 +222,19 @@ def test_batches_set_and_change_service_classes(cluster):
         assert any(event.change_refusal == "no_capacity" for event in events)
     client.wait_for_answers(timeout_s=TIMEOUT_S)
     assert list(map(get_terms, client.list_terminals())) == [old_terms] + 19 * [new_terms]
+
+
+def test_client_repeats_only_throttled_elements():
+    def make_response(*statuses):
+        return {"results": [{"error": {"status": status, "message": ""}} for status in statuses]}
+
+    transport = Mock()
+    transport.send_request.side_effect = [
+        make_response(404, 429, 429), make_response(409, 429), make_response(503)]
+    with pytest.raises(skylease.BatchError) as error:
+        skylease.batches.send_batches(transport, "update", [{"user": user} for user in range(3)])
+    assert [result.status for result in error.value.results] == [404, 409, 503]
+    assert transport.send_request.call_args.args[2] == {"terminals": [{"user": 2}]}
 
 
 def test_documented_example_runs(cluster, monkeypatch, capsys):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from http.client import HTTPException
 from typing import Literal, TypedDict
 
@@ -58,14 +59,17 @@ class BatchError(Exception):
         self.results = results
 
 
+def is_throttled(result: TerminalState | Exception) -> bool:
+    return isinstance(result, ApiError) and result.status == HTTPStatus.TOO_MANY_REQUESTS
+
+
 def send_batches(
     transport: Transport, action: str, elements: Iterable[Mapping[str, object]]
 ) -> list[TerminalState]:
-    """Sends any number of elements, and raises BatchError if one of them fails."""
+    """Sends any number of elements, repeats throttled ones, and raises BatchError if any fails."""
     terminals = list(elements)
 
-    def send_batch(start: int) -> list[TerminalState | Exception]:
-        batch = terminals[start:start + MAX_BATCH_SIZE]
+    def post_batch(batch: list[Mapping[str, object]]) -> list[TerminalState | Exception]:
         try:
             response = transport.send_request("POST", f"/v1/batch/{action}", {"terminals": batch})
         except (ApiError, HTTPException, OSError, TypeError, ValueError) as error:
@@ -75,6 +79,15 @@ def send_batches(
             parse_error(result) if "error" in result else parse_terminal_state(result)
             for result in response["results"]
         ]
+
+    def send_batch(start: int) -> list[TerminalState | Exception]:
+        batch = terminals[start:start + MAX_BATCH_SIZE]
+        results = post_batch(batch)
+        # The server has already waited before it reports a throttled element.
+        while indexes := [index for index, result in enumerate(results) if is_throttled(result)]:
+            for index, result in zip(indexes, post_batch([batch[index] for index in indexes])):
+                results[index] = result
+        return results
 
     with ThreadPoolExecutor(MAX_CONCURRENT_BATCHES) as executor:
         batches = executor.map(send_batch, range(0, len(terminals), MAX_BATCH_SIZE))
