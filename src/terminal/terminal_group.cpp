@@ -75,7 +75,11 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       rooms_(clock_),
       survey_(clock_, radio, nodes_, rooms_),
       claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
-      floors_(clock_, radio, terminals_, nodes_, reviews_, admissions_, rooms_, survey_, claims_),
+      floor_claimer_(clock_, radio, nodes_, admissions_, claims_),
+      floor_searcher_(clock_, terminals_, reviews_, admissions_, rooms_, survey_, claims_,
+                      floor_claimer_),
+      floors_(clock_, radio, nodes_, reviews_, admissions_, claims_, floor_claimer_,
+              floor_searcher_),
       shares_(clock_, nodes_, reviews_, congestion_, assessor_, survey_, claims_),
       terms_(network.regions.size()),
       next_review_slice_(clock_.get_time()),
@@ -287,7 +291,7 @@ void TerminalGroup::review_terminals() {
 }
 
 void TerminalGroup::run_searches() {
-  floors_.run_searches();
+  floor_searcher_.run_searches();
   claims_.flush_requests();
   if (!has_backlog()) last_idle_time_ = clock_.get_time();
 }
@@ -297,15 +301,15 @@ void TerminalGroup::handle_timer() {
   next_tick_ = get_next_multiple(clock_.get_time(), TimerWheel::tick_duration);
   maps_.handle_timer();
   if (clock_.get_time() >= maps_.get_detection_start()) beacons_.handle_timer();
-  if (floors_.is_searching()) return run_searches();
+  if (floor_searcher_.is_searching()) return run_searches();
   if (congestion_.yields_to_maps()) return;
   if (clock_.get_time() >= next_review_slice_) review_terminals();
   uplink_.handle_timer();
 }
 
 Time TerminalGroup::get_next_timer() const {
-  if (floors_.is_searching()) return clock_.get_time();
-  const Time next_work = std::min(reviews_.get_next_tick(), floors_.get_next_search_time());
+  if (floor_searcher_.is_searching()) return clock_.get_time();
+  const Time next_work = std::min(reviews_.get_next_tick(), floor_searcher_.get_next_search_time());
   const Time next_review = std::max({next_review_slice_, clock_.get_time(),
                                      reviews_.has_backlog() ? clock_.get_time() : next_work});
   const Time beacon_deadline = std::max(beacons_.get_next_timer(), maps_.get_detection_start());
@@ -390,7 +394,7 @@ Metrics TerminalGroup::get_metrics() const {
                      {"recent_removals", nodes_.count_removals()},
                      {"reviews_total", review_count_},
                      {"restores_total", claims_.get_claim_count()},
-                     {"suspensions_total", floors_.get_suspension_count()},
+                     {"suspensions_total", floor_claimer_.get_suspension_count()},
                      {"lost_links_total", recoveries_.get_lost_link_count()},
                      {"stall_seconds_total", to_seconds(clock_.get_stall_duration())},
                      {"late_maps_total", maps_.get_late_map_count()},

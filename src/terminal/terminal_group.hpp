@@ -131,6 +131,8 @@ class TerminalGroup : public Node {
   RoomCache rooms_;
   BeamSurvey survey_;
   ClaimSender claims_;
+  FloorClaimer floor_claimer_;
+  FloorSearcher floor_searcher_;
   FloorKeeper floors_;
   ShareKeeper shares_;
   ServiceMeter service_meter_;

@@ -1,0 +1,89 @@
+#include "terminal/floor_claimer.hpp"
+
+#include <algorithm>
+
+#include "core/timing.hpp"
+#include "terminal/assessment.hpp"
+
+namespace skylease::terminal {
+
+Floor get_covered_floor(const Terminal& terminal, const Grant& grant) {
+  if (grant.cqi == 0) return {};
+  const auto rate_bps =
+      std::min<std::int64_t>(get_rate_bps(grant), terminal.admission.terms.min_rate_bps);
+  return {grant.beam, grant.cqi, get_beam_units(rate_bps, grant.cqi)};
+}
+
+FloorSet FloorClaimer::read_floors(const Terminal& terminal, const ClaimState& claims) const {
+  return {terminal, claims, nodes_, radio_, get_last_mapped_epoch(clock_.get_time())};
+}
+
+void FloorClaimer::claim_floor(const Terminal& terminal, AccessNodeId node, Floor floor,
+                               std::optional<Epoch> preemption_delay_epochs, ClaimKind kind) {
+  // A former region can still offer the floor of a higher minimum, which the token does not cover.
+  floor.unit_count =
+      std::min(floor.unit_count, get_beam_units(terminal.admission.terms.min_rate_bps, floor.cqi));
+  const bool is_whole = get_rate_bps(floor) >= terminal.admission.terms.min_rate_bps;
+  const std::uint16_t demand_units = is_whole ? get_beam_units(terminal.demand_bps, floor.cqi) : 0;
+  claims_.send_claim(terminal, node,
+                     {.kind = kind,
+                      .floor = floor,
+                      .cap_units = std::max(floor.unit_count, demand_units),
+                      .preemption_delay_epochs = preemption_delay_epochs});
+}
+
+// Copies, best-effort units and floors that the terminal has just given up can all come to carry
+// the minimum. Any of them can end with the next map, unless a claim makes them a floor.
+bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors) {
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  FloorParts parts;
+  for (const Link& link : terminal.links) {
+    const Floor floor = get_covered_floor(terminal, link.grant);
+    if (link.held && !floor.is_empty() && parts.size() < parts.capacity() &&
+        !nodes_.get_node(link.node).has_failed(epoch) &&
+        count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
+      parts.push_back({link.node, floor});
+    }
+  }
+  const auto get_added_bps = [&](const FloorPart& part) {
+    const FloorView* view = floors.find_floor(part.node);
+    return get_rate_bps(part.floor) - (view ? view->expected_bps : 0);
+  };
+  std::ranges::stable_sort(parts, std::greater{}, get_added_bps);
+  std::int64_t rate_bps = 0;
+  for (const FloorPart& part : parts) rate_bps += get_rate_bps(part.floor) - get_added_bps(part);
+  auto end = parts.begin();
+  while (end != parts.end() && rate_bps < min_rate_bps) rate_bps += get_added_bps(*end++);
+  if (rate_bps < min_rate_bps) return false;
+  for (const FloorPart& part : std::ranges::subrange(parts.begin(), end)) {
+    claim_floor(terminal, part.node, part.floor);
+    claims_.add_redundancy(part.node);
+  }
+  return end != parts.begin();
+}
+
+FloorSet FloorClaimer::update_floors(const Terminal& terminal) {
+  FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
+  if (terminal.get_token() && !floors.expects_service() && retain_units(terminal, floors))
+    floors = read_floors(terminal, claims_.update_state(terminal));
+  return floors;
+}
+
+// A planned floor is the leader's to remove, unless other minimums may need its units.
+void FloorClaimer::release_floor(const Terminal& terminal, const FloorView& view) {
+  if (view.is_suspected) return;
+  if (!view.link || (terminal.admission.suspended && view.link->held) ||
+      view.link->grant.origin == GrantOrigin::restore || view.link->grant.floor.contended ||
+      view.floor != view.link->grant.get_floor()) {
+    claims_.send_claim(terminal, view.node, {.kind = ClaimKind::release});
+  }
+}
+
+void FloorClaimer::set_suspended(Terminal& terminal, bool is_suspended) {
+  if (terminal.admission.suspended == is_suspended) return;
+  suspension_count_ += is_suspended;
+  admissions_.set_suspended(terminal, is_suspended);
+}
+
+}  // namespace skylease::terminal
