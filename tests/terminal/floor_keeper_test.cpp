@@ -47,6 +47,15 @@ TEST_F(Floors, OfferedFloorIsConfirmedOnce) {
   EXPECT_THAT(reports, IsEmpty());
 }
 
+TEST_F(Floors, OfferForAnEarlierHigherMinimumIsClaimedWithinTheToken) {
+  admit_user({.min_rate_bps = min_rate_bps});
+  const Floor offer = make_floor(4 * min_rate_bps);
+  send_map(0, 1, {{make_floor_grant(offer, GrantOrigin::plan, FloorKind::offered)}});
+  renew_links({0}, 2, 3);
+  ASSERT_THAT(claims, testing::Not(IsEmpty()));
+  for (const auto& claim : claims) EXPECT_EQ(claim.row.floor, make_floor(min_rate_bps));
+}
+
 TEST_F(Floors, AcceptsOnlyAProposalThatWorksAndCarriesTheMinimum) {
   start_minimum();
   const Floor working_proposal = make_floor(min_rate_bps, 5, 1);
