@@ -87,3 +87,21 @@ def test_api_tokens_rotate_and_the_read_only_one_changes_nothing(program, tmp_pa
         assert get_statuses(read_token_path) == [200, 403]
         with pytest.raises(ConnectionError):
             list(stream)
+
+
+def test_wait_continues_after_a_change_of_the_token_or_the_layout(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        client = cluster.connect_client()
+        terminal = client.create_terminal(0, 10)
+        for command in ("rotate-token", "--grace-s", 0), ("move", "controller:0.2"):
+            def end_stream_and_set_name(state):
+                if state.name != command[0]:
+                    cluster.run_command(*command)
+                    terminal.set_name(command[0])
+                return state.name == command[0]
+
+            assert terminal.wait_until(end_stream_and_set_name, TIMEOUT_S).name == command[0]
+        client.delete_terminal(terminal.user)
+        with pytest.raises(skylease.ApiError, match="404"):
+            terminal.wait_until(lambda state: False, TIMEOUT_S)

@@ -99,6 +99,7 @@ class Terminal:
         """Returns the first state that satisfies `predicate`, or raises TimeoutError.
 
         While no stream is free, it polls, and can then miss a state that lasts only briefly.
+        It opens a new stream after a change of the network or the token.
         """
         deadline_s = time.monotonic() + timeout_s
         while (remaining_s := deadline_s - time.monotonic()) > 0:
@@ -106,6 +107,7 @@ class Terminal:
             with closing(events):
                 for state in filter(predicate, map(parse_terminal_state, events)):
                     return state
+            # This raises the error of the stream if its cause persists.
             if predicate(state := self.get_state()):
                 return state
             time.sleep(POLL_INTERVAL_S)

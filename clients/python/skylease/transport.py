@@ -4,8 +4,7 @@ import json
 import threading
 import time
 from collections.abc import Generator, Iterator
-from contextlib import closing, contextmanager
-from http import HTTPStatus
+from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
@@ -95,13 +94,11 @@ class Transport:
         raise ConnectionError(f"{path}: the server closed the stream")
 
     def stream_events_if_free(self, path: str, timeout_s: float) -> Generator[Json, None, None]:
-        """As `stream_events`, but yields nothing if the client or the server has no free stream."""
+        """As `stream_events`, but ends silently if no stream is free or the server ends it."""
         if not self._wait_permits.acquire(blocking=False):
             return
         try:
-            yield from self.stream_events(path, timeout_s)
-        except ApiError as error:
-            if error.status != HTTPStatus.TOO_MANY_REQUESTS:
-                raise
+            with suppress(ApiError, ConnectionError):
+                yield from self.stream_events(path, timeout_s)
         finally:
             self._wait_permits.release()
