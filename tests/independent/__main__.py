@@ -8,7 +8,14 @@ import os
 import subprocess
 import sys
 
-from .check import Parameters, check_history, export_coverage, find_disagreements, read_report
+from .check import (
+    Parameters,
+    check_history,
+    export_coverage,
+    find_disagreements,
+    list_user_ranges,
+    read_report,
+)
 from .tables import export_history
 
 
@@ -75,8 +82,7 @@ def check_directories(options):
     )
     history = export_history(options.program, options.directories, options.jobs)
     print(f"read {len(history.users)} users and {len(history.grants)} grant rows", flush=True)
-    all_users = range(len(history.users))
-    user_ranges = [all_users[users.start:users.stop] for users in options.users or [all_users]]
+    user_ranges = list_user_ranges(history.users.user, options.users)
     coverage = export_coverage(options.program, options.directories, user_ranges, options.jobs)
     result = check_history(history, coverage, parameters, options.jobs)
     for title, values in {

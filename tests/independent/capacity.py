@@ -6,9 +6,8 @@ from functools import lru_cache
 import numpy as np
 
 from .ranks import Ranks
-from .safety import select_events
 from .tables import EPOCH_MS, UNITS_PER_BEAM, sum_windows
-from .terms import compute_minimums_bps, select_acknowledgements
+from .terms import compute_minimums_bps, list_admission_periods, select_acknowledgements
 
 # A freed unit must serve a waiting minimum within this time to count as needed.
 TRANSFER_EPOCHS = 5
@@ -48,13 +47,13 @@ class BeamLoads:
             for user, rows in changes.groupby("user")
         }
         admissions = admissions[rates_bps.transform("max") > 0]
-        admissions = admissions.drop_duplicates("user").set_index("user")
-        releases_ms = select_events(history, "released").groupby("user").time_ms.min()
-        self.admissions = admissions.assign(release_ms=releases_ms.reindex(admissions.index))
+        self.admissions = admissions.drop_duplicates("user").set_index("user")
+        self.periods = list_admission_periods(history)
+        self.period_indexes_by_user = self.periods.groupby("user").indices
         grants = history.grants
         is_held = (grants.adopted == 1) & (grants.rate_bps > 0)
         is_held &= grants.end_epoch > grants.start_epoch
-        has_minimum = grants.user.isin(admissions.index)
+        has_minimum = grants.user.isin(self.admissions.index)
         self.grants = grants[is_held & has_minimum & (grants.origin != "protection")]
         self.indexes_by_beam = self.grants.groupby(["access_node", "beam"]).indices
         self.indexes_by_user = self.grants.groupby("user").indices
@@ -62,6 +61,10 @@ class BeamLoads:
         self.first_unit_claims = grants[is_held & is_first_unit]
         self.get_load = lru_cache(64)(self.compute_load)
         self.get_first_units = lru_cache(64)(self.count_first_units)
+
+    def select_periods(self, users):
+        indexes = [index for user in users for index in self.period_indexes_by_user.get(user, [])]
+        return self.periods.iloc[indexes]
 
     def sum_by_user(self, users, grants, column):
         shape = len(users), self.network.epoch_count
@@ -81,18 +84,19 @@ class BeamLoads:
     def compute_load(self, beam):
         grants = self.grants.iloc[self.indexes_by_beam.get(beam, [])]
         users = np.unique(grants.user)
-        min_rate_bps, admission_ms, release_ms = (
-            self.admissions[column].loc[users].to_numpy()[:, None]
-            for column in ("min_rate_bps", "time_ms", "release_ms")
-        )
+        min_rate_bps = self.admissions.min_rate_bps.loc[users].to_numpy()[:, None]
+        periods = self.select_periods(users)
         if changing_users := self.changing_rates_bps.keys() & users:
             min_rate_bps = min_rate_bps.repeat(self.network.epoch_count, axis=1)
             for user in changing_users:
                 min_rate_bps[np.searchsorted(users, user)] = self.changing_rates_bps[user]
         times_ms = np.arange(self.network.epoch_count) * EPOCH_MS
+        ends_ms = times_ms + EPOCH_MS
         # A map precedes its epoch, so a release frees no unit of the epoch that contains it.
-        is_present = ~(times_ms >= release_ms)
-        is_admitted = ~(times_ms + EPOCH_MS > release_ms) & (times_ms >= admission_ms)
+        is_present, is_admitted = np.zeros((2, len(users), len(times_ms)), bool)
+        for index, row in zip(np.searchsorted(users, periods.index), periods.itertuples()):
+            is_present[index] |= (row.request_ms <= times_ms) & (times_ms < row.release_ms)
+            is_admitted[index] |= (row.time_ms <= times_ms) & (ends_ms <= row.release_ms)
         units = self.sum_by_user(users, grants, "unit_count")
         limits = -(-min_rate_bps * units // self.sum_by_user(users, grants, "rate_bps").clip(1))
         units = (np.minimum(units, limits) * is_present).astype(np.int16)

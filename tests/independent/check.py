@@ -5,6 +5,7 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 
 from .faults import Network
@@ -79,6 +80,16 @@ def check_history(history, coverage_batches, parameters, job_count=1):
         table = pd.DataFrame(rows, columns=["user", "start_ms", "end_ms"])
         violations[counter] = pd.concat([violations.get(counter), table])
     return Result(violations, findings, findings.counts["users"] == len(history.users))
+
+
+def list_user_ranges(users, selected_ranges=None):
+    """Returns the runs of consecutive `users`. Each customer host has a range of its own."""
+    users = np.unique(users)
+    if selected_ranges:
+        masks = [(span.start <= users) & (users < span.stop) for span in selected_ranges]
+        users = users[np.any(masks, axis=0)]
+    runs = np.split(users, np.flatnonzero(np.diff(users) > 1) + 1)
+    return [range(run[0], run[-1] + 1) for run in runs if len(run)]
 
 
 def export_coverage(program, directories, user_ranges, job_count=1):

@@ -33,6 +33,9 @@ def find_unanswered_requests(timeline, is_clock_running):
             request_epochs.setdefault(row.sequence, get_next_epoch(row.time_ms))
         elif row.event in ("admitted", "refused", "postponed") and row.sequence in request_epochs:
             waits.append((request_epochs.pop(row.sequence), get_next_epoch(row.time_ms)))
+        elif row.event == "released":
+            waits += [(start, get_next_epoch(row.time_ms)) for start in request_epochs.values()]
+            request_epochs.clear()
     waits += [(start, timeline.epoch_count) for start in request_epochs.values()]
     for start, end in waits:
         if find_long_runs(can_be_answered[start:end], ANSWER_EPOCHS):

@@ -78,8 +78,9 @@ class HiddenFloors:
         return units, first_unit_count
 
     def can_miss_map(self, user, node, epoch):
-        release_ms = self.loads.admissions.release_ms.get(user, np.nan)
-        if not np.isnan(release_ms) and epoch >= get_epoch(release_ms) + RESYNCHRONIZATION_EPOCHS:
+        periods = self.loads.select_periods([user])
+        release_ms = periods.release_ms[periods.request_ms <= epoch * EPOCH_MS].max()
+        if np.isfinite(release_ms) and epoch >= get_epoch(release_ms) + RESYNCHRONIZATION_EPOCHS:
             return False
         return (
             self.has_host_gap(user // self.parameters.users_per_host, epoch)

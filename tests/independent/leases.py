@@ -3,8 +3,9 @@
 import numpy as np
 import pandas as pd
 
-from .safety import LINK, holds_units, select_events
+from .safety import LINK, holds_units
 from .tables import ANSWER_EPOCHS, EPOCH_MS, RESTORE_EPOCHS, find_long_runs, iterate_rows
+from .terms import select_events
 
 
 def select_overdue(intervals, network, max_epochs):

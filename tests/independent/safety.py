@@ -5,7 +5,7 @@ import pandas as pd
 
 from .parallel import map_in_processes
 from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM
-from .terms import select_acknowledgements
+from .terms import select_acknowledgements, select_events, select_unreleased
 
 TERMS = ["min_rate_bps", "priority"]
 LINK = ["user", "access_node"]
@@ -114,11 +114,6 @@ def find_ambiguous_versions(grants):
     return digests.loc[digests.duplicated(version), version + ["start_epoch"]]
 
 
-def select_events(history, *events):
-    admissions = history.admissions
-    return admissions[admissions.event.isin(events)].sort_values("time_ms", kind="stable")
-
-
 def find_lost_admissions(history):
     """Finds refusals, and lower terms without a request, after an acknowledgement."""
     acknowledgements = select_acknowledgements(history)
@@ -130,10 +125,8 @@ def find_lost_admissions(history):
         suffixes=("", "_admitted"),
         allow_exact_matches=False,
     )
-    release_ms = answers.user.map(select_events(history, "released").groupby("user").time_ms.min())
-    answers = answers[
-        ~(answers.time_ms >= release_ms) & (answers.sequence >= answers.sequence_admitted)
-    ]
+    answers = select_unreleased(history, answers, "sequence_admitted")
+    answers = answers[answers.sequence >= answers.sequence_admitted]
     lowered = answers[
         (answers.event == "admitted")
         & np.any([answers[term] < answers[f"{term}_admitted"] for term in TERMS], axis=0)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .check import find_disagreements
+from .check import find_disagreements, list_user_ranges
 from .planted_run import BEST_EFFORT_USER, CELL, END_EPOCH, MIN_RATE_BPS, MINIMUM_USER, NEW_USER
 
 
@@ -49,6 +49,27 @@ def test_version_order(run, values, is_broken):
     run.best_effort_grant["end_epoch"] = 49
     run.add_grant(BEST_EFFORT_USER, 50, first_unit=4000, **values)
     run.assert_counters("version_regression", is_broken=is_broken)
+
+
+def readmit_minimum(run):
+    """Releases the minimum at 5 s, and admits it again at 8 s. Returns its new grant."""
+    run.displace_minimum(30)
+    run.add_event(MINIMUM_USER, 5000, "released", sequence=2)
+    run.add_exchange(MINIMUM_USER, 7500, 8000, "admitted", sequence=3, min_rate_bps=MIN_RATE_BPS)
+    return run.grants[-1]
+
+
+def test_refusal_after_a_second_admission(run, excess):
+    readmit_minimum(run)
+    answer = dict(answer="refused", reason="no_capacity") if excess else dict(answer="admitted")
+    run.add_exchange(MINIMUM_USER, 18_000, 18_100, sequence=4, min_rate_bps=MIN_RATE_BPS, **answer)
+    run.assert_counters("lost_admission", is_broken=excess)
+
+
+def test_outage_after_a_second_admission(run, excess):
+    readmit_minimum(run)["end_epoch"] -= 50 * excess
+    run.assert_counters("unserved_minimum", "displaced_minimum", is_broken=excess)
+    assert run.check_promises().findings.counts["minimum_epochs"] == (50 - 2) + (END_EPOCH - 80)
 
 
 def test_refusal_before_the_release(run, excess):
@@ -240,3 +261,10 @@ def test_disagreements_are_found_in_both_directions(run):
         "lost_epochs: found 0, report.json has 3",
         "worst_tile_availability: found 1.0, report.json has 0.5",
     ]
+
+
+def test_user_ranges_include_every_customer_host():
+    users = [0, 1, 2, 1_000_002, 1_000_003]
+    assert list_user_ranges(users) == [range(3), range(1_000_002, 1_000_004)]
+    assert list_user_ranges(users, [range(1, 10)]) == [range(1, 3)]
+    assert list_user_ranges(users, [range(5, 10)]) == []

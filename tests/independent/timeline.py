@@ -77,16 +77,20 @@ class Timeline:
         self.admitted = self.make_array()
         self.suspended = self.make_array()
         self.min_rate_bps, _ = compute_minimums_bps(self.admissions, self.epoch_count)
+        release_sequence = -1
         for row in self.admissions:
-            if row.event == "admitted":
+            if row.event == "request" and row.sequence > release_sequence:
+                self.present[get_epoch(row.time_ms):] = True
+            elif row.event == "admitted" and row.sequence > release_sequence:
                 self.admitted[get_next_epoch(row.time_ms):] = True
             elif row.event == "released":
-                self.present[get_epoch(row.time_ms):] = False
+                release_sequence = row.sequence
+                for states in self.present, self.admitted, self.suspended:
+                    states[get_epoch(row.time_ms):] = False
             elif row.event == "suspended":
                 self.suspended[get_epoch(row.time_ms):] = True
             elif row.event == "resumed":
                 self.suspended[get_next_epoch(row.time_ms):] = False
-        self.admitted &= self.present
         self.entitled = self.admitted & (self.usable_count > 0)
 
     def is_supported(self, grant, epochs):
