@@ -91,12 +91,10 @@ Manifest read_verified_manifest(const fs::path& backup_directory) {
   return manifest;
 }
 
-void check_host_name(const fs::path& backup_directory, const wire::ServiceState& state,
-                     const std::string& host_name) {
+void check_host_name(const fs::path& backup_directory, const std::string& host_name) {
   const Scenario scenario =
       deserialize_scenario(ClusterDirectory(backup_directory).read_serialized_scenario());
-  if (state.host_name().empty() ||
-      std::ranges::count(scenario.hosts, host_name, &HostSpec::name) == 0) {
+  if (std::ranges::count(scenario.hosts, host_name, &HostSpec::name) == 0) {
     throw InputError(
         fmt::format("--replace-host {}: the cluster of this backup has no such host", host_name));
   }
@@ -138,8 +136,11 @@ BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& s
   wire::ServiceState state = runtime::read_state(backup_directory / state_name);
   state.set_is_restored(!host_name);
   if (host_name) {
-    if (!is_new_host || state.host_name().empty())
-      check_host_name(backup_directory, state, *host_name);
+    if (state.host_name().empty()) {
+      throw InputError(fmt::format("--{}-host {}: the cluster of this backup ran without --host",
+                                   is_new_host ? "new" : "replace", *host_name));
+    }
+    if (!is_new_host) check_host_name(backup_directory, *host_name);
     state.set_host_name(*host_name);
     state.clear_drained_node_keys();
   }
