@@ -24,6 +24,7 @@ area = {{ lat_deg = 0, lon_deg = 40, radius_km = 30 }}
 
 [scheduler]
 region_user_count = {USER_COUNT}
+region_split_factor = 0
 """
 WEST = {"lat_deg": 0, "lon_deg": -70}
 EAST = {"lat_deg": 0, "lon_deg": 110}
@@ -131,6 +132,7 @@ def test_batches_survive_crashes_and_more_hosts(cluster):
     client = cluster.connect_client()
     assert client.find_terminal(created[0].name).user == users[0]
     assert client.create_terminal(**WEST).user == GENERATED_USER_COUNT + 2_000_000
+    cluster.wait_until_time(client.get_status().time_s + 2)  # A window needs whole epochs.
     cluster.run_command("down")
     cluster.check_safety()
 
