@@ -23,7 +23,7 @@ def make_lease(user, floor_units, cap_units):
 
 
 def make_claim(user, kind, floor_units=0, cap_units=0):
-    return user, 0, kind, BEAM + 16 * CQI + 256 * floor_units, cap_units, 0
+    return user, 0, kind, BEAM + 16 * CQI + 256 * floor_units, cap_units, 0, 0
 
 
 def hash_lease(lease):
