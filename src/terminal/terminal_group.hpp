@@ -95,7 +95,7 @@ class TerminalGroup : public Node {
   Metrics get_metrics() const override;
 
  private:
-  bool has_backlog() const { return reviews_.has_backlog() || floors_.is_searching(); }
+  bool has_backlog() const { return reviews_.has_backlog() || floor_searcher_.is_searching(); }
   void read_clock();
   bool dispatch_message(const Envelope& envelope, std::string_view payload);
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
