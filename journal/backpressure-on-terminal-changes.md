@@ -20,6 +20,11 @@ runs were invalid for the hosts' lag.
 | Reviews between the slices of a round of searches | Raised | 16 s | 16,905 | 196,996 | 11,179 |
 | That and throttling | Raised | 146 s | 0 | 0 | 0 |
 | Throttling alone (chosen) | Default | Stopped at 30% after 180 s | 0 | 4 | No deletions |
+| Throttling alone | Raised | Stopped at 74% after 270 s | 0 | 2,166 | No deletions |
+
+The last run also had 571 `unadopted_claim` and 3 `unserved_minimum`. The last two are not comparable with the others: automatic
+splits had landed, and added 210 and 340 processes to this scenario, whose `region_user_count` is 250. Whether they or the
+removed interleaving explain the remaining violations is unknown.
 
 The first guess was that rounds of floor searches starve the reviews. Interleaving them gained nothing alone, and can delay
 minimums after a failure, so it was removed.
