@@ -169,7 +169,8 @@ class RecordSink {
   virtual void add_record(const LinkRecord& record) = 0;
   virtual void add_record(const GrantRecord& record) = 0;
   virtual void add_record(const PlanRecord& record) = 0;
-  virtual void add_record(const FloorRecord& record) = 0;
+  /// Only access nodes record floors, so the sink of a terminal application need not handle them.
+  virtual void add_record(const FloorRecord& /*record*/) {}
   virtual void add_record(const EpochRecord& record) = 0;
   virtual void add_record(const GeneratorLagRecord& record) = 0;
   virtual void add_record(const ExternalRecord& record) = 0;

@@ -34,7 +34,6 @@ struct FakeContext : NodeContext, RecordSink {
   void add_record(const PlanRecord& record) override { plans.push_back(record); }
   void add_record(const EpochRecord& record) override { epochs.push_back(record); }
   void add_record(const GeneratorLagRecord& /*record*/) override {}
-  void add_record(const FloorRecord& /*record*/) override {}
   void add_record(const ExternalRecord& /*record*/) override {}
 
   Time now{};
