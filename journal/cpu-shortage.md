@@ -69,3 +69,18 @@ About 1.7 million idle users are then owed a unit within 2 s.
 
 The promise is still broken there; the first examples were 0.1 to 0.2 s late. Access nodes cannot hand out these units
 unasked, because only the terminal knows which beam covers it.
+
+## All reactions
+
+| Who | Sign | Reaction |
+|---|---|---|
+| Terminal host | Late input, timers or maps | [Keeps its links and paces recoveries](../docs/terminal.md#lateness-and-congestion) |
+| Terminal host | A node without punctual maps answers no claims | Sends it one request per epoch |
+| Access node | Every gateway reply is late | Sends no redundant probes |
+| Access node | A host has not acknowledged 15 maps | Withholds maps, then sends one with the current state |
+| Access node | It waited for a CPU | Polls its socket instead of waking for each datagram |
+| Access node | Its maps are repeatedly late | Sends them up to 150 ms earlier. This *advance* delays plans and claims by as much |
+| Access node | Input is over 100 ms old | Answers no repeated fence, claim or query, and acknowledges plans once per epoch |
+| Leader | An access node acknowledges late | Sends it changes once per epoch, or on one path only |
+| Gateway | Input is over 400 ms old | Drops it |
+| Any stream | Missing or late acknowledgements | Repeats only three segments, and extends its timeout |

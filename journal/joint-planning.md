@@ -62,6 +62,36 @@ would free at most 2.6%. The rest needs users to exchange beams, each to where i
 Plan proposals cannot do that. A new floor is offered only in free units, and waiting minimums claim every freed unit at once. An
 exchange without a gap needs two access nodes to switch two floors in the same epoch, and adds link changes for minimums.
 
+## All policies with seed 31
+
+The output of the command in [docs/scheduler.md](../docs/scheduler.md#results), with interference. Link changes are per
+user-minute, and "Forced" is those that orbits force.
+
+| Scenario | Policy | Links | Geometric mean, Mbit/s | 5th percentile, Mbit/s | Traffic over the bound | Bound, Gbit/s | Link changes | Forced | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fleet` | `max-snr` | 1 | 39.36 | 22.8 | 28.0% | 61.8 | 0.76 | 0.14 | 0 |
+| `fleet` | `greedy` | 3 | 125.9 | 92 | 83.2% | 61.8 | 1.02 | 0.28 | 0 |
+| `fleet` | `price` | 3 | 127.3 | 93.1 | 84.7% | 61.8 | 1.05 | 0.28 | 0 |
+| `fleet` | `marginal` | 3 | 138 | 106 | 90.9% | 61.8 | 1.30 | 0.28 | 0 |
+| `fleet` | `joint` | 1 | 123.6 | 85.2 | 82.4% | 61.8 | 0.75 | 0.14 | 0 |
+| `fleet` | `joint` | 3 | 137.1 | 105 | 90.2% | 61.8 | 1.07 | 0.28 | 0 |
+| `cruise` | `max-snr` | 1 | 193 | 133 | 22.7% | 53.2 | 0.68 | 0.14 | 0 |
+| `cruise` | `greedy` | 3 | 673.8 | 483 | 78.5% | 53.2 | 2.07 | 0.28 | 0 |
+| `cruise` | `price` | 3 | 673.4 | 497 | 77.3% | 53.2 | 2.10 | 0.28 | 0 |
+| `cruise` | `marginal` | 3 | 752.1 | 638 | 85.9% | 53.2 | 2.33 | 0.28 | 0 |
+| `cruise` | `joint` | 1 | 334.4 | 289 | 38.2% | 53.2 | 0.45 | 0.14 | 0 |
+| `cruise` | `joint` | 3 | 743.4 | 626 | 84.7% | 53.2 | 1.93 | 0.28 | 0 |
+| `monsoon` | `max-snr` | 1 | 0.3681 | 0.0254 | 28.6% | 82.2 | 0.68 | 0.14 | 0 |
+| `monsoon` | `greedy` | 3 | 1.383 | 0.203 | 76.6% | 82.2 | 1.06 | 0.28 | 0 |
+| `monsoon` | `price` | 3 | 1.421 | 0.206 | 79.7% | 82.2 | 1.13 | 0.28 | 0 |
+| `monsoon` | `marginal` | 3 | 1.49 | 0.22 | 82.0% | 82.2 | 1.05 | 0.28 | 0 |
+| `monsoon` | `joint` | 1 | 1.358 | 0.192 | 77.9% | 82.2 | 0.70 | 0.14 | 0 |
+| `monsoon` | `joint` | 3 | 1.486 | 0.22 | 81.8% | 82.2 | 0.98 | 0.28 | 0 |
+| `zanthe-peak` | `max-snr` | 1 | 0.3507 | 0.0168 | 39.6% | 1873.9 | 0.59 | 0.13 | 0 |
+| `zanthe-peak` | `greedy` | 3 | 1.632 | 0.168 | 83.0% | 1873.9 | 0.72 | 0.27 | 0 |
+| `zanthe-peak` | `joint` | 1 | 1.613 | 0.165 | 82.9% | 1873.9 | 0.61 | 0.13 | 0 |
+| `zanthe-peak` | `joint` | 3 | 1.648 | 0.168 | 84.8% | 1873.9 | 0.68 | 0.27 | 0 |
+
 ## Further results
 
 | `joint` with three links | `fleet` | `cruise` | `monsoon` | `zanthe-peak` |
