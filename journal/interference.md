@@ -53,3 +53,9 @@ The planner sees an event only 3.5 to 12.8 s ahead, so it can choose a satellite
 - 0.015 dB of allowance per 1,000 satellites was 0.03 dB too little under 12,000.
 - The changed timing exposed leaders that hand over to each other indefinitely while gateways are congested. It occurred in 2 of 8
   variants under either plan.
+
+## Idle users
+
+The first real runs of `zanthe-faults` had about 480,000 users late at a setting, against 450 without interference. An idle user's next
+review follows the estimated setting of its standbys, which knows no avoidance. The planner now scans all users once per interval, in 17
+slices. With 40,000 simulated users, late users fell from 6,289 to 0.

@@ -119,6 +119,7 @@ class Planner {
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
   void promote_unlinked_users();
+  void queue_users_of_avoided_satellites();
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;

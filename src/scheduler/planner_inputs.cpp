@@ -5,6 +5,7 @@
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
+#include "topology/avoidance.hpp"
 
 namespace skylease::scheduler {
 namespace {
@@ -323,6 +324,7 @@ void Planner::begin_epoch(Epoch epoch) {
   }
   std::erase_if(needed_nodes_, [&](AccessNodeId node) { return !needs_node(node); });
   promote_unlinked_users();
+  queue_users_of_avoided_satellites();
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {
     __builtin_prefetch(
@@ -330,6 +332,28 @@ void Planner::begin_epoch(Epoch epoch) {
     const UserIndex index = due_users[position];
     const UserState& user = users_[index];
     queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
+  }
+}
+
+// A view shows an avoidance only seconds ahead, which can be long before an idle user's next
+// review.
+void Planner::queue_users_of_avoided_satellites() {
+  constexpr Epoch slice_count = min_view_lookahead_epochs / 2;
+  const Epoch set_epoch = get_interval_start(epoch_) + avoidance_interval_epochs;
+  const Epoch slice = epoch_ + min_view_lookahead_epochs - 1 - set_epoch;
+  if (slice < 0 || slice >= slice_count) return;
+  const auto end_index = static_cast<UserIndex>(users_.size() * (slice + 1) / slice_count);
+  for (auto index = static_cast<UserIndex>(users_.size() * slice / slice_count); index < end_index;
+       ++index) {
+    const UserState& user = users_[index];
+    if (user.links.empty()) continue;
+    TileTable& tile = *user.tile_table;
+    tile.update_view(coverage_, epoch_);
+    const auto is_setting = [&](const PlannedLink& link) {
+      const std::span<const TilePass> passes = tile.find_passes(link.node);
+      return !passes.empty() && tile.get_first_epoch() + passes.front().set_offset == set_epoch;
+    };
+    if (std::ranges::any_of(user.links, is_setting)) queue_user(index, Priority::changed);
   }
 }
 

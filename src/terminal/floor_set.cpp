@@ -49,7 +49,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
                                      (radio.get_beams(terminal.user, link.node, epoch + 1) &
                                       to_beam_mask(held_floor.beam)) != 0)))
       view.unfaded_bps = get_rate_bps(held_floor);
-    const bool can_adopt = link.held || view.is_renewed;
+    const bool can_adopt = link.held || (view.is_renewed && link.version_recorded);
     if (can_adopt && view.working_epochs > 0) view.expected_bps = get_rate_bps(held_floor);
     if (link.held && view.working_epochs > 0) {
       view.working_bps = get_rate_bps(next_floor);

@@ -21,7 +21,7 @@ wire::ClusterConfig make_cluster_config(const std::string& policy, const Tunable
 Tunables get_tunables(const wire::ClusterConfig& config);
 std::optional<Endpoint> find_endpoint(const wire::ClusterConfig& config, NodeAddress node);
 
-/// The entries that a run on processes adds to an output directory. See docs/running.md.
+/// The entries that a run on processes adds to an output directory. See docs/history.md.
 /// The read functions throw InputError for a missing or damaged file.
 class ClusterDirectory : public OutputDirectory {
  public:
