@@ -18,6 +18,7 @@ attributed to a cause.
 | A terminal released a floor that was predicted to fail, and the fade ended in that epoch | In a fade, only a granted replacement ends a floor that works now |
 | An interference penalty made a rising signal dip between two predictions, and a floor failed unnoticed for 4 s | Predictions include every start of an interval |
 | Split floors kept their rain modulation, and waiters stayed suspended in clear sky | A terminal shrinks a contended floor by itself |
+| After a split, a refused user retried in the new region, its host crashed, and it asked its saved region: `lost_admission` | A change of region is saved before the request leaves |
 | A floor stayed demoted after its host had returned | A demotion ends with the silence |
 | A reordered probe reply cleared the alert of a cut node | Only the newest round shows liveness |
 | A reordered `commit_timeout` followed its acknowledgement across a host restart: `lost_admission` | A timeout applies only to the incarnation that asked |
@@ -55,3 +56,16 @@ and count as `slow_restore`. Giving each waiter a unit every 2 s would take thos
 
 A user that releases after a map was sent leaves its units unused for that epoch. They count as spare unless a waiter gets them next,
 and often a served user that needs more units does. Steady departures in a shortage therefore count as `unserved_minimum`.
+
+## Searches
+
+Fixes saw all of these. From the third on, the code also has interference and service classes; from the fourth, region splits and no
+deferred releases. [docs/simulator.md](../docs/simulator.md#results) has the final search.
+
+| First seed | Seeds per class | Failed: no fault, single, several | Small seeds, from 1,000 times the first | Failed |
+|---|---|---|---|---|
+| 80000 | 300 | 3, 4, 11 | | |
+| 81000 | 400 | 2, 7, 4 | 15,000 | 4 |
+| 82000 | 300 | 0, 2, 10 | 8,000 | 3 |
+| 83000 | 250 | 3, 4, 5 | 12,000 | 17 |
+| 84000 | 300 | 0, 4, 12 | 20,000 | 10 |

@@ -228,10 +228,14 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
   if (admission.phase == Phase::refused) start_sequence(terminal, Phase::requesting);
   if (!std::exchange(admission.is_bound, true)) {
     const TileId tile = radio_.get_observation(terminal.user).tile;
-    admission.region = network_.get_tile_region(tile, clock_.get_current_epoch());
+    const RegionId region = network_.get_tile_region(tile, clock_.get_current_epoch());
+    const bool is_other_region =
+        std::exchange(admission.region, region) != region && admission.sequence > 1;
     changes_.mark_request_changed(terminal.user);
-    // After a crash and the coming split, the tile would no longer tell which region was asked.
-    if (admission.region != network_.get_tile_region(tile)) changes_.require_save(terminal.user);
+    // A restarted host asks its saved region, or else that of the tile. Neither may differ from the
+    // region that was asked, which can have admitted the user.
+    if (is_other_region || region != network_.get_tile_region(tile))
+      changes_.require_save(terminal.user);
   }
   if (!changes_.is_request_blocked(terminal.user)) return true;
   reviews_.request_review(terminal.user, Priority::routine);
