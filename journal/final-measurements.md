@@ -81,3 +81,19 @@ A niced job of up to three processes ran beside `overload` and `double-grant`, a
 | `plane-failure` | 1 | Earlier | 0 violations, 99.9946% |
 | `correlated-failures` | 3, 4, 4 | Sweep of 1 s | Invalid by lag; 581, 3,928 and 1,017 `slow_restore` |
 | `correlated-failures` | 4 | `a14b530` | Valid; 258 `slow_restore`, 257 `displaced_minimum`, 14,788 `unadopted_claim`; 99.84% |
+
+## With the interference model
+
+Each series had a fresh 32-core AMD EPYC virtual machine with 126 GiB to itself. No seed was repeated, and no history was kept,
+so the violations are not diagnosed. The wait is the time that the virtual CPUs waited for the host.
+
+| Commit | Scenario and seeds | Wait | Outcome |
+|---|---|---|---|
+| `a14b530` | `zanthe-faults` 61, 62, 63 | 3 to 6 s | Passed its own checker |
+| `9ab0c1f` | `zanthe-faults` 61, 62 | 8 and 3 s | Passed |
+| `9ab0c1f` | `zanthe-faults` 63 | 3 s | **Valid and failed:** one `unadopted_claim` of 21 epochs at 90.3 s |
+| `22a9b20` | `correlated-failures` 61, 62 | 4 and 1 s | **Invalid and failed:** 6,226 and 8,118 violations. Seed 52 at `94bcef7` was invalid with none |
+| `22a9b20` | `zanthe-faults-lossy`, `plane-failure` 61 | 362 and 540 s | Invalid, with no violation |
+| `22a9b20` | `overload` 61, 62; `setting-storm` 61 | 271, 1 and 103 s | Passed |
+| `22a9b20` | `double-grant` 61 | 459 s | **Invalid and failed:** 64 violations |
+| `22a9b20` | `double-grant` 62; `admit_customers.py` 61 | 1 and 0 s | Passed |
