@@ -97,3 +97,9 @@ so the violations are not diagnosed. The wait is the time that the virtual CPUs 
 | `22a9b20` | `overload` 61, 62; `setting-storm` 61 | 271, 1 and 103 s | Passed |
 | `22a9b20` | `double-grant` 61 | 459 s | **Invalid and failed:** 64 violations |
 | `22a9b20` | `double-grant` 62; `admit_customers.py` 61 | 1 and 0 s | Passed |
+
+## After the handover of idle users
+
+`zanthe-faults`, `a7873f4`, seed 64: valid, no violation, 99.9948%, worst tile 99.833%, 408.1 Gbit/s, 0.54 link changes, 175 kbit/s at the 5th
+percentile, failover 647 ms, planning p99 10.3 ms, 10.8 cores, 6.6 GiB. Late users at settings fell to 542. Terminal hosts still use 3.5 cores, so
+the lost standbys were not the main cause of that rise. 6 grant-epochs were interfered.
