@@ -1,4 +1,4 @@
-"""`backup` and `restore` on one machine. test_operations.py has several machines."""
+"""`backup` and `restore` on one machine. test_host_operations.py has several machines."""
 
 import concurrent.futures
 import threading
