@@ -188,6 +188,17 @@ TEST_F(SafetyTest, GrantWithoutAnAdmissionIsAnOvercommitUnlessTheAnswerIsPending
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
 }
 
+TEST_F(SafetyTest, TimeoutOfAReplacingRequestLeavesTheAdmissionUndecided) {
+  add_grant(3, cell_b, {298, end_epoch});
+  add_event(3, 29s, request, 2);
+  add_event(3, 29'050ms, request, 3);
+  add_event(3, 29'100ms, refused, 3);
+  admissions.back().reason = AdmissionReason::commit_timeout;
+  EXPECT_EQ(count_violations(), Counts{});
+  add_event(3, 29'200ms, refused, 3);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+}
+
 TEST_F(SafetyTest, NewAdmissionThatDisplacesAMinimumIsAnOvercommit) {
   grants.front().end_epoch = 103;
   add_grant(0, cell_a, {100, 100}, 0, 0);
