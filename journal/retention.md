@@ -37,6 +37,18 @@ Each row replays the 100 failing seeds, so it overstates the gain on fresh ones.
 
 Fresh seeds then failed 18 of 900 (from 80000), and after fixes for those 13 of 1,200 (from 81000) and 4 of 15,000 small ones.
 
+## Thresholds
+
+These values were chosen from failing seeds, without a sweep.
+
+| Threshold | Reason |
+|---|---|
+| `max_unanswered_map_count`, 5 | A crashed host's floors stayed unused for 1.4 s beside waiters |
+| `waiter_memory_epochs`, 5 | A node learns of waiters only from their queries, so it must remember them between two queries |
+| `max_margin_cqi_steps`, 2 | A plan with the default fade margin is at most this far below the channel |
+| `is_soon_after_maps`, half an interval | Other terminals need time to claim released units for the same map |
+| Claims sent three times for retention or rank, twice after a loss | The radio can lose a single claim |
+
 ## What failed
 
 - **Whole floors alone** gained nothing, and retention at first fought the release of surplus floors in a loop of 10 ms. With both

@@ -178,3 +178,13 @@ wait, and freed units in the epoch of their release.
 
 The last difference remains. The two users that the review traced are idle, lose all coverage for 0.5 s while their host
 restarts, and get no unit. `src/checker` requires another usable node throughout the 2 s, and the definition only at their end.
+
+## Undecided admissions
+
+`several` 82187 changed a user's terms while its request was pending. Sequence 2 was admitted and sequence 3 got only a `commit_timeout`,
+so its grant counted as `overcommit`. Since `1a38cde`, `may_be_admitted` treats a request as undecided until a final refusal of that or a
+later sequence. An independent model read the change afterwards, found it justified, and found no hidden violation that terminal records
+could prove. It named two histories that would still count a false `overcommit`. Neither has been run or fixed:
+
+- Requests 2 and 3, a refusal of 2, a grant for 3, and the recording ends before the acknowledgement.
+- Request 1 times out but commits and gets a grant. After a release, a new request is refused.
