@@ -8,6 +8,7 @@ namespace {
 /// A node or machine that is silent for this long counts as not running.
 constexpr Duration answer_timeout = 1s;
 constexpr Duration retry_interval = 50ms;
+constexpr Duration pending_query_interval = 200ms;
 
 }  // namespace
 
@@ -32,6 +33,46 @@ void ProcessObserver::add_observations(const std::vector<wire::Observation>& obs
 
 void ProcessObserver::discard_observations(Time min_step_time) {
   entries_.erase(entries_.begin(), entries_.lower_bound({min_step_time.count(), 0, ""}));
+}
+
+void ProcessObserver::send_query(NodeAddress node, const wire::NodeQuery& query,
+                                 AnswerHandler handler) {
+  const Time now = clock_.get_time();
+  if (pending_queries_.empty()) query_timer_.schedule_call(now + pending_query_interval);
+  wire::Observation request;
+  request.set_query_id(++last_query_id_);
+  request.set_node_key(to_filter_key(node));
+  *request.mutable_query() = query;
+  send_remote_request(request);
+  pending_queries_[last_query_id_] = {std::move(request), std::move(handler), now};
+  if (supervisor_.is_local(node)) {
+    supervisor_.query_node(node, query,
+                           std::bind_front(&ProcessObserver::finish_query, this, last_query_id_));
+  }
+}
+
+void ProcessObserver::send_remote_request(const wire::Observation& request) {
+  const NodeAddress node = parse_node_key(request.node_key()).value();
+  if (hosts_ && !supervisor_.is_local(node))
+    hosts_->send_observation(deployment_.get_host_index(node), request);
+}
+
+void ProcessObserver::finish_query(std::uint64_t query_id, wire::NodeAnswer answer) {
+  if (const auto pending = pending_queries_.extract(query_id))
+    pending.mapped().handler(std::move(answer));
+}
+
+Time ProcessObserver::check_pending_queries() {
+  const Time now = clock_.get_time();
+  while (!pending_queries_.empty() &&
+         now >= pending_queries_.begin()->second.start_time + answer_timeout) {
+    finish_query(pending_queries_.begin()->first, {});
+  }
+  if (pending_queries_.empty()) return infinite_time;
+  for (const auto& [query_id, pending] : pending_queries_) {
+    if (now >= pending.start_time + retry_interval) send_remote_request(pending.request);
+  }
+  return now + pending_query_interval;
 }
 
 std::vector<wire::NodeAnswer> ProcessObserver::query_nodes(const std::vector<NodeAddress>& nodes,
@@ -64,7 +105,8 @@ std::vector<std::uint32_t> ProcessObserver::count_min_rate_users(std::size_t pop
   std::vector<std::uint32_t> totals(deployment_.network.get_access_node_count());
   for (const Entry* const entry : observe_nodes(terminal_hosts, query)) {
     for (const auto& [index, count] : entry->observation.answer().user_counts()) {
-      totals.at(index) += count;
+      // Another machine can have a newer network.
+      if (index < totals.size()) totals[index] += count;
     }
   }
   return totals;
@@ -130,6 +172,16 @@ void ProcessObserver::handle_observation(std::size_t host_index,
   const std::optional<NodeAddress> node = parse_node_key(observation.node_key());
   // Requests concern local nodes, and answers remote ones.
   if (!node || supervisor_.is_local(*node) == observation.has_answer()) return;
+  if (observation.query_id() > 0) {
+    if (observation.has_answer()) return finish_query(observation.query_id(), observation.answer());
+    return supervisor_.query_node(
+        *node, observation.query(),
+        [this, host_index, reply = observation](const wire::NodeAnswer& answer) mutable {
+          reply.clear_query();
+          *reply.mutable_answer() = answer;
+          hosts_->send_observation(host_index, reply);
+        });
+  }
   Entry& entry = get_entry(observation);
   if (observation.has_answer()) {
     store_answer(entry, observation.answer());

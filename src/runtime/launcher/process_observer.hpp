@@ -33,6 +33,10 @@ class ProcessObserver final : public ClusterObserver {
   void discard_observations(Time min_step_time);
   bool has_remote_hosts() const { return hosts_ != nullptr; }
 
+  /// Queries a local or remote node outside any step, without waiting. Calls `handler` once, which
+  /// can be in this call. Its answer is empty after 1 s. A remote node can get `query` repeatedly.
+  void send_query(NodeAddress node, const wire::NodeQuery& query, AnswerHandler handler);
+
   // These run the event loop while they wait, so they must not be called from a handler.
   /// Returns each node's answer, or an empty one.
   std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes,
@@ -47,6 +51,15 @@ class ProcessObserver final : public ClusterObserver {
     std::set<std::size_t> waiting_hosts;
   };
 
+  struct PendingQuery {
+    wire::Observation request;
+    AnswerHandler handler;
+    Time start_time{};
+  };
+
+  void finish_query(std::uint64_t query_id, wire::NodeAnswer answer);
+  Time check_pending_queries();
+  void send_remote_request(const wire::Observation& request);
   std::vector<Entry*> observe_nodes(const std::vector<NodeAddress>& nodes,
                                     const wire::NodeQuery& query);
   Entry& get_entry(const wire::Observation& observation);
@@ -63,6 +76,10 @@ class ProcessObserver final : public ClusterObserver {
   Time step_time_{};
   /// By step time, node key and serialized query.
   std::map<std::tuple<std::int64_t, std::uint32_t, std::string>, Entry> entries_;
+  std::map<std::uint64_t, PendingQuery> pending_queries_;  ///< By identifier, so by start time.
+  /// Starts above the identifiers of earlier launchers of this machine.
+  std::uint64_t last_query_id_ = std::chrono::system_clock::now().time_since_epoch().count();
+  RepeatingTimer query_timer_{io_, clock_, [this] { return check_pending_queries(); }};
 };
 
 }  // namespace skylease::runtime
