@@ -5,6 +5,7 @@
 #include <boost/lexical_cast/try_lexical_convert.hpp>
 
 #include "core/errors.hpp"
+#include "scenario/names.hpp"
 
 namespace skylease::api {
 namespace {
@@ -27,6 +28,7 @@ QueryReader::QueryReader(const RouteRequest& request,
     }
     if (value.empty() || parameters_.count(name) > 1)
       reject_parameter(name, value, "expected one value that is not empty");
+    if (!input::is_utf8(value)) reject_parameter(name, value, "expected percent-encoded UTF-8");
   }
 }
 

@@ -8,6 +8,7 @@
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
 #include "cli/seed_option.hpp"
+#include "runtime/system/output_lock.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/selector.hpp"
 
@@ -67,6 +68,8 @@ ExitStatus run_scenario(const RunArguments& arguments) {
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   set_customer_host_count(scenario, arguments.launch.customer_host_count.value_or(0));
   const Deployment deployment(std::move(scenario));
+  const auto lock = runtime::lock_output_directory(arguments.launch.options.output_directory,
+                                                   runtime::LockMode::shared);
   if (arguments.prepare_only) {
     runtime::prepare_cluster(deployment, arguments.launch.options);
     return ExitStatus::promises_kept;

@@ -7,6 +7,7 @@
 #include "checker/check_directories.hpp"
 #include "cli/commands.hpp"
 #include "cli/seed_option.hpp"
+#include "runtime/system/output_lock.hpp"
 #include "scheduler/policy.hpp"
 #include "simulator/simulation_log.hpp"
 #include "simulator/simulator.hpp"
@@ -32,12 +33,14 @@ void print_progress(Time now, Time end, std::chrono::duration<double> elapsed) {
   }
 }
 
-void record_simulation(const SimulateArguments& arguments) {
+/// Returns the lock of the output directory.
+runtime::FileDescriptor record_simulation(const SimulateArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   const Deployment deployment(std::move(scenario));
   const OutputDirectory directory(arguments.output_directory);
+  auto lock = runtime::lock_output_directory(directory.get_root(), runtime::LockMode::exclusive);
   directory.create(serialize_scenario(deployment.scenario));
   simulator::open_simulation_log(directory.get_root() / "logs" / "simulation.log",
                                  spdlog::level::from_str(arguments.log_level));
@@ -51,6 +54,7 @@ void record_simulation(const SimulateArguments& arguments) {
                    std::chrono::steady_clock::now() - start);
   };
   directory.write_summary(simulate_deployment(deployment, options).history.summary);
+  return lock;
 }
 
 }  // namespace
@@ -77,7 +81,7 @@ void add_simulate_command(CLI::App& app, ExitStatus& exit_status) {
       ->capture_default_str();
   command->add_flag("--json", arguments->json, "Print report.json instead of the verdict");
   command->callback([arguments, &exit_status] {
-    record_simulation(*arguments);
+    const auto lock = record_simulation(*arguments);
     exit_status = check_directories({arguments->output_directory},
                                     arguments->json ? VerdictFormat::json : VerdictFormat::text);
   });

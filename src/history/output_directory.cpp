@@ -58,6 +58,15 @@ void OutputDirectory::create(std::string_view serialized_scenario) const {
                       root_.string()));
     }
     const bool holds_earlier_run = fs::exists(get_scenario_path());
+    // A backup and a segment of a state directory also have a scenario.
+    for (fs::path path = fs::weakly_canonical(fs::absolute(root_)); path.has_relative_path();
+         path = path.parent_path()) {
+      if (!holds_earlier_run || !fs::exists(path / "cluster/state.bin")) continue;
+      throw InputError(
+          fmt::format("output directory {} belongs to the backup or state directory {}; choose "
+                      "another directory",
+                      root_.string(), path.string()));
+    }
     for (const std::string_view name : {summary_name, json_report_name, html_report_name,
                                         history_name, logs_name, data_name, hosts_name}) {
       if (holds_earlier_run) {

@@ -108,7 +108,6 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
     throw InputError(fmt::format("--state {} holds no cluster", state_directory.string()));
   }
   const ClusterDirectory state(fs::canonical(state_directory));
-  const std::vector<fs::path> directories = list_stored_directories(state);
   create_empty_directory("--output", backup_directory);
   BackupSummary summary{
       format_utc_time(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()))};
@@ -117,7 +116,8 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
     if (path.parent_path() == state.get_root()) return path == state.get_scenario_path();
     return path.extension() != ".new" && !state.is_derived_entry(path);
   };
-  runtime::visit_consistent_files(directories, is_stored, timeout,
+  runtime::visit_consistent_files([&] { return list_stored_directories(state); }, is_stored,
+                                  timeout,
                                   [&](const fs::path& path, std::string_view contents) {
                                     const fs::path name = path.lexically_relative(state.get_root());
                                     store_file(backup_directory, name, contents, summary);

@@ -78,6 +78,9 @@ std::string encode_update(const PersistentState& state, Index first_index) {
 
 DecodedFile decode_file(std::string_view file) {
   DecodedFile decoded;
+  // An update also parses as a header, with its term as the version. No header has `first_index`.
+  const auto leading_update = RecordReader(file).parse_record<wire::LogUpdate>();
+  if (leading_update && leading_update->first_index() != 0) return decoded;
   RecordReader reader(file);
   const auto header = reader.parse_record<wire::FileHeader>();
   if (!header) return decoded;

@@ -7,14 +7,11 @@
 #include <boost/locale/encoding_utf.hpp>
 
 namespace skylease::input {
-namespace {
 
 bool is_utf8(std::string_view text) {
   // The conversion drops invalid sequences.
   return boost::locale::conv::utf_to_utf<char>(text.begin(), text.end()) == text;
 }
-
-}  // namespace
 
 bool is_valid_name(std::string_view name) {
   return name.size() <= 100 && is_utf8(name) &&

@@ -13,6 +13,8 @@ namespace skylease::input {
 /// The most access nodes, and the most gateways, that identifiers can distinguish.
 inline constexpr std::size_t max_node_count = 65'535;
 
+bool is_utf8(std::string_view text);
+
 inline constexpr std::string_view name_requirement =
     "expected at most 100 bytes of UTF-8 without `*` or control characters";
 bool is_valid_name(std::string_view name);

@@ -35,6 +35,19 @@ void append_record(std::string& file, std::string_view payload) {
   file.append(payload);
 }
 
+bool is_interrupted_append(std::string_view tail) {
+  constexpr std::size_t sector_bytes = 512;
+  const std::string_view written = tail.substr(0, tail.find_last_not_of('\0') + 1);
+  if (written.size() < sizeof(RecordHeader)) return true;
+  RecordHeader header{};
+  std::memcpy(&header, written.data(), sizeof(header));
+  if (header.length_checksum != header.compute_length_checksum()) return false;
+  const std::size_t record_bytes = sizeof(header) + header.length;
+  return written.size() < record_bytes ||
+         (written.size() == record_bytes &&
+          written.find(std::string(sector_bytes, '\0')) != std::string_view::npos);
+}
+
 std::optional<std::string_view> RecordReader::read_record() {
   RecordHeader header{};
   const std::string_view header_bytes = read_bytes(sizeof(header));

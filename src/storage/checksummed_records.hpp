@@ -12,10 +12,15 @@ inline constexpr std::size_t record_header_bytes = 16;
 /// Frames `payload` with its length and checksums, and appends it to `file`.
 void append_record(std::string& file, std::string_view payload);
 
+/// Whether an interrupted append can leave `tail`, which starts with an invalid record: a part of
+/// one record, with zeros in place of its end or of a whole sector.
+bool is_interrupted_append(std::string_view tail);
+
 class RecordReader {
  public:
   explicit RecordReader(std::string_view file) : remainder_(file) {}
 
+  std::string_view get_remainder() const { return remainder_; }
   bool is_at_end() const { return remainder_.empty(); }
   /// After a failed read, tells whether the invalid record was the last. A file system can extend
   /// a file with zeros before it stores the data.

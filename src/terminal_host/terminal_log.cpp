@@ -4,6 +4,7 @@
 
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
+#include <limits>
 
 #include "core/errors.hpp"
 #include "storage/checksummed_records.hpp"
@@ -11,10 +12,23 @@
 namespace skylease::terminal_host {
 namespace {
 
+/// Values of `LinkedRecord::previous_revision`, below every revision.
+constexpr std::int64_t no_revision = std::numeric_limits<std::int64_t>::min();
+constexpr std::int64_t unknown_revision = no_revision + 1;
+
+struct LinkedRecord {
+  wire::TerminalLogRecord contents;
+  std::int64_t previous_revision = no_revision;
+};
+
+/// The valid records of both copies, by revision.
+using RecordMap = std::map<std::int64_t, LinkedRecord>;
+
 struct LogCopy {
-  const char* file_name = nullptr;
-  wire::TerminalLogRecord contents;  ///< Up to the first invalid record.
-  bool is_damaged = false;           ///< An interrupted last append is no damage.
+  std::string_view head;  ///< Up to the end of the last valid record.
+  std::string_view tail;  ///< The remainder, which holds no valid record.
+  std::int64_t first_revision = no_revision;
+  std::int64_t last_revision = no_revision;
 };
 
 struct Version1Row {
@@ -36,23 +50,81 @@ InputError make_mismatch_error(const char* file_name, terminal::UserRange users,
                                 file_name, users.user_count, users.first_user, format_version));
 }
 
-LogCopy read_copy(const DiskImage& disk, const char* file_name, terminal::UserRange users) {
-  LogCopy copy{file_name};
-  storage::RecordReader reader(disk.at(file_name));
-  do {
-    const auto record = reader.parse_record<wire::TerminalLogRecord>();
+/// Adds the valid records of a copy to `records`, including those that follow damage.
+LogCopy read_copy(const DiskImage& disk, const char* file_name, terminal::UserRange users,
+                  RecordMap& records) {
+  if (!disk.contains(file_name)) return {};
+  const std::string_view file = disk.at(file_name);
+  LogCopy copy{.tail = file};
+  for (std::size_t offset = 0; offset < file.size();) {
+    storage::RecordReader reader(file.substr(offset));
+    auto record = reader.parse_record<wire::TerminalLogRecord>();
     if (!record) {
-      // The first record is written by an atomic replacement, so it cannot be incomplete.
-      copy.is_damaged = copy.contents.revision() == 0 || !reader.is_remainder_zero();
-      break;
+      ++offset;
+      continue;
     }
     if (record->format_version() < 2 || record->format_version() > log_format_version ||
         record->first_user() != users.first_user || record->user_count() != users.user_count) {
       throw make_mismatch_error(file_name, users, log_format_version);
     }
-    copy.contents.MergeFrom(*record);
-  } while (!reader.is_at_end());
+    // Without the field, the latest predecessor in any copy holds: a copy can only lack records.
+    const std::int64_t previous_revision = record->has_previous_revision()
+                                               ? record->previous_revision()
+                                           : offset == copy.head.size() ? copy.last_revision
+                                                                        : unknown_revision;
+    copy.last_revision = record->revision();
+    if (copy.head.empty()) copy.first_revision = copy.last_revision;
+    LinkedRecord& entry = records[copy.last_revision];
+    entry = {std::move(*record), std::max(entry.previous_revision, previous_revision)};
+    copy.tail = reader.get_remainder();
+    offset = file.size() - copy.tail.size();
+    copy.head = file.substr(0, offset);
+  }
   return copy;
+}
+
+/// Whether the length or the payload of the invalid record at the start of `file` is readable.
+bool has_record_structure(std::string_view file) {
+  if (file.size() <= storage::record_header_bytes) return false;
+  const std::string_view payload = file.substr(storage::record_header_bytes);
+  storage::RecordReader reader(file);
+  reader.read_record();
+  return reader.get_remainder().size() < payload.size() ||
+         wire::TerminalLogRecord().ParseFromArray(payload.data(), static_cast<int>(payload.size()));
+}
+
+/// Whether the tail of `copy` can be a confirmed record that is newer than all of `other`.
+bool may_have_newer_tail(const LogCopy& copy, const LogCopy& other) {
+  const bool is_longer = copy.head.size() + copy.tail.size() > other.head.size();
+  if (!copy.head.empty()) {
+    if (storage::is_interrupted_append(copy.tail)) return false;
+    return other.first_revision <= copy.last_revision &&
+           (is_longer || other.last_revision <= copy.last_revision);
+  }
+  // A file without any trace of a record is as good as missing.
+  if (!has_record_structure(copy.tail)) return false;
+  // Both a record's header and the start of its payload, with the revision, identify it.
+  const auto is_range_equal = [&](std::size_t offset, std::size_t count) {
+    return other.head.substr(offset).starts_with(copy.tail.substr(offset, count));
+  };
+  constexpr std::size_t leading_field_bytes = 25;
+  return is_longer || !(is_range_equal(0, storage::record_header_bytes) ||
+                        is_range_equal(storage::record_header_bytes, leading_field_bytes));
+}
+
+/// Merges the records from a snapshot to the newest. Returns nothing if one of them is missing.
+std::optional<wire::TerminalLogRecord> merge_records(const RecordMap& records) {
+  if (records.empty()) return std::nullopt;
+  std::vector chain{&records.rbegin()->second};
+  while (chain.back()->previous_revision != no_revision) {
+    const auto previous = records.find(chain.back()->previous_revision);
+    if (previous == records.end() || previous->first >= chain.back()->contents.revision())
+      return std::nullopt;
+    chain.push_back(&previous->second);
+  }
+  wire::TerminalLogRecord contents;
+  for (; !chain.empty(); chain.pop_back()) contents.MergeFrom(chain.back()->contents);
+  return contents;
 }
 
 void convert_row(const Version1Row& row, wire::StoredAdmission& admission) {
@@ -98,19 +170,21 @@ wire::TerminalLogRecord convert_version_1(const DiskImage& disk, terminal::UserR
 }  // namespace
 
 wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserRange users) {
-  std::vector<LogCopy> copies;
-  for (const char* file_name : log_file_names) {
-    if (disk.contains(file_name)) copies.push_back(read_copy(disk, file_name, users));
-  }
-  if (copies.empty()) return convert_version_1(disk, users);
-  LogCopy& newest = *std::ranges::max_element(copies, {}, [](const LogCopy& copy) {
-    return std::pair(copy.contents.revision(), !copy.is_damaged);
-  });
-  if (newest.is_damaged) {
+  const auto [primary_name, backup_name] = log_file_names;
+  if (!disk.contains(primary_name) && !disk.contains(backup_name))
+    return convert_version_1(disk, users);
+  RecordMap records;
+  const LogCopy primary = read_copy(disk, primary_name, users, records);
+  const LogCopy backup = read_copy(disk, backup_name, users, records);
+  auto contents = merge_records(records);
+  if (!contents || may_have_newer_tail(primary, backup) || may_have_newer_tail(backup, primary)) {
+    const bool is_backup_newer = !disk.contains(primary_name) ||
+                                 backup.last_revision > primary.last_revision ||
+                                 may_have_newer_tail(backup, primary);
     throw InputError(fmt::format("{} is damaged, and its other copy is missing, older or damaged",
-                                 newest.file_name));
+                                 is_backup_newer ? backup_name : primary_name));
   }
-  return std::move(newest.contents);
+  return std::move(*contents);
 }
 
 }  // namespace skylease::terminal_host

@@ -15,9 +15,9 @@ inline constexpr std::uint32_t log_format_version = 3;
 inline constexpr std::array log_file_names{"terminals.log", "terminals.log.backup"};
 inline constexpr std::array version_1_file_names{"admissions.bin", "external.bin"};
 
-/// Returns the concatenated records of the newer copy of the log. Without either copy, it converts
-/// the files of version 1, if there are any. Throws InputError if the files belong to other users
-/// or another version, or if the newest data is damaged in all copies.
+/// Returns the concatenated records from the newest snapshot on, each from either copy of the log.
+/// Without a copy, it converts the files of version 1, if there are any. Throws InputError if the
+/// files belong to other users or another version, or if one of those records is valid in no copy.
 wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserRange users);
 
 }  // namespace skylease::terminal_host

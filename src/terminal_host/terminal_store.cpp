@@ -14,6 +14,8 @@ namespace {
 using Operation = DiskWrite::Operation;
 
 constexpr Duration save_interval = epoch_duration;
+/// A snapshot encodes every user of the host.
+constexpr Duration snapshot_retry_delay = 500ms;
 /// About six rows, so that the arrival of all users causes no snapshot.
 constexpr std::int64_t append_budget_bytes_per_user = 128;
 constexpr std::uint64_t removal_write_id = 0;
@@ -81,6 +83,8 @@ void TerminalStore::write_snapshot() {
 }
 
 void TerminalStore::write_record(const std::vector<UserId>& users, Operation operation) {
+  const std::int64_t previous_revision = revision_;
+  is_appending_ = operation == Operation::append;
   revision_ = std::max(revision_ + 1, context_.get_time().count());
   google::protobuf::Arena arena;
   auto& record = *google::protobuf::Arena::CreateMessage<wire::TerminalLogRecord>(&arena);
@@ -88,6 +92,7 @@ void TerminalStore::write_record(const std::vector<UserId>& users, Operation ope
   record.set_first_user(users_.first_user);
   record.set_user_count(users_.user_count);
   record.set_revision(revision_);
+  if (is_appending_) record.set_previous_revision(previous_revision);
   for (const UserId user : users) {
     terminal::encode_admission(terminals_.get_terminal(user), *record.add_admissions());
     if (const wire::ExternalTerminal* settings = external_terminals_.find_settings(user)) {
@@ -128,7 +133,10 @@ void TerminalStore::complete_write() {
 }
 
 void TerminalStore::fail_write() {
+  // An append also fails if a copy was removed or changed, which a snapshot repairs.
+  if (is_appending_) return write_snapshot();
   append_budget_bytes_ = 0;
+  next_periodic_save_ = get_epoch_start(get_epoch(context_.get_time() + snapshot_retry_delay));
   for (const auto& [batch, waiting] : std::exchange(waiting_answers_, {})) {
     waiting.handler(make_storage_error());
   }

@@ -22,7 +22,7 @@ class TerminalStore {
   /// Makes the next record follow the restored one with `revision`.
   void set_revision(std::int64_t revision) { revision_ = revision; }
   /// Calls `handler` with `answer` once all changes so far of the users in its snapshots are
-  /// durable, which can be at once. If a write fails first, the answer has only `storage_error`.
+  /// durable, which can be at once. If a snapshot fails first, the answer has only `storage_error`.
   void send_answer(wire::HostAnswer answer, AnswerHandler handler);
   /// Starts a write at once if an answer or a request waits for it, and else once per second.
   void save_if_due();
@@ -56,6 +56,7 @@ class TerminalStore {
   std::int64_t append_budget_bytes_ = 0;
   Time next_periodic_save_ = Time::min();
   std::size_t pending_write_count_ = 0;
+  bool is_appending_ = false;      ///< The last record is no snapshot.
   bool has_failed_write_ = false;  ///< Among those of the last record.
 };
 

@@ -62,6 +62,11 @@ TEST_F(LogFileTest, TruncatedReplacementIsCorrupt) {
   }
 }
 
+TEST_F(LogFileTest, FileThatStartsWithAnUpdateIsCorrupt) {
+  EXPECT_EQ(decode_file(file.substr(replaced_size)).condition, FileCondition::corrupt);
+  EXPECT_EQ(decode_file(file.substr(last_record_offset)).condition, FileCondition::corrupt);
+}
+
 TEST_F(LogFileTest, EveryBitFlipIsDetected) {
   for (std::size_t bit = 0; bit < 8 * file.size(); ++bit) {
     std::string damaged = file;

@@ -60,6 +60,31 @@ TEST_F(DiskTest, ReportsAnOperatingSystemError) {
   EXPECT_THAT(commit_writes({{1, append, "log", "a"}}), ElementsAre(WriteResult{1, false}));
 }
 
+TEST_F(DiskTest, AppendsOnlyToTheFileThatItLeftOrFound) {
+  const fs::path path = data_path / "log";
+  const std::vector<std::function<void()>> changes = {
+      [&] { fs::remove(path); }, [&] { fs::remove_all(data_path); },
+      [&] { fs::resize_file(path, 0); }, [&] { history::write_file(path, "older"); },
+      [&] { history::replace_file(path, "old"); }};
+  for (const auto& change_file : changes) {
+    for (const bool restarts : {false, true}) {
+      commit_writes({{1, replace, "log", "new"}});
+      if (restarts) writer = std::make_unique<DiskWriter>(data_path);
+      change_file();
+      EXPECT_THAT(commit_writes(
+                      {{2, append, "log", "a"}, {3, replace, "log", "b"}, {4, append, "log", "c"}}),
+                  ElementsAre(WriteResult{2, false}, WriteResult{3, true}, WriteResult{4, true}));
+      EXPECT_EQ(read_data_directory(data_path), (DiskImage{{"log", "bc"}}));
+    }
+  }
+}
+
+TEST_F(DiskTest, FailedReplacementLeavesNoTemporaryFile) {
+  fs::create_directory(data_path / "log");
+  EXPECT_THAT(commit_writes({{1, replace, "log", "a"}}), ElementsAre(WriteResult{1, false}));
+  EXPECT_FALSE(fs::exists(data_path / temporary_file_name));
+}
+
 TEST_F(DiskTest, LosesAWriteWhoseSyncHasNotFinished) {
   writer->set_faults({.sync_duration = 1h});
   writer->submit_write({1, append, "log", "a"});
@@ -83,6 +108,24 @@ TEST_F(DiskTest, RevertsToACopyAfterAppendsAndReplacements) {
   EXPECT_EQ(read_data_directory(data_path), expected);
   erase_data_directory(data_path);
   EXPECT_EQ(read_data_directory(data_path), DiskImage{});
+}
+
+TEST_F(DiskTest, ConsistentFilesIncludeADirectoryThatAppearsMeanwhile) {
+  history::write_file(data_path / "layout", "old");
+  int listing_count = 0;
+  const auto list_directories = [&] {
+    if (++listing_count == 2) {
+      history::replace_file(data_path / "layout", "new");
+      fs::create_directory(copy_path);
+      history::write_file(copy_path / "raft.log", "added");
+    }
+    return std::vector<fs::path>(fs::directory_iterator(directory.get_path()), {});
+  };
+  DiskImage image;
+  visit_consistent_files(
+      list_directories, [](const fs::path&) { return true; }, 60s,
+      [&](const fs::path& path, std::string_view contents) { image[path.filename()] = contents; });
+  EXPECT_EQ(image, (DiskImage{{"layout", "new"}, {"raft.log", "added"}}));
 }
 
 TEST_F(DiskTest, LauncherJournalContinuesAfterATornRecord) {

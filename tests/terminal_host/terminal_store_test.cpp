@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "storage/checksummed_records.hpp"
 #include "support/test_network.hpp"
 #include "terminal/scripted_messages.hpp"
 #include "terminal_host/terminal_host.hpp"
@@ -92,9 +93,12 @@ TEST_F(TerminalStoreTest, ReadWaitsOnlyForTheChangesOfItsUser) {
 TEST_F(TerminalStoreTest, ReportsAFailedWriteAndRepairsTheLog) {
   create_terminal();
   send_creation();
-  complete_writes(/*succeeded=*/false);
+  complete_writes(/*succeeded=*/false);  // The append.
+  complete_writes(/*succeeded=*/false);  // The snapshot.
   EXPECT_EQ(answers.at(0).storage_error(), "cannot write terminals.log");
   EXPECT_EQ(answers.at(0).snapshots_size(), 0);
+  terminal::run_node_until(*host, context, 400ms);
+  EXPECT_EQ(context.writes.size(), 0);
   terminal::run_node_until(*host, context, 1s);
   complete_writes();
   start_host();
@@ -131,6 +135,67 @@ TEST_F(TerminalStoreTest, RefusesToStartIfBothCopiesAreDamaged) {
   for (int index = 0; index < 4; ++index) create_terminal();
   for (auto& [name, data] : disk) data[data.size() / 2] ^= 1;
   EXPECT_THROW(start_host(), InputError);
+}
+
+TEST_F(TerminalStoreTest, RewritesBothCopiesAndAnswersAfterAFailedAppend) {
+  create_terminal();
+  send_creation();
+  complete_writes(/*succeeded=*/false);
+  disk.clear();
+  EXPECT_EQ(answers.size(), 0);
+  complete_writes();
+  EXPECT_EQ(answers.at(0).snapshots().at(0).user(), 1);
+  start_host();
+  EXPECT_EQ(create_terminal(), 2);
+}
+
+std::vector<std::string> split_records(std::string_view file, bool keeps_previous_revision) {
+  std::vector<std::string> records;
+  storage::RecordReader reader(file);
+  while (auto record = reader.parse_record<wire::TerminalLogRecord>()) {
+    if (!keeps_previous_revision) record->clear_previous_revision();
+    storage::append_record(records.emplace_back(), record->SerializeAsString());
+  }
+  return records;
+}
+
+TEST_F(TerminalStoreTest, CopyWithoutASnapshotOrWithAGapIsDamaged) {
+  for (int index = 0; index < 3; ++index) create_terminal();
+  for (const bool has_previous_revision : {false, true}) {
+    const auto records = split_records(disk.at(log_file_names[0]), has_previous_revision);
+    for (const std::string& damaged : {records.at(2), records[0] + records[2]}) {
+      for (const int index : {0, 1}) {
+        DiskImage image{{log_file_names[index], damaged}};
+        if (has_previous_revision) {
+          EXPECT_THROW(read_terminal_log(image, {0, user_count}), InputError);
+        }
+        image[log_file_names[1 - index]] = records[0] + records[1] + records[2];
+        EXPECT_EQ(read_terminal_log(image, {0, user_count}).external_terminals_size(), 3);
+      }
+    }
+  }
+}
+
+TEST_F(TerminalStoreTest, DamagedByteLosesNothingBesideACopyOfAnyAge) {
+  std::vector<std::string> versions;
+  for (int index = 0; index < 6; ++index) {
+    if (index == 3) start_host();  // The next record is a snapshot.
+    create_terminal();
+    versions.push_back(disk.at(log_file_names[0]));
+    const std::string expected = read_terminal_log(disk, {0, user_count}).SerializeAsString();
+    for (const std::string& other : versions) {
+      for (std::size_t offset = 0; offset < versions.back().size(); ++offset) {
+        SCOPED_TRACE(testing::Message() << index << " " << other.size() << " " << offset);
+        DiskImage image{{log_file_names[0], other}, {log_file_names[1], versions.back()}};
+        image[log_file_names[1]][offset] ^= '\xFF';
+        if (versions.back().starts_with(other) && offset < other.size()) {
+          ASSERT_EQ(read_terminal_log(image, {0, user_count}).SerializeAsString(), expected);
+        } else {
+          ASSERT_THROW(read_terminal_log(image, {0, user_count}), InputError);
+        }
+      }
+    }
+  }
 }
 
 TEST_F(TerminalStoreTest, SnapshotsBoundTheLog) {

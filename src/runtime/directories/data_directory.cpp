@@ -17,12 +17,30 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct FileVersion {
-  ino_t inode = 0;
-  off_t size = 0;
+using FileVersions = std::map<fs::path, FileVersion>;
 
-  bool operator==(const FileVersion&) const = default;
+/// Returns nothing if a file has been removed or replaced.
+std::optional<std::vector<FileDescriptor>> open_versions(const FileVersions& versions) {
+  std::vector<FileDescriptor> files;
+  for (const auto& [path, version] : versions) {
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0 && errno == ENOENT) return std::nullopt;
+    files.emplace_back(check_system_call(descriptor, path.string()));
+    if (get_file_version(files.back()).inode != version.inode) return std::nullopt;
+  }
+  return files;
+}
+
+constexpr auto has_same_inode = [](const auto& left, const auto& right) {
+  return left.first == right.first && left.second.inode == right.second.inode;
 };
+
+void recreate_directory(const fs::path& directory) {
+  fs::remove_all(directory);
+  fs::create_directory(directory);
+}
+
+}  // namespace
 
 std::map<std::string, FileVersion> list_files(const fs::path& directory) {
   std::map<std::string, FileVersion> files;
@@ -37,32 +55,11 @@ std::map<std::string, FileVersion> list_files(const fs::path& directory) {
   return files;
 }
 
-using FileVersions = std::map<fs::path, FileVersion>;
-
-/// Returns nothing if a file has been removed or replaced.
-std::optional<std::vector<FileDescriptor>> open_versions(const FileVersions& versions) {
-  std::vector<FileDescriptor> files;
-  for (const auto& [path, version] : versions) {
-    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0 && errno == ENOENT) return std::nullopt;
-    files.emplace_back(check_system_call(descriptor, path.string()));
-    struct stat status {};
-    check_system_call(::fstat(descriptor, &status), path.string());
-    if (status.st_ino != version.inode) return std::nullopt;
-  }
-  return files;
+FileVersion get_file_version(const FileDescriptor& file) {
+  struct stat status {};
+  check_system_call(::fstat(file.get(), &status), "fstat");
+  return {status.st_ino, status.st_size};
 }
-
-constexpr auto has_same_inode = [](const auto& left, const auto& right) {
-  return left.second.inode == right.second.inode;
-};
-
-void recreate_directory(const fs::path& directory) {
-  fs::remove_all(directory);
-  fs::create_directory(directory);
-}
-
-}  // namespace
 
 DiskImage read_data_directory(const fs::path& directory) {
   DiskImage image;
@@ -110,13 +107,13 @@ void erase_data_directory(const fs::path& directory) { recreate_directory(direct
 
 // An open inode is not reused and only grows, so two equal listings held at every instant between
 // them.
-void visit_consistent_files(std::span<const fs::path> directories,
+void visit_consistent_files(const std::function<std::vector<fs::path>()>& list_directories,
                             const std::function<bool(const fs::path&)>& is_included,
                             Duration timeout,
                             const std::function<void(const fs::path&, std::string_view)>& visit) {
   const auto list_versions = [&] {
     FileVersions versions;
-    for (const fs::path& directory : directories) {
+    for (const fs::path& directory : list_directories()) {
       for (const auto& [name, version] : list_files(directory)) {
         if (is_included(directory / name)) versions[directory / name] = version;
       }
@@ -125,9 +122,9 @@ void visit_consistent_files(std::span<const fs::path> directories,
   };
   constexpr std::size_t spare_file_count = 64;
   FileVersions versions = list_versions();
-  require_open_file_limit(versions.size() + spare_file_count);
   const auto clock = RunClock::from_current_time(Time::zero());
   do {
+    require_open_file_limit(versions.size() + spare_file_count);
     const auto files = open_versions(versions);
     const FileVersions opened = std::exchange(versions, list_versions());
     if (!files || !std::ranges::equal(opened, versions, has_same_inode) ||

@@ -3,15 +3,28 @@
 
 #include <filesystem>
 #include <functional>
-#include <span>
+#include <map>
 #include <string_view>
+#include <vector>
 
 #include "core/node.hpp"
+#include "runtime/system/posix.hpp"
 
 namespace skylease::runtime {
 
 /// Holds a replacement until it is complete. It is no part of the node's files.
 inline constexpr std::string_view temporary_file_name = ".replacement";
+
+/// Identifies the contents of a file that is only appended to or replaced.
+struct FileVersion {
+  ino_t inode = 0;
+  off_t size = 0;
+
+  bool operator==(const FileVersion&) const = default;
+};
+
+std::map<std::string, FileVersion> list_files(const std::filesystem::path& directory);
+FileVersion get_file_version(const FileDescriptor& file);
 
 /// Also syncs the files: a killed process can have left data in the page cache only, and the node
 /// treats what it reads as durable.
@@ -25,11 +38,11 @@ void revert_data_directory(const std::filesystem::path& directory,
                            const std::filesystem::path& copy);
 void erase_data_directory(const std::filesystem::path& directory);
 
-/// Calls `visit(path, contents)` for the files in `directories` that `is_included` accepts, as they
-/// all were at one instant, even while `DiskWriter`s change them. Throws `std::runtime_error` if it
-/// finds no instant without a write within `timeout`.
+/// Calls `visit(path, contents)` for the files in `list_directories()` that `is_included` accepts,
+/// as they all were at one instant, even while `DiskWriter`s change them. Throws
+/// `std::runtime_error` if it finds no instant without a write within `timeout`.
 void visit_consistent_files(
-    std::span<const std::filesystem::path> directories,
+    const std::function<std::vector<std::filesystem::path>()>& list_directories,
     const std::function<bool(const std::filesystem::path&)>& is_included, Duration timeout,
     const std::function<void(const std::filesystem::path&, std::string_view)>& visit);
 

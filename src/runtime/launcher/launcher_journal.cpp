@@ -23,6 +23,12 @@ void apply_entry(const wire::LauncherJournalEntry& entry, LauncherHistory& histo
   }
 }
 
+DiskWriter open_journal(const std::filesystem::path& directory, std::size_t valid_byte_count) {
+  if (std::filesystem::exists(directory / journal_name))
+    std::filesystem::resize_file(directory / journal_name, valid_byte_count);
+  return DiskWriter(directory);
+}
+
 }  // namespace
 
 LauncherHistory read_launcher_journal(const std::filesystem::path& directory) {
@@ -42,11 +48,8 @@ LauncherHistory read_launcher_journal(const std::filesystem::path& directory) {
 
 LauncherJournal::LauncherJournal(const std::filesystem::path& directory,
                                  const LauncherHistory& history, const std::string& run_identity)
-    : writer_(directory) {
-  if (history.valid_byte_count > 0) {
-    std::filesystem::resize_file(directory / journal_name, history.valid_byte_count);
-    return;
-  }
+    : writer_(open_journal(directory, history.valid_byte_count)) {
+  if (history.valid_byte_count > 0) return;
   wire::LauncherJournalEntry entry;
   entry.set_run_identity(run_identity);
   append_entry(entry);

@@ -28,11 +28,21 @@ std::vector<DiskWrite> take_group(std::vector<DiskWrite>& writes) {
   return group;
 }
 
+std::map<fs::path, FileVersion> list_versions(std::initializer_list<fs::path> directories) {
+  std::map<fs::path, FileVersion> versions;
+  for (const fs::path& directory : directories) {
+    if (!fs::exists(directory)) continue;
+    for (const auto& [name, version] : list_files(directory)) versions[directory / name] = version;
+  }
+  return versions;
+}
+
 }  // namespace
 
 DiskWriter::DiskWriter(fs::path directory, fs::path backup_directory)
     : directory_(std::move(directory)),
       backup_directory_(std::move(backup_directory)),
+      versions_(list_versions({directory_, backup_directory_})),
       result_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
 
@@ -89,12 +99,13 @@ void DiskWriter::run_thread(const std::stop_token& stop) {
   }
 }
 
-bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) const {
+bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) {
   const DiskWrite& first = group.front();
   const fs::path path = get_path(first);
   try {
     if (first.operation == Operation::remove) {
       fs::remove(path);
+      versions_.erase(path);
       sync_path(path.parent_path());
     } else if (is_full) {
       return false;
@@ -104,28 +115,45 @@ bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) co
       append_to_file(group);
     }
     return true;
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     spdlog::error("cannot write {}: {}", path.string(), error.what());
     return false;
   }
 }
 
-void DiskWriter::append_to_file(std::span<const DiskWrite> group) const {
+void DiskWriter::append_to_file(std::span<const DiskWrite> group) {
   const fs::path path = get_path(group.front());
-  const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND | O_CREAT);
+  const int creation_flags = versions_.contains(path) ? 0 : O_CREAT | O_EXCL;
+  const FileDescriptor file = open_file(path, O_WRONLY | O_APPEND | creation_flags);
+  const FileVersion version = get_file_version(file);
+  FileVersion& expected_version = versions_.try_emplace(path, version).first->second;
+  if (version != expected_version) {
+    throw std::runtime_error("the file has changed since the last successful write");
+  }
   // The directory entry is synced before the first byte, so any non-empty file has a durable name.
-  if (::lseek(file.get(), 0, SEEK_END) == 0) sync_path(path.parent_path());
-  for (const DiskWrite& write : group) write_all(file, write.data);
+  if (version.size == 0) sync_path(path.parent_path());
+  for (const DiskWrite& write : group) {
+    write_all(file, write.data);
+    expected_version.size += std::ssize(write.data);
+  }
   check_system_call(::fdatasync(file.get()), "fdatasync");
 }
 
-void DiskWriter::replace_file(const DiskWrite& write) const {
+void DiskWriter::replace_file(const DiskWrite& write) {
   const fs::path path = get_path(write);
+  if (fs::create_directory(path.parent_path())) sync_path(path.parent_path() / "..");
   const fs::path temporary_path = path.parent_path() / temporary_file_name;
   const FileDescriptor file = open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
-  write_all(file, write.data);
-  check_system_call(::fdatasync(file.get()), "fdatasync");
-  fs::rename(temporary_path, path);
+  try {
+    write_all(file, write.data);
+    check_system_call(::fdatasync(file.get()), "fdatasync");
+    fs::rename(temporary_path, path);
+  } catch (const std::system_error&) {
+    // A partial file would keep the last free space of a full disk.
+    ::unlink(temporary_path.c_str());
+    throw;
+  }
+  versions_[path] = {get_file_version(file).inode, std::ssize(write.data)};
   sync_path(path.parent_path());
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/node.hpp"
+#include "runtime/directories/data_directory.hpp"
 #include "runtime/system/posix.hpp"
 
 namespace skylease::runtime {
@@ -26,6 +27,7 @@ struct DiskFaults {
 
 /// Performs durable writes on its own thread, in order of submission. Consecutive
 /// appends to one file share a sync. Destruction discards the writes that have not started.
+/// An append fails unless the file is as this writer left it, or found it at its construction.
 class DiskWriter {
  public:
   /// `backup_directory` takes the files for which `storage::is_backup_file` holds. No other
@@ -46,12 +48,13 @@ class DiskWriter {
  private:
   std::filesystem::path get_path(const DiskWrite& write) const;
   void run_thread(const std::stop_token& stop);
-  bool commit_group(std::span<const DiskWrite> group, bool is_full) const;
-  void append_to_file(std::span<const DiskWrite> group) const;
-  void replace_file(const DiskWrite& write) const;
+  bool commit_group(std::span<const DiskWrite> group, bool is_full);
+  void append_to_file(std::span<const DiskWrite> group);
+  void replace_file(const DiskWrite& write);
 
   std::filesystem::path directory_;
   std::filesystem::path backup_directory_;
+  std::map<std::filesystem::path, FileVersion> versions_;  ///< Only for the writer's thread.
   FileDescriptor result_event_;
   std::size_t pending_count_ = 0;  ///< The writer's thread does not use it.
   std::mutex mutex_;

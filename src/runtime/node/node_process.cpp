@@ -19,6 +19,7 @@
 #include "runtime/node/heap_reserve.hpp"
 #include "runtime/node/node_loop.hpp"
 #include "runtime/node_key.hpp"
+#include "runtime/system/output_lock.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -122,6 +123,7 @@ void run_node_process(const NodeProcessOptions& options) {
   // The peers of a node that runs alone can be other programs, which need not accept bundles.
   if (options.supervised) socket.enable_local_bundles();
   wire::Credential credential = directory.read_credential(address);
+  const FileDescriptor lock = lock_output_directory(directory.get_root(), LockMode::shared);
   Network network = directory.read_network(address);
   const std::unique_ptr<World> world = load_world(directory, address.role);
 
