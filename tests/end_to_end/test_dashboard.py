@@ -296,7 +296,10 @@ def test_killed_access_node_shows_in_the_beam_panel_and_as_a_restore(page, clust
     with cluster.client.create_terminal(42, -9) as terminal:
         terminal.request_admission(500_000, max_links=1, timeout_s=TIMEOUT_S)
         name = terminal.wait_until(lambda state: state.granted_rate_bps, TIMEOUT_S).links[0].name
-        Select(page.find_element(By.ID, "beam-node")).select_by_visible_text(name)
+        # Selecting the node that is shown fires no event, so the panel would keep following a user.
+        node_select = Select(page.find_element(By.ID, "beam-node"))
+        node_select.select_by_index(1)
+        node_select.select_by_visible_text(name)
         cluster.client.inject_fault("kill", name, None)
         wait_for_text(page, "beam-summary", f"{name} does not run")
         wait_for_text(page, "restores-summary", r"\d+ restores")
