@@ -43,7 +43,7 @@ class AccessNode final : public Node, public BeamInspector {
         beacon_link_count_(options.tunables.beacon_link_count),
         startup_silence_(get_startup_silence(options.tunables)),
         silence_start_(context.get_time()),
-        next_host_request_time_(context.get_time() + terminal_time_delay),
+        next_host_request_time_(context.get_time()),
         clock_(context, options.address, options.first_start),
         paths_(self_, clock_),
         shared_(options.tunables),
@@ -150,6 +150,7 @@ class AccessNode final : public Node, public BeamInspector {
     const Time now = clock_.get_time();
     map_advance_.begin_epoch(now - get_map_time(*next_epoch_));
     paths_.send_probes(is_starting() || clock_.needs_samples());
+    if (clock_.needs_terminal_time()) sample_next_host();
     // An epoch is skipped only once the next one's maps would be due without an advance.
     next_epoch_ = std::max(*next_epoch_, get_epoch(now + map_lead_));
     const Epoch due_epoch = std::max(*next_epoch_, get_due_epoch());
@@ -173,7 +174,7 @@ class AccessNode final : public Node, public BeamInspector {
           FloorRecord{epoch, entry.rank.user, self_.id, entry.held.unit_count, entry.held.beam,
                       entry.held.cqi, entry.rank.kind == FloorKind::first_unit});
     }
-    has_announced_ |= mode_ != Announcer::Mode::silent && !announcer_.is_idle();
+    if (mode_ != Announcer::Mode::silent && !announcer_.is_idle()) last_announced_epoch_ = epoch;
     for (auto& [region, session] : sessions_) session.handle_epoch();
 
     last_epoch_ = epoch;
@@ -224,7 +225,7 @@ class AccessNode final : public Node, public BeamInspector {
     Announcer::Mode mode = paths_.has_missed_probe() ? probe_missed : serving;
     if (paths_.is_reply_overdue()) mode = gateway_overdue;
     if (!paths_.is_connected()) mode = no_gateway;
-    if (is_starting() || !clock_.is_synchronized()) mode = silent;
+    if (is_starting() || !clock_.is_confirmed()) mode = silent;
     if (mode != mode_ && mode == silent) {
       spdlog::warn("access node {} announces nothing: its clock error can exceed {} s",
                    self_.network.get_access_node_name(self_.id), to_seconds(max_clock_error));
@@ -234,7 +235,7 @@ class AccessNode final : public Node, public BeamInspector {
     // The steps of a silent node's clock are no delays.
     if (mode == silent) map_advance_ = MapAdvance(map_lead_);
     shared_.serving = mode >= gateway_overdue;
-    shared_.about_to_serve = is_starting() && clock_.is_synchronized() && paths_.is_connected() &&
+    shared_.about_to_serve = is_starting() && clock_.is_confirmed() && paths_.is_connected() &&
                              self_.context.get_time() + first_plan_lead >= get_silence_end();
   }
 
@@ -317,17 +318,32 @@ class AccessNode final : public Node, public BeamInspector {
     // for renewals that were not shortened.
     if (clock_.get_step_count() > step_count) {
       last_epoch_ = no_epoch;
-      if (has_announced_)
-        silence_start_ = self_.context.get_time() + 2 * max_clock_error - max_unshortened_earliness;
+      if (last_announced_epoch_) {
+        // After a step back, the announced epochs are still to come.
+        silence_start_ =
+            std::max(self_.context.get_time() + 2 * max_clock_error - max_unshortened_earliness,
+                     clock_.to_local_time(get_epoch_start(*last_announced_epoch_)));
+      }
     }
     if (next_epoch_) next_epoch_ = std::min(*next_epoch_, get_due_epoch() + 1);
   }
 
   void sample_host_clock(NodeAddress host) {
     const Time now = self_.context.get_time();
-    if (now < next_host_request_time_ || !clock_.needs_terminal_time()) return;
+    if (now < next_host_request_time_ || clock_.has_initial_time()) return;
+    // Hosts send in a constant order, so the first would otherwise be the only one sampled.
+    Time& next_sample_time = next_host_sample_times_.try_emplace(host.index, now).first->second;
+    if (now < next_sample_time) return;
     clock_.request_time(host);
+    next_sample_time = now + (clock_.needs_samples() ? epoch_duration : gateway_review_interval);
     next_host_request_time_ = now + host_request_interval;
+  }
+
+  /// After a restart of the whole cluster, possibly no host has a terminal that sends.
+  void sample_next_host() {
+    const std::size_t host_count = self_.network.get_terminal_host_count();
+    clock_.request_time(to_address(
+        to_id<TerminalHostId>((to_index(self_.id) + host_sample_count_++) % host_count)));
   }
 
   bool handle_host_message(const Envelope& envelope, wire::Message& message) {
@@ -338,7 +354,12 @@ class AccessNode final : public Node, public BeamInspector {
       handle_time_response(envelope, message);
       return true;
     }
+    if (!handle_host_request(host, message)) return false;
     sample_host_clock(envelope.source);
+    return true;
+  }
+
+  bool handle_host_request(TerminalHostId host, wire::Message& message) {
     if (message.has_uplink()) return handle_uplink(host, message);
     if (message.has_claim_request()) return handle_claims(host, message.claim_request());
     if (!message.has_map_segment() || message.map_segment().segment().sequence() != 0) return false;
@@ -375,6 +396,8 @@ class AccessNode final : public Node, public BeamInspector {
   Duration startup_silence_;
   std::optional<Time> silence_start_;  ///< Absent once the silence has ended.
   Time next_host_request_time_;
+  boost::container::flat_map<std::uint32_t, Time> next_host_sample_times_;  ///< By host index.
+  std::size_t host_sample_count_ = 0;
   EpochClock clock_;
   GatewayPaths paths_;
   SharedState shared_;
@@ -392,7 +415,7 @@ class AccessNode final : public Node, public BeamInspector {
   /// While terminals search for units, the node probes its gateways, so its replies are true.
   Time search_expiry_ = Time::min();
   bool has_promised_beacon_ = false;
-  bool has_announced_ = false;
+  std::optional<Epoch> last_announced_epoch_;
 };
 
 }  // namespace

@@ -58,6 +58,7 @@ class Controller final : public Node, private raft::Host {
       layout_.request_replacements(get_epoch(clock_.get_time()));
     }
     if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
+    if (clock_.is_refuted() && replica_.is_ready()) replica_.resign_leadership(now);
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
     update_leadership();
     if (leadership_ && now >= leadership_->get_next_timer()) leadership_->handle_timer();
@@ -128,6 +129,7 @@ class Controller final : public Node, private raft::Host {
             {"has_leader", replica_.get_leader().has_value()},
             {"disk_failing", replica_.is_disk_failing()},
             {"data_lost", replica_.is_data_lost()},
+            {"clock_unconfirmed", !clock_.is_confirmed()},
             {"term", replica_.get_term()},
             {"last_log_term", replica_.get_last_position().first},
             {"last_log_index", replica_.get_last_position().second},
@@ -230,16 +232,22 @@ class Controller final : public Node, private raft::Host {
       return true;
     }
     const Time before = clock_.get_time();
+    const std::uint64_t step_count = clock_.get_step_count();
     clock_.handle_message(envelope, message);
     // A planner's epoch cannot move back.
     if (clock_.get_time() < before - epoch_duration / 2) warm_planner_.clear();
     // A leader's plans and timers depend on the epoch, so a step of its clock ends its term.
-    if (leadership_ && clock_.is_calibrating() &&
-        std::chrono::abs(clock_.get_time() - before) > epoch_duration) {
-      replica_.step_down(environment_.get_time());
-      leadership_.reset();
+    if (leadership_ && std::chrono::abs(clock_.get_time() - before) > epoch_duration &&
+        clock_.get_step_count() > step_count) {
+      abandon_term();
     }
     return true;
+  }
+
+  /// `update_leadership` then steps down, or does so once a pending candidacy succeeds.
+  void abandon_term() {
+    abandoned_term_ = leadership_->get_term();
+    leadership_.reset();
   }
 
   bool handle_member_message(std::size_t member_index, const wire::Message& message) {
@@ -286,16 +294,24 @@ class Controller final : public Node, private raft::Host {
   bool needs_leadership() const { return replica_.is_leader() || replica_.is_candidate(); }
 
   bool needs_warm_planner() const {
-    return !leadership_ && clock_settled_ && warm_planner_.needs_loading();
+    return !leadership_ && clock_.is_confirmed() && warm_planner_.needs_loading();
   }
 
   void update_leadership() {
-    if (replica_.is_leader() && clock_settled_) last_leader_term_ = replica_.get_term();
+    if (leadership_ && !clock_.is_confirmed()) {
+      spdlog::warn("ending term {}: a majority of peers contradicts this replica's clock",
+                   leadership_->get_term());
+      abandon_term();
+    }
+    if (replica_.is_leader() && replica_.get_term() == abandoned_term_)
+      replica_.step_down(environment_.get_time());
+    if (replica_.is_leader() && (leadership_ || clock_.is_confirmed()))
+      last_leader_term_ = replica_.get_term();
     if (is_leadership_current()) return;
     leadership_.reset();
-    // Coverage depends on the time, which can still step until the clock is first synchronized.
-    clock_settled_ = clock_settled_ || clock_.is_synchronized();
-    if (!needs_leadership() || !clock_settled_) return;
+    // Coverage and the expiry of tokens depend on the time.
+    if (!needs_leadership() || !clock_.is_confirmed() || replica_.get_term() == abandoned_term_)
+      return;
     // The vote requests must not wait for the preparation of the term.
     environment_.context.flush_messages();
     leadership_ = std::make_unique<Leadership>(environment_, clock_, warm_planner_.take_planner());
@@ -331,7 +347,7 @@ class Controller final : public Node, private raft::Host {
   LayoutService layout_{environment_};
   std::unique_ptr<Leadership> leadership_;
   Term last_leader_term_ = 0;
-  bool clock_settled_ = false;
+  std::optional<Term> abandoned_term_;  ///< A term has at most one `Leadership`.
   std::uint64_t clock_sample_count_ = 0;
   Time next_clock_sample_time_;
   Time next_status_log_time_;

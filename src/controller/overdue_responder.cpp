@@ -39,7 +39,7 @@ std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& reques
   // A first acknowledgement promises units, which only a leader can plan. A redirect from a
   // follower could be outdated, because the user can return under the same sequence number.
   if (entry && entry->sequence == request.sequence) {
-    if (environment_.replica.is_leader()) {
+    if (environment_.replica.is_leader() && clock_.is_confirmed()) {
       return make_leader_answer(*entry, environment_.options.token_key,
                                 get_epoch(clock_.get_time()), random_);
     }

@@ -134,10 +134,11 @@ inline constexpr Duration max_midpoint_error = 16ms;
 inline constexpr Duration clock_settling_time = 250ms;
 /// A restarted controller or access node waits this long for a gateway to find a running clock.
 inline constexpr Duration synchronized_peer_timeout = 650ms;
-/// Calibration lasts this long from the first response of a calibrated peer...
+/// Calibration lasts this long from the confirmation of a restarted clock.
 inline constexpr Duration calibration_duration = 3s;
-/// ...and ends this long after the start in any case.
-inline constexpr Duration calibration_timeout = 20s;
+/// A confirmed clock steps once a majority has contradicted it for this long.
+inline constexpr Duration clock_step_delay = 3s;
+inline constexpr Duration drift_report_lifetime = 5s;
 
 inline constexpr Duration max_timeout_extension = 1s;
 inline constexpr Duration token_lifetime = 30min;
@@ -152,7 +153,8 @@ inline constexpr Duration max_map_lead = 45ms;
 inline constexpr Duration beacon_lead = max_map_lead + 40ms;
 /// From the reply to a fence until the first plan arrives.
 inline constexpr Duration first_plan_lead = 350ms;
-/// A restarted node waits this long for a calibrated gateway before it asks terminals for the time.
+/// A node waits this long for a confirmed peer. An access node then asks all terminal hosts for the
+/// time, and a gateway all access nodes.
 inline constexpr Duration terminal_time_delay = 500ms;
 inline constexpr Duration host_request_interval = 10ms;
 

@@ -71,7 +71,12 @@ class Gateway final : public Node {
   void handle_timer() override {
     const Time now = context_.get_time();
     clock_.request_time(time_peers_[request_count_++ % time_peers_.size()]);
-    const bool settled = clock_.is_synchronized() && !clock_.is_calibrating() &&
+    if (clock_.needs_terminal_time()) {
+      // An access node without users sends no probe that `sample_access_node` could respond to.
+      clock_.request_time(to_address(
+          to_id<AccessNodeId>(context_.draw_random() % network_.get_access_node_count())));
+    }
+    const bool settled = clock_.is_confirmed() && !clock_.is_calibrating() && !clock_.has_drift() &&
                          now - start_time_ >= gateway_startup_time;
     next_request_time_ = now + (settled ? clock_sample_interval : unsynchronized_request_interval);
   }

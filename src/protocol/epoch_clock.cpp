@@ -13,6 +13,7 @@ constexpr std::size_t max_source_count = 9;
 constexpr std::size_t max_sample_count = 32;
 constexpr int fast_samples_per_midpoint = 30;
 constexpr std::uint64_t responses_per_step = 6;
+constexpr std::uint64_t responses_per_refinement = 3 * max_sample_count;
 /// The offset changes by 1 us per this many microseconds.
 constexpr int slew_divisor = 20;
 /// Keeps sums of offsets far from overflow.
@@ -30,7 +31,9 @@ Duration select_ranked(Votes& votes, std::size_t rank, Projection projection) {
 EpochClock::EpochClock(NodeContext& context, NodeAddress self, bool first_start)
     : context_(context),
       self_(self),
-      calibration_end_(first_start ? Time::min() : context.get_time() + calibration_timeout) {}
+      first_start_(first_start),
+      start_time_(context.get_time()),
+      calibration_end_(first_start ? Time::min() : infinite_time) {}
 
 Duration EpochClock::get_offset(Time local_time) const {
   const Duration limit = std::max(local_time - slew_start_, 0us) / slew_divisor;
@@ -59,23 +62,38 @@ Time EpochClock::to_local_time(Time cluster_time) const {
 }
 
 bool EpochClock::is_synchronized() const {
-  return consensus_ && consensus_->is_near(get_offset(context_.get_time()));
+  const Duration offset = get_offset(context_.get_time());
+  return consensus_ && consensus_->is_near(offset) && !is_refuted_by_terminals(offset);
+}
+
+bool EpochClock::is_refuted_by_terminals(Duration offset) const {
+  return terminal_bounds_ && has_terminal_quorum_ && terminal_bounds_->refutes_offset(offset);
+}
+
+/// Returns the bounds of the true offset minus the present one.
+EpochClock::Interval EpochClock::get_error_bounds() const {
+  if (!consensus_ || is_provisional_) return {-max_clock_error, max_clock_error};
+  const Duration offset = get_offset(context_.get_time());
+  Interval bounds = proven_consensus_;
+  // The peers have errors of their own, which only terminal hosts reveal.
+  if (terminal_bounds_ && !terminal_bounds_->contains(offset)) {
+    bounds = {std::min(bounds.low, terminal_bounds_->low),
+              std::max(bounds.high, terminal_bounds_->high)};
+  }
+  return {bounds.low - offset, bounds.high - offset};
 }
 
 Duration EpochClock::get_max_lag() const {
-  if (!consensus_ || is_provisional_) return max_clock_error;
-  return std::clamp(proven_consensus_.high - get_offset(context_.get_time()), Duration{},
-                    max_clock_error);
+  return std::clamp(get_error_bounds().high, Duration{}, max_clock_error);
 }
 
 Duration EpochClock::get_max_lead() const {
-  if (!consensus_ || is_provisional_) return max_clock_error;
-  return std::clamp(get_offset(context_.get_time()) - proven_consensus_.low, Duration{},
-                    max_clock_error);
+  return std::clamp(-get_error_bounds().low, Duration{}, max_clock_error);
 }
 
 Metrics EpochClock::get_metrics() const {
   return {{"clock_synchronized", is_synchronized()},
+          {"clock_unconfirmed", !is_confirmed()},
           {"clock_offset_seconds", to_seconds(get_offset(context_.get_time()))}};
 }
 
@@ -87,6 +105,8 @@ void EpochClock::request_time(NodeAddress peer) {
   requests_.push_back({peer, context_.draw_random(), now});
   wire::Message message;
   message.mutable_time_request()->set_nonce(requests_.back().nonce);
+  if (const std::optional<Duration> drift = measure_drift(now))
+    message.mutable_time_request()->set_drift_us(drift->count());
   context_.send_message({self_, peer}, message.SerializeAsString());
 }
 
@@ -105,12 +125,17 @@ bool EpochClock::handle_message(const Envelope& envelope, const wire::Message& m
     return true;
   }
   if (!message.has_time_request()) return false;
+  if (message.time_request().has_drift_us()) {
+    drift_reports_.add_report(envelope.source, Duration(message.time_request().drift_us()),
+                              context_.get_time());
+  }
   wire::Message reply;
   wire::TimeResponse& response = *reply.mutable_time_response();
   response.set_nonce(message.time_request().nonce());
   response.set_time_us(get_time().count());
   response.set_draining(is_draining_);
   response.set_synchronized(is_synchronized());
+  response.set_refuted(is_refuted());
   response.set_calibrating(is_calibrating());
   response.set_provisional(is_calibrating() && is_provisional_);
   context_.send_message({self_, envelope.source, envelope.gateway}, reply.SerializeAsString());
@@ -133,18 +158,22 @@ void EpochClock::handle_response(NodeAddress peer, const wire::TimeResponse& res
                    : response.provisional() ? Quality::provisional
                    : response.calibrating() ? Quality::calibrating
                                             : Quality::calibrated;
-  if (peer.role == Role::terminal_host) source.quality = Quality::terminal;
-  if (source.quality == Quality::calibrated) {
-    // A response from before the peer's restart must not mark its new clock as calibrated.
-    if (previous_quality != Quality::calibrated) source.samples.clear();
-    calibration_end_ = std::min(calibration_end_, now + calibration_duration);
+  if (!response.synchronized() && !response.calibrating() && !response.refuted())
+    source.quality = Quality::first_start;
+  if (peer.role == Role::terminal_host) {
+    source.quality = Quality::terminal;
+    terminal_wait_end_ = std::min(terminal_wait_end_, now + clock_settling_time);
   }
+  // A response confirms no sample from before the peer's calibration, or from after its restart.
+  if (source.quality >= Quality::calibrating && source.quality > previous_quality)
+    source.samples.clear();
   const Duration low = Time{response.time_us()} - now;
   source.add_sample({low - clock_sample_tolerance, low + *round_trip + clock_sample_tolerance});
   if (!first_response_time_) first_response_time_ = now;
   if (peer.role == Role::gateway)
     gateway_wait_end_ = std::min(gateway_wait_end_, now + synchronized_peer_timeout);
   ++response_count_;
+  update_terminal_bounds();
   update_estimate(now);
 }
 
@@ -168,8 +197,7 @@ void EpochClock::Source::add_sample(Interval sample) {
   // Samples older than the newest contradiction describe a clock that the peer no longer has.
   bounds = sample;
   auto older = samples.rbegin();
-  for (; older != samples.rend() && older->low <= bounds.high && older->high >= bounds.low;
-       ++older) {
+  for (; older != samples.rend() && older->overlaps(bounds); ++older) {
     bounds = {std::max(bounds.low, older->low), std::min(bounds.high, older->high)};
   }
   proven_bounds = bounds;
@@ -190,30 +218,43 @@ bool EpochClock::has_source(Quality quality) const {
 }
 
 bool EpochClock::needs_terminal_time() const {
-  return is_calibrating() && !has_source(Quality::calibrated);
+  return !is_confirmed() && context_.get_time() - start_time_ >= terminal_time_delay;
 }
 
 EpochClock::Quality EpochClock::get_required_quality() const {
-  if (has_source(Quality::calibrated) || (consensus_ && !is_calibrating())) {
-    return Quality::calibrated;
+  if (was_confirmed_ && !is_calibrating()) {
+    return has_source(Quality::calibrated) || !is_refuted() ? Quality::calibrated
+                                                            : Quality::terminal;
   }
-  if (has_source(Quality::terminal)) return Quality::terminal;
   // Only a gateway that relays for an access node finds a running clock, and it can be a minority.
-  return has_source(Quality::calibrating) ? Quality::calibrating : Quality::provisional;
+  for (const Quality quality : {Quality::calibrated, Quality::terminal, Quality::calibrating}) {
+    if (!has_source(quality)) continue;
+    if (quality == Quality::terminal && context_.get_time() < terminal_wait_end_) continue;
+    // Sources that disagree or answer slowly must not keep others from confirming the clock.
+    const Interval majority = find_majority(list_bounds(quality, &Source::bounds));
+    if (was_confirmed_ || majority.is_near(majority.get_midpoint())) return quality;
+  }
+  if (was_confirmed_) return Quality::calibrated;
+  return first_start_ ? Quality::first_start : Quality::provisional;
+}
+
+std::vector<EpochClock::Interval> EpochClock::list_bounds(Quality quality,
+                                                          Interval Source::*bounds) const {
+  std::vector<Interval> intervals;
+  for (const Source& source : sources_) {
+    if (source.quality == quality) intervals.push_back(source.*bounds);
+  }
+  return intervals;
 }
 
 std::vector<EpochClock::Interval> EpochClock::collect_votes(Time now,
                                                             Interval Source::*bounds) const {
-  const Quality required_quality = get_required_quality();
-  std::vector<Interval> votes;
-  votes.reserve(sources_.size() + 1);
-  for (const Source& source : sources_) {
-    if (source.quality == required_quality) votes.push_back(source.*bounds);
-  }
-  const bool awaits_gateways =
-      is_calibrating() && self_.role != Role::gateway && now < gateway_wait_end_;
-  if (votes.empty() && !consensus_ && !awaits_gateways) {
-    // The whole cluster is starting, so all wall clocks vote, including this node's.
+  const Quality quality = get_required_quality();
+  std::vector<Interval> votes = list_bounds(quality, bounds);
+  if (quality == Quality::first_start && !votes.empty()) votes.emplace_back();
+  const bool awaits_gateways = self_.role != Role::gateway && now < gateway_wait_end_;
+  if (votes.empty() && !consensus_ && !first_start_ && !awaits_gateways) {
+    // The whole cluster is restarting, so all wall clocks vote, including this node's.
     votes.emplace_back();
     for (const Source& source : sources_) votes.push_back(source.*bounds);
   }
@@ -226,17 +267,57 @@ EpochClock::Interval EpochClock::find_majority(std::vector<Interval> votes) {
           select_ranked(votes, votes.size() / 2, &Interval::high)};
 }
 
+void EpochClock::update_terminal_bounds() {
+  const std::vector<Interval> votes = list_bounds(Quality::terminal, &Source::proven_bounds);
+  terminal_bounds_.reset();
+  if (votes.empty()) return;
+  terminal_bounds_ = find_majority(votes);
+  has_terminal_quorum_ = votes.size() > 1 || terminal_bounds_->contains(0us);
+}
+
+/// A gateway forwards only what access nodes measured, so that no report circulates.
+std::optional<Duration> EpochClock::measure_drift(Time now) const {
+  if (!terminal_bounds_ || !was_confirmed_)
+    return drift_reports_.find_median(Role::access_node, now);
+  if (terminal_bounds_->overlaps(proven_consensus_)) return 0us;
+  return proven_consensus_.get_midpoint() - terminal_bounds_->get_midpoint();
+}
+
+Duration EpochClock::get_reported_drift(Time now) const {
+  return measure_drift(now).value_or(drift_reports_.find_median(Role::gateway, now).value_or(0us));
+}
+
+/// Moves `target` toward the terminal hosts' time. `estimate` is the peers' offset.
+Duration EpochClock::correct_drift(Duration target, Duration estimate, Time now) const {
+  if (terminal_bounds_)
+    return proven_consensus_.clamp_offset(terminal_bounds_->clamp_offset(target));
+  const Duration drift = get_reported_drift(now);
+  if (drift == 0us) return target;
+  return proven_consensus_.clamp_offset(estimate -
+                                        std::clamp(drift, -max_midpoint_error, max_midpoint_error));
+}
+
 void EpochClock::update_estimate(Time now) {
   std::vector<Interval> votes = collect_votes(now, &Source::bounds);
   if (votes.empty() || now - *first_response_time_ < clock_settling_time) return;
 
+  const Quality quality = get_required_quality();
+  const bool confirms = !was_confirmed_ && quality != Quality::provisional;
+  // A consensus of restarted clocks is no evidence against the first confirmed one.
+  const bool has_bounds = consensus_ && !confirms;
   const Interval majority = find_majority(votes);
   const Duration offset = get_offset(now);
   contradicted_ =
       std::ranges::any_of(votes, [&](const Interval& vote) { return !vote.contains(offset); });
-  // Slow round trips that agree with the clock are no evidence against its earlier bounds.
+  // Slow round trips that agree with the clock's earlier bounds are no evidence against them.
   if (majority.high - majority.low > 2 * max_clock_error ||
-      (consensus_ && majority.contains(offset) && !majority.is_near(offset))) {
+      (has_bounds && is_synchronized() && majority.overlaps(*consensus_) &&
+       !majority.is_near(offset))) {
+    return;
+  }
+  // One peer does not outvote a calibrated clock, even if all other sources are lost.
+  if (votes.size() == 1 && is_confirmed() && !is_calibrating() && majority.refutes_offset(offset) &&
+      !(terminal_bounds_ && terminal_bounds_->overlaps(majority))) {
     return;
   }
 
@@ -247,32 +328,40 @@ void EpochClock::update_estimate(Time now) {
   const Duration estimate = std::clamp(offset, lower_midpoint, upper_midpoint);
   // Restarted clocks that followed the midpoints of slow round trips to each other would drift
   // away together.
-  const bool trusts_midpoint = get_required_quality() > Quality::provisional ||
-                               majority.high - majority.low <= max_round_trip;
+  const bool trusts_midpoint =
+      quality > Quality::provisional || majority.high - majority.low <= max_round_trip;
+  if (!majority.contains(offset))
+    refinement_end_count_ = response_count_ + responses_per_refinement;
   const bool follows_peers =
       is_calibrating() ? !majority.contains(0us) ||
                              (trusts_midpoint && std::chrono::abs(estimate) > max_midpoint_error)
-                       : follows_peers_ || !majority.contains(offset);
-  if (follows_peers && !consensus_ && response_count_ < responses_per_step) return;
-  const Duration target = follows_peers ? estimate : 0us;
+                       : !majority.contains(offset) ||
+                             (target_offset_ != 0us && response_count_ < refinement_end_count_);
+  if (follows_peers && !has_bounds && response_count_ < responses_per_step) return;
+  const Duration target = follows_peers ? estimate : is_calibrating() ? 0us : target_offset_;
   // With a consensus, a clock follows only synchronized peers. It must therefore become
   // synchronized without another sample, or all clocks can wait for each other.
-  if (!consensus_ && !majority.is_near(target)) return;
+  if (!has_bounds && !majority.is_near(target)) return;
   const bool is_far_off = std::chrono::abs(estimate - offset) > max_clock_error;
+  step_time_ = is_far_off ? std::min(step_time_, now + clock_step_delay) : infinite_time;
   const bool tolerates_step = self_.role == Role::gateway ||
                               (is_far_off && (self_.role == Role::controller || is_provisional_));
-  const bool can_step = !consensus_ || (is_calibrating() && tolerates_step);
-  target_offset_ =
-      std::clamp(target, majority.high - max_clock_error, majority.low + max_clock_error);
-  start_offset_ = can_step ? target_offset_ : offset;
-  if (start_offset_ != offset) ++step_count_;
-  slew_start_ = now;
-  follows_peers_ = follows_peers;
+  const bool can_step = !has_bounds || (is_calibrating() && tolerates_step) || now >= step_time_;
   proven_consensus_ = find_majority(collect_votes(now, &Source::proven_bounds));
   consensus_ = majority;  // This changes which sources `collect_votes` selects.
-  is_provisional_ &= get_required_quality() <= Quality::calibrating;
+  target_offset_ = std::clamp(correct_drift(target, estimate, now), majority.high - max_clock_error,
+                              majority.low + max_clock_error);
+  start_offset_ = can_step ? target_offset_ : offset;
+  if (start_offset_ != offset) {
+    ++step_count_;
+    step_time_ = infinite_time;
+  }
+  slew_start_ = now;
+  is_provisional_ &= quality <= Quality::calibrating;
+  was_confirmed_ |= confirms;
+  if (confirms) calibration_end_ = std::min(calibration_end_, now + calibration_duration);
   // Gateways follow only a calibrated clock.
-  if (get_required_quality() == Quality::terminal) calibration_end_ = now;
+  if (quality == Quality::terminal) calibration_end_ = std::min(calibration_end_, now);
 }
 
 }  // namespace skylease

@@ -94,6 +94,7 @@ class Cluster {
       }
       while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
         const auto [envelope, payload] = in_flight_.extract(in_flight_.begin()).mapped();
+        if (envelope.destination.role == Role::access_node) continue;  // None is running.
         processes_.at(envelope.destination).node->handle_message(envelope, payload);
       }
     }

@@ -1,0 +1,18 @@
+# A timeout confirmed a wrong clock, and units were granted twice
+
+Found by an independent model tester, on real processes. A zone restarted 350 ms ahead and was isolated for 21 s. Cells that
+restarted took their time from its gateway. After the cut they restarted again, and about ten pairs of users held the same units.
+
+**Cause.** After 20 s without a running peer, `EpochClock` reported its own wall clock as calibrated. The cells announced 350 ms
+early, which the start-up silence of their next incarnation does not cover.
+
+**Missing invariant.** Only evidence confirms a clock: confirmed peers, terminal hosts, or the wall clocks of the first start.
+
+**Fix.** The timeout is gone. Access nodes announce only with a confirmed clock. An unconfirmed gateway asks access nodes, and an
+unconfirmed access node asks terminal hosts, so a cluster without active users still starts. A restarted access node also checks
+its gateways' time against its hosts. After a step back, it waits for every epoch that it announced.
+
+**Tests.** `ClusterTimeTest.IsolatedZoneStaysUnconfirmedAndStepsAfterTheCut`; `fault_search --class clocks`.
+
+**Cost.** After a restart of all nodes, no region has a leader until a terminal host and an access node run. A restarted access node
+sends one request per host every 5 s. `TimeRequest` and `TimeResponse` each have a new field.
