@@ -38,6 +38,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
   selection["metrics"] = {"active_gateway",
                           "admitted_users",
                           "clock_synchronized",
+                          "clock_unconfirmed",
                           "data_lost",
                           "disk_failing",
                           "draining",

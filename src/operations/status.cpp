@@ -61,12 +61,19 @@ std::string render_regions(const Json& regions) {
 }  // namespace
 
 std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
+  const Nodes gateways = filter_nodes(cluster.nodes, [](const NodeState& node) {
+    return node.get_address().role == Role::gateway && node.has_answered;
+  });
+  // No replica leads without a confirmed clock either, so this cause comes first.
+  if (!gateways.empty() && sum_metric(gateways, "clock_unconfirmed") == gateways.size()) {
+    return "no gateway has a confirmed clock; that needs a node that kept running, or a terminal "
+           "host and an access node";
+  }
   for (const auto& [region, group] : group_by_region(cluster.nodes)) {
     if (group.find_leader() || !group.replicas.front().is_region_active) continue;
     return fmt::format("region {} has no leader; {}", to_index(region), group.describe_wait());
   }
-  const Nodes gateways = filter_nodes(cluster.nodes, Role::gateway);
-  if (std::ranges::none_of(gateways, &NodeState::has_answered)) return "no gateway is running";
+  if (gateways.empty()) return "no gateway is running";
   if (sum_metric(gateways, "clock_synchronized") == 0) return "no gateway has a synchronized clock";
   // An access node without links sleeps, and so does not notice that it has lost its gateways.
   const Nodes serving =
@@ -87,9 +94,11 @@ Json summarize_status(const ClusterState& cluster) {
   }
   Json down = Json::array();
   Json draining = Json::array();
+  Json unconfirmed = Json::array();
   Json faults = Json::array();
   for (const NodeState& node : nodes) {
     if (!node.has_answered) down.push_back(node.name);
+    if (node.has_flag("clock_unconfirmed")) unconfirmed.push_back(node.name);
     if (node.has_flag("draining") || std::ranges::count(node.faults, "drain") > 0)
       draining.push_back(node.name);
     for (const std::string& action : node.faults) {
@@ -112,6 +121,7 @@ Json summarize_status(const ClusterState& cluster) {
           {"node_count", nodes.size()},
           {"nodes_down", std::move(down)},
           {"nodes_draining", std::move(draining)},
+          {"nodes_with_unconfirmed_clock", std::move(unconfirmed)},
           {"faults", std::move(faults)},
           {"rotating_keys", cluster.is_rotating_keys},
           {"hosts_without_new_key", cluster.hosts_without_new_key},
@@ -136,6 +146,7 @@ std::string render_status(const Json& status) {
              users["admitted"].dump(), users["refused"].dump(), users["minimums_served"].dump(),
              users["minimums"].dump(), node_count - status["nodes_down"].size(), node_count) +
          render_list("Down", status["nodes_down"]) +
+         render_list("Clock not confirmed", status["nodes_with_unconfirmed_clock"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +
          render_list("Hosts without the new key", status["hosts_without_new_key"]) + "\n" +
          render_regions(status["regions"]);
