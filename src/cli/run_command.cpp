@@ -68,13 +68,21 @@ ExitStatus run_scenario(const RunArguments& arguments) {
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
   set_customer_host_count(scenario, arguments.launch.customer_host_count.value_or(0));
   const Deployment deployment(std::move(scenario));
-  const auto lock = runtime::lock_output_directory(arguments.launch.options.output_directory,
-                                                   runtime::LockMode::shared);
-  if (arguments.prepare_only) {
-    runtime::prepare_cluster(deployment, arguments.launch.options);
-    return ExitStatus::promises_kept;
+  const std::filesystem::path& directory = arguments.launch.options.output_directory;
+  std::error_code ignored;
+  const bool is_new_directory = !std::filesystem::exists(directory, ignored);
+  const auto lock = runtime::lock_output_directory(directory, runtime::LockMode::shared);
+  try {
+    if (arguments.prepare_only) {
+      runtime::prepare_cluster(deployment, arguments.launch.options);
+      return ExitStatus::promises_kept;
+    }
+    return report_run(arguments, arguments.launch.launch_cluster(deployment));
+  } catch (const InputError&) {
+    // A refused run leaves nothing behind. `remove` has no effect on a directory with entries.
+    if (is_new_directory) std::filesystem::remove(directory, ignored);
+    throw;
   }
-  return report_run(arguments, arguments.launch.launch_cluster(deployment));
 }
 
 }  // namespace
