@@ -118,20 +118,21 @@ struct ChangeSender {
   }
 
   void create_terminals(std::uint32_t population_index, Indexes& pending) {
-    if (!view.get_control().knows_all_terminals()) {
-      throw runtime::UnavailableError(
-          "after a restart, no identifier is issued until every region has a leader");
-    }
     const std::vector<PopulationSpec>& populations = view.get_deployment().scenario.populations;
+    bool has_skipped_host = false;
     if (population_index == default_population_index) {
       population_index =
           std::ranges::find_if(populations, &PopulationSpec::external) - populations.begin();
       if (view.get_network().customer_host_count > 0) {
-        create_in_population(population_index, pending);
+        has_skipped_host |= !create_in_population(population_index, pending);
         population_index = populations.size() - 1;
       }
     }
-    create_in_population(population_index, pending);
+    has_skipped_host |= !create_in_population(population_index, pending);
+    if (has_skipped_host) {
+      throw runtime::UnavailableError(
+          "no terminal host with a free identifier is available; after a restart, no identifier is issued until every region has a leader");
+    }
     const Population& population = view.get_deployment().world.get_populations()[population_index];
     fail_changes(pending,
                  HttpError(HttpStatus::conflict,
@@ -141,11 +142,13 @@ struct ChangeSender {
                                        population.spec.name)));
   }
 
-  /// Fills the hosts of a pool in order, and the customer hosts evenly.
-  void create_in_population(std::uint32_t population_index, Indexes& pending) {
+  /// Fills the hosts of a pool in order, and the customer hosts evenly. Returns false if a host is unavailable.
+  bool create_in_population(std::uint32_t population_index, Indexes& pending) {
     const Population& population = view.get_deployment().world.get_populations()[population_index];
     std::multimap<std::uint32_t, std::uint32_t> ranges_by_load;
-    for (const NodeAddress host : view.list_local_hosts(population_index)) {
+    const auto hosts = view.list_local_hosts(population_index);
+    for (const NodeAddress host : hosts) {
+      if (!view.get_control().can_create_terminals(host)) continue;
       const std::uint32_t range =
           std::max(view.get_network().get_first_user(host.index), population.first_user);
       ranges_by_load.emplace(
@@ -155,6 +158,7 @@ struct ChangeSender {
     for (const auto& [load, range] : ranges_by_load) {
       if (!pending.empty()) create_in_range(population_index, range, pending);
     }
+    return ranges_by_load.size() == hosts.size();
   }
 
   /// Leaves those in `pending` for which the range has no identifier.

@@ -63,6 +63,7 @@ void run_apply(const ApplyArguments& arguments) {
   }
   operations::ClusterClient client = arguments.make_client();
   client.lock_operations();
+  client.await_rollout();
   const runtime::ClusterDirectory directory(arguments.state_directory);
   Scenario scenario = deserialize_scenario(directory.read_serialized_scenario());
   const Time now = client.get_time();

@@ -167,7 +167,7 @@ std::optional<RunSummary> read_segment_summary(const OutputDirectory& segment) {
   try {
     return segment.read_summary();
   } catch (const InputError& error) {
-    if (segment.has_summary()) fmt::print(stderr, "skipping a segment: {}\n", error.what());
+    if (segment.has_summary()) std::fprintf(stderr, "skipping a segment: %s\n", error.what());
     return std::nullopt;
   }
 }

@@ -152,6 +152,14 @@ void ClusterClient::retire_replicas(std::span<const NodeState> replicas) const {
   send_operator_request(directory_, {{"command", "retire"}, {"keys", list_keys(replicas)}});
 }
 
+void ClusterClient::await_rollout() const try {
+  send_operator_request(directory_, {{"command", "await_rollout"}});
+} catch (const InputError&) {
+  throw;
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(fmt::format("this command has no effect: {}", error.what()));
+}
+
 void ClusterClient::update_network(const Scenario& scenario, Epoch first_epoch) const {
   send_operator_request(directory_, {{"command", "update_network"},
                                      {"epoch", first_epoch},

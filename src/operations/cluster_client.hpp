@@ -92,6 +92,8 @@ class ClusterClient {
   std::string rotate_token(bool is_read_only, Duration grace_period) const;
   /// Returns once the launcher has exited.
   void stop_cluster() const;
+  /// Returns once every stored change is in force, and throws if an attempt at that fails.
+  void await_rollout() const;
 
   /// Calls `find_blocker` until it returns nothing, and prints its result every few seconds. At
   /// the timeout, throws `std::runtime_error` with the last result.

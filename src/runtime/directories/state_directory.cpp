@@ -9,6 +9,7 @@
 #include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 #include "runtime/network/keys.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/service/scenario_edits.hpp"
@@ -204,6 +205,11 @@ void StateDirectory::check_restart(const std::string& host_name, UtcTime start_t
     throw InputError(fmt::format("--state {} was first started with --start-time {}", root,
                                  format_utc_time(get_start_time())));
   }
+  if (std::chrono::floor<Duration>(opening_time_) - unlimited_duration >= start_time) {
+    throw InputError(fmt::format(
+        "--state {} was first started at {} and expired at {}; start in a new state directory", root,
+        format_utc_time(start_time), format_utc_time(start_time + unlimited_duration)));
+  }
   const UtcTime last_instant = start_time + Time(state_.last_time_us());
   if (state_.last_time_us() > 0 && std::chrono::system_clock::now() < last_instant - 1s) {
     throw InputError(
@@ -243,7 +249,7 @@ void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained) {
     wait_until_synced();
   } catch (const std::runtime_error& error) {
     // A machine with a full disk must still be drained. `record_time` repeats the write.
-    fmt::print(stderr, "warning: the drains are not stored yet: {}\n", error.what());
+    print_line(fmt::format("warning: the drains are not stored yet: {}", error.what()));
   }
 }
 

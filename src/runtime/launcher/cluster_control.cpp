@@ -49,6 +49,16 @@ void ClusterControl::publish_deployment(const Deployment& deployment) {
       DeploymentSnapshot{deployment, supervisor_.list_nodes()});
 }
 
+bool ClusterControl::can_create_terminals(NodeAddress host) const {
+  const std::lock_guard lock(mutex_);
+  return !unavailable_hosts_.contains(host);
+}
+
+void ClusterControl::set_unavailable_hosts(const NodeSet& hosts) {
+  const std::lock_guard lock(mutex_);
+  unavailable_hosts_ = hosts;
+}
+
 void ClusterControl::run_task(std::function<void()> task) {
   std::future<void> completion;
   {

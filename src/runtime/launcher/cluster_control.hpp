@@ -1,7 +1,6 @@
 // Thread-safe access to a running launcher.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <functional>
 #include <future>
@@ -42,17 +41,16 @@ struct DeploymentSnapshot {
 class ClusterControl {
  public:
   ClusterControl(asio::io_context& io, const RunClock& clock, Supervisor& supervisor,
-                 FaultExecutor& executor, bool knows_all_terminals)
+                 FaultExecutor& executor)
       : io_(io),
         clock_(clock),
         supervisor_(supervisor),
-        executor_(executor),
-        knows_all_terminals_(knows_all_terminals) {}
+        executor_(executor) {}
 
   Time get_time() const { return clock_.get_time(); }
   std::shared_ptr<const DeploymentSnapshot> get_snapshot() const;
-  /// False after a restart, until `recover_external_terminals` has succeeded for all local hosts.
-  bool knows_all_terminals() const { return knows_all_terminals_; }
+  /// False while `host` is dead or silent, and after a restart until it has the ledgers' terminals.
+  bool can_create_terminals(NodeAddress host) const;
 
   // These block. Any thread except the launcher's may call them.
 
@@ -71,7 +69,7 @@ class ClusterControl {
 
   /// Call before any other thread has this object, and after each change of `deployment`.
   void publish_deployment(const Deployment& deployment);
-  void confirm_terminal_recovery() { knows_all_terminals_ = true; }
+  void set_unavailable_hosts(const NodeSet& hosts);
   bool has_tasks() const;
   void run_pending_tasks();
   void close();
@@ -81,8 +79,8 @@ class ClusterControl {
   const RunClock clock_;
   Supervisor& supervisor_;
   FaultExecutor& executor_;
-  std::atomic<bool> knows_all_terminals_;
   mutable std::mutex mutex_;
+  NodeSet unavailable_hosts_;
   std::shared_ptr<const DeploymentSnapshot> snapshot_;
   std::deque<std::packaged_task<void()>> tasks_;
   bool is_closed_ = false;

@@ -1,5 +1,6 @@
 #include "runtime/launcher/control_channel.hpp"
 
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -28,12 +29,22 @@ void ControlChannel::flush_messages() {
     const ssize_t size =
         ::send(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
     if (size >= 0 || errno == EPIPE || errno == ECONNRESET) continue;
-    if (errno == EAGAIN) return;
-    check_system_call(size, "send on the control channel");
+    if (errno == EAGAIN || errno == ENOBUFS || errno == ENOMEM) return;
+    if (errno != EMSGSIZE) check_system_call(size, "send on the control channel");
+    spdlog::error("discarding a message of {} bytes, which exceeds the control channel's limit", bytes.size());
   }
 }
 
 bool ControlChannel::receive_message(google::protobuf::MessageLite& message) {
+  for (std::string bytes; receive_bytes(bytes);) {
+    if (message.ParseFromString(bytes)) return true;
+    // A string field can hold a client's bytes, which need not be UTF-8.
+    spdlog::error("discarding an invalid {} of {} bytes", message.GetTypeName(), bytes.size());
+  }
+  return false;
+}
+
+bool ControlChannel::receive_bytes(std::string& bytes) {
   ssize_t size = 0;
   // A peer that exits with unread input causes one ECONNRESET, ahead of its last messages.
   do {
@@ -44,12 +55,10 @@ bool ControlChannel::receive_message(google::protobuf::MessageLite& message) {
     is_closed_ = true;
     return false;
   }
-  std::string bytes(size, '\0');
+  bytes.resize(size);
   while (::recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) < 0) {
     SKYLEASE_ASSERT(errno == ECONNRESET);
   }
-  const bool is_valid = message.ParseFromString(bytes);
-  SKYLEASE_ASSERT(is_valid);
   return true;
 }
 

@@ -11,7 +11,7 @@
 namespace skylease::runtime {
 
 /// One end of the socket pair between a launcher and a node. No call blocks, so a paused node
-/// cannot stall its launcher.
+/// cannot stall its launcher. A message that is too large or invalid is logged and discarded.
 class ControlChannel {
  public:
   static std::pair<FileDescriptor, FileDescriptor> create_socket_pair();
@@ -30,6 +30,8 @@ class ControlChannel {
   bool receive_message(google::protobuf::MessageLite& message);
 
  private:
+  bool receive_bytes(std::string& bytes);
+
   FileDescriptor socket_;
   std::deque<std::string> unsent_;
   bool is_closed_ = false;

@@ -17,14 +17,21 @@ void FaultExecutor::start_node(NodeAddress node) {
 }
 
 void FaultExecutor::execute_steps(Time time) {
+  // The schedule issues each command once, so a disk error must not skip the later ones.
+  std::exception_ptr disk_error;
   while (schedule_.get_next_time() <= time) {
     const Time now = clock_.get_time();
     for (const FaultCommand& command : take_local_commands(now)) {
-      apply_disk_command(command);
+      try {
+        apply_disk_command(command);
+      } catch (const std::runtime_error&) {
+        disk_error = std::current_exception();
+      }
       apply_process_command(command);
     }
     if (journal_) journal_->record_step(now);
   }
+  if (disk_error) std::rethrow_exception(disk_error);
 }
 
 NodeSet FaultExecutor::inject_fault(const FaultSpec& fault) {

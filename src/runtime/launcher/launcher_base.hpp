@@ -36,8 +36,9 @@ class LauncherBase {
   LauncherBase(const Deployment& deployment, const LaunchOptions& options, Time end);
   ~LauncherBase();
 
+  /// A failed node aborts only a run that has an end.
   bool should_abort() const {
-    return interrupt_.is_interrupted() || !supervisor_.get_failures().empty();
+    return interrupt_.is_interrupted() || (end_ != infinite_time && !supervisor_.get_failures().empty());
   }
   void wait_until(Time time);
   /// Starts all processes, and waits until they have read their files.
@@ -47,7 +48,7 @@ class LauncherBase {
   void align_clock(Time min_time = Time::min());
   double get_clock_error_ms() const;
   /// Makes the cluster available to other threads.
-  void open_control(bool knows_all_terminals = true);
+  void open_control(const NodeSet& unavailable_hosts = {});
   /// Executes the fault steps up to `time`, and the tasks of other threads.
   void run_due_work(Time time);
   /// Each machine records the faults of its own nodes, and the first one those without a node.

@@ -10,8 +10,10 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "runtime/launcher/control_channel.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node/node_process.hpp"
 #include "runtime/system/child_process.hpp"
+#include "runtime/system/daemon.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -19,6 +21,13 @@ namespace {
 constexpr Duration stop_timeout = 60s;
 
 Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
+
+/// An exception must not end the wait for the node's later events.
+void deliver_answer(const AnswerHandler& handler, wire::NodeAnswer answer) try {
+  handler(std::move(answer));
+} catch (const std::exception& error) {
+  print_line(fmt::format("cannot handle the answer of a node: {}", error.what()));
+}
 
 }  // namespace
 
@@ -32,6 +41,8 @@ struct Supervisor::Process {
   DescriptorWatcher watcher;
   std::map<std::uint64_t, AnswerHandler> answer_handlers;  ///< By `query_id`.
   std::uint64_t last_query_id = 0;
+  /// The time of the first query after the last event.
+  std::optional<std::chrono::steady_clock::time_point> silence_start;
   bool is_loaded = false;
   bool is_started = false;
   bool is_paused = false;
@@ -66,6 +77,12 @@ bool Supervisor::is_running(NodeAddress node) const {
   return found != processes_.end() && !found->second->is_killed && !found->second->is_paused;
 }
 
+bool Supervisor::is_responsive(NodeAddress node, Duration timeout) const {
+  if (!is_running(node)) return false;
+  const auto& start = processes_.at(node)->silence_start;
+  return !start || std::chrono::steady_clock::now() < *start + timeout;
+}
+
 void Supervisor::clear_failures() {
   failures_.clear();
   failed_nodes_.clear();
@@ -73,14 +90,21 @@ void Supervisor::clear_failures() {
 
 void Supervisor::spawn_node(NodeAddress node, bool first_start) {
   wait_for_killed_node(node);
+  try {
+    spawn_process(node, first_start);
+  } catch (const std::exception& error) {
+    report_failure(node, fmt::format("could not be started: {}", error.what()));
+  }
+}
+
+void Supervisor::spawn_process(NodeAddress node, bool first_start) {
   std::vector<std::string> arguments{std::string(node_command_names[to_index(node.role)]),
                                      std::filesystem::absolute(directory_.get_root()), "--index",
                                      std::to_string(node.index), "--supervised"};
   if (first_start) arguments.emplace_back("--first-start");
 
   const FileDescriptor input = open_file("/dev/null", O_RDONLY);
-  const FileDescriptor log =
-      open_file(directory_.get_log_path(node), O_WRONLY | O_APPEND | O_CREAT);
+  const FileDescriptor log = open_log_file(directory_.get_log_path(node));
   auto [launcher_end, node_end] = ControlChannel::create_socket_pair();
   std::array<int, 5> descriptors{input.get(), log.get(), log.get()};
   descriptors[inherited_socket_descriptor] = sockets_.at(node).get();
@@ -104,7 +128,7 @@ void Supervisor::spawn_node(NodeAddress node, bool first_start) {
 
 void Supervisor::wait_for_killed_node(NodeAddress node) {
   if (const Process* const process = find_process(node)) {
-    SKYLEASE_ASSERT(process->is_killed);
+    kill_node(node);
     reap_child(process->pid, 0);
   }
 }
@@ -132,9 +156,16 @@ void Supervisor::send_command(NodeAddress node, const wire::LauncherCommand& com
 }
 
 void Supervisor::query_node(NodeAddress node, const wire::NodeQuery& query, AnswerHandler handler) {
+  if (answer_annotator_ && query.ByteSizeLong() == 0) {
+    handler = [this, node, next = std::move(handler)](wire::NodeAnswer&& answer) {
+      answer_annotator_(node, answer);
+      next(std::move(answer));
+    };
+  }
   Process* const process = find_process(node);
   // Another host can ask at any time, but a node takes its first command for `start`.
   if (!process || !process->is_started || process->is_paused) return handler({});
+  if (!process->silence_start) process->silence_start = std::chrono::steady_clock::now();
   wire::LauncherCommand command;
   command.set_query_id(++process->last_query_id);
   process->answer_handlers[command.query_id()] = std::move(handler);
@@ -159,6 +190,7 @@ void Supervisor::request_stop(Process& process) {
     kill_node(process.node);
   } else {
     ::kill(process.pid, SIGTERM);
+    ::kill(process.pid, SIGCONT);  // Another program can have stopped it.
   }
 }
 
@@ -226,12 +258,13 @@ void Supervisor::watch_unsent_commands(Process& process) {
 void Supervisor::read_events(Process& process) {
   wire::NodeEvent event;
   while (process.channel.receive_message(event)) {
+    process.silence_start.reset();
     if (event.loaded()) {
       process.is_loaded = true;
       --loading_count_;
     } else if (event.has_answer()) {
-      process.answer_handlers.at(event.query_id())(std::move(*event.mutable_answer()));
-      process.answer_handlers.erase(event.query_id());
+      if (const auto entry = process.answer_handlers.extract(event.query_id()))
+        deliver_answer(entry.mapped(), std::move(*event.mutable_answer()));
     } else if (event.has_held_datagram()) {
       held_datagram_handler_(event.held_datagram());
     } else {
@@ -252,7 +285,7 @@ bool Supervisor::reap_child(pid_t pid, int wait_options) {
   const NodeAddress node = entry.mapped();
   const std::unique_ptr<Process> process = std::move(processes_.extract(node).mapped());
   read_events(*process);
-  for (const auto& [query_id, handler] : process->answer_handlers) handler({});
+  for (const auto& [query_id, handler] : process->answer_handlers) deliver_answer(handler, {});
   if (!process->is_loaded) --loading_count_;
   exited_cpu_times_[to_index(node.role)] +=
       to_duration(usage.ru_utime) + to_duration(usage.ru_stime);

@@ -39,11 +39,14 @@ class Supervisor {
 
   /// Whether `node` has a process that is neither killed nor paused.
   bool is_running(NodeAddress node) const;
+  /// Whether `node` is running, and has not been silent for `timeout` since a query.
+  bool is_responsive(NodeAddress node, Duration timeout) const;
   void add_nodes(SocketMap sockets) { sockets_.merge(sockets); }
   /// Stops `node` for good, without waiting for it. Has no effect unless it is local.
   void remove_node(NodeAddress node);
 
-  /// Starts the process, which loads its files and then waits for a `start` command.
+  /// Starts the process, which loads its files and then waits for a `start` command. If that is
+  /// impossible, the node counts as failed.
   void spawn_node(NodeAddress node, bool first_start);
   bool are_all_loaded() const { return loading_count_ == 0; }
   /// Returns once the process can no longer change its files.
@@ -56,6 +59,10 @@ class Supervisor {
 
   /// Calls `handler` once, with an empty answer if the node is dead or paused, or exits first.
   void query_node(NodeAddress node, const wire::NodeQuery& query, AnswerHandler handler);
+  /// `annotator` can add to the answer to each empty query.
+  void set_answer_annotator(std::function<void(NodeAddress, wire::NodeAnswer&)> annotator) {
+    answer_annotator_ = std::move(annotator);
+  }
   void set_held_datagram_handler(std::function<void(const wire::HeldDatagram&)> handler) {
     held_datagram_handler_ = std::move(handler);
   }
@@ -77,6 +84,7 @@ class Supervisor {
   struct Process;
 
   Process* find_process(NodeAddress node);
+  void spawn_process(NodeAddress node, bool first_start);
   void watch_child_exits();
   void watch_events(Process& process);
   void watch_unsent_commands(Process& process);
@@ -97,6 +105,7 @@ class Supervisor {
   std::map<pid_t, NodeAddress> nodes_by_pid_;
   std::size_t loading_count_ = 0;
   std::function<void(const wire::HeldDatagram&)> held_datagram_handler_;
+  std::function<void(NodeAddress, wire::NodeAnswer&)> answer_annotator_;
   std::vector<std::string> failures_;
   std::vector<NodeAddress> failed_nodes_;
   PerRole<Metrics> final_metrics_;

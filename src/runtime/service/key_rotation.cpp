@@ -42,7 +42,7 @@ nlohmann::json Service::rotate_keys(const Json& /*request*/) {
 void Service::advance_key_rotation() {
   const Time now = clock_.get_time();
   try {
-    if (!are_keys_published_) return publish_keys();
+    if (!are_keys_published_) return;
     KeyRing keys = setup_.keys;
     if (!keys.is_rotating() || !list_lagging_hosts(keys.has_switched()).empty()) return;
     if (keys.has_switched()) {
@@ -60,16 +60,6 @@ void Service::advance_key_rotation() {
   } catch (const std::runtime_error& error) {
     progress_.print_timed_line(fmt::format("cannot update the keys: {}", error.what()));
   }
-}
-
-void Service::publish_keys() {
-  are_keys_published_ = false;
-  write_peer_files(deployment_, options_, setup_, supervisor_.list_nodes());
-  wire::LauncherCommand command;
-  command.set_reload_keys(true);
-  reload_nodes(supervisor_.list_nodes(), command);
-  if (host_channel_) host_channel_->set_keys(setup_.keys.list_run_keys(), setup_.keys.get_status());
-  are_keys_published_ = true;
 }
 
 std::set<std::string> Service::list_lagging_hosts(bool needs_switch) {

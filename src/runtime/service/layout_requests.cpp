@@ -20,7 +20,6 @@ void Service::apply_layout_changes() try {
     append_layout_change(change, updated, network);
   }
   deploy_scenario(updated);
-  layout_.confirm_changes();
 } catch (const std::runtime_error& error) {
   progress_.print_timed_line(fmt::format("cannot change the layout: {}", error.what()));
 }

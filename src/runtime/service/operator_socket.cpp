@@ -46,14 +46,18 @@ std::string encode_message(const json& message) {
   return message.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-json make_response(std::string_view text, const OperatorSocket::Handler& handler) {
+json parse_request(std::string_view text) {
+  json request = json::parse(text);
+  if (request.at("version") != protocol_version) {
+    throw InputError(fmt::format("the request has version {}; the launcher expects {}",
+                                 request["version"].dump(), protocol_version));
+  }
+  return request;
+}
+
+json make_response(const std::function<json()>& get_result) {
   try {
-    const json request = json::parse(text);
-    if (request.at("version") != protocol_version) {
-      throw InputError(fmt::format("the request has version {}; the launcher expects {}",
-                                   request["version"].dump(), protocol_version));
-    }
-    return {{"result", handler(request)}};
+    return {{"result", get_result()}};
   } catch (const InputError& error) {
     return {{"input_error", error.what()}};
   } catch (const std::exception& error) {
@@ -115,9 +119,18 @@ bool OperatorSocket::has_requests() const { return !listener_->requests.empty();
 
 void OperatorSocket::answer_requests(const Handler& handler) {
   for (const auto& connection : std::exchange(listener_->requests, {})) {
-    connection->buffer = encode_message(make_response(connection->buffer, handler));
-    asio::async_write(connection->socket, asio::buffer(connection->buffer),
-                      [connection](std::error_code, std::size_t) {});
+    const Responder respond = [connection](const std::function<json()>& get_result) {
+      connection->buffer = encode_message(make_response(get_result));
+      asio::async_write(connection->socket, asio::buffer(connection->buffer),
+                        [connection](std::error_code error, std::size_t) {
+                          connection->socket.close(error);
+                        });
+    };
+    try {
+      handler(parse_request(connection->buffer), respond);
+    } catch (const std::exception&) {
+      respond([]() -> json { throw; });
+    }
   }
 }
 

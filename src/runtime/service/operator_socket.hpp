@@ -15,8 +15,10 @@ namespace skylease::runtime {
 
 class OperatorSocket {
  public:
-  /// Returns the result. The requester gets any exception that it throws.
-  using Handler = std::function<nlohmann::json(const nlohmann::json& request)>;
+  /// Sends the result of `get_result`, or the exception that it throws, to the requester.
+  using Responder = std::function<void(const std::function<nlohmann::json()>& get_result)>;
+  /// Either throws, or calls `respond` once, which can be after it has returned.
+  using Handler = std::function<void(const nlohmann::json& request, const Responder& respond)>;
 
   OperatorSocket(asio::io_context& io, const std::filesystem::path& state_directory);
   ~OperatorSocket();

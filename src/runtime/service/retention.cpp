@@ -13,15 +13,17 @@ namespace fs = std::filesystem;
 std::uint64_t measure_directory(const fs::path& path) {
   constexpr std::uint64_t block_bytes = 4096;
   std::uint64_t block_count = 0;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
-    block_count += entry.is_regular_file() ? entry.file_size() / block_bytes + 1 : 1;
+  std::error_code error;  // The operator can delete files at any time.
+  for (fs::recursive_directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+    const std::uintmax_t size = entry->file_size(error);
+    block_count += error ? 1 : size / block_bytes + 1;
   }
   return block_count * block_bytes;
 }
 
 }  // namespace
 
-SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits)
+SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits, WithoutNewSegment)
     : root_(std::move(state_directory)), limits_(limits) {
   for (const std::uint64_t number : history::list_segment_numbers(root_.get_root())) {
     const OutputDirectory segment = get_segment(current_number_ = number);
@@ -32,6 +34,10 @@ SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimit
                       entries_.empty() ? Time::zero() : entries_.back().end});
     }
   }
+}
+
+SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits)
+    : SegmentStore(std::move(state_directory), limits, WithoutNewSegment{}) {
   if (!fs::is_symlink(root_.get_root() / "history")) fs::remove(root_.get_root() / "history");
   open_segment();
   session_ = current_number_;
@@ -72,18 +78,27 @@ OutputDirectory SegmentStore::get_segment(std::uint64_t number) const {
 
 void SegmentStore::retain_segment(const Entry& entry) {
   total_bytes_ += entry.byte_count;
-  while (!entries_.empty() && (total_bytes_ > std::uint64_t{limits_.history_mib} << 20 ||
-                               entries_.front().end < entry.end - limits_.history_s * 1s)) {
+  entries_.push_back(entry);
+  delete_expired_segments(entry.end);
+}
+
+void SegmentStore::delete_expired_segments(OutputDirectory state_directory, const RetentionLimits& limits, Time now) {
+  SegmentStore(std::move(state_directory), limits, WithoutNewSegment{}).delete_expired_segments(now);
+}
+
+void SegmentStore::delete_expired_segments(Time now) {
+  while (entries_.size() > 1 && (total_bytes_ > std::uint64_t{limits_.history_mib} << 20 ||
+                               entries_.front().end < now - limits_.history_s * 1s)) {
     // A concurrent reader must not find a summary beside an incomplete set of files.
     const fs::path deleted_path = history::get_segments_path(root_.get_root()) / "deleted";
     std::error_code error;  // The operator may have removed the segment already.
     fs::remove_all(deleted_path, error);
-    fs::rename(get_segment(entries_.front().number).get_root(), deleted_path, error);
-    fs::remove_all(deleted_path, error);
+    const fs::path path = get_segment(entries_.front().number).get_root();
+    fs::rename(path, deleted_path, error);
+    fs::remove_all(error ? path : deleted_path, error);  // A new name can need a free block.
     total_bytes_ -= entries_.front().byte_count;
     entries_.pop_front();
   }
-  entries_.push_back(entry);
 }
 
 void rotate_log(const fs::path& path, const RetentionLimits& limits) {

@@ -30,6 +30,10 @@ class SegmentStore {
   void complete_segment(std::uint64_t number, RunSummary summary);
   /// Leaves segment `number` without a summary, and starts a new session.
   void abandon_segment(std::uint64_t number, Time end);
+  /// Deletes the segments beyond the limits, except the last two. Needs no free space.
+  void delete_expired_segments(Time now);
+  /// The same for a state directory whose launcher has not opened a segment yet.
+  static void delete_expired_segments(OutputDirectory state_directory, const RetentionLimits& limits, Time now);
 
  private:
   struct Entry {
@@ -38,6 +42,9 @@ class SegmentStore {
     Time end{};
   };
 
+  struct WithoutNewSegment {};
+
+  SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits, WithoutNewSegment);
   OutputDirectory get_segment(std::uint64_t number) const;
   void retain_segment(const Entry& entry);
 

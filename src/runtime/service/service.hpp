@@ -5,6 +5,7 @@
 
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/launcher_base.hpp"
+#include "runtime/service/answer_gatherer.hpp"
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "runtime/system/memory_monitor.hpp"
@@ -23,45 +24,92 @@ class Service : private LauncherBase {
 
  private:
   using Json = nlohmann::json;
+  using Answers = AnswerGatherer::Answers;
+  using Responder = OperatorSocket::Responder;
+
+  static constexpr Duration command_timeout = 30s;
 
   struct Backoff {
     Time last_failure{};
     Duration delay{};
   };
 
+  /// The remaining steps until the local nodes use `deployment_` and `setup_.keys`.
   struct Rollout {
+    bool changes_network = false;  ///< Until the running nodes have reloaded it.
+    bool changes_peers = false;
+    bool are_files_written = false;
+    bool has_failed = false;  ///< Until the next tick.
+    bool is_waiting = false;  ///< For the answers of a batch.
+    NodeSet outdated_nodes;
     NodeSet added_nodes;
-    Time reload_time{};  ///< When the last running node had reloaded.
+    std::vector<NodeAddress> silent_nodes;
+    std::vector<Responder> responders;
   };
 
+  /// A segment whose terminal hosts are closing their files.
+  struct Rotation {
+    std::uint64_t number = 0;
+    RunSummary summary;
+    bool is_intact = false;
+    std::vector<Responder> responders;
+  };
+
+  void run_step(std::string_view description, const std::function<void()>& step);
+  void wait_for_work();
+  void run_completions();
   void start_nodes();
   void record_first_start();
   void stop_nodes();
   void handle_tick();
-  bool has_service_resumed();
+  void restart_terminal_hosts(Time now);
+  NodeSet list_unavailable_hosts() const;
+  void poll_service_state();
+  bool has_service_resumed(const Answers& answers);
   void complete_restore();
   void restart_failed_nodes();
   Duration advance_backoff(NodeAddress node);
+  void sleep_until(Time time);
+  std::vector<NodeAddress> list_terminal_hosts() const;
+  void query_nodes(const std::vector<NodeAddress>& nodes, AnswerGatherer::Handler handler);
+  void record_voting(NodeAddress replica, Time query_time);
+
+  // These are in history_rotation.cpp.
   void rotate_history();
   void rotate_segment();
+  void handle_rotation_answers(std::uint64_t number, const Answers& answers);
+  void finish_rotation(bool are_files_complete);
   std::map<NodeAddress, wire::LauncherCommand> create_record_files();
   void start_memory_sample();
   RunSummary summarize_segment();
-  void finish_segment(std::uint64_t number, const RunSummary& summary);
-  std::vector<wire::NodeAnswer> wait_for_commands(const std::vector<NodeAddress>& nodes);
-  void sleep_until(Time time);
-  std::vector<NodeAddress> list_terminal_hosts() const;
-  std::vector<wire::NodeAnswer> query_nodes(const std::vector<NodeAddress>& nodes);
-  void record_voting(NodeAddress replica);
+  void finish_segment(std::uint64_t number, const RunSummary& summary, bool is_complete);
+
+  // These are in rollout.cpp.
+  void publish_keys();
+  /// Makes the rollout, which can be in progress, write the nodes' files again.
+  Rollout& start_rollout();
+  /// Responds when the rollout is complete, or when its next attempt fails.
+  void await_rollout(const Json& request, const Responder& respond);
+  bool can_advance_rollout() const {
+    return rollout_ && !rollout_->is_waiting && !rollout_->has_failed;
+  }
+  void advance_rollout();
+  void write_rollout_files(Rollout& rollout);
+  void send_rollout_batch(Rollout& rollout, NodeSet& nodes,
+                          const std::function<void(NodeAddress)>& action);
 
   // These are in service_requests.cpp.
+  void dispatch_request(const Json& request, const Responder& respond);
   Json handle_request(const Json& request);
-  Json describe_cluster(const Json& request);
+  void flush_history(const Json& request, const Responder& respond);
+  void query_cluster(const Json& request, const Responder& respond);
+  Json describe_cluster(const Json& request, const Answers& answers);
+  void add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const;
   Json inject_fault(const Json& request);
   Json end_faults(const Json& request);
   Json drain_nodes(const Json& request);
   Json restart_nodes(const Json& request);
-  Json recover_replicas(const Json& request);
+  void recover_replicas(const Json& request, const Responder& respond);
   Json retire_replicas(const Json& request);
   NodeSet select_nodes(const Json& request);
   NodeSet select_local_nodes(const Json& request);
@@ -72,16 +120,14 @@ class Service : private LauncherBase {
   Json rotate_token(const Json& request);
   Json rotate_keys(const Json& request);
   void advance_key_rotation();
-  void publish_keys();
   /// Returns the other hosts that lack the newest key or, if `needs_switch`, do not sign with it.
   std::set<std::string> list_lagging_hosts(bool needs_switch);
 
   // These are in network_changes.cpp.
-  Json update_network(const Json& request);
-  /// Stores `updated`, makes the running nodes reload, and starts the added ones.
-  Rollout deploy_scenario(const Scenario& updated);
+  void update_network(const Json& request, const Responder& respond);
+  /// Stores `updated` and starts its rollout. Has no effect if it throws.
+  void deploy_scenario(const Scenario& updated);
   void check_remote_revisions();
-  void reload_nodes(std::vector<NodeAddress> nodes, const wire::LauncherCommand& command);
   void remove_retired_nodes(Time now);
 
   // These are in layout_requests.cpp.
@@ -99,7 +145,14 @@ class Service : private LauncherBase {
   MemoryMonitor memory_;
   LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
   bool is_stop_requested_ = false;
-  bool has_recovered_terminals_ = false;  ///< Since the last start of any terminal host.
+  AnswerGatherer gatherer_{io_, supervisor_, observer_};
+  std::optional<Rollout> rollout_;
+  Time network_reload_time_{};
+  std::optional<Rotation> rotation_;
+  std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
+  NodeSet recovered_hosts_;  ///< Those that have every terminal of the ledgers.
+  std::uint64_t host_failure_count_ = 0;
+  bool is_polling_service_ = false;
   bool is_segment_intact_ = true;         ///< False after an I/O error in the current segment.
   bool are_keys_published_ = true;        ///< The nodes' credentials are up to date.
   Time old_key_end_ = infinite_time;

@@ -30,16 +30,27 @@ Json describe_membership(const Network& network, NodeAddress node) {
 
 }  // namespace
 
+void Service::dispatch_request(const Json& request, const Responder& respond) {
+  // These wait for nodes, so they respond in a later iteration of the main loop.
+  static const std::map<std::string, void (Service::*)(const Json&, const Responder&)> handlers = {
+      {"describe", &Service::query_cluster},
+      {"recover", &Service::recover_replicas},
+      {"update_network", &Service::update_network},
+      {"await_rollout", &Service::await_rollout},
+      {"rotate_history", &Service::flush_history}};
+  observer_.set_step_time(clock_.get_time());
+  const auto handler = handlers.find(request.at("command").get<std::string>());
+  if (handler == handlers.end()) return respond([&] { return handle_request(request); });
+  std::invoke(handler->second, this, request, respond);
+}
+
 Json Service::handle_request(const Json& request) {
   static const std::map<std::string, Json (Service::*)(const Json&)> handlers = {
-      {"describe", &Service::describe_cluster},
       {"inject_fault", &Service::inject_fault},
       {"end_faults", &Service::end_faults},
       {"drain", &Service::drain_nodes},
       {"restart", &Service::restart_nodes},
-      {"recover", &Service::recover_replicas},
       {"retire", &Service::retire_replicas},
-      {"update_network", &Service::update_network},
       {"rotate_keys", &Service::rotate_keys},
       {"rotate_token", &Service::rotate_token},
       {"prepare_layout_change", &Service::prepare_layout_change},
@@ -49,10 +60,7 @@ Json Service::handle_request(const Json& request) {
   Json result;
   if (command == "stop") {
     is_stop_requested_ = true;
-  } else if (command == "rotate_history") {
-    if (segment_start_) rotate_history();
   } else if (const auto handler = handlers.find(command); handler != handlers.end()) {
-    observer_.set_step_time(clock_.get_time());
     result = std::invoke(handler->second, this, request);
     executor_.execute_steps(clock_.get_time());
   } else {
@@ -61,33 +69,52 @@ Json Service::handle_request(const Json& request) {
   return result;
 }
 
-Json Service::describe_cluster(const Json& request) {
-  const Network& network = deployment_.network;
+void Service::flush_history(const Json& /*request*/, const Responder& respond) {
+  if (!segment_start_) return respond([] { return Json(); });
+  flush_responders_.push_back(respond);
+}
+
+void Service::query_cluster(const Json& request, const Responder& respond) {
   const NodeSet selected = select_nodes(request);
-  const std::vector<wire::NodeAnswer> answers = query_nodes({selected.begin(), selected.end()});
+  query_nodes({selected.begin(), selected.end()}, [=, this](const Answers& answers) {
+    respond([&] { return describe_cluster(request, answers); });
+  });
+}
+
+void Service::add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const {
+  for (const std::string& action : schedule_.list_actions(node)) answer.add_fault_actions(action);
+  answer.set_is_resuming(node.role == Role::terminal_host && !segment_start_);
+}
+
+Json Service::describe_cluster(const Json& request, const Answers& answers) {
+  const Network& network = deployment_.network;
+  bool is_resuming = !segment_start_;
   Json nodes = Json::array();
-  for (auto answer = answers.begin(); const NodeAddress node : selected) {
+  for (const auto& [node, answer] : answers) {
+    if (deployment_.retired_nodes.contains(node)) continue;
+    is_resuming |= answer.is_resuming();
+    std::vector<std::string> faults(answer.fault_actions().begin(), answer.fault_actions().end());
+    if (faults.empty()) faults = schedule_.list_actions(node);
     Json& entry = nodes.emplace_back(Json{{"key", to_filter_key(node)},
                                           {"name", get_node_name(network, node)},
                                           {"is_local", supervisor_.is_local(node)},
                                           {"is_running", supervisor_.is_running(node)},
-                                          {"has_answered", !answer->metrics().empty()},
-                                          {"faults", schedule_.list_actions(node)},
-                                          {"status", answer->status()},
+                                          {"has_answered", !answer.metrics().empty()},
+                                          {"faults", faults},
+                                          {"status", answer.status()},
                                           {"metrics", Json::object()}});
     for (const Json& name : request.at("metrics")) {
-      const auto metric = answer->metrics().find(name.get<std::string>());
-      if (metric != answer->metrics().end()) entry["metrics"][metric->first] = metric->second;
+      const auto metric = answer.metrics().find(name.get<std::string>());
+      if (metric != answer.metrics().end()) entry["metrics"][metric->first] = metric->second;
     }
     entry.update(describe_membership(network, node));
-    ++answer;
   }
   const Time now = clock_.get_time();
   return {{"scenario", deployment_.scenario.name},
           {"time_s", to_seconds(now)},
           {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
-          {"is_resuming", !segment_start_},
-          {"is_rotating_keys", setup_.keys.is_rotating()},
+          {"is_resuming", is_resuming},
+          {"is_rotating_keys", setup_.keys.is_rotating() || !are_keys_published_},
           {"hosts_without_new_key", list_lagging_hosts(/*needs_switch=*/false)},
           {"launcher_pid", ::getpid()},
           {"nodes", std::move(nodes)}};
@@ -151,7 +178,7 @@ Json Service::restart_nodes(const Json& request) {
       clock_.get_time()));
 }
 
-Json Service::recover_replicas(const Json& request) {
+void Service::recover_replicas(const Json& request, const Responder& respond) {
   wire::LauncherCommand command;
   command.mutable_force_recovery()->set_min_term(get_term_bound(clock_.get_time()));
   command.mutable_force_recovery()->set_is_voting(request.at("is_voting"));
@@ -163,8 +190,10 @@ Json Service::recover_replicas(const Json& request) {
     throw InputError("only controllers can be recovered");
   }
   for (const NodeAddress node : replicas) supervisor_.send_command(node, command);
-  wait_for_commands({replicas.begin(), replicas.end()});
-  return command.force_recovery().min_term();
+  gatherer_.gather_answers({replicas.begin(), replicas.end()}, command_timeout,
+                           [respond, command](const Answers&) {
+                             respond([&] { return Json(command.force_recovery().min_term()); });
+                           });
 }
 
 /// Stops the replicas and sets their disks aside, so that any later start has an empty one.
@@ -200,6 +229,8 @@ NodeSet Service::select_nodes(const Json& request) {
   NodeSet nodes;
   for (const std::uint32_t key : request["keys"]) {
     const std::optional<NodeAddress> node = parse_node_key(key);
+    // A node can retire between two requests of one procedure.
+    if (node && deployment_.retired_nodes.contains(*node)) continue;
     if (!node || !std::ranges::binary_search(deployment_.nodes, *node)) {
       throw InputError(fmt::format("node key {} does not exist", key));
     }

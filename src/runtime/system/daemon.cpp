@@ -47,8 +47,15 @@ DaemonStart fork_daemon() {
   return {.exit_status = WEXITSTATUS(status)};
 }
 
+FileDescriptor open_log_file(const std::filesystem::path& path) try {
+  return open_file(path, O_WRONLY | O_APPEND | O_CREAT);
+} catch (const std::system_error& error) {
+  std::fprintf(stderr, "warning: discarding the output for the log %s\n", error.what());
+  return open_file("/dev/null", O_WRONLY);
+}
+
 void detach_daemon(const std::filesystem::path& log_path) {
-  const FileDescriptor log = open_file(log_path, O_WRONLY | O_APPEND | O_CREAT);
+  const FileDescriptor log = open_log_file(log_path);
   std::fputc(detach_marker, stderr);
   redirect_output(log);
 }

@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "runtime/system/posix.hpp"
+
 namespace skylease::runtime {
 
 struct DaemonStart {
@@ -17,5 +19,8 @@ struct DaemonStart {
 DaemonStart fork_daemon();
 /// Called by the daemon. Its further output is appended to `log_path`.
 void detach_daemon(const std::filesystem::path& log_path);
+
+/// Opens `path` for appending. If that fails, it prints a warning and opens /dev/null.
+FileDescriptor open_log_file(const std::filesystem::path& path);
 
 }  // namespace skylease::runtime
