@@ -98,8 +98,10 @@ void drain_nodes(const ClusterClient& client, const Nodes& nodes) {
 
 void run_while_drained(const ClusterClient& client, const Nodes& nodes,
                        const std::function<void()>& action) {
-  drain_nodes(client, nodes);
-  const Nodes undrained = list_undrained_nodes(nodes);
+  // A node that does not answer cannot hand over its users.
+  const Nodes answering = filter_nodes(client.refresh_nodes(nodes), &NodeState::has_answered);
+  drain_nodes(client, answering);
+  const Nodes undrained = list_undrained_nodes(answering);
   undo_drains_on_error(client, undrained, action);
   client.set_draining(undrained, false);
 }
@@ -113,6 +115,7 @@ void run_rolling_restart(const ClusterClient& client, const Nodes& nodes,
   const Network network = runtime::ClusterDirectory(client.get_directory()).read_network();
   for (Nodes remaining = filter_nodes(nodes, Role::access_node); !remaining.empty();) {
     remaining = client.refresh_nodes(remaining);
+    if (remaining.empty()) break;  // They have retired.
     restart_batch(client, take_restart_batch(network, client.get_time(), remaining, max_busy_count),
                   "serving");
     if (!remaining.empty()) fmt::print(stderr, "{} access nodes remain\n", remaining.size());

@@ -47,45 +47,54 @@ void add_orbit_update(Satellite& satellite, const OrbitUpdate& update, Time now)
   }
 }
 
+/// The previous `end_epoch` of each node that `--retire` matches.
+using RetirementMatches = std::map<std::size_t, Epoch>;
+
 /// Finds the satellites or cells of one update by name, and adds others.
 template <typename Node>
 class NodeList {
  public:
-  NodeList(std::vector<Node>& nodes, std::vector<std::string>& added_names, Epoch epoch,
-           std::uint32_t revision)
-      : nodes_(nodes), added_names_(added_names), epoch_(epoch), revision_(revision) {
+  NodeList(std::vector<Node>& nodes, std::vector<std::string>& added_names,
+           const RetirementMatches& matches, Epoch epoch, Epoch current_epoch, std::uint32_t revision)
+      : nodes_(nodes), added_names_(added_names), matches_(matches), epoch_(epoch), revision_(revision) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
-      if (nodes[index].lifetime.end_epoch > epoch) indexes_[nodes[index].name] = index;
+      if (nodes[index].lifetime.end_epoch <= current_epoch) continue;
+      (matches.contains(index) ? matched_indexes_ : indexes_)[nodes[index].name] = index;
     }
   }
 
-  /// Returns null if the name is unknown, or retired at the update's epoch.
+  /// Returns null if the name is unknown, is retired already, or this update retires it.
   Node* find_node(const std::string& name) const {
     const auto found = indexes_.find(name);
     return found == indexes_.end() ? nullptr : &nodes_[found->second];
   }
 
-  void add_node(Node node) {
+  /// Returns false if this update repeats the one that added `node`, which is then not retired.
+  bool add_node(Node node) {
     node.lifetime.first_epoch = epoch_;
+    if (const auto match = matched_indexes_.find(node.name); match != matched_indexes_.end()) {
+      Node previous = nodes_[match->second];
+      previous.lifetime.end_epoch = matches_.at(match->second);
+      node.revision = previous.revision;
+      if (node == previous) {
+        nodes_[match->second] = std::move(previous);
+        return false;
+      }
+    }
     node.revision = revision_;
     added_names_.push_back(node.name);
     nodes_.push_back(std::move(node));
-  }
-
-  /// Returns false if no retirement of `node` is pending.
-  bool cancel_retirement(Node& node) {
-    if (node.lifetime.end_epoch == Lifetime::unbounded) return false;
-    node.lifetime.end_epoch = Lifetime::unbounded;
-    added_names_.push_back(node.name);
     return true;
   }
 
  private:
   std::vector<Node>& nodes_;
   std::vector<std::string>& added_names_;
+  const RetirementMatches& matches_;
   Epoch epoch_;
   std::uint32_t revision_;
   std::map<std::string, std::size_t> indexes_;
+  std::map<std::string, std::size_t> matched_indexes_;
 };
 
 class ScenarioUpdater {
@@ -110,11 +119,12 @@ class ScenarioUpdater {
  private:
   void retire_nodes(const std::string& text) {
     const std::optional<Selector> selector = parse_selector(text);
-    const auto retire_matches = [&](auto& nodes, std::vector<std::string>& retired_names) {
+    const auto retire_matches = [&](auto& nodes, std::vector<std::string>& retired_names, RetirementMatches& matches) {
       bool has_match = false;
       for (auto& node : nodes) {
         if (!matches_pattern(selector->argument, node.name)) continue;
         has_match = true;
+        matches.try_emplace(&node - nodes.data(), node.lifetime.end_epoch);
         if (node.lifetime.end_epoch <= epoch_) continue;
         node.lifetime.end_epoch = epoch_;
         retired_names.push_back(node.name);
@@ -122,12 +132,28 @@ class ScenarioUpdater {
       if (!has_match) throw InputError(fmt::format("--retire {} matches no node", text));
     };
     if (selector && selector->kind == SelectorKind::satellite) {
-      retire_matches(scenario_.satellites, changes_.retired_satellites);
+      retire_matches(scenario_.satellites, changes_.retired_satellites, satellite_matches_);
     } else if (selector && selector->kind == SelectorKind::cell) {
-      retire_matches(scenario_.ground_cells, changes_.retired_cells);
+      retire_matches(scenario_.ground_cells, changes_.retired_cells, cell_matches_);
     } else {
       throw InputError(fmt::format("--retire {}: expected satellite:NAME or cell:NAME", text));
     }
+  }
+
+  /// Returns false if no retirement of `node` is pending.
+  bool cancel_retirement(auto& node, std::vector<std::string>& added_names) const {
+    const Epoch end_epoch = node.lifetime.end_epoch;
+    if (end_epoch == Lifetime::unbounded) return false;
+    // Otherwise, a machine could accept this update after the retirement, and add a new node.
+    const Epoch max_epoch = end_epoch + get_epoch(min_update_lead) - 1;
+    if (scenario_.hosts.size() > 1 && epoch_ > max_epoch) {
+      throw InputError(fmt::format(
+          "epoch {}: {} retires at epoch {}; to cancel that on several machines, use an --epoch up to {}",
+          epoch_, node.name, end_epoch, max_epoch));
+    }
+    node.lifetime.end_epoch = Lifetime::unbounded;
+    added_names.push_back(node.name);
+    return true;
   }
 
   void delay_retirements() {
@@ -145,7 +171,7 @@ class ScenarioUpdater {
   }
 
   void update_satellites() {
-    NodeList satellites(scenario_.satellites, changes_.added_satellites, epoch_, revision_);
+    NodeList satellites(scenario_.satellites, changes_.added_satellites, satellite_matches_, epoch_, get_epoch(now_), revision_);
     for (const ElementRecord& record :
          read_usable_sets(update_, scenario_.run.start + time_, changes_.skipped_records)) {
       const std::string name = std::to_string(record.elements.catalog_id);
@@ -174,13 +200,16 @@ class ScenarioUpdater {
   std::optional<std::string> update_satellite(NodeList<Satellite>& satellites,
                                               const Satellite& listed, bool may_add) {
     Satellite* const satellite = satellites.find_node(listed.name);
+    if (!may_add && (satellite == nullptr || satellite->lifetime.end_epoch <= epoch_))
+      return "is not a satellite of the running cluster";
     if (satellite == nullptr) {
-      if (!may_add) return "is not a satellite of the running cluster";
-      satellites.add_node(listed);
-      return std::nullopt;
+      if (satellites.add_node(listed)) return std::nullopt;
+      return "is already in use";
     }
-    const bool is_kept = may_add && satellites.cancel_retirement(*satellite);
-    if (satellite->get_orbit(time_) == listed.orbit) {
+    const bool is_kept = may_add && cancel_retirement(*satellite, changes_.added_satellites);
+    const bool has_later_update =
+        !satellite->updates.empty() && satellite->updates.back().first_epoch > epoch_;
+    if (!has_later_update && satellite->get_orbit(time_) == listed.orbit) {
       if (is_kept) return std::nullopt;
       return "is already in use";
     }
@@ -208,18 +237,21 @@ class ScenarioUpdater {
   }
 
   void add_cells() {
-    NodeList cells(scenario_.ground_cells, changes_.added_cells, epoch_, revision_);
+    NodeList cells(scenario_.ground_cells, changes_.added_cells, cell_matches_, epoch_, get_epoch(now_), revision_);
     const Scenario sites = read_site_file("--cells", "ground_cells", update_.cell_file, "cell",
                                           input::read_ground_cells);
     std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
     for (const GroundCell& listed : sites.ground_cells) {
       GroundCell* const cell = cells.find_node(listed.name);
       if (cell == nullptr) {
-        cells.add_node(listed);
+        if (!cells.add_node(listed))
+          changes_.skipped_records.push_back({update_.cell_file, listed.name, "is already in use"});
         continue;
       }
       const double distance_km = get_surface_distance_km(cell->position, listed.position);
-      if (distance_km >= min_move_km || !cells.cancel_retirement(*cell)) {
+      if (distance_km >= min_move_km && cell->lifetime.end_epoch <= epoch_) {
+        cells.add_node(listed);
+      } else if (distance_km >= min_move_km || !cancel_retirement(*cell, changes_.added_cells)) {
         changes_.skipped_records.push_back(
             {update_.cell_file, listed.name, "is already a cell of the running cluster",
              fmt::format("{:.0f} km from its position, with radius_km = {}", distance_km,
@@ -261,11 +293,12 @@ class ScenarioUpdater {
     };
     if (!listed.zone.empty() && listed.zone != get_zone_name(id))
       return skip_record("would change the zone of a gateway");
-    if (!has_name || get_surface_distance_km(network_.get_gateway(id).get_position(time_),
-                                             listed.position) < min_move_km) {
-      return skip_record("is already a gateway of the running cluster");
-    }
     std::vector<GatewayMove>& moves = scenario_.gateways[to_index(id)].moves;
+    const bool has_later_move = !moves.empty() && moves.back().first_epoch > epoch_;
+    const double distance_km =
+        get_surface_distance_km(network_.get_gateway(id).get_position(time_), listed.position);
+    if (!has_name || (distance_km < min_move_km && !has_later_move))
+      return skip_record("is already a gateway of the running cluster");
     std::erase_if(moves, [&](const GatewayMove& move) { return move.first_epoch >= epoch_; });
     moves.push_back({epoch_, listed.position});
     changes_.moved_gateways.push_back(listed.name);
@@ -282,6 +315,8 @@ class ScenarioUpdater {
   Epoch epoch_ = update_.first_epoch;
   Time time_ = get_epoch_start(epoch_);
   std::uint32_t revision_ = scenario_.revision + 1;
+  RetirementMatches satellite_matches_;
+  RetirementMatches cell_matches_;
   NetworkChanges changes_;
 };
 
@@ -300,7 +335,8 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   check_update_epoch(update.first_epoch, now);
   const Scenario original = scenario;
   NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
-  if (scenario != original) ++scenario.revision;
+  if (scenario == original) return {.skipped_records = std::move(changes.skipped_records)};
+  ++scenario.revision;
   return changes;
 }
 

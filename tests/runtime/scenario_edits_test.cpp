@@ -112,6 +112,28 @@ TEST_F(ScenarioEditsTest, AppliedMovesAdditionsAndRetirementsAreNoEdit) {
             "ground_cells has more entries");
 }
 
+TEST_F(ScenarioEditsTest, ElementFilesAreComparedAfterAnApply) {
+  const std::string first = "1,2025-01-01T00:00:00,13.7,0.0001,0.1,0,0,0,0\n";
+  const std::string second = "2,2025-01-01T00:00:00,13.7,0.0001,0.1,0,0,9,0\n";
+  write_elements(first + second);
+  stored = load_scenario(write_scenario(""));
+  const Network network = make_network(stored, make_world(stored));
+  update_scenario(stored, network, {.first_epoch = 300, .retired_nodes = {"satellite:2"}}, 0s);
+  EXPECT_EQ(find_edit(), "");
+  write_elements(first);
+  EXPECT_EQ(find_edit(), "");
+  write_elements(second);
+  EXPECT_EQ(find_edit(), "satellite 1 has no element set");
+  write_elements(first + "3" + second);
+  EXPECT_EQ(find_edit(), "satellite 32 is new");
+  const std::filesystem::path path = write_elements("1,2025-01-02T00:00:00,13.7,0.0001,50,0,0,0,0\n");
+  EXPECT_EQ(find_edit(), "satellite 1 has another element set");
+  update_scenario(stored, network, {.first_epoch = 300, .element_files = {path}}, 0s);
+  EXPECT_EQ(find_edit(), "");
+  write_elements("1,2025-01-03T00:00:00,13.7,0.0001,60,0,0,0,0\n");
+  EXPECT_EQ(find_edit(), "satellite 1 has another element set");
+}
+
 TEST_F(ScenarioEditsTest, StartOfNowIsNoEditLater) {
   const UtcTime first_start = stored.run.start + 1h;
   stored = load_scenario(write_scenario("run.start = 'now'"), first_start);

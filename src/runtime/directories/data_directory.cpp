@@ -36,8 +36,11 @@ constexpr auto has_same_inode = [](const auto& left, const auto& right) {
 };
 
 void recreate_directory(const fs::path& directory) {
-  fs::remove_all(directory);
+  // `directory` can be a mount point or a symbolic link, so only its entries are removed.
   fs::create_directory(directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (entry.path().filename() != "lost+found") fs::remove_all(entry);
+  }
 }
 
 }  // namespace

@@ -91,6 +91,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     }
     if (!scenario_path.empty()) check_scenario_file(scenario_path);
     directory_.remove_temporary_files();
+    for (const char* name : {"data", "logs", "segments"}) fs::create_directory(root / name);
     directory_.create_temporary_directories();
   } else {
     Scenario scenario = load_scenario(scenario_path, find_start_time(host));

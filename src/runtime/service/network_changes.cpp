@@ -41,6 +41,11 @@ void Service::deploy_scenario(const Scenario& updated) {
   Scenario& scenario = current_deployment_.scenario;
   if (updated.revision == scenario.revision && updated.changes == scenario.changes) return;
   Deployment next(updated);
+  for (const NodeAddress node : deployment_.retired_nodes) {
+    if (get_end_epoch(next.network, node) != Lifetime::unbounded) continue;
+    throw InputError(fmt::format("{} has retired during this command; repeat it",
+                                 get_node_name(next.network, node)));
+  }
   SocketMap sockets = bind_added_nodes(next, options_, setup_);
   std::erase_if(next.nodes,
                 [this](NodeAddress node) { return deployment_.retired_nodes.contains(node); });

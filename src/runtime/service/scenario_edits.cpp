@@ -8,6 +8,7 @@
 #include "runtime/network/keys.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/network_update.hpp"
+#include "scenario/sections.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -53,6 +54,71 @@ void copy_applied_orbits(const Scenario& stored, Scenario& loaded) {
   }
 }
 
+/// Returns the records of the scenario file's `[[element_files]]` by satellite name.
+std::map<std::string, std::vector<ElementRecord>> read_element_records(const std::filesystem::path& path) {
+  const input::Documents documents(input::read_text_file(path), path.parent_path());
+  std::map<std::string, std::vector<ElementRecord>> records;
+  std::vector<SkippedRecord> skipped;
+  for (const input::TableReader& table : documents.get_entries("element_files")) {
+    table.require_keys({"path"});
+    for (const ElementRecord& record : read_element_file(table.resolve_path(*table.read_string("path")), skipped))
+      records[std::to_string(record.elements.catalog_id)].push_back(record);
+  }
+  return records;
+}
+
+bool has_orbit(const std::vector<ElementRecord>& records, const Orbit& orbit) {
+  const auto* const elements = std::get_if<ElementSet>(&orbit);
+  return elements && std::ranges::count(records, *elements, &ElementRecord::elements) > 0;
+}
+
+/// Returns the last epoch from which `apply` gave `satellite` one of `records`, or 0.
+Epoch find_applied_epoch(const std::vector<ElementRecord>& records, const Satellite& satellite) {
+  Epoch epoch = has_orbit(records, satellite.orbit) ? satellite.lifetime.first_epoch : 0;
+  for (const OrbitUpdate& update : satellite.updates) {
+    if (has_orbit(records, update.orbit)) epoch = update.first_epoch;
+  }
+  return std::max<Epoch>(epoch, 0);
+}
+
+/// After an `apply`, the element files can be the first ones or any that it has read. It skips
+/// unknown and unusable records, keeps absent satellites, and discards superseded orbits.
+std::optional<std::string> find_element_edit(const std::filesystem::path& path, const Scenario& stored) {
+  auto records = read_element_records(path);
+  Epoch applied_epoch = 0;
+  bool has_updates = false;
+  std::set<std::string> stored_names;
+  std::set<std::string> matched_names;
+  for (const Satellite& satellite : stored.satellites) {
+    const std::vector<ElementRecord>& listed = records[satellite.name];
+    const Epoch epoch = find_applied_epoch(listed, satellite);
+    const auto* const oldest = std::get_if<ElementSet>(&satellite.orbit);
+    const bool is_superseded = oldest && !satellite.updates.empty() && !listed.empty() &&
+                               listed.front().elements.epoch < oldest->epoch;
+    if (epoch > 0 || is_superseded || has_orbit(listed, satellite.orbit))
+      matched_names.insert(satellite.name);
+    stored_names.insert(satellite.name);
+    applied_epoch = std::max(applied_epoch, epoch);
+    has_updates |= !satellite.updates.empty();
+  }
+  const bool can_be_applied_files = applied_epoch > 0 || has_updates;
+  const auto is_skipped = [&](const ElementRecord& record) {
+    return find_skip_reason(record, {}, stored.run.start + get_epoch_start(applied_epoch)).has_value();
+  };
+  for (const Satellite& satellite : stored.satellites) {
+    if (!std::holds_alternative<ElementSet>(satellite.orbit) || matched_names.contains(satellite.name) ||
+        satellite.lifetime.end_epoch != Lifetime::unbounded) continue;
+    const std::vector<ElementRecord>& listed = records[satellite.name];
+    if ((can_be_applied_files || satellite.lifetime != Lifetime{}) && std::ranges::all_of(listed, is_skipped)) continue;
+    return fmt::format("satellite {} has {} element set", satellite.name, listed.empty() ? "no" : "another");
+  }
+  if (can_be_applied_files) return std::nullopt;
+  for (const Satellite& satellite : load_scenario(path, stored.run.start).satellites) {
+    if (!stored_names.contains(satellite.name)) return fmt::format("satellite {} is new", satellite.name);
+  }
+  return std::nullopt;
+}
+
 /// `operation` is an entry of the JSON Patch from `stored` to the file.
 std::string describe_edit(const Json& stored, const Json& operation) {
   const std::string pointer = operation.at("path");
@@ -91,6 +157,8 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
       });
   Scenario loaded = has_applied_orbits ? load_scenario_with_elements(path, stored)
                                        : load_scenario(path, stored.run.start);
+  std::optional<std::string> element_edit;
+  if (has_applied_orbits) element_edit = find_element_edit(path, stored);
   loaded.revision = stored.revision;
   loaded.run.duration = stored.run.duration;
   set_customer_host_count(loaded, get_customer_host_count(stored));
@@ -116,8 +184,8 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
     if (!changed_tunables.contains(key)) actual["tunables"][key] = value;
   }
   const Json patch = Json::diff(expected, actual);
-  if (patch.empty()) return std::nullopt;
-  return describe_edit(expected, patch.front());
+  if (!patch.empty()) return describe_edit(expected, patch.front());
+  return element_edit;
 }
 
 }  // namespace skylease::runtime

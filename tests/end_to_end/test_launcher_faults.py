@@ -1,0 +1,112 @@
+"""The launcher of `up` keeps serving, and finishes its changes, when a node or a write fails."""
+
+import contextlib
+import os
+import resource
+import signal
+import time
+
+import pytest
+
+from lasting_cluster import SATELLITE_COUNT, Cluster, write_ring, write_scenario
+from process_cluster import find_node_processes, wait_until
+
+
+@pytest.fixture
+def cluster(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path), "--customer-hosts", 2,
+                 "--segment-s", 2, "--history-s", 6) as started:
+        started.start_cluster()
+        yield started
+
+
+@contextlib.contextmanager
+def pause_process(cluster, name):
+    pid = find_node_processes(cluster.directory)[name]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+
+
+def read_log(cluster):
+    return (cluster.directory / "logs/launcher.log").read_text()
+
+
+def list_segments(cluster):
+    return sorted((cluster.directory / "segments").glob("0*"))
+
+
+def test_paused_terminal_host_does_not_block_the_launcher(cluster):
+    with pause_process(cluster, "terminal-host-3"):
+        cluster.wait_until_time(cluster.get_status()["time_s"] + 4)
+        assert "terminal_host:3" in cluster.get_status()["nodes_down"]
+        # The history rotation is still waiting for that host.
+        assert "did not answer within" not in read_log(cluster)
+
+
+def test_paused_satellite_stops_neither_a_key_rotation_nor_its_restart(cluster):
+    with pause_process(cluster, "access-node-39"):
+        cluster.run_command("rotate-keys")
+        assert "did not answer within" not in read_log(cluster)
+        cluster.run_command("restart", "satellite:40")
+        cluster.wait_until_healthy()
+
+
+def test_node_restarts_without_its_log(cluster):
+    path = cluster.directory / "logs/gateway-1.log"
+    path.unlink()
+    path.mkdir()
+    cluster.run_command("restart", "gateway:b")
+    cluster.wait_until_healthy()
+
+
+def test_retirement_and_drain_need_no_write(cluster):
+    epoch = cluster.run_command("apply", "--retire", "satellite:40")["epoch"]
+    resource.prlimit(cluster.get_status()["launcher_pid"], resource.RLIMIT_FSIZE,
+                     (0, resource.RLIM_INFINITY))
+    cluster.wait_until_time(epoch / 10 + 7)
+    wait_until(lambda: "access-node-39" not in find_node_processes(cluster.directory))
+    cluster.run_command("drain", "satellite:30")
+    assert cluster.get_status()["nodes_draining"] == ["satellite:30"]
+
+
+def test_apply_continues_after_a_failed_write(cluster, tmp_path):
+    blocking_path = cluster.directory / "cluster/config.bin.new"
+    blocking_path.mkdir()
+    arguments = ("apply", "--add-satellites", "--elements",
+                 write_ring(tmp_path / "launch.csv", satellite_count=SATELLITE_COUNT + 1))
+    for _ in range(2):
+        assert "stored but not in force" in cluster.read_error(*arguments, expected_status=3)
+    blocking_path.rmdir()
+    wait_until(lambda: f"access-node-{SATELLITE_COUNT + 1}" in find_node_processes(cluster.directory))
+    assert not cluster.run_command(*arguments)["added_satellites"]
+    cluster.wait_until_healthy()
+
+
+def test_failing_terminal_host_delays_no_other_host(cluster):
+    cluster.run_command("down")
+    path = cluster.directory / "data/terminal-host-2"
+    path.rename(path.with_suffix(".old"))
+    path.touch()
+    cluster.read_error("up", "--timeout-s", 1, expected_status=3)
+    # After the sixth exit, the backoff is 32 s.
+    wait_until(lambda: read_log(cluster).count("terminal_host:2 exited") == 6)
+    wait_until(lambda: cluster.get_region()["leader"])
+    client = cluster.connect_client()
+    assert len({client.create_terminal(lat_deg=0, lon_deg=10).user for _ in range(4)}) == 4
+    pid = find_node_processes(cluster.directory)["terminal-host-0"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: find_node_processes(cluster.directory).get("terminal-host-0", pid) != pid)
+    wait_until(lambda: cluster.get_status()["nodes_down"] == ["terminal_host:2"])
+    assert read_log(cluster).count("terminal_host:2 exited") == 6
+
+
+def test_history_expires_while_no_segment_can_be_created(cluster):
+    wait_until(lambda: len(list_segments(cluster)) >= 4)
+    last_number = int(list_segments(cluster)[-1].name)
+    for number in range(last_number + 30, last_number + 1, -1):
+        (cluster.directory / f"segments/{number:08}").touch()
+    wait_until(lambda: sum(path.is_dir() for path in list_segments(cluster)) == 2)
