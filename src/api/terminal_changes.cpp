@@ -131,7 +131,8 @@ struct ChangeSender {
     has_skipped_host |= !create_in_population(population_index, pending);
     if (has_skipped_host) {
       throw runtime::UnavailableError(
-          "no terminal host with a free identifier is available; after a restart, no identifier is issued until every region has a leader");
+          "no terminal host with a free identifier is available; after a restart, no identifier is "
+          "issued until every region has a leader");
     }
     const Population& population = view.get_deployment().world.get_populations()[population_index];
     fail_changes(pending,
@@ -142,7 +143,8 @@ struct ChangeSender {
                                        population.spec.name)));
   }
 
-  /// Fills the hosts of a pool in order, and the customer hosts evenly. Returns false if a host is unavailable.
+  /// Fills the hosts of a pool in order, and the customer hosts evenly. Returns false if a host is
+  /// unavailable.
   bool create_in_population(std::uint32_t population_index, Indexes& pending) {
     const Population& population = view.get_deployment().world.get_populations()[population_index];
     std::multimap<std::uint32_t, std::uint32_t> ranges_by_load;

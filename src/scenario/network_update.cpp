@@ -55,8 +55,13 @@ template <typename Node>
 class NodeList {
  public:
   NodeList(std::vector<Node>& nodes, std::vector<std::string>& added_names,
-           const RetirementMatches& matches, Epoch epoch, Epoch current_epoch, std::uint32_t revision)
-      : nodes_(nodes), added_names_(added_names), matches_(matches), epoch_(epoch), revision_(revision) {
+           const RetirementMatches& matches, Epoch epoch, Epoch current_epoch,
+           std::uint32_t revision)
+      : nodes_(nodes),
+        added_names_(added_names),
+        matches_(matches),
+        epoch_(epoch),
+        revision_(revision) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       if (nodes[index].lifetime.end_epoch <= current_epoch) continue;
       (matches.contains(index) ? matched_indexes_ : indexes_)[nodes[index].name] = index;
@@ -119,7 +124,8 @@ class ScenarioUpdater {
  private:
   void retire_nodes(const std::string& text) {
     const std::optional<Selector> selector = parse_selector(text);
-    const auto retire_matches = [&](auto& nodes, std::vector<std::string>& retired_names, RetirementMatches& matches) {
+    const auto retire_matches = [&](auto& nodes, std::vector<std::string>& retired_names,
+                                    RetirementMatches& matches) {
       bool has_match = false;
       for (auto& node : nodes) {
         if (!matches_pattern(selector->argument, node.name)) continue;
@@ -147,9 +153,10 @@ class ScenarioUpdater {
     // Otherwise, a machine could accept this update after the retirement, and add a new node.
     const Epoch max_epoch = end_epoch + get_epoch(min_update_lead) - 1;
     if (scenario_.hosts.size() > 1 && epoch_ > max_epoch) {
-      throw InputError(fmt::format(
-          "epoch {}: {} retires at epoch {}; to cancel that on several machines, use an --epoch up to {}",
-          epoch_, node.name, end_epoch, max_epoch));
+      throw InputError(
+          fmt::format("epoch {}: {} retires at epoch {}; to cancel that on several machines, use "
+                      "an --epoch up to {}",
+                      epoch_, node.name, end_epoch, max_epoch));
     }
     node.lifetime.end_epoch = Lifetime::unbounded;
     added_names.push_back(node.name);
@@ -171,7 +178,8 @@ class ScenarioUpdater {
   }
 
   void update_satellites() {
-    NodeList satellites(scenario_.satellites, changes_.added_satellites, satellite_matches_, epoch_, get_epoch(now_), revision_);
+    NodeList satellites(scenario_.satellites, changes_.added_satellites, satellite_matches_, epoch_,
+                        get_epoch(now_), revision_);
     for (const ElementRecord& record :
          read_usable_sets(update_, scenario_.run.start + time_, changes_.skipped_records)) {
       const std::string name = std::to_string(record.elements.catalog_id);
@@ -237,7 +245,8 @@ class ScenarioUpdater {
   }
 
   void add_cells() {
-    NodeList cells(scenario_.ground_cells, changes_.added_cells, cell_matches_, epoch_, get_epoch(now_), revision_);
+    NodeList cells(scenario_.ground_cells, changes_.added_cells, cell_matches_, epoch_,
+                   get_epoch(now_), revision_);
     const Scenario sites = read_site_file("--cells", "ground_cells", update_.cell_file, "cell",
                                           input::read_ground_cells);
     std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));

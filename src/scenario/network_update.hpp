@@ -48,8 +48,8 @@ struct NetworkChanges {
 void check_update_epoch(Epoch first_epoch, Time now);
 
 /// Reads the files of `update` into `scenario`, whose network is `network`. The result differs
-/// from the original only from `first_epoch` on, from a cancelled retirement on, and more than an hour before `now`. Any change
-/// increments `scenario.revision`.
+/// from the original only from `first_epoch` on, from a cancelled retirement on, and more than an
+/// hour before `now`. Any change increments `scenario.revision`.
 NetworkChanges update_scenario(Scenario& scenario, const Network& network,
                                const NetworkUpdate& update, Time now);
 

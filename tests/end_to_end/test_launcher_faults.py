@@ -4,7 +4,6 @@ import contextlib
 import os
 import resource
 import signal
-import time
 
 import pytest
 
@@ -81,7 +80,8 @@ def test_apply_continues_after_a_failed_write(cluster, tmp_path):
     for _ in range(2):
         assert "stored but not in force" in cluster.read_error(*arguments, expected_status=3)
     blocking_path.rmdir()
-    wait_until(lambda: f"access-node-{SATELLITE_COUNT + 1}" in find_node_processes(cluster.directory))
+    added_name = f"access-node-{SATELLITE_COUNT + 1}"
+    wait_until(lambda: added_name in find_node_processes(cluster.directory))
     assert not cluster.run_command(*arguments)["added_satellites"]
     cluster.wait_until_healthy()
 

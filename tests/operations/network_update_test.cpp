@@ -79,14 +79,17 @@ TEST_F(NetworkUpdateTest, AdditionAtALaterEpochCancelsAPendingRetirement) {
   apply_update({.first_epoch = 200, .shell_file = write_shell("a")});
   const Network original = network;
   apply_update({.first_epoch = 300, .retired_nodes = {"cell:*", "satellite:a.*"}});
-  apply_update({.first_epoch = 400, .shell_file = write_shell("a"), .cell_file = write_sites("porto,41.15,-8.61,")});
+  apply_update({.first_epoch = 400,
+                .shell_file = write_shell("a"),
+                .cell_file = write_sites("porto,41.15,-8.61,")});
   EXPECT_TRUE(network.satellites == original.satellites);
   EXPECT_EQ(network.cells, original.cells);
 }
 
 TEST_F(NetworkUpdateTest, AdditionAfterARetirementCreatesANewNode) {
   apply_update({.first_epoch = 300, .retired_nodes = {"cell:*"}});
-  update_scenario(scenario, network, {.first_epoch = 600, .cell_file = write_sites("porto,41.15,-8.61,")}, 30s);
+  update_scenario(scenario, network,
+                  {.first_epoch = 600, .cell_file = write_sites("porto,41.15,-8.61,")}, 30s);
   ASSERT_EQ(scenario.ground_cells.size(), 2);
   EXPECT_EQ(scenario.ground_cells[0].lifetime.end_epoch, 300);
 }
@@ -99,22 +102,29 @@ TEST_F(NetworkUpdateTest, SeveralMachinesCancelOnlyWhatIsPendingOnAllOfThem) {
   --update.first_epoch;
   EXPECT_THROW(update_scenario(scenario, network, update, 30s), InputError);
   update_scenario(scenario, network, update, 29s);
-  EXPECT_THAT(scenario.ground_cells, ElementsAre(testing::Field(&GroundCell::lifetime, Lifetime{})));
+  EXPECT_THAT(scenario.ground_cells,
+              ElementsAre(testing::Field(&GroundCell::lifetime, Lifetime{})));
 }
 
 TEST_F(NetworkUpdateTest, OrbitsAndPositionsInUseWithdrawLaterUpdates) {
   apply_update({.first_epoch = 200, .shell_file = write_shell("a")});
   const Network original = network;
   apply_update({.first_epoch = 600,
-                .shell_file = directory.write_file("wrong.toml", "shells = [{ name = 'a', satellites = 1, altitude_km = 900 }]"),
+                .shell_file = directory.write_file(
+                    "wrong.toml", "shells = [{ name = 'a', satellites = 1, altitude_km = 900 }]"),
                 .gateway_file = write_sites("g0,5,5,")});
-  apply_update({.first_epoch = 300, .shell_file = write_shell("a"), .gateway_file = write_sites("g0,38,-10,")});
+  apply_update({.first_epoch = 300,
+                .shell_file = write_shell("a"),
+                .gateway_file = write_sites("g0,38,-10,")});
   EXPECT_EQ(network.satellites.back().get_orbit(70s), original.satellites.back().orbit);
   EXPECT_EQ(network.gateways[0].get_position(70s), original.gateways[0].get_position(70s));
 }
 
 TEST_F(NetworkUpdateTest, RepeatedReplacementChangesNothing) {
-  const NetworkUpdate update{.first_epoch = 300, .shell_file = write_shell("a"), .cell_file = write_sites("porto,45,10,"), .retired_nodes = {"cell:porto", "satellite:*"}};
+  const NetworkUpdate update{.first_epoch = 300,
+                             .shell_file = write_shell("a"),
+                             .cell_file = write_sites("porto,45,10,"),
+                             .retired_nodes = {"cell:porto", "satellite:*"}};
   apply_update(update);
   const NetworkChanges changes = apply_update(update);
   EXPECT_EQ(network.revision, 1);

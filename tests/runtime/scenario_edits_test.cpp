@@ -126,7 +126,8 @@ TEST_F(ScenarioEditsTest, ElementFilesAreComparedAfterAnApply) {
   EXPECT_EQ(find_edit(), "satellite 1 has no element set");
   write_elements(first + "3" + second);
   EXPECT_EQ(find_edit(), "satellite 32 is new");
-  const std::filesystem::path path = write_elements("1,2025-01-02T00:00:00,13.7,0.0001,50,0,0,0,0\n");
+  const std::filesystem::path path =
+      write_elements("1,2025-01-02T00:00:00,13.7,0.0001,50,0,0,0,0\n");
   EXPECT_EQ(find_edit(), "satellite 1 has another element set");
   update_scenario(stored, network, {.first_epoch = 300, .element_files = {path}}, 0s);
   EXPECT_EQ(find_edit(), "");

@@ -208,8 +208,8 @@ void StateDirectory::check_restart(const std::string& host_name, UtcTime start_t
   }
   if (std::chrono::floor<Duration>(opening_time_) - unlimited_duration >= start_time) {
     throw InputError(fmt::format(
-        "--state {} was first started at {} and expired at {}; start in a new state directory", root,
-        format_utc_time(start_time), format_utc_time(start_time + unlimited_duration)));
+        "--state {} was first started at {} and expired at {}; start in a new state directory",
+        root, format_utc_time(start_time), format_utc_time(start_time + unlimited_duration)));
   }
   const UtcTime last_instant = start_time + Time(state_.last_time_us());
   if (state_.last_time_us() > 0 && std::chrono::system_clock::now() < last_instant - 1s) {

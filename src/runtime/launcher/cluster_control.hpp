@@ -42,10 +42,7 @@ class ClusterControl {
  public:
   ClusterControl(asio::io_context& io, const RunClock& clock, Supervisor& supervisor,
                  FaultExecutor& executor)
-      : io_(io),
-        clock_(clock),
-        supervisor_(supervisor),
-        executor_(executor) {}
+      : io_(io), clock_(clock), supervisor_(supervisor), executor_(executor) {}
 
   Time get_time() const { return clock_.get_time(); }
   std::shared_ptr<const DeploymentSnapshot> get_snapshot() const;

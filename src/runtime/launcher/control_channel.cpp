@@ -31,7 +31,8 @@ void ControlChannel::flush_messages() {
     if (size >= 0 || errno == EPIPE || errno == ECONNRESET) continue;
     if (errno == EAGAIN || errno == ENOBUFS || errno == ENOMEM) return;
     if (errno != EMSGSIZE) check_system_call(size, "send on the control channel");
-    spdlog::error("discarding a message of {} bytes, which exceeds the control channel's limit", bytes.size());
+    spdlog::error("discarding a message of {} bytes, which exceeds the control channel's limit",
+                  bytes.size());
   }
 }
 

@@ -213,7 +213,8 @@ LaunchResult launch_cluster(const Deployment& deployment, const LaunchOptions& o
   if (options.state) {
     if (options.state->has_started()) {
       // The start writes files, which needs free space.
-      SegmentStore::delete_expired_segments(OutputDirectory(options.output_directory), options.retention, options.state->get_last_time());
+      SegmentStore::delete_expired_segments(OutputDirectory(options.output_directory),
+                                            options.retention, options.state->get_last_time());
     }
     // Other threads can read `deployment`, so network updates change a copy.
     Deployment current = deployment;

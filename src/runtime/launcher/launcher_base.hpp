@@ -38,7 +38,8 @@ class LauncherBase {
 
   /// A failed node aborts only a run that has an end.
   bool should_abort() const {
-    return interrupt_.is_interrupted() || (end_ != infinite_time && !supervisor_.get_failures().empty());
+    return interrupt_.is_interrupted() ||
+           (end_ != infinite_time && !supervisor_.get_failures().empty());
   }
   void wait_until(Time time);
   /// Starts all processes, and waits until they have read their files.

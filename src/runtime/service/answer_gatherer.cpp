@@ -21,7 +21,8 @@ void AnswerGatherer::gather_answers(const std::vector<NodeAddress>& nodes, Durat
   });
   for (const NodeAddress node : nodes) {
     pending->answers.try_emplace(node);
-    const auto store_answer = [reference = std::weak_ptr(pending), node](wire::NodeAnswer&& answer) {
+    const auto store_answer = [reference = std::weak_ptr(pending),
+                               node](wire::NodeAnswer&& answer) {
       const auto target = reference.lock();
       if (!target) return;
       target->answers[node] = std::move(answer);

@@ -72,7 +72,8 @@ void Service::handle_rotation_answers(std::uint64_t number, const Answers& answe
     }
   }
   if (!failed_hosts.empty())
-    progress_.print_timed_line(fmt::format("{} terminal hosts could not write segment {}", failed_hosts.size(), number));
+    progress_.print_timed_line(
+        fmt::format("{} terminal hosts could not write segment {}", failed_hosts.size(), number));
   finish_rotation(failed_hosts.empty());
 }
 

@@ -121,10 +121,9 @@ void OperatorSocket::answer_requests(const Handler& handler) {
   for (const auto& connection : std::exchange(listener_->requests, {})) {
     const Responder respond = [connection](const std::function<json()>& get_result) {
       connection->buffer = encode_message(make_response(get_result));
-      asio::async_write(connection->socket, asio::buffer(connection->buffer),
-                        [connection](std::error_code error, std::size_t) {
-                          connection->socket.close(error);
-                        });
+      asio::async_write(
+          connection->socket, asio::buffer(connection->buffer),
+          [connection](std::error_code error, std::size_t) { connection->socket.close(error); });
     };
     try {
       handler(parse_request(connection->buffer), respond);

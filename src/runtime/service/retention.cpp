@@ -14,7 +14,8 @@ std::uint64_t measure_directory(const fs::path& path) {
   constexpr std::uint64_t block_bytes = 4096;
   std::uint64_t block_count = 0;
   std::error_code error;  // The operator can delete files at any time.
-  for (fs::recursive_directory_iterator entry(path, error), end; entry != end; entry.increment(error)) {
+  for (fs::recursive_directory_iterator entry(path, error), end; entry != end;
+       entry.increment(error)) {
     const std::uintmax_t size = entry->file_size(error);
     block_count += error ? 1 : size / block_bytes + 1;
   }
@@ -23,7 +24,8 @@ std::uint64_t measure_directory(const fs::path& path) {
 
 }  // namespace
 
-SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits, WithoutNewSegment)
+SegmentStore::SegmentStore(OutputDirectory state_directory, const RetentionLimits& limits,
+                           WithoutNewSegment)
     : root_(std::move(state_directory)), limits_(limits) {
   for (const std::uint64_t number : history::list_segment_numbers(root_.get_root())) {
     const OutputDirectory segment = get_segment(current_number_ = number);
@@ -82,13 +84,15 @@ void SegmentStore::retain_segment(const Entry& entry) {
   delete_expired_segments(entry.end);
 }
 
-void SegmentStore::delete_expired_segments(OutputDirectory state_directory, const RetentionLimits& limits, Time now) {
-  SegmentStore(std::move(state_directory), limits, WithoutNewSegment{}).delete_expired_segments(now);
+void SegmentStore::delete_expired_segments(OutputDirectory state_directory,
+                                           const RetentionLimits& limits, Time now) {
+  SegmentStore(std::move(state_directory), limits, WithoutNewSegment{})
+      .delete_expired_segments(now);
 }
 
 void SegmentStore::delete_expired_segments(Time now) {
   while (entries_.size() > 1 && (total_bytes_ > std::uint64_t{limits_.history_mib} << 20 ||
-                               entries_.front().end < now - limits_.history_s * 1s)) {
+                                 entries_.front().end < now - limits_.history_s * 1s)) {
     // A concurrent reader must not find a summary beside an incomplete set of files.
     const fs::path deleted_path = history::get_segments_path(root_.get_root()) / "deleted";
     std::error_code error;  // The operator may have removed the segment already.

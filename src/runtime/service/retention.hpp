@@ -33,7 +33,8 @@ class SegmentStore {
   /// Deletes the segments beyond the limits, except the last two. Needs no free space.
   void delete_expired_segments(Time now);
   /// The same for a state directory whose launcher has not opened a segment yet.
-  static void delete_expired_segments(OutputDirectory state_directory, const RetentionLimits& limits, Time now);
+  static void delete_expired_segments(OutputDirectory state_directory,
+                                      const RetentionLimits& limits, Time now);
 
  private:
   struct Entry {

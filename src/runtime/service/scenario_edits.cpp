@@ -55,13 +55,15 @@ void copy_applied_orbits(const Scenario& stored, Scenario& loaded) {
 }
 
 /// Returns the records of the scenario file's `[[element_files]]` by satellite name.
-std::map<std::string, std::vector<ElementRecord>> read_element_records(const std::filesystem::path& path) {
+std::map<std::string, std::vector<ElementRecord>> read_element_records(
+    const std::filesystem::path& path) {
   const input::Documents documents(input::read_text_file(path), path.parent_path());
   std::map<std::string, std::vector<ElementRecord>> records;
   std::vector<SkippedRecord> skipped;
   for (const input::TableReader& table : documents.get_entries("element_files")) {
     table.require_keys({"path"});
-    for (const ElementRecord& record : read_element_file(table.resolve_path(*table.read_string("path")), skipped))
+    for (const ElementRecord& record :
+         read_element_file(table.resolve_path(*table.read_string("path")), skipped))
       records[std::to_string(record.elements.catalog_id)].push_back(record);
   }
   return records;
@@ -83,7 +85,8 @@ Epoch find_applied_epoch(const std::vector<ElementRecord>& records, const Satell
 
 /// After an `apply`, the element files can be the first ones or any that it has read. It skips
 /// unknown and unusable records, keeps absent satellites, and discards superseded orbits.
-std::optional<std::string> find_element_edit(const std::filesystem::path& path, const Scenario& stored) {
+std::optional<std::string> find_element_edit(const std::filesystem::path& path,
+                                             const Scenario& stored) {
   auto records = read_element_records(path);
   Epoch applied_epoch = 0;
   bool has_updates = false;
@@ -103,18 +106,25 @@ std::optional<std::string> find_element_edit(const std::filesystem::path& path, 
   }
   const bool can_be_applied_files = applied_epoch > 0 || has_updates;
   const auto is_skipped = [&](const ElementRecord& record) {
-    return find_skip_reason(record, {}, stored.run.start + get_epoch_start(applied_epoch)).has_value();
+    return find_skip_reason(record, {}, stored.run.start + get_epoch_start(applied_epoch))
+        .has_value();
   };
   for (const Satellite& satellite : stored.satellites) {
-    if (!std::holds_alternative<ElementSet>(satellite.orbit) || matched_names.contains(satellite.name) ||
-        satellite.lifetime.end_epoch != Lifetime::unbounded) continue;
+    if (!std::holds_alternative<ElementSet>(satellite.orbit) ||
+        matched_names.contains(satellite.name) ||
+        satellite.lifetime.end_epoch != Lifetime::unbounded)
+      continue;
     const std::vector<ElementRecord>& listed = records[satellite.name];
-    if ((can_be_applied_files || satellite.lifetime != Lifetime{}) && std::ranges::all_of(listed, is_skipped)) continue;
-    return fmt::format("satellite {} has {} element set", satellite.name, listed.empty() ? "no" : "another");
+    if ((can_be_applied_files || satellite.lifetime != Lifetime{}) &&
+        std::ranges::all_of(listed, is_skipped))
+      continue;
+    return fmt::format("satellite {} has {} element set", satellite.name,
+                       listed.empty() ? "no" : "another");
   }
   if (can_be_applied_files) return std::nullopt;
   for (const Satellite& satellite : load_scenario(path, stored.run.start).satellites) {
-    if (!stored_names.contains(satellite.name)) return fmt::format("satellite {} is new", satellite.name);
+    if (!stored_names.contains(satellite.name))
+      return fmt::format("satellite {} is new", satellite.name);
   }
   return std::nullopt;
 }

@@ -209,7 +209,8 @@ bool Service::has_service_resumed(const Answers& answers) {
   if (ready_leader_count < active_count) return false;
   bool are_hosts_ready = true;
   for (const NodeAddress host : list_terminal_hosts()) {
-    if (!answers.at(host).metrics().empty() && recover_external_terminals(deployment_, observer_, host)) {
+    if (!answers.at(host).metrics().empty() &&
+        recover_external_terminals(deployment_, observer_, host)) {
       recovered_hosts_.insert(host);
     } else {
       are_hosts_ready = false;
@@ -271,12 +272,15 @@ std::vector<NodeAddress> Service::list_terminal_hosts() const {
 }
 
 void Service::query_nodes(const std::vector<NodeAddress>& nodes, AnswerGatherer::Handler handler) {
-  gatherer_.gather_answers(nodes, query_timeout, [this, query_time = clock_.get_time(), handler = std::move(handler)](const Answers& answers) {
-    for (const auto& [node, answer] : answers) {
-      if (get_metric(answer, "voting") > 0 && supervisor_.is_running(node)) record_voting(node, query_time);
-    }
-    handler(answers);
-  });
+  gatherer_.gather_answers(
+      nodes, query_timeout,
+      [this, query_time = clock_.get_time(), handler = std::move(handler)](const Answers& answers) {
+        for (const auto& [node, answer] : answers) {
+          if (get_metric(answer, "voting") > 0 && supervisor_.is_running(node))
+            record_voting(node, query_time);
+        }
+        handler(answers);
+      });
 }
 
 /// Records only the first observation after each start of `replica`.

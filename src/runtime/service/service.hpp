@@ -150,11 +150,11 @@ class Service : private LauncherBase {
   Time network_reload_time_{};
   std::optional<Rotation> rotation_;
   std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
-  NodeSet recovered_hosts_;  ///< Those that have every terminal of the ledgers.
+  NodeSet recovered_hosts_;                  ///< Those that have every terminal of the ledgers.
   std::uint64_t host_failure_count_ = 0;
   bool is_polling_service_ = false;
-  bool is_segment_intact_ = true;         ///< False after an I/O error in the current segment.
-  bool are_keys_published_ = true;        ///< The nodes' credentials are up to date.
+  bool is_segment_intact_ = true;   ///< False after an I/O error in the current segment.
+  bool are_keys_published_ = true;  ///< The nodes' credentials are up to date.
   Time old_key_end_ = infinite_time;
   Time next_tick_{};
   Time next_rotation_{};
