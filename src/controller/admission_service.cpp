@@ -1,6 +1,7 @@
 #include "controller/admission_service.hpp"
 
 #include "controller/answers.hpp"
+#include "controller/log_entry.hpp"
 #include "core/timing.hpp"
 
 namespace skylease::controller {
@@ -208,8 +209,8 @@ void AdmissionService::decide_admission(Proposal& proposal, const AdmissionVerdi
 const LedgerEntry* AdmissionService::find_unapplied_entry(UserId user) {
   if (!unapplied_entries_) {
     unapplied_entries_.emplace();
-    for (const std::string_view batch : environment_.replica.list_unapplied_entries()) {
-      for (const LedgerEntry& entry : decode_ledger_batch(batch))
+    for (const std::string_view bytes : environment_.replica.list_unapplied_entries()) {
+      for (const LedgerEntry& entry : parse_log_entry(bytes).decode_ledger_entries())
         unapplied_entries_->store_entry(entry);
     }
   }

@@ -1,19 +1,10 @@
 #include "controller/layout_service.hpp"
 
-#include "storage/checksummed_records.hpp"
+#include "controller/log_entry.hpp"
 #include "topology/partition.hpp"
 
 namespace skylease::controller {
 namespace {
-
-/// No protobuf message, and so no ledger batch, starts with this byte.
-constexpr char change_list_marker = '\0';
-
-std::string encode_change_list(const wire::ChangeList& list) {
-  std::string bytes(1, change_list_marker);
-  storage::append_record(bytes, list.SerializeAsString());
-  return bytes;
-}
 
 void describe_bisection(const SplitSweeper& sweeper, std::uint32_t min_user_count,
                         wire::LayoutAnswer& answer) {
@@ -77,11 +68,10 @@ wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
 }
 
 std::string_view LayoutService::apply_changes(std::string_view bytes) {
-  if (!bytes.starts_with(change_list_marker)) return bytes;
-  const auto list = storage::RecordReader(bytes.substr(1)).parse_record<wire::ChangeList>().value();
-  for (const wire::NumberedChange& change : list.changes())
+  const LogEntry entry = parse_log_entry(bytes);
+  for (const wire::NumberedChange& change : entry.layout_changes.changes())
     changes_.try_emplace(change.index(), change);
-  return bytes.substr(1 + storage::record_header_bytes + list.ByteSizeLong());
+  return entry.ledger_batch;
 }
 
 std::string LayoutService::prepend_changes(std::string ledger_snapshot) const {
