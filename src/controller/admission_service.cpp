@@ -17,12 +17,13 @@ constexpr int users_per_deadline_check = 1024;
 
 AdmissionService::AdmissionService(Environment& environment, scheduler::Planner& planner,
                                    LoadRegistry& loads, ProposalQueue& proposals,
-                                   DownlinkQueue& downlinks)
+                                   DownlinkQueue& downlinks, TransferService& transfers)
     : environment_(environment),
       planner_(planner),
       loads_(loads),
       proposals_(proposals),
       downlinks_(downlinks),
+      transfers_(transfers),
       random_(environment.context.draw_random()) {}
 
 void AdmissionService::load_entry(const LedgerEntry& entry) {
@@ -36,6 +37,8 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
       user && needs_service && (!user->links.empty() || user->report_version > 0);
   if (early_users_.erase(entry.user) > 0 && keeps_state) unregistered_users_.push_back(entry.user);
   if (keeps_state) changes_.apply_terms(entry);
+  if (keeps_state && user->report_version == 0) relocate_user(entry);
+  if (keeps_state && user->tile != entry.tile) locations_.mark_moved(entry.user);
   if (!keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
@@ -96,10 +99,28 @@ bool AdmissionService::try_apply_next_verdict() {
 }
 
 void AdmissionService::register_load(UserId id) {
-  const scheduler::UserState* user = planner_.find_user(id);
-  if (!user) return;
+  if (!planner_.find_user(id)) return;
   loads_.add_user(*environment_.ledger.find_entry(id));
-  loads_.update_user(id, user->tile, user->satellite_loss_db);
+  update_load(id);
+}
+
+void AdmissionService::update_load(UserId id) {
+  if (const scheduler::UserState* user = planner_.find_user(id))
+    loads_.update_user(id, user->tile, user->satellite_loss_db);
+}
+
+void AdmissionService::relocate_user(const LedgerEntry& entry) {
+  planner_.relocate_user(entry.make_report());
+  update_load(entry.user);
+  loads_.update_cell(entry);
+}
+
+void AdmissionService::send_redirect(const LedgerEntry& entry, std::uint32_t sequence,
+                                     AccessNodeId node) {
+  Answer redirect = make_answer(entry);
+  redirect.sequence = sequence;
+  downlinks_.add_answer(node, redirect);
+  transfers_.queue_redirect_notice(entry);
 }
 
 bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
@@ -112,16 +133,17 @@ bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
       committed->state == LedgerState::transferred) {
     return false;
   }
-  if (planner_.find_user(user)) apply_report(request.report, origin.version, origin.node);
   if (!delayed_users_.contains(user)) downlinks_.add_answer(origin.node, make_answer(*committed));
   return true;
 }
 
 void AdmissionService::handle_request(const AdmissionRequest& request,
                                       const RequestOrigin& origin) {
-  if (try_repeat_answer(request, origin)) return;
   const UserId user = request.report.user;
-  const LedgerEntry* committed = environment_.ledger.find_entry(user);
+  if (!request.release && planner_.find_user(user))
+    apply_report(request.report, origin.version, origin.node);
+  if (try_repeat_answer(request, origin)) return;
+  const LedgerEntry* committed = transfers_.find_current_entry(user);
   const bool is_transferred = committed && committed->state == LedgerState::transferred;
   // A release follows the transfer to the other region, but this one's leases need not wait.
   if (request.release &&
@@ -129,7 +151,7 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
     planner_.remove_user(user);
   }
   if (is_transferred && request.sequence == committed->sequence) {
-    return downlinks_.add_answer(origin.node, make_answer(*committed));
+    return send_redirect(*committed, request.sequence, origin.node);
   }
   // No decision is possible before the ledger is complete. The terminal repeats the request.
   const bool is_ledger_complete = environment_.replica.has_applied_earlier_terms();
@@ -170,11 +192,31 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
     ++environment_.counters.timeout_refusals;
     downlinks_.add_answer(origin.node, make_timeout_refusal(user, request.sequence, random_));
   } else {
-    proposal.entry.terms = request.terms;
-    proposal.entry.set_report(request.report);
-    proposals_.hold_proposal(proposal);
-    newcomers_.push_user(user, request.report.tile);
+    start_evaluation(proposal, request.terms);
   }
+}
+
+void AdmissionService::start_evaluation(Proposal proposal, const ServiceTerms& terms) {
+  const UserId id = proposal.entry.user;
+  if (proposal.is_change) {
+    // A later report has overtaken the request. The terminal repeats it from its new tile.
+    const scheduler::UserState* user = planner_.find_user(id);
+    if (user && user->tile != proposal.report.tile) return;
+  } else if (loads_.contains(id) || planner_.find_user(id)) {
+    // The user has left, released and returned within `departure_epochs`.
+    std::erase_if(departures_, [&](const Departure& departure) { return departure.user == id; });
+    stop_serving(id);
+  }
+  // Only the forecast of the tile's owner has the tile's load. An admitted user is transferred with
+  // its committed terms, and repeats the request there.
+  if (!transfers_.owns_tile(proposal.report.tile)) {
+    return proposal.is_change ? transfers_.handle_report(proposal.report)
+                              : transfers_.redirect_request(proposal);
+  }
+  proposal.entry.terms = terms;
+  proposal.entry.set_report(proposal.report);
+  proposals_.hold_proposal(proposal);
+  newcomers_.push_user(id, proposal.report.tile);
 }
 
 void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
@@ -183,7 +225,8 @@ void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
   };
   if (proposals_.contains(user)) {
     Proposal& pending = proposals_.get_proposal(user);
-    if (!pending.uplink_node || pending.entry.sequence > sequence) return;
+    if ((!pending.uplink_node && !pending.is_location_update) || pending.entry.sequence > sequence)
+      return;
     pending.is_released |= is_ended(pending.entry);
   }
   const LedgerEntry* entry =
@@ -227,11 +270,13 @@ void AdmissionService::serve_unapplied_admission(UserId user) {
 void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t version,
                                     AccessNodeId node) {
   const scheduler::UserState& user = *planner_.find_user(report.user);
-  const std::pair previous(user.tile, user.satellite_loss_db);
+  if (version <= user.report_version) return;
+  if (user.has_minimum()) ranks_.handle_report(report);
+  if (report.tile != user.tile || report.moving != user.moving) locations_.mark_moved(user.id);
+  const bool changes_load =
+      report.tile != user.tile || report.satellite_loss_db != user.satellite_loss_db;
   planner_.apply_report(report, version, node);
-  if (std::pair(user.tile, user.satellite_loss_db) != previous) {
-    loads_.update_user(user.id, user.tile, user.satellite_loss_db);
-  }
+  if (changes_load) update_load(user.id);
 }
 
 void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t version,
@@ -242,20 +287,21 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     user = planner_.find_user(report.user);
   }
   if (user) {
-    if (user->has_minimum() && version > user->report_version) ranks_.handle_report(report);
     apply_report(report, version, node);
     if (report.needs_token) send_token(user->id);
   }
   if (!user || report.moving || !departures_.empty()) {
-    const LedgerEntry* entry = environment_.ledger.find_entry(report.user);
+    const LedgerEntry* entry = transfers_.find_current_entry(report.user);
     if (entry && entry->state == LedgerState::transferred)
-      downlinks_.add_answer(node, make_answer(*entry));
+      send_redirect(*entry, entry->sequence, node);
   }
 }
 
 void AdmissionService::send_token(UserId id) {
   const scheduler::UserState* user = planner_.find_user(id);
-  if (!user || user->report_version == 0 || proposals_.contains(id) || ranks_.contains(id) ||
+  const bool is_changing =
+      proposals_.contains(id) && !proposals_.get_proposal(id).is_location_update;
+  if (!user || user->report_version == 0 || is_changing || ranks_.contains(id) ||
       !environment_.replica.has_applied_earlier_terms()) {
     return;
   }
@@ -279,15 +325,20 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
 
 void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const Proposal proposal = proposals_.take_proposal(entry.user);
-  if (proposal.is_change) finish_change(proposal);
-  // The entry is a transfer or a lowered rank. A review that changes nothing sends the token.
-  if (entry.state == LedgerState::admitted && !proposal.uplink_node && entry.terms.min_rate_bps > 0)
-    ranks_.handle_arrival(epoch_, proposal.report);
-  if (proposal.redirected_sequence > 0) {
-    Answer redirect = make_answer(entry);
-    redirect.sequence = proposal.redirected_sequence;
-    return downlinks_.add_answer(*proposal.uplink_node, redirect);
+  if (proposal.is_change) {
+    changes_.apply_terms(entry);
+    // A user has no load that a report could move while the forecast evaluates its increase.
+    update_load(entry.user);
   }
+  if (proposal.is_change || proposal.is_location_update) loads_.update_cell(entry);
+  ranks_.handle_commit(entry.user);
+  if (proposal.is_location_update) return;
+  // The entry is a transfer or a lowered rank. A review that changes nothing sends the token.
+  if (entry.state == LedgerState::admitted && !proposal.uplink_node &&
+      entry.terms.min_rate_bps > 0 && !ranks_.contains(entry.user))
+    ranks_.handle_arrival(epoch_, proposal.report);
+  if (proposal.redirected_sequence > 0)
+    return send_redirect(entry, proposal.redirected_sequence, *proposal.uplink_node);
   if (proposal.is_released) {
     planner_.remove_user(entry.user);
     return downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
@@ -305,8 +356,8 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     if (user && user->terms != entry.terms) changes_.apply_terms(entry);
     if (!user) {
       start_serving(proposal);
-    } else if (proposal.uplink_node) {
-      planner_.apply_report(proposal.report, proposal.report_version, *proposal.uplink_node);
+    } else if (proposal.is_arrival) {
+      relocate_user(entry);
     }
   } else if (entry.state == LedgerState::released ||
              (entry.state == LedgerState::transferred && !user)) {
@@ -319,17 +370,6 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     departures_.push_back({epoch_, entry.user, entry.transfer_count});
   }
   if (proposal.uplink_node) downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
-}
-
-void AdmissionService::finish_change(const Proposal& proposal) {
-  changes_.apply_terms(proposal.entry);
-  const scheduler::UserState* user = planner_.find_user(proposal.entry.user);
-  if (!user || !user->has_minimum() || !user->moving) return;
-  // No move is reviewed while its user has a proposal.
-  TerminalReport report = proposal.report;
-  report.tile = user->tile;
-  report.next_tile = user->next_tile == user->tile ? std::nullopt : std::optional(user->next_tile);
-  ranks_.queue_review(report);
 }
 
 void AdmissionService::begin_epoch(Epoch epoch) {
@@ -363,6 +403,8 @@ bool AdmissionService::try_end_departure(const Departure& departure) {
 }
 
 void AdmissionService::start_serving(const Proposal& proposal) {
+  // A departure that a release has overtaken leaves its load until it ends.
+  if (proposal.is_arrival) loads_.remove_user(proposal.entry.user);
   // The load of a user that made a request was added when the request was evaluated.
   if (!proposal.uplink_node) unregistered_users_.push_back(proposal.entry.user);
   planner_.add_user(proposal.report, proposal.report_version,

@@ -8,6 +8,7 @@
 #include "controller/change_service.hpp"
 #include "controller/downlink_queue.hpp"
 #include "controller/load_registry.hpp"
+#include "controller/location_recorder.hpp"
 #include "controller/newcomer_queue.hpp"
 #include "controller/proposal_queue.hpp"
 #include "controller/rank_reviewer.hpp"
@@ -23,7 +24,7 @@ struct RequestOrigin {
 class AdmissionService {
  public:
   AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads,
-                   ProposalQueue& proposals, DownlinkQueue& downlinks);
+                   ProposalQueue& proposals, DownlinkQueue& downlinks, TransferService& transfers);
 
   /// Takes over an entry that an earlier leader decided. A later entry of the user replaces it.
   void load_entry(const LedgerEntry& entry);
@@ -70,8 +71,17 @@ class AdmissionService {
   /// Serves a user that has reported, if its admission awaits the term's first commit. Only an
   /// acknowledged terminal reports, so an earlier leader has committed that entry.
   void serve_unapplied_admission(UserId user);
-  /// Requires that the planner has the user.
+  /// Passes a report, which can be a request's, to the rank review, the planner, the forecast and
+  /// the ledger. Requires that the planner has the user.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
+  /// Moves a planned user to the location of `entry`, which is newer than the planner's.
+  void relocate_user(const LedgerEntry& entry);
+  /// Charges a planned user at the planner's tile.
+  void update_load(UserId id);
+  /// Queues a new admission or an increase for the forecast, or passes it to the tile's owner.
+  void start_evaluation(Proposal proposal, const ServiceTerms& terms);
+  /// Answers the request `sequence` with the redirect of the committed `entry`.
+  void send_redirect(const LedgerEntry& entry, std::uint32_t sequence, AccessNodeId node);
   bool has_unsubmitted_users() const {
     return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
   }
@@ -85,7 +95,6 @@ class AdmissionService {
   bool try_end_departure(const Departure& departure);
   /// Repeats the acknowledgement of a served user, unless its entry is about to change.
   void send_token(UserId id);
-  void finish_change(const Proposal& proposal);
   void start_serving(const Proposal& proposal);
   void stop_serving(UserId user);
   Answer make_answer(const LedgerEntry& entry);
@@ -95,9 +104,11 @@ class AdmissionService {
   LoadRegistry& loads_;
   ProposalQueue& proposals_;
   DownlinkQueue& downlinks_;
+  TransferService& transfers_;
   Random random_;
   RankReviewer ranks_{environment_, loads_, proposals_};
   ChangeService changes_{environment_, planner_, loads_, proposals_};
+  LocationRecorder locations_{environment_, planner_, proposals_, transfers_, ranks_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;

@@ -25,8 +25,8 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       loads_(environment, forecast_),
       proposals_(environment),
       downlinks_(environment),
-      admissions_(environment, planner_, loads_, proposals_, downlinks_),
       transfers_(environment, proposals_),
+      admissions_(environment, planner_, loads_, proposals_, downlinks_, transfers_),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
       sessions_(environment, planner_),
       fencer_(environment, loads_, sessions_),
@@ -150,6 +150,7 @@ void Leadership::handle_timer() {
   if (users_loaded_) uplinks_.process_queue(get_slice_deadline(admission_slice_duration));
   if (can_admit()) admissions_.process_queues(get_slice_deadline(admission_slice_duration));
   proposals_.flush_proposals();
+  transfers_.send_redirect_notices();
   flush_downlinks();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_);

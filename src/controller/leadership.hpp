@@ -77,8 +77,8 @@ class Leadership {
   LoadRegistry loads_;
   ProposalQueue proposals_;
   DownlinkQueue downlinks_;
-  AdmissionService admissions_;
   TransferService transfers_;
+  AdmissionService admissions_;
   SplitSweeper sweeper_{environment_, planner_, transfers_};
   UplinkIntake uplinks_;
   SessionTable sessions_;

@@ -90,15 +90,19 @@ void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch, const LoadL
        ++count) {
     const LedgerEntry* const entry = ledger.find_entry(users_to_reassign_.back());
     users_to_reassign_.pop_back();
-    if (!entry || !loads_.contains(entry->user)) continue;
-    AdmissionLoad& load = loads_.get_value(entry->user);
-    const AdmissionLoad located = make_load(*entry);
-    if (located.tile != load.tile || located.cell == load.cell) continue;
-    push_command(Kind::remove, entry->user, load);
-    load.cell = located.cell;
-    load.cell_snr_db = located.cell_snr_db;
-    push_command(Kind::add, entry->user, load);
+    if (entry) update_cell(*entry);
   }
+}
+
+void LoadRegistry::update_cell(const LedgerEntry& entry) {
+  if (!loads_.contains(entry.user)) return;
+  AdmissionLoad& load = loads_.get_value(entry.user);
+  const AdmissionLoad located = make_load(entry);
+  if (located.tile != load.tile || located.cell == load.cell) return;
+  push_command(Kind::remove, entry.user, load);
+  load.cell = located.cell;
+  load.cell_snr_db = located.cell_snr_db;
+  push_command(Kind::add, entry.user, load);
 }
 
 }  // namespace skylease::controller

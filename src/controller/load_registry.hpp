@@ -21,8 +21,10 @@ class LoadRegistry {
   /// Returns the next verdict that the forecast has reached, in the order of the requests.
   std::optional<ForecastCommand> take_verdict();
   void add_user(const LedgerEntry& entry);
-  /// These three have no effect on a user without a load.
+  /// These four have no effect on a user without a load.
   void update_user(UserId user, TileId tile, float satellite_loss_db);
+  /// Charges the cell at the position of `entry`, if the load is in that tile.
+  void update_cell(const LedgerEntry& entry);
   void change_terms(UserId user, const ServiceTerms& terms);
   void remove_user(UserId user);
 

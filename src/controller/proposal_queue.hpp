@@ -16,8 +16,10 @@ struct Proposal {
   std::uint64_t report_version = 0;
   /// If positive, `entry` is unchanged, and its commit redirects the request with this number.
   std::uint32_t redirected_sequence = 0;
-  bool is_released = false;  ///< The terminal has sent a release since this request.
-  bool is_change = false;    ///< An admitted user has requested other terms.
+  bool is_released = false;         ///< The terminal has sent a release since this request.
+  bool is_change = false;           ///< An admitted user has requested other terms.
+  bool is_arrival = false;          ///< Another region transfers the user.
+  bool is_location_update = false;  ///< `entry` differs from the committed one only in its report.
 };
 
 class ProposalQueue {

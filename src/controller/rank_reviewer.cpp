@@ -20,8 +20,7 @@ bool is_in_admission_area(const LedgerEntry& entry, TileId tile) {
 }  // namespace
 
 void RankReviewer::handle_report(const TerminalReport& report) {
-  // A new leader knows only the ledger's old tile. Without `needs_token`, a predecessor has
-  // reviewed the move.
+  // The ledger can lack a recent move. Without `needs_token`, a predecessor has reviewed it.
   if (report.needs_token && loads_.find_tile(report.user) != get_destination_tile(report))
     queue_review(report);
 }
@@ -37,6 +36,15 @@ void RankReviewer::queue_review(const TerminalReport& report) {
   if (reports_.insert_or_assign(report.user, report).second) queue_.push_back(report.user);
 }
 
+void RankReviewer::defer_review(const TerminalReport& report) {
+  if (proposals_.contains(report.user)) deferred_reports_.insert_or_assign(report.user, report);
+}
+
+void RankReviewer::handle_commit(UserId user) {
+  const auto deferred = deferred_reports_.extract(user);
+  if (deferred && !reports_.contains(user)) queue_review(deferred.mapped());
+}
+
 const LedgerEntry* RankReviewer::find_stable_entry(UserId user) const {
   const LedgerEntry* entry = environment_.ledger.find_entry(user);
   return entry && entry->state == LedgerState::admitted && !proposals_.contains(user) ? entry
@@ -49,6 +57,7 @@ std::optional<UserId> RankReviewer::start_next_review() {
   const UserId user = report.user;
   const TileId tile = get_destination_tile(report);
   const LedgerEntry* committed = find_stable_entry(user);
+  defer_review(report);
   if (!committed) return user;
   loads_.update_user(user, tile, report.satellite_loss_db);
   if (is_in_admission_area(*committed, tile) || !loads_.request_review(user)) return user;
@@ -63,6 +72,7 @@ UserId RankReviewer::finish_review(bool fits, Epoch epoch) {
   const UserId user = report.user;
   reviewed_users_.extract(user);
   const LedgerEntry* committed = find_stable_entry(user);
+  if (!fits && !deferred_reports_.contains(user)) defer_review(report);
   if (fits || !committed || committed->admission_epoch != admission_epoch) return user;
   const TileId tile = get_destination_tile(report);
   LedgerEntry entry = *committed;

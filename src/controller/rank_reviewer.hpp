@@ -19,9 +19,11 @@ class RankReviewer {
   /// for a token for another tile.
   void handle_report(const TerminalReport& report);
   void handle_arrival(Epoch epoch, const TerminalReport& report);
-  void queue_review(const TerminalReport& report);
+  /// Queues the review that waited for the user's proposal, if there is one.
+  void handle_commit(UserId user);
   bool contains(UserId user) const {
-    return reports_.contains(user) || reviewed_users_.contains(user);
+    return reports_.contains(user) || reviewed_users_.contains(user) ||
+           deferred_reports_.contains(user);
   }
   bool has_due_review() const { return !queue_.empty() && !proposals_.is_full(); }
   /// Moves the next user's load, and asks the forecast whether it fits. Returns the user if its
@@ -37,14 +39,18 @@ class RankReviewer {
     std::uint32_t admission_epoch = 0;
   };
 
+  void queue_review(const TerminalReport& report);
   /// Returns null unless the user is admitted and no proposal is about to change its entry.
   const LedgerEntry* find_stable_entry(UserId user) const;
+  /// Keeps `report` for `handle_commit`, if its user has a proposal.
+  void defer_review(const TerminalReport& report);
 
   Environment& environment_;
   LoadRegistry& loads_;
   ProposalQueue& proposals_;
   std::deque<UserId> queue_;
   std::map<UserId, TerminalReport> reports_;  ///< The latest of each user in `queue_`.
+  std::map<UserId, TerminalReport> deferred_reports_;
   std::deque<StartedReview> started_reviews_;
   std::multiset<UserId> reviewed_users_;  ///< Of `started_reviews_`.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/location_recorder.hpp"
 #include "core/timing.hpp"
 
 namespace skylease::controller {
@@ -43,7 +44,7 @@ void SplitSweeper::begin_pass(Epoch epoch) {
 
 void SplitSweeper::handle_commit(const LedgerEntry& entry) {
   if (active_child_count_ > 0 && entry.state == LedgerState::admitted &&
-      (entry.moving || transfers_.find_owner(entry.tile) != environment_.region)) {
+      (entry.moving || !transfers_.owns_tile(entry.tile))) {
     late_users_.push_back(entry.user);
   }
 }
@@ -75,18 +76,11 @@ std::size_t SplitSweeper::count_children(Epoch epoch) const {
 bool SplitSweeper::try_transfer_user(const LedgerEntry& entry) {
   const scheduler::UserState* const user =
       entry.state == LedgerState::admitted ? planner_.find_user(entry.user) : nullptr;
-  // The ledger's tile of a vehicle is old. Its first report to this leader starts any transfer.
-  if (!user || (entry.moving && user->report_version == 0) ||
-      transfers_.find_owner(user->tile) == environment_.region) {
+  // The ledger's tile of a vehicle can be old. Its first report to this leader starts any transfer.
+  if (!user || (entry.moving && user->report_version == 0) || transfers_.owns_tile(user->tile)) {
     return false;
   }
-  transfers_.handle_report({.user = user->id,
-                            .tile = user->tile,
-                            .lat_deg = user->lat_deg,
-                            .lon_deg = user->lon_deg,
-                            .satellite_loss_db = user->satellite_loss_db,
-                            .cell_loss_db = user->cell_loss_db,
-                            .moving = user->moving});
+  transfers_.handle_report(make_location_report(*user));
   return true;
 }
 

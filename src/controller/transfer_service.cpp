@@ -14,8 +14,7 @@ RegionId TransferService::find_owner(TileId tile) const {
 }
 
 void TransferService::handle_report(const TerminalReport& report) {
-  const RegionId region = find_owner(report.tile);
-  if (region == environment_.region || proposals_.contains(report.user) ||
+  if (owns_tile(report.tile) || proposals_.contains(report.user) ||
       !environment_.replica.has_applied_earlier_terms()) {
     return;
   }
@@ -23,10 +22,49 @@ void TransferService::handle_report(const TerminalReport& report) {
   if (!committed || committed->state != LedgerState::admitted) return;
   LedgerEntry entry = *committed;
   entry.state = LedgerState::transferring;
-  entry.destination = region;
-  ++entry.transfer_count;
-  entry.set_report(report);
+  // A user whose tile was split off has not moved, so its rank holds in that tile.
+  if (report.tile == entry.tile) entry.admission_tile = entry.tile;
+  set_destination(entry, report);
   proposals_.submit_proposal({entry});
+}
+
+void TransferService::set_destination(LedgerEntry& entry, const TerminalReport& report) const {
+  entry.destination = find_owner(report.tile);
+  // A region that has lost its log counts from 0 again. The epoch keeps versions from repeating.
+  entry.transfer_count = std::max<Epoch>(entry.transfer_count + 1, epoch_);
+  entry.set_report(report);
+}
+
+void TransferService::redirect_request(Proposal proposal) {
+  proposal.entry.state = LedgerState::transferred;
+  proposal.entry.reason = AdmissionReason::none;
+  set_destination(proposal.entry, proposal.report);
+  proposal.redirected_sequence = proposal.entry.sequence;
+  proposals_.submit_proposal(proposal);
+}
+
+const LedgerEntry* TransferService::find_current_entry(UserId user) const {
+  const LedgerEntry* entry = environment_.ledger.find_entry(user);
+  const bool is_obsolete =
+      entry && entry->state == LedgerState::transferred && obsolete_redirects_.contains(user);
+  return is_obsolete ? nullptr : entry;
+}
+
+void TransferService::queue_redirect_notice(const LedgerEntry& entry) {
+  redirect_notices_[entry.destination].push_back(entry);
+}
+
+void TransferService::send_redirect_notices() {
+  send_entries(std::exchange(redirect_notices_, {}));
+}
+
+// Versions increase along a chain of redirects, so a cycle has a step at which they do not.
+void TransferService::handle_redirect_notice(const LedgerEntry& notice) {
+  const LedgerEntry* entry = environment_.ledger.find_entry(notice.user);
+  if (entry && entry->state == LedgerState::transferred &&
+      entry->get_version() <= notice.get_version()) {
+    obsolete_redirects_[notice.user] = entry->get_version();
+  }
 }
 
 void TransferService::handle_transfer(RegionId source, std::span<const LedgerEntry> entries) {
@@ -34,11 +72,14 @@ void TransferService::handle_transfer(RegionId source, std::span<const LedgerEnt
   PackedValues& receipts = *message.mutable_transfer_receipt()->mutable_entries();
   for (LedgerEntry entry : entries) {
     const LedgerEntry* committed = environment_.ledger.find_entry(entry.user);
-    if (committed && committed->get_version() >= entry.get_version()) {
+    if (entry.state == LedgerState::transferred) {
+      handle_redirect_notice(entry);
+    } else if (committed && committed->get_version() >= entry.get_version()) {
       append_row(receipts, entry);
     } else if (!proposals_.contains(entry.user)) {
       entry.state = LedgerState::admitted;
-      proposals_.submit_proposal({entry, std::nullopt, entry.make_report()});
+      proposals_.submit_proposal(
+          {.entry = entry, .report = entry.make_report(), .is_arrival = true});
     }
   }
   if (!receipts.empty()) environment_.send_to_region(source, message);
@@ -56,6 +97,11 @@ void TransferService::handle_receipt(RegionId destination, std::span<const Ledge
 }
 
 void TransferService::handle_commit(const LedgerEntry& entry) {
+  const auto obsolete = obsolete_redirects_.find(entry.user);
+  if (obsolete != obsolete_redirects_.end() &&
+      (entry.state != LedgerState::transferred || entry.get_version() != obsolete->second)) {
+    obsolete_redirects_.erase(obsolete);
+  }
   if (entry.state == LedgerState::transferring) {
     offer_epochs_[entry.user] = std::numeric_limits<Epoch>::min();
   } else {
@@ -71,14 +117,18 @@ bool TransferService::has_stationary_transfer() const {
 
 void TransferService::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
-  std::map<RegionId, std::vector<LedgerEntry>> offers;
+  EntriesByRegion offers;
   for (auto& [user, offer_epoch] : offer_epochs_) {
     if (offer_epoch > epoch) continue;
     offer_epoch = epoch + offer_interval_epochs;
     const LedgerEntry& entry = *environment_.ledger.find_entry(user);
     offers[entry.destination].push_back(entry);
   }
-  for (const auto& offer : offers) {
+  send_entries(offers);
+}
+
+void TransferService::send_entries(const EntriesByRegion& entries) const {
+  for (const auto& offer : entries) {
     wire::Message message;
     split_rows(offer.second, *message.mutable_transfer()->mutable_entries(),
                [&] { environment_.send_to_region(offer.first, message); });

@@ -58,6 +58,8 @@ class Planner {
   void remove_user(UserId id);
   /// Has no effect if the user is absent or a report with a higher version has been applied.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId uplink_node);
+  /// Applies the location in `report`, which has no version, to a user that the planner has.
+  void relocate_user(TerminalReport report);
   /// Starts loading the users of up to a datagram's `reports`, so that their cache misses overlap.
   void prefetch_users(std::span<const TerminalReport> reports) const;
   void prefetch_index(UserId id) const { indexes_.prefetch_index(id); }

@@ -110,6 +110,12 @@ void Planner::apply_report(const TerminalReport& report, std::uint64_t version,
   store_report(*found, report, version, uplink_node);
 }
 
+void Planner::relocate_user(TerminalReport report) {
+  const UserIndex index = indexes_.find_index(report.user).value();
+  report.demand_bps = users_[index].demand_bps;
+  store_report(index, report, users_[index].report_version, users_[index].uplink_node);
+}
+
 void Planner::store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                            AccessNodeId uplink_node) {
   UserState& user = users_[index];
