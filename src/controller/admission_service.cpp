@@ -249,6 +249,11 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     const LedgerEntry* entry = environment_.ledger.find_entry(report.user);
     if (entry && entry->state == LedgerState::transferred)
       downlinks_.add_answer(node, make_answer(*entry));
+    // Only an admitted terminal reports, so the ledger has lost its entry or the report is old.
+    const bool is_unknown =
+        !entry || entry->state == LedgerState::refused || entry->state == LedgerState::released;
+    if (is_unknown && environment_.replica.is_ready() && !proposals_.contains(report.user))
+      downlinks_.add_answer(node, {.user = report.user, .kind = AnswerKind::unknown});
   }
 }
 

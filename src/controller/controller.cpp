@@ -115,6 +115,10 @@ class Controller final : public Node, private raft::Host {
     return layout_.answer_query(query, leadership_ ? &leadership_->get_sweeper() : nullptr);
   }
 
+  std::optional<wire::LedgerAnswer> answer_ledger_query(const wire::LedgerQuery& query) {
+    return leadership_ ? leadership_->answer_ledger_query(query, terminal_copies_) : std::nullopt;
+  }
+
   void force_recovery(Term min_term, bool is_voting, const raft::Membership& membership) {
     replica_.force_recovery(min_term, is_voting, membership, environment_.get_time());
     update_leadership();
@@ -166,6 +170,7 @@ class Controller final : public Node, private raft::Host {
     if (!is_leadership_current()) leadership_.reset();
     batch = layout_.apply_changes(batch);
     if (batch.empty()) return;
+    terminal_copies_.apply_batch(batch);
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
     for (const LedgerEntry& entry : entries) ledger_.prefetch_index(entry.user);
     if (leadership_) leadership_->prefetch_commits(entries);
@@ -184,13 +189,14 @@ class Controller final : public Node, private raft::Host {
   }
 
   std::string save_snapshot() override {
-    return layout_.prepend_changes(ledger_.finish_snapshot());
+    return layout_.prepend_changes(terminal_copies_.append_copies(ledger_.finish_snapshot()));
   }
 
   void load_snapshot(std::string_view snapshot) override {
     leadership_.reset();
     warm_planner_.clear();
     ledger_ = {};
+    terminal_copies_ = {};
     if (!snapshot.empty()) apply_entry(snapshot);
   }
 
@@ -336,6 +342,7 @@ class Controller final : public Node, private raft::Host {
   const Network& network_;
   EpochClock clock_;
   Ledger ledger_;
+  TerminalCopyTable terminal_copies_;
   raft::Replica replica_;
   Environment environment_;
   PeerRouter peers_;
@@ -380,6 +387,10 @@ void force_replica_recovery(Node& node, Term min_term, bool is_voting,
 
 wire::LayoutAnswer answer_layout_query(Node& node, const wire::LayoutQuery& query) {
   return dynamic_cast<controller::Controller&>(node).answer_layout_query(query);
+}
+
+std::optional<wire::LedgerAnswer> answer_ledger_query(Node& node, const wire::LedgerQuery& query) {
+  return dynamic_cast<controller::Controller&>(node).answer_ledger_query(query);
 }
 
 std::unique_ptr<Node> make_controller(const Network& network, NodeOptions options,

@@ -16,6 +16,8 @@ class Ledger;
 namespace wire {
 class LayoutAnswer;
 class LayoutQuery;
+class LedgerAnswer;
+class LedgerQuery;
 }  // namespace wire
 
 /// Starts one replica of a region's controller. `network` and `context` must outlive it.
@@ -33,6 +35,9 @@ const controller::Ledger& get_replica_ledger(const Node& node);
 
 /// Also proposes `query.proposal`, if `node` leads.
 wire::LayoutAnswer answer_layout_query(Node& node, const wire::LayoutQuery& query);
+
+/// Returns nothing unless `node` is a ready leader.
+std::optional<wire::LedgerAnswer> answer_ledger_query(Node& node, const wire::LedgerQuery& query);
 
 struct LeaderAudit {
   Term term = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/ledger_query_service.hpp"
 #include "controller/warm_planner.hpp"
 #include "core/timing.hpp"
 
@@ -158,6 +159,13 @@ void Leadership::handle_timer() {
   if (users_loaded_ && !periodic) fencer_.handle_timer(epoch_);
   next_timer_ = std::min(std::max(started + get_tick_interval(), environment_.get_time()),
                          get_next_pass_time());
+}
+
+std::optional<wire::LedgerAnswer> Leadership::answer_ledger_query(const wire::LedgerQuery& query,
+                                                                  const TerminalCopyTable& copies) {
+  if (!users_loaded_ || !environment_.replica.is_ready()) return std::nullopt;
+  return LedgerQueryService{environment_, copies, proposals_, admissions_, transfers_}.answer_query(
+      query);
 }
 
 Time Leadership::get_next_pass_time() const {

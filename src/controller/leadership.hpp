@@ -8,6 +8,7 @@
 #include "controller/pass_schedule.hpp"
 #include "controller/session_table.hpp"
 #include "controller/split_sweeper.hpp"
+#include "controller/terminal_copy_table.hpp"
 #include "controller/transfer_service.hpp"
 #include "controller/uplink_intake.hpp"
 #include "protocol/epoch_clock.hpp"
@@ -34,6 +35,9 @@ class Leadership {
     for (const LedgerEntry& entry : entries) proposals_.prefetch_proposal(entry.user);
   }
   void handle_commit(const LedgerEntry& entry);
+  /// Returns nothing until the leader is ready.
+  std::optional<wire::LedgerAnswer> answer_ledger_query(const wire::LedgerQuery& query,
+                                                        const TerminalCopyTable& copies);
   void set_foreign_loads(std::span<const TileLoad> loads);
 
   void handle_network_change() { planner_.handle_network_change(); }

@@ -145,7 +145,7 @@ std::optional<Answer> RowCodec<Answer>::decode_row(const Values& values) {
   const auto [head, tail] = split_values<3>(values);
   const auto [user, sequence, kind, reason, change_refusal, retry_after_ms, region] = head;
   const auto terms = RowCodec<ServiceTerms>::decode_row(tail);
-  if (!terms || kind > to_index(AnswerKind::redirected) || region > max_short_id ||
+  if (!terms || kind > to_index(AnswerKind::unknown) || region > max_short_id ||
       std::max(reason, change_refusal) > to_index(AdmissionReason::commit_timeout)) {
     return std::nullopt;
   }

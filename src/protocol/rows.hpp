@@ -27,7 +27,8 @@ struct OverdueRequest {
   bool is_admitted = false;  ///< It repeats an acknowledged request, so it must not be refused.
 };
 
-enum class AnswerKind : std::uint8_t { admitted, refused, released, redirected };
+/// `unknown` answers a report of a user that the region has neither admitted nor transferred.
+enum class AnswerKind : std::uint8_t { admitted, refused, released, redirected, unknown };
 
 struct Answer {
   UserId user{};

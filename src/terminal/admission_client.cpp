@@ -175,7 +175,15 @@ void AdmissionClient::start_request(Terminal& terminal) {
 void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
   AdmissionState& admission = terminal.admission;
   admission.change_refusal = AdmissionReason::none;
-  if (terms == admission.get_requested_terms()) return;
+  if (terms != admission.get_requested_terms()) start_change(terminal, terms);
+}
+
+void AdmissionClient::restate_terms(Terminal& terminal) {
+  start_change(terminal, terminal.admission.terms);
+}
+
+void AdmissionClient::start_change(Terminal& terminal, ServiceTerms terms) {
+  AdmissionState& admission = terminal.admission;
   const std::uint32_t min_valid_sequence = admission.min_valid_sequence;
   start_sequence(terminal, terminal.is_admitted() ? Phase::admitted : Phase::requesting);
   admission.min_valid_sequence = min_valid_sequence;
@@ -325,6 +333,10 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       if (!is_applicable) break;
       if (admission.is_changing || !terminal.is_admitted())
         admission.change_refusal = answer.change_refusal;
+      // A request starts no transfer, and the terminal can have moved since it chose the region.
+      if (admission.awaits_answer &&
+          network_.get_tile_region(terminal.report.tile, clock_.get_current_epoch()) != sender)
+        terminal.mark_changed(Priority::routine);
       finish_request(admission, Phase::admitted, infinite_time);
       break;
     case AnswerKind::refused:
@@ -340,6 +352,12 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       break;
     case AnswerKind::redirected:
       if (is_current && sender == admission.region) follow_redirect(terminal, answer.region);
+      break;
+    case AnswerKind::unknown:
+      // The repeat has the same sequence number, so it changes nothing if this answer is outdated.
+      if (terminal.is_admitted() && sender == admission.region &&
+          admission.next_transmission == infinite_time)
+        admission.next_transmission = clock_.get_time();
       break;
   }
   reviews_.request_review(terminal.user, Priority::routine);

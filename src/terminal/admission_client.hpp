@@ -31,6 +31,8 @@ class AdmissionClient {
   /// Makes the active terminal request `terms`, unless it has them or requests them already. An
   /// admitted one keeps its terms until the answer.
   void change_terms(Terminal& terminal, const ServiceTerms& terms);
+  /// Makes the admitted terminal request the terms in force as a change.
+  void restate_terms(Terminal& terminal);
   void start_release(Terminal& terminal);
   /// Makes a terminal whose state was restored send what can have been lost with its host.
   void resume_terminal(Terminal& terminal);
@@ -68,6 +70,7 @@ class AdmissionClient {
   void record_event(const Terminal& terminal, AdmissionEvent event);
   void record_answer(const Answer& answer, AdmissionEvent event);
   void start_sequence(Terminal& terminal, Phase phase);
+  void start_change(Terminal& terminal, ServiceTerms terms);
   void finish_release(Terminal& terminal);
   void follow_redirect(Terminal& terminal, RegionId region);
 

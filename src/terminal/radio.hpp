@@ -38,6 +38,8 @@ struct Observation {
   bool near_cell = false;
   /// The terminal observes again in this epoch at the latest.
   Epoch expiry_epoch = 0;
+  /// With `moving`: it moves only on its application's commands, so not while its host is down.
+  bool moves_on_command = false;
 };
 
 class Radio {

@@ -59,6 +59,8 @@ struct AdmissionState {
   std::uint32_t move_epoch = 0;        ///< When the terminal last entered a tile, or is about to.
   /// The `move_epoch` at its last claim or contention. It ranks as an admission of that epoch.
   std::uint32_t arrival_epoch = 0;
+  std::optional<TileId> move_tile;      ///< The tile of `move_epoch`. Absent before an observation.
+  std::uint32_t min_request_epoch = 0;  ///< If positive, no request is sent before this epoch.
   std::uint32_t sequence = 0;
   /// An acknowledgement from this sequence number on states terms that can still be in force.
   std::uint32_t min_valid_sequence = 0;

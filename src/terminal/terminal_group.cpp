@@ -111,12 +111,19 @@ Terminal& TerminalGroup::begin_update(UserId user) {
   return terminals_.get_terminal(user);
 }
 
-void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
+void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
   Terminal& terminal = begin_update(user);
-  if (terminal.is_active()) return admissions_.change_terms(terminal, terms);
-  terminal.admission.terms = terms;
-  admissions_.start_request(terminal);
+  AdmissionState& admission = terminal.admission;
+  const std::uint32_t previous_sequence = admission.sequence;
+  if (terminal.is_active()) {
+    admissions_.change_terms(terminal, terms);
+  } else {
+    admission.terms = terms;
+    admissions_.start_request(terminal);
+  }
+  if (admission.sequence != previous_sequence || admission.has_queued_request)
+    admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);
 }
 
 void TerminalGroup::repeat_request(UserId user) {

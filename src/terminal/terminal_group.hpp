@@ -45,8 +45,15 @@ class TerminalGroup : public Node {
   }
 
   /// Requests admission until it is granted. If the user has requested already and
-  /// has not released since, this changes its terms.
-  void request_admission(UserId user, const ServiceTerms& terms);
+  /// has not released since, this changes its terms. A new request leaves in `first_epoch` at the
+  /// earliest, so it is decided at the position of that epoch.
+  void request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch = 0);
+  /// Requests the terms in force of the admitted `user` as a change, because its ledger lost them.
+  void restate_terms(UserId user) { admissions_.restate_terms(begin_update(user)); }
+  /// Applies an answer of `region` to a release, which took another path than the radio.
+  void handle_release_answer(RegionId region, const Answer& answer) {
+    admissions_.handle_answer(begin_update(answer.user), region, answer);
+  }
   /// Sends the request again, unless the user has never requested or has released.
   void repeat_request(UserId user);
   void release_admission(UserId user);

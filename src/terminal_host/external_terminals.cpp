@@ -29,19 +29,6 @@ terminal::UserRange get_population_users(const Population& population, terminal:
   return {begin, std::max(begin, end) - begin};
 }
 
-wire::UserInterval ExternalTerminals::get_unused_users(std::size_t population_index) const {
-  const terminal::UserRange users =
-      get_population_users(world_.get_populations().at(population_index), users_);
-  wire::UserInterval unused;
-  unused.set_first_user(users.first_user);
-  unused.set_end_user(users.first_user + users.user_count);
-  while (unused.first_user() < unused.end_user() &&
-         settings_.contains(to_id<UserId>(unused.first_user()))) {
-    unused.set_first_user(unused.first_user() + 1);
-  }
-  return unused;
-}
-
 void ExternalTerminals::extend_users(std::uint32_t user) {
   if (user - users_.first_user >= users_.user_count) {
     throw InputError(fmt::format("the stored terminal of user {} is of another host", user));
@@ -61,7 +48,7 @@ void ExternalTerminals::add_terminal(const wire::ExternalTerminal& terminal) {
 
 void ExternalTerminals::set_name(wire::ExternalTerminal& terminal, const std::string& name) {
   const NameRecord record{to_id<UserId>(terminal.user()), name};
-  users_by_name_.erase(terminal.name());
+  if (find_user(terminal.name()) == record.user) users_by_name_.erase(terminal.name());
   if (!name.empty()) users_by_name_[name] = record.user;
   terminal.set_name(record.name);
   context_.get_history().add_name(record);
@@ -87,17 +74,67 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
   return to_id<UserId>(terminal.user());
 }
 
-void ExternalTerminals::recover_terminal(const wire::LedgerTerminal& entry) {
-  const wire::ExternalTerminal& terminal = entry.terminal();
-  const auto user = to_id<UserId>(terminal.user());
-  add_terminal(terminal);
+void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
+                                      const LatLon& position) {
+  if (!settings_.contains(entry.user)) {
+    wire::ExternalTerminal terminal;
+    terminal.set_user(to_index(entry.user));
+    terminal.mutable_position()->set_lat_deg(position.lat_deg);
+    terminal.mutable_position()->set_lon_deg(position.lon_deg);
+    add_terminal(terminal);
+  }
+  if (terminals_.get_terminal(entry.user).admission.phase != terminal::Phase::inactive) return;
+  wire::ExternalTerminal& terminal = settings_[entry.user];
+  if (!terminal.has_terms()) *terminal.mutable_terms() = to_wire_terms(entry.terms);
+  record_terminal(terminal);
+  const bool is_admitted =
+      entry.kind == AnswerKind::admitted || entry.kind == AnswerKind::redirected;
   terminals_.recover_admission(
-      user, {.terms = to_service_terms(terminal.terms()),
-             .sequence = entry.sequence(),
-             .region = to_id<RegionId>(entry.region()),
-             .phase = entry.is_admitted() ? terminal::Phase::admitted : terminal::Phase::released,
-             .is_bound = entry.is_admitted()});
+      entry.user, {.terms = entry.terms,
+                   .sequence = entry.sequence,
+                   .region = region,
+                   .phase = is_admitted ? terminal::Phase::admitted : terminal::Phase::released,
+                   .is_bound = is_admitted});
   apply_demand(terminal);
+}
+
+bool ExternalTerminals::recover_copy(const wire::TerminalCopy& copy,
+                                     const std::function<void()>& recover_admission) {
+  const auto user = to_id<UserId>(copy.user());
+  const wire::ExternalTerminal* const current = find_settings(user);
+  wire::ExternalTerminal terminal;
+  if ((current != nullptr && current->revision() >= copy.revision()) ||
+      !terminal.ParseFromString(copy.settings())) {
+    return false;
+  }
+  if (current != nullptr && find_user(current->name()) == user) set_name(settings_[user], "");
+  const bool requests = terminal.requests_admission();
+  terminal.clear_requests_admission();
+  terminal.set_user(copy.user());
+  terminal.set_revision(copy.revision());
+  add_terminal(terminal);
+  // This raises the sequence number above those of the lost terminal.
+  if (current == nullptr) terminals_.recover_admission(user, {});
+  recover_admission();
+  if (requests) {
+    request_admission(terminal);
+  } else {
+    terminals_.release_admission(user);
+  }
+  apply_demand(terminal);
+  return true;
+}
+
+wire::TerminalCopy ExternalTerminals::make_copy(UserId user) const {
+  wire::ExternalTerminal terminal = settings_.at(user);
+  wire::TerminalCopy copy;
+  copy.set_user(terminal.user());
+  copy.set_revision(terminal.revision());
+  terminal.clear_user();
+  terminal.clear_revision();
+  terminal.set_requests_admission(requests_admission(user));
+  copy.set_settings(terminal.SerializeAsString());
+  return copy;
 }
 
 bool ExternalTerminals::try_accept_change(const wire::TerminalChange& change) {
@@ -147,10 +184,11 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
   } else if (command.has_request_admission()) {
     *terminal.mutable_terms() = command.request_admission();
     record_terminal(terminal);
-    terminals_.request_admission(user, to_service_terms(terminal.terms()));
+    request_admission(terminal);
   } else {
     terminals_.release_admission(user);
   }
+  terminal.set_revision(std::max(terminal.revision() + 1, context_.get_time().count()));
   apply_demand(terminal);
   terminals_.get_change_tracker().mark_changed(user);
   return std::nullopt;
@@ -194,12 +232,26 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
   terminals_.request_review(user);
 }
 
+/// The request waits for the last move, so that it is decided at the new position.
+void ExternalTerminals::request_admission(const wire::ExternalTerminal& terminal) {
+  const auto user = to_id<UserId>(terminal.user());
+  const ExternalUsers& users = world_.get_external_users();
+  const ExternalRecord& last = *users.find_last_record(user);
+  const bool has_pending_move =
+      get_lat_lon(*users.find_record(user, get_epoch(context_.get_time()))) != get_lat_lon(last);
+  terminals_.request_admission(user, to_service_terms(terminal.terms()),
+                               has_pending_move ? last.epoch : 0);
+}
+
+bool ExternalTerminals::requests_admission(UserId user) const {
+  const terminal::Terminal& state = terminals_.get_terminal(user);
+  return state.is_active() || state.admission.has_queued_request;
+}
+
 /// As with generated load, a user offers nothing after a release.
 void ExternalTerminals::apply_demand(const wire::ExternalTerminal& terminal) {
   const auto user = to_id<UserId>(terminal.user());
-  const terminal::Terminal& state = terminals_.get_terminal(user);
-  terminals_.set_demand(
-      user, state.is_active() || state.admission.has_queued_request ? terminal.demand_bps() : 0);
+  terminals_.set_demand(user, requests_admission(user) ? terminal.demand_bps() : 0);
 }
 
 }  // namespace skylease::terminal_host

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <unordered_map>
 
@@ -26,10 +28,19 @@ class ExternalTerminals {
                     terminal::TerminalGroup& terminals, NodeContext& context)
       : world_(world), radio_(radio), users_(users), terminals_(terminals), context_(context) {}
 
-  /// Returns the identifiers of the population on this host from the first one without a terminal.
-  wire::UserInterval get_unused_users(std::size_t population_index) const;
-  /// Adds the terminal of `entry`, which does not exist.
-  void recover_terminal(const wire::LedgerTerminal& entry);
+  /// Gives a terminal that is absent or has never requested the `entry` of the ledger of `region`.
+  /// An absent one is created at `position`.
+  void recover_entry(RegionId region, const Answer& entry, const LatLon& position);
+  /// Creates or changes the terminal of `copy`, unless it has the same or a later revision.
+  /// Returns false in that case. `recover_admission` is called before a request or release.
+  bool recover_copy(const wire::TerminalCopy& copy, const std::function<void()>& recover_admission);
+  wire::TerminalCopy make_copy(UserId user) const;
+  /// Returns the settings of the terminals in [first_user, end_user), deleted ones too.
+  auto list_settings(std::uint32_t first_user, std::uint32_t end_user) const {
+    return std::ranges::subrange(settings_.lower_bound(to_id<UserId>(first_user)),
+                                 settings_.lower_bound(to_id<UserId>(end_user))) |
+           std::views::values;
+  }
   /// Returns nothing if this host has no unused identifier of the population.
   std::optional<UserId> create_terminal(const wire::TerminalCreation& creation);
   /// Returns false if `change` must be throttled, because it would start the clock of a promise
@@ -60,6 +71,8 @@ class ExternalTerminals {
   /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.
   bool is_recorded(const wire::ExternalTerminal& terminal) const;
   void record_terminal(const wire::ExternalTerminal& terminal);
+  void request_admission(const wire::ExternalTerminal& terminal);
+  bool requests_admission(UserId user) const;
   void apply_demand(const wire::ExternalTerminal& terminal);
 
   World& world_;

@@ -4,6 +4,7 @@
 
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/external_terminals.hpp"
+#include "terminal_host/ledger_reconciler.hpp"
 #include "terminal_host/load_generator.hpp"
 #include "terminal_host/service_history.hpp"
 #include "terminal_host/terminal_lister.hpp"
@@ -30,9 +31,13 @@ struct TerminalHost::Components {
         store(users, terminals, external_terminals, options.disk, context),
         watcher(world, terminals, external_terminals),
         lister(users, external_terminals, watcher, context),
-        service_history(context.get_time()) {
-    terminals.set_review_observer(
-        [this](const terminal::Terminal& terminal) { lister.detect_changes(terminal.user); });
+        service_history(context.get_time()),
+        is_first_start(options.first_start) {
+    terminals.set_review_observer([this](const terminal::Terminal& terminal) {
+      lister.detect_changes(terminal.user);
+      if (reconciler && !terminal.is_active())
+        reconciler->get_writer().queue_release(terminal, this->context.get_time());
+    });
   }
 
   /// Calls `visit(user)` for each user of `population` on this host.
@@ -56,6 +61,9 @@ struct TerminalHost::Components {
   terminal_host::UserWatcher watcher;
   terminal_host::TerminalLister lister;
   terminal_host::ServiceHistory service_history;
+  bool is_first_start;
+  /// Absent unless a launcher relays ledger queries.
+  std::optional<terminal_host::LedgerReconciler> reconciler;
 };
 
 TerminalHost::TerminalHost(const Network& network, const World& world, const NodeOptions& options,
@@ -156,7 +164,8 @@ wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
   }
   if (query.has_list_terminals()) return host.lister.list_terminals(user, query.list_terminals());
   if (query.has_find_names()) return host.lister.find_names(query.find_names());
-  if (query.has_recover_terminals()) return recover_terminals(query.recover_terminals());
+  if (query.has_exchange_ledger_queries())
+    return exchange_ledger_queries(query.exchange_ledger_queries());
   wire::HostAnswer answer;
   if (query.has_list_problems()) {
     *answer.mutable_problems() =
@@ -190,6 +199,7 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
       break;
     }
     host.lister.mark_changed(user);
+    if (host.reconciler) host.reconciler->get_writer().queue_copy(user);
     if (command.has_set_fleet() && !change.commands(0).has_create_terminal())
       host.lister.mark_fleet_changed(user);
   }
@@ -197,20 +207,20 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
   return answer;
 }
 
-wire::HostAnswer TerminalHost::recover_terminals(const wire::TerminalRecovery& recovery) {
+wire::HostAnswer TerminalHost::exchange_ledger_queries(const wire::LedgerAnswers& answers) {
   Components& host = *components_;
-  wire::HostAnswer answer;
-  for (const wire::LedgerTerminal& entry : recovery.entries()) {
-    const auto user = to_id<UserId>(entry.terminal().user());
-    if (host.external_terminals.find_settings(user) != nullptr) continue;
-    host.external_terminals.recover_terminal(entry);
-    host.lister.mark_changed(user);
-    // The snapshot of the last terminal makes the answer wait until all are saved.
-    answer.clear_snapshots();
-    *answer.add_snapshots() = host.watcher.make_snapshot(user, host.context.get_time());
+  const Time now = host.context.get_time();
+  if (!host.reconciler) {
+    std::vector<terminal::UserRange> recovery_ranges;
+    for (const Population& population : host.world.get_populations()) {
+      if (population.spec.external && !host.is_first_start)
+        recovery_ranges.push_back(terminal_host::get_population_users(population, host.users));
+    }
+    host.reconciler.emplace(host.network, host.users, host.radio, host.terminals,
+                            host.external_terminals, host.lister, recovery_ranges, now);
   }
-  *answer.mutable_unused_users() =
-      host.external_terminals.get_unused_users(recovery.population_index());
+  wire::HostAnswer answer;
+  *answer.mutable_ledger_exchange() = host.reconciler->exchange_queries(answers, now);
   return answer;
 }
 

@@ -51,7 +51,7 @@ class TerminalHost : public Node {
   void restore_state(const DiskImage& disk);
   wire::HostAnswer answer_query(const wire::HostQuery& query);
   wire::HostAnswer apply_change(const wire::TerminalChange& change);
-  wire::HostAnswer recover_terminals(const wire::TerminalRecovery& recovery);
+  wire::HostAnswer exchange_ledger_queries(const wire::LedgerAnswers& answers);
 
   struct Components;
   std::unique_ptr<Components> components_;

@@ -78,7 +78,10 @@ TEST_F(TokenTest, OnlyAnAdmittedUserThatAsksGetsANewToken) {
   EXPECT_EQ(token.admission_epoch, first_token.admission_epoch);
 
   ASSERT_EQ(request_answer(make_release(3, 2)).kind, AnswerKind::released);
-  EXPECT_TRUE(exchange_report(report).empty());
+  const std::vector<Answer> answers = exchange_report(report);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers.front().kind, AnswerKind::unknown);
+  EXPECT_FALSE(answers.front().token);
 }
 
 }  // namespace

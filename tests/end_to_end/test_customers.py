@@ -140,8 +140,10 @@ def test_batches_survive_crashes_and_more_hosts(cluster):
 def test_lost_logs_cause_neither_a_reused_identifier_nor_a_leaked_admission(cluster):
     client = cluster.connect_client()
     admitted = client.create_terminals(3 * [{**WEST, "admission": MINIMUM}])
-    inactive_users = {client.create_terminal(**WEST).user for _ in range(8)}
     wait_for_customer_counts(cluster, [3, 0])
+    # No region stores a copy of the terminals that are created from here on.
+    cluster.run_command("fault", "pause", "controller:*")
+    inactive_users = {client.create_terminal(**WEST).user for _ in range(8)}
     cluster.run_command("down")
     for host in CUSTOMER_HOSTS:
         for name in ("data", "cluster"):

@@ -12,7 +12,6 @@
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "runtime/node/timer_gate.hpp"
-#include "runtime/service/terminal_recovery.hpp"
 #include "runtime/system/child_process.hpp"
 #include "terminal_host/terminal_host.hpp"
 
@@ -276,15 +275,12 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
-  if (query.has_layout()) {
-    *answer.mutable_layout() = answer_layout_query(node, query.layout());
-    return answer;
+  if (query.has_layout()) *answer.mutable_layout() = answer_layout_query(node, query.layout());
+  if (query.has_ledger()) {
+    if (auto ledger = answer_ledger_query(node, query.ledger()))
+      *answer.mutable_ledger() = std::move(*ledger);
   }
-  if (query.has_ledger_users()) {
-    if (node.get_metrics().at("ready") > 0)
-      *answer.mutable_ledger_page() = read_ledger_page(node, query.ledger_users());
-    return answer;
-  }
+  if (query.has_layout() || query.has_ledger()) return answer;
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));

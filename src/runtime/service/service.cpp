@@ -5,8 +5,6 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "runtime/service/terminal_recovery.hpp"
-
 namespace skylease::runtime {
 namespace {
 
@@ -41,6 +39,7 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
 void Service::run_cluster() {
   start_nodes();
   layout_.start_polling();
+  ledger_relay_.start_polling();
   while (!interrupt_.is_interrupted() && !is_stop_requested_) {
     run_until(io_, std::min(schedule_.get_next_time(), next_tick_) - clock_.get_time(),
               [this] { return should_abort() || control_->has_tasks() || socket_.has_requests(); });
@@ -155,7 +154,7 @@ bool Service::has_service_resumed() {
   }
   if (!has_recovered_terminals_) {
     for (const NodeAddress host : list_terminal_hosts()) {
-      if (!recover_external_terminals(deployment_, observer_, host)) return false;
+      if (!ledger_relay_.has_recovered_terminals(host)) return false;
     }
     has_recovered_terminals_ = true;
     control_->confirm_terminal_recovery();

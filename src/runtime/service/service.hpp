@@ -6,6 +6,7 @@
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/launcher_base.hpp"
 #include "runtime/service/layout_exchange.hpp"
+#include "runtime/service/ledger_relay.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "runtime/system/memory_monitor.hpp"
 
@@ -98,6 +99,7 @@ class Service : private LauncherBase {
   OperatorSocket socket_;
   MemoryMonitor memory_;
   LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
+  LedgerRelay ledger_relay_{io_, clock_, deployment_, supervisor_, observer_};
   bool is_stop_requested_ = false;
   bool has_recovered_terminals_ = false;  ///< Since the last start of any terminal host.
   bool is_segment_intact_ = true;         ///< False after an I/O error in the current segment.

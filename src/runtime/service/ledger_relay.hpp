@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/launcher/process_observer.hpp"
+
+namespace skylease::runtime {
+
+/// Carries the ledger queries of the local terminal hosts to the leaders, and the answers back,
+/// without blocking. The hosts repeat what is lost. See docs/terminal.md.
+class LedgerRelay {
+ public:
+  LedgerRelay(asio::io_context& io, const RunClock& clock, const Deployment& deployment,
+              Supervisor& supervisor, ProcessObserver& observer)
+      : clock_(clock),
+        deployment_(deployment),
+        supervisor_(supervisor),
+        observer_(observer),
+        timer_(io, clock, [this] { return poll_hosts(); }) {}
+
+  void start_polling();
+  /// True if the running process of `host` has read the ledgers of all regions.
+  bool has_recovered_terminals(NodeAddress host) const;
+
+ private:
+  struct Host {
+    wire::LedgerAnswers answers;  ///< For the next poll.
+    Time next_poll_time = Time::min();
+    bool is_polled = false;  ///< The answer to a poll is outstanding.
+    bool is_recovered = false;
+  };
+
+  struct Leader {
+    NodeAddress address;
+    Time answer_time = Time::min();
+  };
+
+  Time poll_hosts();
+  void handle_exchange(NodeAddress address, const wire::LedgerExchange& exchange);
+  void forward_query(NodeAddress host, const wire::LedgerQuery& ledger_query);
+
+  const RunClock& clock_;
+  const Deployment& deployment_;
+  Supervisor& supervisor_;
+  ProcessObserver& observer_;
+  std::map<NodeAddress, Host> hosts_;
+  std::map<RegionId, Leader> leaders_;
+  RepeatingTimer timer_;
+};
+
+}  // namespace skylease::runtime

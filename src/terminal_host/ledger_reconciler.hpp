@@ -1,0 +1,45 @@
+#pragma once
+
+#include "terminal_host/ledger_writer.hpp"
+#include "terminal_host/terminal_lister.hpp"
+#include "terminal_host/terminal_recovery.hpp"
+
+namespace skylease::terminal_host {
+
+/// Makes a host's terminals and the ledgers converge, whichever has lost state. It continuously
+/// scans the ledgers through the launcher, and repairs each difference. See docs/terminal.md.
+class LedgerReconciler {
+ public:
+  /// `recovery_ranges` is empty at the first start of a cluster. See `TerminalRecovery`.
+  LedgerReconciler(const Network& network, terminal::UserRange users, terminal::Radio& radio,
+                   terminal::TerminalGroup& terminals, ExternalTerminals& external_terminals,
+                   TerminalLister& lister, const std::vector<terminal::UserRange>& recovery_ranges,
+                   Time now);
+
+  LedgerWriter& get_writer() { return writer_; }
+  /// Applies the `answers` to earlier queries, and returns the next queries.
+  wire::LedgerExchange exchange_queries(const wire::LedgerAnswers& answers, Time now);
+
+ private:
+  void add_scan(RegionId region, wire::LedgerScan scan, wire::LedgerExchange& exchange) const;
+  void add_periodic_scan(wire::LedgerExchange& exchange);
+  void handle_answer(const wire::LedgerAnswer& answer, Time now, wire::LedgerExchange& exchange);
+  /// Queues the settings that the scanned region lacks.
+  void queue_missing_copies(const wire::LedgerAnswer& answer);
+  /// Adds what the ledger must change to `repairs`, which names the region of `entry`.
+  void reconcile_entry(const Answer& entry, Time now, wire::LedgerQuery& repairs);
+
+  const Network& network_;
+  terminal::UserRange users_;
+  terminal::Radio& radio_;
+  terminal::TerminalGroup& terminals_;
+  ExternalTerminals& external_terminals_;
+  TerminalLister& lister_;
+  LedgerWriter writer_;
+  TerminalRecovery recovery_;
+  std::map<RegionId, std::uint32_t> scan_indexes_;  ///< Of the user that is scanned next.
+  std::size_t scan_count_ = 0;
+  Time next_scan_time_;
+};
+
+}  // namespace skylease::terminal_host

@@ -1,0 +1,106 @@
+#include "terminal_host/terminal_recovery.hpp"
+
+#include <numeric>
+
+#include "terminal_host/ledger_writer.hpp"
+
+namespace skylease::terminal_host {
+namespace {
+
+/// These bound the time for which one scan blocks a leader. Most unused identifiers have no entry.
+constexpr std::uint32_t used_users_per_scan = 2048;
+constexpr std::uint32_t unused_users_per_scan = 32'768;
+constexpr Duration scan_timeout = 300ms;
+constexpr std::size_t max_scans_per_exchange = 64;
+constexpr std::size_t max_rebuilds_per_exchange = 256;
+
+}  // namespace
+
+TerminalRecovery::TerminalRecovery(const Network& network, ExternalTerminals& external_terminals,
+                                   const std::vector<terminal::UserRange>& ranges)
+    : network_(network), external_terminals_(external_terminals) {
+  for (const auto& [first_user, user_count] : ranges) {
+    const std::uint32_t end_user = first_user + user_count;
+    std::uint32_t unused_user = first_user;
+    while (unused_user < end_user && external_terminals.find_settings(to_id<UserId>(unused_user)))
+      ++unused_user;
+    for (std::uint32_t user = first_user; user < unused_user; user += used_users_per_scan)
+      initial_scans_[user] = {std::min(user + used_users_per_scan, unused_user), false};
+    for (std::uint32_t user = unused_user; user < end_user; user += unused_users_per_scan)
+      initial_scans_[user] = {std::min(user + unused_users_per_scan, end_user), true};
+  }
+}
+
+bool TerminalRecovery::has_scans() const {
+  return std::ranges::any_of(scans_, [](const auto& entry) { return !entry.second.empty(); });
+}
+
+std::vector<std::pair<RegionId, wire::LedgerScan>> TerminalRecovery::take_due_scans(Time now) {
+  for (std::size_t index = 0; index < network_.regions.size(); ++index) {
+    if (network_.regions[index].first_epoch != Region::inactive)
+      scans_.try_emplace(to_id<RegionId>(index), initial_scans_);
+  }
+  std::vector<std::pair<RegionId, wire::LedgerScan>> due_scans;
+  for (auto& [region, scans] : scans_) {
+    for (auto& [first_user, scan] : scans | std::views::take(max_queries_per_region)) {
+      if (now < scan.due_time || due_scans.size() == max_scans_per_exchange) continue;
+      scan.due_time = now + scan_timeout;
+      wire::LedgerScan& message = due_scans.emplace_back(region, wire::LedgerScan()).second;
+      message.set_first_user(first_user);
+      message.set_end_user(scan.end_user);
+      message.set_includes_entries(scan.includes_entries);
+    }
+  }
+  return due_scans;
+}
+
+bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
+                                     const std::vector<Answer>& entries) {
+  const auto region = to_id<RegionId>(answer.region());
+  if (!scans_.contains(region)) return false;
+  Scans& scans = scans_[region];
+  const auto found = scans.find(answer.scan().first_user());
+  const std::uint32_t end_user = answer.scan().end_user();
+  const bool includes_entries = answer.scan().includes_entries();
+  if (found == scans.end() || found->second.end_user != end_user ||
+      found->second.includes_entries != includes_entries) {
+    return false;
+  }
+  scans.erase(found);
+  // The halves of the remainder are read in parallel.
+  const std::uint32_t middle_user = std::midpoint(answer.next_user(), end_user);
+  if (answer.next_user() < middle_user) scans[answer.next_user()] = {middle_user, includes_entries};
+  if (middle_user < end_user) scans[middle_user] = {end_user, includes_entries};
+
+  for (const wire::TerminalCopy& copy : answer.copies())
+    findings_[to_id<UserId>(copy.user())].copy = copy;
+  for (int index = 0; index < std::ssize(entries); ++index) {
+    Finding& finding = findings_[entries[index].user];
+    if (finding.entry && finding.entry->sequence >= entries[index].sequence) continue;
+    finding.entry = entries[index];
+    finding.region = region;
+    finding.position = {answer.lat_deg(index), answer.lon_deg(index)};
+  }
+  return true;
+}
+
+std::vector<UserId> TerminalRecovery::rebuild_terminals() {
+  std::vector<UserId> users;
+  if (has_scans()) return users;
+  for (std::size_t count = 0; count < max_rebuilds_per_exchange && !findings_.empty(); ++count) {
+    const auto node = findings_.extract(findings_.begin());
+    const Finding& finding = node.mapped();
+    const auto recover_admission = [&] {
+      if (finding.entry)
+        external_terminals_.recover_entry(finding.region, *finding.entry, finding.position);
+    };
+    if (!finding.copy || !external_terminals_.recover_copy(*finding.copy, recover_admission)) {
+      if (!finding.entry || external_terminals_.find_settings(node.key())) continue;
+      recover_admission();
+    }
+    users.push_back(node.key());
+  }
+  return users;
+}
+
+}  // namespace skylease::terminal_host

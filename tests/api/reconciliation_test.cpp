@@ -1,0 +1,136 @@
+// Terminals and ledgers converge without a radio, and after either has lost state.
+#include "api/customer_cluster.hpp"
+
+namespace skylease {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using ReconciliationTest = CustomerClusterTest;
+
+TEST_F(ReconciliationTest, ReleasesAndDeletionsOutsideCoverageEndTheAdmissions) {
+  const std::uint32_t released = admit_terminal(west);
+  const std::uint32_t deleted = admit_terminal(east);
+  for (const std::uint32_t user : {released, deleted})
+    change_terminal(user, {make_move(uncovered)});
+  run_for(1s);
+  change_terminal(released, {make_release()});
+  change_terminal(deleted, {make_deletion()});
+  run_for(3s);
+  EXPECT_THAT(list_serving_regions(released), IsEmpty());
+  EXPECT_THAT(list_serving_regions(deleted), IsEmpty());
+  change_terminal(released, {make_move(east), make_request()});
+  run_for(3s);
+  EXPECT_THAT(list_serving_regions(released), ElementsAre(get_region(east)));
+}
+
+TEST_F(ReconciliationTest, StoredDeletionIsReleasedAndSilentTerminalIsNot) {
+  relays_queries = false;
+  const std::uint32_t silent = admit_terminal(west);
+  const std::uint32_t deleted = admit_terminal(west);
+  for (const std::uint32_t user : {silent, deleted}) change_terminal(user, {make_move(uncovered)});
+  run_for(1s);
+  change_terminal(deleted, {make_deletion()});
+  run_for(3s);
+  ASSERT_THAT(list_serving_regions(deleted), ElementsAre(get_region(west)));
+  restart_nodes({customer_host});
+  relays_queries = true;
+  run_for(10s);
+  EXPECT_THAT(list_serving_regions(deleted), IsEmpty());
+  EXPECT_THAT(list_serving_regions(silent), ElementsAre(get_region(west)));
+}
+
+TEST_F(ReconciliationTest, UsersOfAnEmptyLedgerRequestAgainWithoutACommand) {
+  relays_queries = false;
+  const std::uint32_t customer = admit_terminal(west);
+  std::map<NodeAddress, DiskImage> empty_disks;
+  for (const NodeAddress replica : list_replicas(get_region(west))) empty_disks[replica] = {};
+  restore_nodes(empty_disks);
+  run_for(2s);
+  for (const auto& [replica, disk] : empty_disks)
+    force_replica_recovery(get_node(replica), 1000, true, {{0, 1, 2}});
+  run_for(25s);
+  EXPECT_THAT(list_serving_regions(customer), ElementsAre(get_region(west)));
+  for (std::uint32_t user = 0; user < subscriber_count; ++user)
+    EXPECT_EQ(list_serving_regions(user).size(), 1) << "user " << user;
+}
+
+TEST_F(ReconciliationTest, RestoredLedgerGetsLaterAdmissionsChangesReleasesAndTransfers) {
+  ASSERT_NE(get_region(west), get_region(east));
+  const std::uint32_t deleted = admit_terminal(west);
+  const std::uint32_t changed = admit_terminal(west);
+  const std::uint32_t moved = admit_terminal(west);
+  const auto backup = back_up_nodes(list_replicas(get_region(west)));
+  change_terminal(deleted, {make_deletion()});
+  change_terminal(changed, {make_request(300'000)});
+  change_terminal(moved, {make_move(east)});
+  const std::uint32_t added = admit_terminal(west);
+  ASSERT_THAT(list_serving_regions(deleted), IsEmpty());
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  run_for(25s);
+  EXPECT_THAT(list_serving_regions(deleted), IsEmpty());
+  EXPECT_EQ(find_entry(get_region(west), changed)->terms.min_rate_bps, 300'000);
+  EXPECT_THAT(list_serving_regions(moved), ElementsAre(get_region(east)));
+  EXPECT_THAT(list_serving_regions(added), ElementsAre(get_region(west)));
+}
+
+/// The parameter states whether the host's disk is lost, instead of replaced by an older one.
+class HostRecoveryTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(HostRecoveryTest, KeepsConfirmedSettings) {
+  const std::uint32_t moved = admit_terminal(west);
+  const std::uint32_t deleted = admit_terminal(west);
+  const std::uint32_t released = admit_terminal(west);
+  const std::uint32_t admitted = create_terminal(east);
+  auto backup = back_up_nodes({customer_host});
+  if (GetParam()) backup[customer_host] = {};
+
+  Commands commands(3);
+  commands[0].set_set_name("ferry");
+  commands[1].set_set_fleet("north");
+  commands[2].set_set_demand_bps(700'000);
+  commands.push_back(make_move({1, 2}));
+  change_terminal(moved, commands);
+  change_terminal(deleted, {make_deletion()});
+  change_terminal(released, {make_release()});
+  change_terminal(admitted, {make_request()});
+  const std::uint32_t refused = create_terminal(west, {make_request(3'000'000'000)});
+  std::uint32_t last_user = 0;
+  for (int count = 0; count < 300; ++count) last_user = create_terminal(uncovered);
+  run_for(2s);
+  const std::uint32_t admission_epoch = find_entry(get_region(east), admitted)->admission_epoch;
+  restore_nodes(backup);
+  run_for(4s);
+
+  const wire::UserSnapshot snapshot = get_terminal(moved);
+  EXPECT_EQ(snapshot.state(), "admitted");
+  EXPECT_EQ(snapshot.name(), "ferry");
+  EXPECT_EQ(snapshot.fleet(), "north");
+  EXPECT_EQ(snapshot.demand_bps(), 700'000);
+  EXPECT_NEAR(snapshot.position().lon_deg(), 2, 1e-5);
+  EXPECT_EQ(get_terminal(deleted).state(), "deleted");
+  EXPECT_THAT(list_serving_regions(deleted), IsEmpty());
+  EXPECT_EQ(get_terminal(released).state(), "released");
+  EXPECT_THAT(list_serving_regions(released), IsEmpty());
+  EXPECT_EQ(get_terminal(admitted).state(), "admitted");
+  EXPECT_EQ(find_entry(get_region(east), admitted)->admission_epoch, admission_epoch);
+  EXPECT_EQ(get_terminal(refused).state(), "refused");
+  EXPECT_EQ(get_terminal(last_user).state(), "inactive");
+  EXPECT_EQ(create_terminal(west), last_user + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(LostOrOlderDisk, HostRecoveryTest, testing::Bool());
+
+TEST_F(ReconciliationTest, TerminalWithoutACopyIsRebuiltFromItsEntry) {
+  relays_queries = false;
+  const std::uint32_t user = admit_terminal(east);
+  restore_nodes({{customer_host, {}}});
+  relays_queries = true;
+  run_for(4s);
+  EXPECT_EQ(get_terminal(user).state(), "admitted");
+  EXPECT_NEAR(get_terminal(user).position().lon_deg(), east.lon_deg, 1e-3);
+}
+
+}  // namespace
+}  // namespace skylease
