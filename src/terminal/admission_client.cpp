@@ -107,7 +107,7 @@ Answer make_current_answer(const Terminal& terminal) {
                 .reason = admission.reason,
                 .terms = admission.terms,
                 .token = admission.get_token(),
-                .change_refusal = admission.change_refusal};
+                .change_refusal = admission.acknowledged_change_refusal};
   if (answer.token) answer.token->admission_epoch = admission.get_rank_epoch();
   return answer;
 }
@@ -143,6 +143,9 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   admission.change_refusal = AdmissionReason::none;
   admission.has_timed_out = false;
   admission.committed_mask <<= 1;
+  admission.replaces_unanswered_request =
+      phase != Phase::released &&
+      (admission.awaits_answer || admission.replaces_unanswered_request);
   admission.phase = phase;
   admission.awaits_answer = false;
   changes_.mark_request_changed(terminal.user);
@@ -175,7 +178,8 @@ void AdmissionClient::start_request(Terminal& terminal) {
 void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
   AdmissionState& admission = terminal.admission;
   admission.change_refusal = AdmissionReason::none;
-  if (terms != admission.get_requested_terms()) start_change(terminal, terms);
+  if (terms != admission.get_requested_terms() || terminal.is_refused())
+    start_change(terminal, terms);
 }
 
 void AdmissionClient::restate_terms(Terminal& terminal) {
@@ -253,7 +257,8 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
 AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
-  if (!admission.awaits_answer) admission.first_transmission = clock_.get_time();
+  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer)
+    admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
   admission.next_transmission = clock_.get_time() + request_repeat_interval;
   admission.awaits_answer = true;
@@ -306,6 +311,7 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   if (is_interim && !admission.is_changing) continue_as_change(admission);
   if ((is_applicable || is_interim) && answer.kind == AnswerKind::admitted) {
     admission.min_valid_sequence = answer.sequence;
+    admission.acknowledged_change_refusal = answer.change_refusal;
     admission.replaced_max_links = max_links_per_user;
     adopt_terms(terminal, answer.terms, clock_.get_current_epoch());
     if (answer.token && try_store_token(terminal, sender, *answer.token)) {
@@ -351,7 +357,12 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       if (is_current && admission.phase == Phase::released) finish_release(terminal);
       break;
     case AnswerKind::redirected:
-      if (is_current && sender == admission.region) follow_redirect(terminal, answer.region);
+      // A transfer moves the admission in force, whichever changes of terms are undecided.
+      if (sender == admission.region &&
+          (is_current ||
+           (admission.is_changing && answer.sequence >= admission.min_valid_sequence))) {
+        follow_redirect(terminal, answer.region);
+      }
       break;
     case AnswerKind::unknown:
       // The repeat has the same sequence number, so it changes nothing if this answer is outdated.
@@ -367,6 +378,7 @@ bool AdmissionClient::rank_by_arrival(Terminal& terminal) {
   AdmissionState& admission = terminal.admission;
   if (!admission.get_token() || admission.move_epoch <= admission.get_rank_epoch()) return false;
   admission.arrival_epoch = admission.move_epoch;
+  changes_.mark_changed(terminal.user);
   record_answer(make_current_answer(terminal), AdmissionEvent::admitted);
   return true;
 }

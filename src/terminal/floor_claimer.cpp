@@ -83,6 +83,7 @@ void FloorClaimer::release_floor(const Terminal& terminal, const FloorView& view
 void FloorClaimer::set_suspended(Terminal& terminal, bool is_suspended) {
   if (terminal.admission.suspended == is_suspended) return;
   suspension_count_ += is_suspended;
+  if (is_suspended) suspended_users_.push_back(terminal.user);
   admissions_.set_suspended(terminal, is_suspended);
 }
 

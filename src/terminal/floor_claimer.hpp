@@ -26,6 +26,8 @@ class FloorClaimer {
   void set_suspended(Terminal& terminal, bool is_suspended);
 
   std::uint64_t get_suspension_count() const { return suspension_count_; }
+  /// Returns the users that were suspended since the last call.
+  std::vector<UserId> take_suspended_users() { return std::exchange(suspended_users_, {}); }
 
  private:
   /// Returns true if it sent a claim.
@@ -37,6 +39,7 @@ class FloorClaimer {
   AdmissionClient& admissions_;
   ClaimSender& claims_;
   std::uint64_t suspension_count_ = 0;
+  std::vector<UserId> suspended_users_;
 };
 
 }  // namespace skylease::terminal

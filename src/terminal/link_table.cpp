@@ -115,13 +115,16 @@ bool LinkTable::can_adopt(Terminal& terminal, const Link& link, bool has_new_uni
   const RetentionRank evicted_rank = get_retention_rank(terminal, evicted);
   if (rank < evicted_rank || (rank == evicted_rank && !has_new_units)) return false;
 
-  const auto get_working_bps = [&](const Link& other) {
-    return classify_link(terminal, other) > LinkClass::failing_units ? get_rate_bps(other.grant)
-                                                                     : 0;
+  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
+  const auto get_working_bps = [&](const Link& other) -> std::uint64_t {
+    const LinkClass link_class = classify_link(terminal, other);
+    const std::uint64_t link_bps = get_rate_bps(other.grant);
+    // A copy duplicates the other links' traffic, so it serves only if it is whole.
+    const bool is_partial_copy = link_class == LinkClass::copy && link_bps < min_rate_bps;
+    return link_class > LinkClass::failing_units && !is_partial_copy ? link_bps : 0;
   };
   std::uint64_t rate_bps = 0;
   for (const Link& other : terminal.links) rate_bps += other.held ? get_working_bps(other) : 0;
-  const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   if (rate_bps >= min_rate_bps) return rate_bps - get_working_bps(evicted) >= min_rate_bps;
   // A floor that is predicted to fail can still work, so only a whole replacement evicts it.
   for (const Link& other : terminal.links) rate_bps += other.held ? 0 : get_working_bps(other);

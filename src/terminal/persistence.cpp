@@ -32,6 +32,10 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   if (admission.is_changing) append_row(*row.mutable_terms(), admission.requested_terms);
   row.set_change_refusal(to_index(admission.change_refusal));
   if (const auto token = admission.get_token()) append_row(*row.mutable_token(), *token);
+  if (admission.terms.min_rate_bps == 0 || !admission.move_tile) return;
+  row.set_move_tile(to_index(*admission.move_tile));
+  row.set_move_epoch(admission.move_epoch);
+  row.set_arrival_epoch(admission.arrival_epoch);
 }
 
 AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
@@ -46,11 +50,16 @@ AdmissionState decode_admission(const wire::StoredAdmission& row, const Network&
   return {.token = tokens->empty() ? AdmissionToken{} : tokens->front(),
           .terms = terms.front(),
           .requested_terms = terms.back(),
+          .move_epoch = row.move_epoch(),
+          .arrival_epoch = row.arrival_epoch(),
+          .move_tile =
+              row.has_move_tile() ? std::optional(to_id<TileId>(row.move_tile())) : std::nullopt,
           .sequence = row.sequence(),
           .region = to_id<RegionId>(row.region()),
           .phase = to_id<Phase>(row.phase()),
           .reason = to_id<AdmissionReason>(row.reason()),
           .change_refusal = to_id<AdmissionReason>(row.change_refusal()),
+          .acknowledged_change_refusal = to_id<AdmissionReason>(row.change_refusal()),
           .is_changing = terms.size() > 1,
           .is_bound = row.is_bound(),
           .has_queued_request = row.has_queued_request()};

@@ -18,13 +18,13 @@ void update_location(Terminal& terminal, const Observation& observation, Epoch e
        get_length(observation.position - report.position) >= position_report_distance_km)) {
     terminal.mark_changed(Priority::routine);
   }
-  if (observation.next_tile.value_or(observation.tile) != report.next_tile.value_or(report.tile)) {
-    terminal.admission.handle_move();
-    // After a restart, a vehicle does not know when it entered its tile.
-    if (observation.moving || report.last_transmission != initial_time) {
-      terminal.admission.move_epoch =
-          std::max<Epoch>(observation.next_tile ? observation.next_tile_epoch : epoch, 0);
-    }
+  const TileId destination = observation.next_tile.value_or(observation.tile);
+  if (destination != report.next_tile.value_or(report.tile)) terminal.admission.handle_move();
+  const std::optional<TileId> previous = std::exchange(terminal.admission.move_tile, destination);
+  // A vehicle without a saved tile does not know when it entered this one.
+  if (previous ? previous != destination : observation.moving && !observation.moves_on_command) {
+    terminal.admission.move_epoch =
+        std::max<Epoch>(observation.next_tile ? observation.next_tile_epoch : epoch, 0);
   }
   terminal.admission.move_epoch =
       std::max<Epoch>(terminal.admission.move_epoch, observation.cell_entry_epoch);

@@ -70,6 +70,10 @@ struct AdmissionState {
   Phase phase = Phase::inactive;
   AdmissionReason reason = AdmissionReason::none;  ///< Of the last acknowledgement or refusal.
   AdmissionReason change_refusal = AdmissionReason::none;  ///< Of the last change of terms.
+  /// That of the acknowledgement in force. Unlike `change_refusal`, no request resets it.
+  AdmissionReason acknowledged_change_refusal = AdmissionReason::none;
+  /// The current request replaced an unanswered one, and keeps its `first_transmission`.
+  bool replaces_unanswered_request = false;
   bool is_changing = false;  ///< The user is admitted, and its current request is for other terms.
   bool awaits_answer = false;  ///< The current request has been transmitted.
   /// The current request has had a `commit_timeout`, and no committed answer yet.

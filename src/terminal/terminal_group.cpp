@@ -123,7 +123,7 @@ void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms, Ep
     admissions_.start_request(terminal);
   }
   if (admission.sequence != previous_sequence || admission.has_queued_request)
-    admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);
+    delay_requests(user, first_epoch);
 }
 
 void TerminalGroup::repeat_request(UserId user) {
@@ -253,7 +253,10 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     if (assessment.working_rate_bps == 0 && terminal.get_required_rate_bps() > 0) {
       recoveries_.recover_overdue_links(terminal);
     }
+    const std::uint32_t move_epoch = terminal.admission.move_epoch;
     reporter_.update_report(terminal, observation, assessment);
+    if (terminal.admission.move_epoch != move_epoch && terminal.admission.terms.min_rate_bps > 0)
+      changes_.mark_changed(terminal.user);
     admissions_.schedule_token_renewal(terminal);
     if (const Epoch end_epoch = terminal.admission.change_end_epoch;
         end_epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
@@ -300,6 +303,9 @@ void TerminalGroup::review_terminals() {
 void TerminalGroup::run_searches() {
   floor_searcher_.run_searches();
   claims_.flush_requests();
+  for (const UserId user : floor_claimer_.take_suspended_users()) {
+    if (review_observer_) review_observer_(terminals_.get_terminal(user));
+  }
   if (!has_backlog()) last_idle_time_ = clock_.get_time();
 }
 

@@ -39,7 +39,7 @@ class TerminalGroup : public Node {
   /// Adds inactive terminals up to `last_user`. A customer host calls this before it names a user.
   void extend_users(UserId last_user);
   std::span<const Terminal> get_terminals() const { return terminals_.get_terminals(); }
-  /// `observer` is called after each review, and must not change the group.
+  /// `observer` is called after each review or suspension, and must not change the group.
   void set_review_observer(std::function<void(const Terminal&)> observer) {
     review_observer_ = std::move(observer);
   }
@@ -48,6 +48,10 @@ class TerminalGroup : public Node {
   /// has not released since, this changes its terms. A new request leaves in `first_epoch` at the
   /// earliest, so it is decided at the position of that epoch.
   void request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch = 0);
+  /// Makes `user` send no request before the positive `first_epoch`.
+  void delay_requests(UserId user, Epoch first_epoch) {
+    begin_update(user).admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);
+  }
   /// Requests the terms in force of the admitted `user` as a change, because its ledger lost them.
   void restate_terms(UserId user) { admissions_.restate_terms(begin_update(user)); }
   /// Applies an answer of `region` to a release, which took another path than the radio.

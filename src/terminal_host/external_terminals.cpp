@@ -70,6 +70,7 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
   }
   if (terminal.user() >= to_index(end_user)) return std::nullopt;
   *terminal.mutable_position() = creation.position();
+  terminal.set_is_stationary(true);
   add_terminal(terminal);
   return to_id<UserId>(terminal.user());
 }
@@ -177,12 +178,12 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
     terminal.set_is_deleted(true);
     terminals_.release_admission(user);
   } else if (command.has_set_position()) {
-    *terminal.mutable_position() = command.set_position();
-    record_terminal(terminal);
+    move_terminal(terminal, command.set_position());
   } else if (command.has_set_demand_bps()) {
     terminal.set_demand_bps(command.set_demand_bps());
   } else if (command.has_request_admission()) {
     *terminal.mutable_terms() = command.request_admission();
+    if (!requests_admission(user)) terminal.set_is_stationary(true);
     record_terminal(terminal);
     request_admission(terminal);
   } else {
@@ -228,8 +229,19 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
   world_.get_external_users().add_record(record);
   world_.get_external_users().discard_records(user, epoch);
   if (is_recorded(terminal)) context_.get_history().add_record(record);
-  radio_.schedule_move(user, record.epoch);
+  radio_.schedule_move(user, record.epoch, !terminal.is_stationary());
   terminals_.request_review(user);
+}
+
+void ExternalTerminals::move_terminal(wire::ExternalTerminal& terminal,
+                                      const wire::TerminalPosition& position) {
+  if (to_lat_lon(position) == to_lat_lon(terminal.position())) return;
+  const auto user = to_id<UserId>(terminal.user());
+  *terminal.mutable_position() = position;
+  // No region has the position of an unbound terminal, and its next request has the new one.
+  terminal.set_is_stationary(!terminals_.get_terminal(user).admission.is_bound);
+  if (terminal.is_stationary()) terminals_.delay_requests(user, get_epoch(context_.get_time()) + 1);
+  record_terminal(terminal);
 }
 
 /// The request waits for the last move, so that it is decided at the new position.

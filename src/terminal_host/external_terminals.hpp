@@ -71,6 +71,7 @@ class ExternalTerminals {
   /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.
   bool is_recorded(const wire::ExternalTerminal& terminal) const;
   void record_terminal(const wire::ExternalTerminal& terminal);
+  void move_terminal(wire::ExternalTerminal& terminal, const wire::TerminalPosition& position);
   void request_admission(const wire::ExternalTerminal& terminal);
   bool requests_admission(UserId user) const;
   void apply_demand(const wire::ExternalTerminal& terminal);

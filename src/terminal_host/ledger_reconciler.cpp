@@ -40,7 +40,7 @@ wire::LedgerExchange LedgerReconciler::exchange_queries(const wire::LedgerAnswer
   const auto scans = recovery_.take_due_scans(now);
   for (const auto& [region, scan] : scans) add_scan(region, scan, exchange);
   const std::vector<UserId> rebuilt_users = recovery_.rebuild_terminals();
-  for (const UserId user : rebuilt_users) lister_.mark_changed(user);
+  for (const UserId user : rebuilt_users) lister_.mark_changed(user, /*may_have_left_fleet=*/true);
   if (!scans.empty() || !rebuilt_users.empty()) exchange.set_has_backlog(true);
   exchange.set_recovered_region_count(recovery_.count_recovered_regions());
   if (now >= next_scan_time_) {

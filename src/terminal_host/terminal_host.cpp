@@ -118,7 +118,7 @@ void TerminalHost::restore_state(const DiskImage& disk) {
   host.generator.assume_earlier_requests();
   host.terminals.complete_restart();
   for (const wire::ExternalTerminal& row : log.external_terminals())
-    host.lister.mark_changed(to_id<UserId>(row.user()));
+    host.lister.mark_changed(to_id<UserId>(row.user()), /*may_have_left_fleet=*/true);
 }
 
 void TerminalHost::record_closing_rows() { components_->terminals.record_closing_rows(); }
@@ -198,10 +198,9 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
       answer.set_conflict(*conflict);
       break;
     }
-    host.lister.mark_changed(user);
+    host.lister.mark_changed(user,
+                             command.has_set_fleet() && !change.commands(0).has_create_terminal());
     if (host.reconciler) host.reconciler->get_writer().queue_copy(user);
-    if (command.has_set_fleet() && !change.commands(0).has_create_terminal())
-      host.lister.mark_fleet_changed(user);
   }
   *answer.add_snapshots() = host.watcher.make_snapshot(user, host.context.get_time());
   return answer;

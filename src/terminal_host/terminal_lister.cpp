@@ -12,11 +12,12 @@ std::int64_t TerminalLister::take_change_number() {
   return last_change_number_ = std::max(last_change_number_ + 1, context_.get_time().count());
 }
 
-void TerminalLister::mark_changed(UserId user) {
+void TerminalLister::mark_changed(UserId user, bool may_have_left_fleet) {
   const std::size_t index = users_.get_index(user);
   if (index >= entries_.size()) entries_.resize(index + 1);
   Entry& entry = entries_[index];
   entry.change_number = entry.link_change_number = take_change_number();
+  if (may_have_left_fleet) entry.fleet_change_number = entry.change_number;
   entry.hashes = watcher_.hash_snapshot(user);
 }
 
@@ -43,7 +44,7 @@ bool TerminalLister::matches_listing(UserId user, const wire::TerminalListing& l
 }
 
 wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
-                                                const wire::TerminalListing& listing) const {
+                                                const wire::TerminalListing& listing) {
   wire::HostAnswer answer;
   std::uint32_t index = users_.get_index(first_user);
   for (int filtered_count = 0;
@@ -56,6 +57,8 @@ wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
     if (number <= listing.changed_after()) continue;
     ++filtered_count;
     if (const UserId user = users_.get_user(index); matches_listing(user, listing)) {
+      // The state can have changed since the last review, and can change back before the next.
+      detect_changes(user);
       *answer.add_snapshots() = watcher_.make_snapshot(user, context_.get_time());
     }
   }

@@ -18,16 +18,12 @@ class TerminalLister {
         watcher_(watcher),
         context_(context) {}
 
-  /// Call after an external terminal was added, or changed by a command.
-  void mark_changed(UserId user);
-  /// Call after `mark_changed` if the terminal can have left a fleet.
-  void mark_fleet_changed(UserId user) {
-    entries_[users_.get_index(user)].fleet_change_number = last_change_number_;
-  }
+  /// Call after an external terminal was added, restored, or changed by a command.
+  void mark_changed(UserId user, bool may_have_left_fleet);
   /// Call after each review. Ignores the users that were never marked.
   void detect_changes(UserId user);
   /// Returns the next page from `first_user` on. It can be empty before the last one.
-  wire::HostAnswer list_terminals(UserId first_user, const wire::TerminalListing& listing) const;
+  wire::HostAnswer list_terminals(UserId first_user, const wire::TerminalListing& listing);
   wire::HostAnswer find_names(const wire::TerminalNames& names) const;
 
  private:

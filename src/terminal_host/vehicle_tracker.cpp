@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <span>
 
 #include "core/timing.hpp"
@@ -41,6 +42,8 @@ Vehicle VehicleTracker::make_vehicle(UserId user) const {
 }
 
 const Vec3& VehicleTracker::get_position(Vehicle& vehicle, Epoch epoch) const {
+  // A further command can replace a move before it takes effect, so no prediction includes it.
+  if (vehicle.is_external) return vehicle.position;
   const Epoch position_epoch = vehicle.is_moving() ? epoch : 0;
   if (vehicle.position_epoch != position_epoch) {
     vehicle.position = world_.get_position(vehicle.user, position_epoch);
@@ -50,6 +53,7 @@ const Vec3& VehicleTracker::get_position(Vehicle& vehicle, Epoch epoch) const {
 }
 
 void VehicleTracker::update_vehicle(Vehicle& vehicle, Epoch epoch) {
+  if (vehicle.is_external) vehicle.position = world_.get_position(vehicle.user, epoch);
   if (epoch >= vehicle.tile_expiry_epoch) update_tile(vehicle, epoch);
   if (epoch >= vehicle.fade_expiry_epoch) update_fade(vehicle, epoch);
   if (epoch >= vehicle.cell_expiry_epoch) update_cell_proximity(vehicle, epoch);
@@ -62,7 +66,7 @@ void VehicleTracker::update_tile(Vehicle& vehicle, Epoch epoch) const {
   vehicle.tile = get_tile(get_position(vehicle, epoch));
   vehicle.tile_centre = get_tile_centre(vehicle.tile);
   vehicle.next_tile.reset();
-  if (!vehicle.is_moving()) {
+  if (vehicle.is_external || !vehicle.is_moving()) {
     vehicle.tile_expiry_epoch = epoch + unlimited_epochs;
     return;
   }
@@ -114,6 +118,20 @@ void VehicleTracker::update_fade(Vehicle& vehicle, Epoch epoch) {
   }
 }
 
+/// Returns when `user`, which is in `cell` in `epoch`, entered it, or 0 if it started there.
+Epoch VehicleTracker::find_entry_epoch(UserId user, const GroundCell& cell, Epoch epoch) const {
+  const auto is_outside = [&](Epoch each) {
+    return !cell.covers_point(world_.get_position(user, each));
+  };
+  for (Epoch step = 1; epoch > 0; step *= 2) {
+    const Epoch earlier_epoch = std::max<Epoch>(epoch - step, 0);
+    if (is_outside(earlier_epoch))
+      return *std::ranges::partition_point(std::views::iota(earlier_epoch, epoch + 1), is_outside);
+    epoch = earlier_epoch;
+  }
+  return 0;
+}
+
 void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const {
   double step_km = std::numeric_limits<double>::infinity();
   // An external terminal can leave a cell without crossing its margin, and must report that.
@@ -123,10 +141,13 @@ void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const 
     for (const GroundCell& cell : network_.cells) {
       const double outside_km = get_length(position - cell.position) - cell.radius_km;
       vehicle.near_cell |= outside_km <= cell_margin_km;
-      // The vehicle crossed no edge before the previous result expired.
-      if (outside_km <= 0 &&
-          !cell.covers_point(world_.get_position(
-              vehicle.user, std::max<Epoch>(vehicle.cell_expiry_epoch, 1) - 1))) {
+      if (outside_km <= 0 && vehicle.cell_expiry_epoch == Vehicle::expired) {
+        vehicle.cell_entry_epoch =
+            std::max(vehicle.cell_entry_epoch, find_entry_epoch(vehicle.user, cell, epoch));
+      } else if (outside_km <= 0 &&
+                 !cell.covers_point(world_.get_position(
+                     vehicle.user, std::max<Epoch>(vehicle.cell_expiry_epoch, 1) - 1))) {
+        // The vehicle crossed no edge before the previous result expired.
         vehicle.cell_entry_epoch = epoch;
       }
       step_km = std::min(

@@ -29,8 +29,9 @@ struct Vehicle {
   float speed_km_per_epoch = 0;  ///< An upper bound.
   bool near_cell = false;        ///< Set for moving vehicles only.
   bool is_external = false;
+  bool has_moved = false;  ///< An external terminal has moved since it requested its admission.
 
-  bool is_moving() const { return speed_km_per_epoch > 0 || is_external; }
+  bool is_moving() const { return speed_km_per_epoch > 0 || has_moved; }
   void expire_at(Epoch epoch) {
     expiry_epoch = tile_expiry_epoch = fade_expiry_epoch = cell_expiry_epoch = epoch;
   }
@@ -58,6 +59,7 @@ class VehicleTracker {
   void update_tile(Vehicle& vehicle, Epoch epoch) const;
   void update_fade(Vehicle& vehicle, Epoch epoch);
   void update_cell_proximity(Vehicle& vehicle, Epoch epoch) const;
+  Epoch find_entry_epoch(UserId user, const GroundCell& cell, Epoch epoch) const;
   void locate_fades(Epoch epoch);
 
   const Network& network_;

@@ -46,10 +46,11 @@ void WorldRadio::extend_users(std::uint32_t end_user) {
   }
 }
 
-void WorldRadio::schedule_move(UserId user, Epoch epoch) {
+void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
   Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
   vehicle = tracker_.make_vehicle(user);
   vehicle.move_epoch = epoch;
+  vehicle.has_moved = has_moved;
 }
 
 void WorldRadio::handle_network_change() {
@@ -126,7 +127,8 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
           .moving = vehicle.is_moving(),
           .faded = vehicle.fade != Fade{},
           .near_cell = vehicle.near_cell,
-          .expiry_epoch = vehicle.expiry_epoch};
+          .expiry_epoch = vehicle.expiry_epoch,
+          .moves_on_command = vehicle.is_external};
 }
 
 BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {

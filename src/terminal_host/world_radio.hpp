@@ -21,8 +21,8 @@ class WorldRadio : public terminal::Radio {
   /// Adds the antennas of the users below `end_user` that have none.
   void extend_users(std::uint32_t end_user);
   /// Call when the world's position of an external `user` has changed from `epoch` on, which is
-  /// the current or the next epoch.
-  void schedule_move(UserId user, Epoch epoch);
+  /// the current or the next epoch. See `Vehicle::has_moved`.
+  void schedule_move(UserId user, Epoch epoch, bool has_moved);
   /// Makes vehicles measure their distance to the cells again.
   void handle_network_change();
 

@@ -17,5 +17,94 @@ TEST_F(CustomerRequestTest, RequestWithAMoveIsDecidedAtTheNewPosition) {
   }
 }
 
+TEST_F(CustomerRequestTest, CellAdmitsStationaryCustomers) {
+  const std::uint32_t created = admit_terminal(cell);
+  const std::uint32_t moved = admit_terminal(west);
+  change_terminal(moved, {make_move(east), make_release()});
+  change_terminal(moved, {make_move(cell), make_request()});
+  run_for(3s);
+  EXPECT_EQ(get_terminal(moved).state(), "admitted");
+  change_terminal(created, {make_move(get_region(cell) == get_region(west) ? east : west)});
+  run_for(3s);
+  EXPECT_THAT(list_serving_regions(created), testing::ElementsAre(testing::Ne(get_region(cell))));
+}
+
+TEST_F(CustomerRequestTest, RepeatOfARefusedRequestIsDecidedAgain) {
+  const wire::HostQuery request = make_request(3'000'000'000);
+  const std::uint32_t user = create_terminal(west, {request});
+  run_for(1s);
+  ASSERT_EQ(get_terminal(user).state(), "refused");
+  EXPECT_EQ(change_terminal(user, {request}).state(), "requesting");
+  run_for(1s);
+  EXPECT_EQ(find_entry(get_region(west), user)->sequence, 2);
+}
+
+TEST_F(CustomerRequestTest, RequestsThatReplaceEachOtherBecomeOverdue) {
+  const std::uint32_t user = create_terminal(west);
+  for (const NodeAddress replica : list_replicas(get_region(west))) {
+    if (get_node(replica).get_metrics().at("leader") == 0)
+      cluster.execute_command({Operation::pause, replica});
+  }
+  const Time deadline = cluster.get_time() + 5s;
+  for (std::uint32_t rate_bps = 1000;
+       cluster.get_time() < deadline && get_terminal(user).state() != "refused"; ++rate_bps) {
+    change_terminal(user, {make_request(rate_bps)});
+    run_for(1s);
+  }
+  EXPECT_EQ(get_terminal(user).reason(), to_index(AdmissionReason::commit_timeout));
+}
+
+TEST_F(CustomerRequestTest, MoveThatIsReplacedWithinItsEpochSuspendsNothing) {
+  const std::uint32_t user = admit_terminal(west);
+  run_for(get_epoch_start(get_epoch(cluster.get_time()) + 1) - cluster.get_time());
+  change_terminal(user, {make_move(east)});
+  run_for(80ms);
+  change_terminal(user, {make_move(west)});
+  run_for(1s);
+  EXPECT_EQ(get_node(customer_host).get_metrics().at("suspensions_total"), 0);
+}
+
+class CustomerEventTest : public CustomerClusterTest {
+ protected:
+  /// Reads the changes since the previous call into `last_event`, as `/v1/events` does.
+  void read_events(const std::string& fleet = "") {
+    wire::HostQuery query;
+    query.set_user(deployment.network.get_first_user(customer_host.index));
+    query.mutable_list_terminals()->set_max_count(10);
+    query.mutable_list_terminals()->set_fleet(fleet);
+    query.mutable_list_terminals()->set_changed_after(change_number);
+    const wire::HostAnswer answer = send_query(query);
+    change_number = answer.page().change_number();
+    if (!answer.snapshots().empty()) last_event = answer.snapshots(0);
+  }
+
+  std::int64_t change_number = 0;
+  wire::UserSnapshot last_event;
+};
+
+TEST_F(CustomerEventTest, LastEventFollowsSuspensionAndResumption) {
+  const std::uint32_t user = admit_terminal(west);
+  change_terminal(user, {make_move({0, -100})});
+  for (int step = 0; step < 3000; ++step) {
+    run_for(1ms);
+    const std::string state = get_terminal(user).state();
+    read_events();
+    ASSERT_EQ(last_event.state(), state);
+  }
+  EXPECT_GT(get_node(customer_host).get_metrics().at("suspensions_total"), 0);
+}
+
+TEST_F(CustomerEventTest, DepartureFromAFleetIsListedAfterARestart) {
+  wire::HostQuery command;
+  command.set_set_fleet("north");
+  const std::uint32_t user = create_terminal(west, {command});
+  read_events("north");
+  command.set_set_fleet("south");
+  change_terminal(user, {command});
+  restart_nodes({customer_host});
+  read_events("north");
+  EXPECT_EQ(last_event.fleet(), "south");
+}
+
 }  // namespace
 }  // namespace skylease

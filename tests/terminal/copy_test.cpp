@@ -37,5 +37,20 @@ TEST_F(CopyBeyondTheLinkLimit, ReplacesAndReportsALinkBeforeItsMapTimeout) {
   EXPECT_THAT(reports.back().row.lost_nodes, testing::ElementsAre(AccessNodeId{0}));
 }
 
+using PartialCopyTest = GroupFixture;
+
+TEST_F(PartialCopyTest, DoesNotKeepAWholeFloorWaiting) {
+  constexpr std::uint32_t min_rate_bps = 2'000'000;
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 2});
+  const Floor part = make_floor(min_rate_bps / 2);
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_floor_grant(part)}});
+  renew_links({0, 1}, 2, 2);
+  send_map(2, 2, {{make_floor_grant(make_floor(min_rate_bps))}});
+  send_map(1, 3, {{make_floor_grant(part, GrantOrigin::protection, FloorKind::copy)}});
+  renew_links({0, 2}, 3, 3);
+  EXPECT_THAT(group.get_links(user),
+              testing::Contains(testing::Field(&HeldLink::node, AccessNodeId{2})));
+}
+
 }  // namespace
 }  // namespace skylease::terminal
