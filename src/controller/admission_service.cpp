@@ -294,6 +294,11 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     const LedgerEntry* entry = transfers_.find_current_entry(report.user);
     if (entry && entry->state == LedgerState::transferred)
       send_redirect(*entry, entry->sequence, node);
+    // Only an admitted terminal reports, so the ledger has lost its entry or the report is old.
+    const bool is_unknown =
+        !entry || entry->state == LedgerState::refused || entry->state == LedgerState::released;
+    if (is_unknown && environment_.replica.is_ready() && !proposals_.contains(report.user))
+      downlinks_.add_answer(node, {.user = report.user, .kind = AnswerKind::unknown});
   }
 }
 

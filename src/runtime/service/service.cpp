@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/service/terminal_recovery.hpp"
-
 namespace skylease::runtime {
 namespace {
 
@@ -37,6 +35,7 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
 void Service::run_cluster() {
   start_nodes();
   layout_.start_polling();
+  ledger_relay_.start_polling();
   while (!interrupt_.is_interrupted() && !is_stop_requested_) {
     run_step("handle an event", [this] { wait_for_work(); });
     run_step("restart failed nodes", [this] { restart_failed_nodes(); });
@@ -209,8 +208,7 @@ bool Service::has_service_resumed(const Answers& answers) {
   if (ready_leader_count < active_count) return false;
   bool are_hosts_ready = true;
   for (const NodeAddress host : list_terminal_hosts()) {
-    if (!answers.at(host).metrics().empty() &&
-        recover_external_terminals(deployment_, observer_, host)) {
+    if (!answers.at(host).metrics().empty() && ledger_relay_.has_recovered_terminals(host)) {
       recovered_hosts_.insert(host);
     } else {
       are_hosts_ready = false;

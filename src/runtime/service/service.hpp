@@ -7,6 +7,7 @@
 #include "runtime/launcher/launcher_base.hpp"
 #include "runtime/service/answer_gatherer.hpp"
 #include "runtime/service/layout_exchange.hpp"
+#include "runtime/service/ledger_relay.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "runtime/system/memory_monitor.hpp"
 
@@ -144,6 +145,7 @@ class Service : private LauncherBase {
   OperatorSocket socket_;
   MemoryMonitor memory_;
   LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
+  LedgerRelay ledger_relay_{io_, clock_, deployment_, supervisor_, observer_};
   bool is_stop_requested_ = false;
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
   std::optional<Rollout> rollout_;
