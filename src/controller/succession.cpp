@@ -9,6 +9,10 @@
 namespace skylease::controller {
 namespace {
 
+/// Lets the undrained members of all ranks campaign first, but no isolated one.
+constexpr Duration drained_candidacy_delay = 300ms;
+static_assert(drained_candidacy_delay < isolated_candidacy_delay);
+
 wire::Message make_offer() {
   wire::Message offer;
   offer.mutable_successor_offer();
@@ -19,7 +23,8 @@ wire::Message make_offer() {
 
 void Succession::check_gateway_contact() {
   raft::Replica& replica = environment_.replica;
-  replica.set_candidacy_delay(gateways_.has_contact() ? 0ms : isolated_candidacy_delay);
+  const Duration delay = is_draining_ ? drained_candidacy_delay : 0ms;
+  replica.set_candidacy_delay(gateways_.has_contact() ? delay : isolated_candidacy_delay);
   if (!replica.is_leader() || !gateways_.is_reply_overdue()) return;
   wire::Message query;
   query.mutable_successor_query();

@@ -80,8 +80,8 @@ std::string describe_recovery_risk(RegionId region, const NodeState& source, con
       source.get_metric("last_log_term"));
   if (!absent.empty()) {
     text += fmt::format(
-        "The absent replicas ({}) must never start from their old disks. Those on this machine are "
-        "set aside; delete those on others.\n",
+        "The absent replicas ({}) lose their later entries. Disks on this machine are set aside; "
+        "the others are overwritten when they return.\n",
         describe_nodes(absent));
   }
   return text;

@@ -20,6 +20,12 @@ void Applier::apply_committed_entries() {
   }
 }
 
+void Applier::reset_state() {
+  member_.host.load_snapshot({});
+  applied_index_ = 0;
+  bytes_since_snapshot_ = 0;
+}
+
 // Waiting for as many bytes as the last snapshot had bounds the write amplification.
 bool Applier::is_compaction_due() const {
   return bytes_since_snapshot_ > std::max(member_.options.snapshot_threshold_bytes,

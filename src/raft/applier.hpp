@@ -11,6 +11,8 @@ class Applier {
 
   Index get_applied_index() const { return applied_index_; }
   void apply_committed_entries();
+  /// Returns the host to its initial state.
+  void reset_state();
   bool is_compaction_due() const;
   /// Takes a snapshot. Entries after `retention_index` stay in memory for followers.
   void compact_log(Index retention_index);

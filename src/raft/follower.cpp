@@ -4,12 +4,28 @@
 
 namespace skylease::raft {
 
-// Committed entries match every later leader's, so no search for the common prefix is needed.
+// Committed entries match every later leader's, so no search for the common prefix is needed. The
+// exception is a forced recovery; see `contradicts_committed_log`.
 Follower::Follower(LocalMember& member, std::size_t leader_index, Time now)
     : member_(member),
       leader_index_(leader_index),
       entries_(member.get_commit_index()),
       next_acknowledgement_time_(now) {}
+
+bool Follower::contradicts_committed_log(const wire::Append& append) const {
+  const Log& log = member_.get_log();
+  const LogPosition base = log.get_position(log.get_base_index());
+  const auto is_contradiction = [&](LogPosition position) {
+    if (position.index < base.index) return position.term > base.term;
+    return position.index <= member_.get_commit_index() && !log.contains_position(position);
+  };
+  Index index = append.previous_index();
+  if (is_contradiction({append.previous_term(), index})) return true;
+  for (const wire::Entry& entry : append.entries()) {
+    if (is_contradiction({entry.term(), ++index})) return true;
+  }
+  return false;
+}
 
 void Follower::handle_append(const wire::Append& append) {
   acknowledgement_pending_ = true;
@@ -18,11 +34,12 @@ void Follower::handle_append(const wire::Append& append) {
   leader_commit_index_ = std::max(leader_commit_index_, append.commit_index());
 
   const LogPosition previous{append.previous_term(), append.previous_index()};
-  if (member_.get_log().contains_position(previous)) entries_.skip_through(previous.index);
+  match_position(previous);
   if (append.has_chunk()) receive_chunk(previous, append.chunk());
   Index index = previous.index;
   for (const wire::Entry& entry : append.entries()) {
     entries_.insert_item(++index, decode_entry(entry));
+    if (index <= member_.get_commit_index()) match_position({entry.term(), index});
   }
   store_contiguous_entries();
 
@@ -43,6 +60,7 @@ void Follower::handle_timer(Time now) {
   wire::Acknowledgement& acknowledgement = *message.mutable_acknowledgement();
   acknowledgement.set_timestamp_us(timestamp_us_);
   acknowledgement.set_round(round_);
+  acknowledgement.set_declines_leadership(member_.declines_leadership);
   acknowledgement.set_durable_index(acknowledged_index_);
   if (incoming_) {
     // A datagram has room for one bitmap.
@@ -59,6 +77,12 @@ Time Follower::get_next_timer() const {
   return acknowledgement_pending_ ? next_acknowledgement_time_ : infinite_time;
 }
 
+void Follower::match_position(LogPosition position) {
+  if (!member_.get_log().contains_position(position)) return;
+  entries_.skip_through(position.index);
+  is_match_verified_ |= position.index == entries_.get_contiguous();
+}
+
 void Follower::receive_chunk(LogPosition position, const wire::SnapshotChunk& chunk) {
   if (position.index <= entries_.get_contiguous()) return;
   if (!incoming_ || incoming_->snapshot.position < position) {
@@ -72,7 +96,7 @@ void Follower::receive_chunk(LogPosition position, const wire::SnapshotChunk& ch
   if (incoming_->chunks.get_contiguous() == incoming_->chunk_count) {
     member_.storage.install_snapshot(std::move(incoming_->snapshot));
     incoming_.reset();
-    entries_.skip_through(position.index);
+    match_position(position);
   }
 }
 
@@ -86,6 +110,7 @@ void Follower::store_contiguous_entries() {
 }
 
 Index Follower::get_durable_index() const {
+  if (!is_match_verified_) return 0;
   return std::min(entries_.get_contiguous(), member_.storage.get_durable_index());
 }
 

@@ -14,6 +14,9 @@ class Follower {
   Follower(LocalMember& member, std::size_t leader_index, Time now);
 
   std::size_t get_leader_index() const { return leader_index_; }
+  /// Whether the leader has another entry at an index that this member knows as committed. Only a
+  /// forced recovery without this member causes that.
+  bool contradicts_committed_log(const wire::Append& append) const;
   void handle_append(const wire::Append& append);
   /// Sends an acknowledgement if one is due.
   void handle_timer(Time now);
@@ -26,6 +29,8 @@ class Follower {
     ReceiveWindow<std::string> chunks;
   };
 
+  /// `position` is in the leader's log.
+  void match_position(LogPosition position);
   void receive_chunk(LogPosition position, const wire::SnapshotChunk& chunk);
   void store_contiguous_entries();
   Index get_durable_index() const;
@@ -39,6 +44,8 @@ class Follower {
   std::uint64_t timestamp_us_ = 0;
   std::uint64_t round_ = 0;
   Index acknowledged_index_ = 0;
+  /// False while `entries_` only assumes that the committed entries match the leader's.
+  bool is_match_verified_ = false;
   bool acknowledgement_pending_ = false;
   Time next_acknowledgement_time_;
 };

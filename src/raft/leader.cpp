@@ -61,8 +61,18 @@ bool Leader::start_transfer(std::size_t member_index, Time now) {
   return true;
 }
 
-void Leader::resign_leadership(Time now) {
-  for (const std::size_t index : member_.get_membership().slots) start_transfer(index, now);
+void Leader::resign_leadership(bool is_required, Time now) {
+  for (const bool accepts_declining : {false, true}) {
+    for (const std::size_t index : member_.get_membership().slots) {
+      // A transfer blocks proposals, so it is not repeated to a member whose disk makes no
+      // progress.
+      const Peer* const peer = find_peer(index);
+      if (peer && (accepts_declining || !peer->declines_leadership) &&
+          peer->durable_index >= peer->failed_transfer_index)
+        start_transfer(index, now);
+    }
+    if (transfer_ || !is_required) return;
+  }
 }
 
 void Leader::request_replacement(Replacement replacement, Time now) {
@@ -100,6 +110,7 @@ void Leader::handle_acknowledgement(std::size_t member_index, const MemberStatus
   if (send_time > peer.newest_send_time) {
     peer.newest_send_time = send_time;
     peer.contact_time = now;
+    peer.declines_leadership = acknowledgement.declines_leadership();
   }
   // Each field is monotonic within an incarnation, so the order of arrival does not matter.
   peer.status.voting |= status.voting;
@@ -112,6 +123,7 @@ void Leader::handle_acknowledgement(std::size_t member_index, const MemberStatus
 void Leader::handle_timer(Time now) {
   if (transfer_ &&
       (now >= transfer_->deadline || !get_peer(transfer_->member_index).can_succeed(now))) {
+    get_peer(transfer_->member_index).failed_transfer_index = member_.get_log().get_last_index();
     transfer_.reset();
   }
   // A successor that lacks the last entry would not get this member's vote.
@@ -174,7 +186,8 @@ void Leader::advance_membership(Time now) {
     Membership next{current.slots};
     const std::size_t replaced_index =
         std::exchange(next.slots[current.joining->slot], current.joining->member_index);
-    if (replaced_index == member_.options.member_index) return resign_leadership(now);
+    if (replaced_index == member_.options.member_index)
+      return resign_leadership(/*is_required=*/true, now);
     return append_membership(std::move(next), now);
   }
   for (auto [slot, index] : learners_) {

@@ -34,8 +34,9 @@ class Leader {
   /// Followers that still hear this leader then need not wait for their election timeout.
   void announce_step_down(Time now);
   bool start_transfer(std::size_t member_index, Time now);
-  /// Transfers to the member in the lowest slot that can take over.
-  void resign_leadership(Time now);
+  /// Transfers to the member in the lowest slot that can take over. One that declines leadership is
+  /// chosen only if `is_required` and no other can.
+  void resign_leadership(bool is_required, Time now);
   /// Requires that the term's first entry is committed. Otherwise a learner could get a newer log
   /// than a candidate that needs its vote, without being able to campaign itself.
   void request_replacement(Replacement replacement, Time now);
@@ -57,6 +58,8 @@ class Leader {
     Index durable_index = 0;
     std::uint64_t round = 0;
     Time newest_send_time = Time::min();  ///< Of the datagrams that it has acknowledged.
+    bool declines_leadership = false;
+    Index failed_transfer_index = 0;  ///< The last index when a transfer to it was abandoned.
 
     bool can_succeed(Time now) const { return now < contact_time + leader_contact_timeout; }
     bool is_responsive(Time now) const { return now < contact_time + check_quorum_timeout; }

@@ -44,6 +44,13 @@ void LocalMember::send_message(std::size_t member_index, wire::Message message) 
   host.send_to_member(member_index, std::string_view(buffer.data(), message.GetCachedSize()));
 }
 
+void LocalMember::discard_log() {
+  incarnation = random.draw_bits() | 1;
+  voting = false;
+  forced_term = 0;
+  storage.discard_log();
+}
+
 void LocalMember::accept_promotion() {
   storage.clear_data_lost();
   voting = !storage.is_data_lost();

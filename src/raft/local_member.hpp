@@ -32,6 +32,8 @@ struct LocalMember {
   void send_message(std::size_t member_index, wire::Message message) const;
   /// Call while this incarnation is known to have caught up, until `voting` is set.
   void accept_promotion();
+  /// Continues like a new incarnation with an empty disk.
+  void discard_log();
 
   Options options;
   Host& host;
@@ -39,6 +41,7 @@ struct LocalMember {
   std::uint64_t incarnation;
   /// False after any restart, because a replica cannot tell whether its disk is old.
   bool voting;
+  bool declines_leadership = false;  ///< It is to lead only if no other member can.
   Storage storage;
   Membership initial_membership = Membership::make_initial(options.member_count);
   /// A committed membership gave this replica's slot to a later member. Its own log never says so.

@@ -1,6 +1,7 @@
 #include "raft/replica.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -89,6 +90,15 @@ void Replica::State::handle_append(std::size_t sender_index, const wire::Message
     return election.handle_step_down(sender_index, now);
   }
   if (!follower) follower.emplace(member, sender_index, now);
+  if (follower->contradicts_committed_log(message.append())) {
+    spdlog::warn(
+        "the log through index {} contradicts that of term {}, which follows a recovery; "
+        "discarding it",
+        member.get_commit_index(), message.term());
+    member.discard_log();
+    applier.reset_state();
+    follower.emplace(member, sender_index, now);
+  }
   election.handle_leader_contact(sender_index, now);
   follower->handle_append(message.append());
   if (message.append().transfer_leadership() && member.voting && member.find_own_slot()) {
@@ -234,11 +244,23 @@ bool Replica::transfer_leadership(std::size_t member_index, Time now) {
 }
 
 void Replica::resign_leadership(Time now) {
-  if (is_leader()) state_->leader->resign_leadership(now);
+  if (is_leader()) state_->leader->resign_leadership(/*is_required=*/false, now);
 }
 
 void Replica::request_replacement(Replacement replacement, Time now) {
   if (is_ready()) state_->leader->request_replacement(replacement, now);
+}
+
+// A candidate is an initial member, and so is in every earlier membership. The first commit needs
+// all members, and none of them then votes for an empty log, so only one membership commits.
+void Replica::set_founding_membership(const Membership& membership) {
+  LocalMember& member = state_->member;
+  const std::size_t own_index = member.options.member_index;
+  if (!member.options.is_group_unused || member.forced_term > initial_term ||
+      own_index >= member.options.member_count || !membership.contains(own_index))
+    return;
+  member.forced_membership = membership;
+  member.forced_term = initial_term;
 }
 
 bool Replica::is_member() const { return state_->member.find_own_slot().has_value(); }
@@ -249,7 +271,10 @@ const Membership& Replica::get_committed_membership() const {
   return state_->member.get_committed_membership();
 }
 
-void Replica::set_candidacy_delay(Duration delay) { state_->election.set_candidacy_delay(delay); }
+void Replica::set_candidacy_delay(Duration delay) {
+  state_->election.set_candidacy_delay(delay);
+  state_->member.declines_leadership = delay > Duration::zero();
+}
 
 void Replica::force_recovery(Term min_term, bool is_voting, const Membership& membership,
                              Time now) {

@@ -67,11 +67,15 @@ class Replica {
   /// Returns false, without effect, unless this replica leads and the target is a responsive voter.
   /// During a transfer, the target must also have synced the log before the present one.
   bool transfer_leadership(std::size_t member_index, Time now);
-  /// As `transfer_leadership`, to the best-ranked member that can take over.
+  /// As `transfer_leadership`, to the best-ranked member that can take over and has no candidacy
+  /// delay.
   void resign_leadership(Time now);
   /// Starts to replace the member of a slot, unless that is already the same or a later one. Has an
   /// effect only on a ready leader and in its term, so callers repeat it.
   void request_replacement(Replacement replacement, Time now);
+  /// With `is_group_unused`, makes `membership` apply while the log is empty, so that the group can
+  /// be created without a member that was replaced before it ever ran.
+  void set_founding_membership(const Membership& membership);
   /// False until this replica's log makes it a member, and once it knows that it was replaced.
   bool is_member() const;
   /// Returns the last membership in the log. These references are valid until the next event.

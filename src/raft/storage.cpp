@@ -65,6 +65,12 @@ void Storage::install_snapshot(Snapshot snapshot) {
   compact_log(std::move(snapshot), position.index);
 }
 
+void Storage::discard_log() {
+  limit_durable_index(0);
+  state_ = {.term = state_.term, .data_lost = true};
+  needs_replacement_ = true;
+}
+
 void Storage::flush_changes(Time now) {
   if (now < get_next_timer()) return;
   using enum DiskWrite::Operation;

@@ -21,7 +21,7 @@ class Storage {
   Index get_durable_index() const { return durable_.last_index; }
   bool is_term_durable() const { return durable_.term == state_.term; }
   /// Stays true until the effect of `clear_data_lost` is synced.
-  bool is_data_lost() const { return durable_.data_lost; }
+  bool is_data_lost() const { return state_.data_lost || durable_.data_lost; }
   /// True from a failed write until the file has been replaced.
   bool is_failing() const { return failing_; }
 
@@ -35,6 +35,8 @@ class Storage {
   void compact_log(Snapshot snapshot, Index discard_index);
   /// Replaces the whole log with a leader's snapshot.
   void install_snapshot(Snapshot snapshot);
+  /// Keeps only the term, and marks the log as lost.
+  void discard_log();
 
   /// Submits a write if `get_next_timer()` is due.
   void flush_changes(Time now);

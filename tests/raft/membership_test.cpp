@@ -79,6 +79,31 @@ TEST(MembershipTest, OldDiskAndReplacedMembersElectNoLeader) {
   EXPECT_FALSE(group.run_until([&] { return group.find_leader().has_value(); }, 10s));
 }
 
+TEST(MembershipTest, GroupIsCreatedWithTheReplacementOfAMemberThatNeverRan) {
+  TestGroup group({.member_count = 3, .is_group_unused = true});
+  group.get_member(2).kill_process();
+  group.run_for(2s);
+  ASSERT_EQ(group.find_leader(), std::nullopt);
+  group.replace_member(2);
+  ASSERT_TRUE(group.run_until_converged());
+  EXPECT_TRUE(group.commit_entries(1));
+}
+
+TEST(MembershipTest, ReplacementsDuringTheCreationOfAGroupLeaveOneLog) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    TestGroup group(
+        {.seed = seed, .member_count = 3, .loss_probability = 0.1, .is_group_unused = true});
+    group.start_load(1, 50ms);
+    for (int count = 0; count < 3; ++count) {
+      group.run_for(from_seconds(group.get_random().draw_uniform(0, 0.6)));
+      group.replace_member(group.get_random().draw_index(3));
+    }
+    group.run_for(3s);
+    group.stop_load();
+    EXPECT_TRUE(group.run_until_converged(20s)) << "seed " << seed;
+  }
+}
+
 TEST(MembershipTest, ForcedRecoveryRestoresAMembershipThatAllDisksLost) {
   TestGroup group({.member_count = 3});
   for (std::size_t slot = 0; slot < 3; ++slot) group.replace_member(slot);

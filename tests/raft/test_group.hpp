@@ -31,6 +31,7 @@ struct GroupOptions {
   Duration max_delay = 80ms;
   /// Draws nine tenths of the delay's range once per pair of members, and not per datagram.
   bool delay_per_pair = false;
+  bool is_group_unused = false;  ///< See `Options`.
 };
 
 struct Datagram {
@@ -87,6 +88,8 @@ class TestGroup {
 
   /// Checks that all members reach the same `state_hash` after `applied_count` entries.
   void check_state(std::size_t applied_count, std::uint64_t state_hash);
+  /// Permits other entries after the first `count`, as a forced recovery does.
+  void truncate_committed_entries(std::size_t count) { state_hashes_.resize(count); }
   /// Checks that only one incarnation ever leads `term`.
   void check_leader(Term term, std::uint64_t incarnation_seed);
   Term get_highest_leader_term() const { return leaders_.rbegin()->first; }

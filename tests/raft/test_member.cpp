@@ -20,7 +20,7 @@ void check_invariant(bool condition, const char* description) {
 }
 
 TestMember::TestMember(TestGroup& group, std::size_t index) : group_(group), index_(index) {
-  start_process(true);
+  start_process(!group.get_options().is_group_unused);
 }
 
 void TestMember::kill_process() {
@@ -76,6 +76,11 @@ void TestMember::transfer_leadership(std::size_t member_index) {
   finish_event();
 }
 
+void TestMember::resign_leadership() {
+  replica_->resign_leadership(read_clock());
+  finish_event();
+}
+
 void TestMember::force_recovery(Term min_term, bool is_voting) {
   replica_->force_recovery(min_term, is_voting, group_.get_target_membership(), read_clock());
   finish_event();
@@ -94,6 +99,7 @@ void TestMember::handle_timer() {
   for (std::size_t slot = 0; const std::size_t index : group_.get_target_membership().slots) {
     replica_->request_replacement({slot++, index}, read_clock());
   }
+  replica_->set_founding_membership(group_.get_target_membership());
   replica_->handle_timer(read_clock());
   finish_event();
   check_invariant(process_.next_timer > group_.get_time(), "handle_timer advances the timer");
@@ -125,6 +131,11 @@ std::string TestMember::save_snapshot() {
 }
 
 void TestMember::load_snapshot(std::string_view snapshot) {
+  if (snapshot.empty()) {
+    check_invariant(std::exchange(may_discard_log, false), "no committed entry is discarded");
+    process_.applied_count = process_.state_hash = 0;
+    return;
+  }
   constexpr std::size_t word_bytes = sizeof(std::uint64_t);
   check_invariant(snapshot.size() >= 2 * word_bytes, "a snapshot is not truncated");
   std::memcpy(&process_.applied_count, snapshot.data(), word_bytes);
@@ -141,7 +152,7 @@ void TestMember::start_process(bool first_start) {
   process_.seed = group_.get_random().draw_bits();
   process_.clock_offset = from_seconds(group_.get_random().draw_uniform(-1000, 1000));
   replica_.emplace(Options{index_, options.member_count, first_start, process_.seed,
-                           options.snapshot_threshold_bytes},
+                           options.snapshot_threshold_bytes, options.is_group_unused},
                    disk, static_cast<Host&>(*this), read_clock());
   finish_event();
 }

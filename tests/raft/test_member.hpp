@@ -42,6 +42,7 @@ class TestMember : private Host {
   std::uint64_t request_confirmation();
   void transfer_leadership(std::size_t member_index);
   void set_candidacy_delay(Duration delay) { replica_.value().set_candidacy_delay(delay); }
+  void resign_leadership();
   void force_recovery(Term min_term, bool is_voting);
 
   void receive_datagram(std::size_t source, const std::string& payload);
@@ -52,6 +53,7 @@ class TestMember : private Host {
   DiskImage disk;
   Duration sync_delay = default_sync_delay;
   bool disk_full = false;
+  bool may_discard_log = false;  ///< Once.
   std::size_t write_count = 0;
   std::size_t snapshot_load_count = 0;
 
