@@ -11,6 +11,7 @@
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/system/daemon.hpp"
 #include "scenario/customers.hpp"
+#include "scenario/host_placement.hpp"
 
 namespace skylease {
 namespace {
@@ -38,6 +39,25 @@ void add_customer_hosts(const runtime::StateDirectory& state,
   if (get_customer_host_count(scenario) != stored_count) state.store_scenario(scenario);
 }
 
+void update_from_other_hosts(const runtime::LaunchOptions& options,
+                             const std::optional<HostSpec>& joining_host, Scenario& scenario) {
+  Scenario updated = options.state->read_scenario();
+  runtime::fetch_layout_changes(options, joining_host, updated);
+  if (updated.changes == scenario.changes &&
+      get_customer_host_count(updated) == get_customer_host_count(scenario))
+    return;
+  try {
+    options.state->store_scenario(updated);
+  } catch (const std::runtime_error& error) {
+    if (!find_named_host(scenario, options.host->name)) throw;
+    // The launcher learns the changes again, and retries.
+    return fmt::print(stderr, "warning: cannot store the other hosts' changes: {}\n", error.what());
+  }
+  scenario.changes = std::move(updated.changes);
+  scenario.hosts = std::move(updated.hosts);
+  scenario.populations = std::move(updated.populations);
+}
+
 void run_launcher(const UpArguments& arguments) {
   runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
                                 arguments.launch.options.host);
@@ -54,15 +74,8 @@ void run_launcher(const UpArguments& arguments) {
   std::optional<HostSpec> joining_host;
   if (!arguments.join_address.empty())
     joining_host = {launch.host.name, arguments.join_address, {}, arguments.join_zone};
-  // The others need not run when a machine that has joined starts again.
-  if (joining_host && has_joined(scenario, *joining_host)) joining_host.reset();
-  if (joining_host || (!state.has_started() && !state.is_first_start(launch.options.host))) {
-    runtime::fetch_layout_changes(launch.options, joining_host, scenario);
-    Scenario stored = state.read_scenario();
-    stored.changes = scenario.changes;
-    stored.hosts = scenario.hosts;
-    state.store_scenario(stored);
-  }
+  if (launch.options.host && (joining_host || !state.is_first_start(launch.options.host)))
+    update_from_other_hosts(launch.options, joining_host, scenario);
   if (!arguments.stays_in_foreground) {
     launch.options.start_handler = [&](const auto& /*control*/) {
       runtime::detach_daemon(

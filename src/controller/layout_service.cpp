@@ -40,16 +40,23 @@ void describe_bisection(const SplitSweeper& sweeper, std::uint32_t min_user_coun
 void LayoutService::request_replacements(Epoch epoch) const {
   const Network& network = environment_.network;
   const Region& region = network.get_region(environment_.region);
-  for (std::size_t index = network.count_slots(region); index < region.replicas.size(); ++index) {
+  raft::Membership latest = raft::Membership::make_initial(network.count_slots(region));
+  for (std::size_t index = latest.slots.size(); index < region.replicas.size(); ++index) {
     const ReplicaAddition& addition =
         network.get_controller(region.replicas[index]).addition.value();
     if (addition.first_epoch > epoch) continue;
+    latest.slots[addition.slot] = index;
+    if (approved_replacements_ && std::ranges::count(approved_replacements_->controllers(),
+                                                     to_index(region.replicas[index])) == 0)
+      continue;
     environment_.replica.request_replacement({addition.slot, index}, environment_.get_time());
   }
+  if (region.first_epoch == Region::inactive) environment_.replica.set_founding_membership(latest);
 }
 
 wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
-                                               const SplitSweeper* sweeper) const {
+                                               const SplitSweeper* sweeper) {
+  if (query.has_approved_replacements()) approved_replacements_ = query.approved_replacements();
   raft::Replica& replica = environment_.replica;
   wire::LayoutAnswer answer;
   if (const auto next = changes_.find(query.change_count()); next != changes_.end()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -18,8 +19,7 @@ class LayoutService {
   /// Makes a leader replace the members whose replacements are due in `epoch`.
   void request_replacements(Epoch epoch) const;
   /// `sweeper` is null unless this replica leads.
-  wire::LayoutAnswer answer_query(const wire::LayoutQuery& query,
-                                  const SplitSweeper* sweeper) const;
+  wire::LayoutAnswer answer_query(const wire::LayoutQuery& query, const SplitSweeper* sweeper);
 
   /// Stores the changes at the start of a Raft entry or snapshot. Returns the rest, a ledger batch.
   std::string_view apply_changes(std::string_view bytes);
@@ -28,6 +28,8 @@ class LayoutService {
  private:
   const Environment& environment_;
   std::map<std::uint32_t, wire::NumberedChange> changes_;
+  /// Absent in `run` and `simulate`, where the scenario schedules all replacements.
+  std::optional<wire::ControllerList> approved_replacements_;
 };
 
 }  // namespace skylease::controller

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+
+#include "scenario/host_placement.hpp"
 
 namespace skylease {
 namespace {
@@ -79,6 +82,38 @@ std::optional<LayoutChange> choose_layout_change(const Network& network,
     }
   }
   return std::nullopt;
+}
+
+wire::ControllerList list_due_replacements(const Scenario& scenario, const Network& network,
+                                           Time now) {
+  const auto get_host = [&](ControllerId id) {
+    return find_node_host(scenario, network, to_address(id));
+  };
+  wire::ControllerList due;
+  for (const Region& region : network.regions) {
+    // A scheduled replacement counts only from its epoch.
+    std::vector<ControllerId> latest(network.count_slots(region));
+    for (std::size_t index = 0; index < region.replicas.size(); ++index) {
+      const ControllerId id = region.replicas[index];
+      if (index < latest.size() ||
+          network.get_controller(id).addition->first_epoch <= get_epoch(now))
+        latest[network.get_slot(region, index)] = id;
+    }
+    std::map<ControllerId, std::set<std::size_t>> source_hosts;  // By pending replacement.
+    for (std::size_t index = 0; index < region.replicas.size(); ++index) {
+      const ControllerId id = region.replicas[index];
+      const ControllerId successor = latest[network.get_slot(region, index)];
+      if (id < successor && !network.get_controller(id).is_removed)
+        source_hosts[successor].insert(get_host(id));
+    }
+    std::set<std::size_t> occupied_hosts;
+    for (auto& [id, hosts] : source_hosts) {
+      if (!occupied_hosts.contains(get_host(id))) due.add_controllers(to_index(id));
+      hosts.erase(get_host(id));
+      occupied_hosts.merge(hosts);
+    }
+  }
+  return due;
 }
 
 std::optional<std::string> find_unfinished_change(const Network& network,

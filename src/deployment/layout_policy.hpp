@@ -21,6 +21,12 @@ std::optional<LayoutChange> choose_layout_change(const Network& network,
                                                  const LayoutAnswers& answers, Time now,
                                                  bool may_activate, bool may_split);
 
+/// Returns the added replicas that may replace a member now. One waits while its machine has a
+/// member of the same region that an earlier move takes away, so that no step is less tolerant of a
+/// machine's loss than the moves in their order.
+wire::ControllerList list_due_replacements(const Scenario& scenario, const Network& network,
+                                           Time now);
+
 /// Describes a move or split that has begun and not ended. `answers` covers all controllers.
 std::optional<std::string> find_unfinished_change(const Network& network,
                                                   const LayoutAnswers& answers, Time now);

@@ -43,6 +43,7 @@ struct ClusterState {
   bool is_resuming = false;  ///< Terminal hosts have restarted, and their users are not served yet.
   bool is_rotating_keys = false;
   std::vector<std::string> hosts_without_new_key;
+  std::vector<std::string> host_differences;
   int launcher_pid = 0;
   Nodes nodes;
 };

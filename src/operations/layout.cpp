@@ -21,7 +21,8 @@ json change_layout(const ClusterClient& client, const LayoutChange& change) {
     const json state = send_operator_request(client.get_directory(), proposal);
     if (state == "applied") return std::nullopt;
     if (state == "overtaken") proposal = nullptr;
-    return "region 0 has not committed the change, or the launcher has not stored it";
+    return "region 0 has not committed the change, or the launcher has not stored it; "
+           "a committed change continues after this command";
   });
   for (const json& warning : proposal.at("warnings"))
     fmt::print(stderr, "warning: {}\n", warning.get<std::string>());
@@ -33,7 +34,8 @@ void wait_for_layout(const ClusterClient& client) {
   client.wait_for([&] {
     const std::string text =
         send_operator_request(client.get_directory(), {{"command", "describe_unfinished_change"}});
-    return text.empty() ? std::nullopt : std::optional(text);
+    return text.empty() ? std::nullopt
+                        : std::optional(text + " (the change continues after this command)");
   });
 }
 

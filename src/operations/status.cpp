@@ -125,6 +125,7 @@ Json summarize_status(const ClusterState& cluster) {
           {"faults", std::move(faults)},
           {"rotating_keys", cluster.is_rotating_keys},
           {"hosts_without_new_key", cluster.hosts_without_new_key},
+          {"host_differences", cluster.host_differences},
           {"regions", std::move(regions)}};
 }
 
@@ -148,7 +149,8 @@ std::string render_status(const Json& status) {
          render_list("Down", status["nodes_down"]) +
          render_list("Clock not confirmed", status["nodes_with_unconfirmed_clock"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +
-         render_list("Hosts without the new key", status["hosts_without_new_key"]) + "\n" +
+         render_list("Hosts without the new key", status["hosts_without_new_key"]) +
+         render_list("Differences", status["host_differences"]) + "\n" +
          render_regions(status["regions"]);
 }
 

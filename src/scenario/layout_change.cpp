@@ -20,15 +20,6 @@ template <typename... Arguments>
   throw InputError(fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
-/// Whether `host` takes controllers after `changes`.
-bool accepts_replicas(const HostSpec& host, std::span<const LayoutChange> changes) {
-  bool accepts = std::ranges::count(host.roles, Role::controller) > 0;
-  for (const LayoutChange& change : changes) {
-    if (change.host == host.name) accepts = change.action != LayoutAction::retire_host;
-  }
-  return accepts;
-}
-
 class LayoutEditor {
  public:
   LayoutEditor(const Scenario& scenario, std::size_t change_index, Network& network)
@@ -56,7 +47,7 @@ class LayoutEditor {
       case LayoutAction::retire_host:
         return retire_host();
       case LayoutAction::activate_region:
-        network_.regions.at(change_.region).first_epoch = get_first_epoch();
+        network_.regions[to_index(find_region())].first_epoch = get_first_epoch();
         return;
       case LayoutAction::remove_replicas:
         for (const std::string& name : change_.replicas) {
@@ -222,12 +213,16 @@ class LayoutEditor {
     return bisection->smaller_part;
   }
 
-  void split_region() {
+  RegionId find_region() const {
     if (change_.region >= network_.regions.size()) {
       reject_change("region {} does not exist; expected 0 to {}", change_.region,
                     network_.regions.size() - 1);
     }
-    const auto parent = to_id<RegionId>(change_.region);
+    return to_id<RegionId>(change_.region);
+  }
+
+  void split_region() {
+    const RegionId parent = find_region();
     if (network_.get_region(parent).first_epoch == Region::inactive) {
       reject_change("region {} does not serve users yet", change_.region);
     }
@@ -268,6 +263,23 @@ void append_layout_change(LayoutChange change, Scenario& scenario, Network& netw
   apply_layout_change(scenario, scenario.changes.size() - 1, network);
 }
 
+std::optional<std::string> append_committed_change(std::string_view text, Scenario& scenario,
+                                                   Network& network) {
+  const std::size_t change_count = scenario.changes.size();
+  const std::size_t host_count = scenario.hosts.size();
+  try {
+    Network next = network;
+    append_layout_change(deserialize_layout_change(text), scenario, next);
+    network = std::move(next);
+    return std::nullopt;
+  } catch (const InputError& error) {
+    scenario.hosts.resize(host_count);
+    scenario.changes.resize(change_count);
+    scenario.changes.push_back({.action = LayoutAction::remove_replicas});
+    return error.what();
+  }
+}
+
 Network check_layout_change(const LayoutChange& change, Scenario scenario, Network network,
                             Time now) {
   if (const std::optional<Time> time = find_scheduled_change(scenario, now)) {
@@ -284,6 +296,14 @@ std::optional<Time> find_scheduled_change(const Scenario& scenario, Time now) {
       return change.at;
   }
   return std::nullopt;
+}
+
+bool accepts_replicas(const HostSpec& host, std::span<const LayoutChange> changes) {
+  bool accepts = std::ranges::count(host.roles, Role::controller) > 0;
+  for (const LayoutChange& change : changes) {
+    if (change.host == host.name) accepts = change.action != LayoutAction::retire_host;
+  }
+  return accepts;
 }
 
 bool has_joined(const Scenario& scenario, const HostSpec& host) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,11 @@ struct LayoutChange {
 void apply_layout_change(const Scenario& scenario, std::size_t change_index, Network& network);
 /// Adds `change` to `scenario`, and applies it. After an `InputError`, both are unusable.
 void append_layout_change(LayoutChange change, Scenario& scenario, Network& network);
+/// Appends the serialized change `text`, which region 0 has committed. If it is corrupt or
+/// impossible, appends a change without effect, so that later ones keep their indexes, and returns
+/// the reason. All machines reject the same changes.
+std::optional<std::string> append_committed_change(std::string_view text, Scenario& scenario,
+                                                   Network& network);
 
 /// Throws `InputError` unless `change` can be appended at `now`. Returns the resulting network.
 Network check_layout_change(const LayoutChange& change, Scenario scenario, Network network,
@@ -52,6 +58,8 @@ Network check_layout_change(const LayoutChange& change, Scenario scenario, Netwo
 
 /// Returns the time of a `[[changes]]` entry that is still to come at `now`.
 std::optional<Time> find_scheduled_change(const Scenario& scenario, Time now);
+/// Whether `host` takes controllers after `changes`.
+bool accepts_replicas(const HostSpec& host, std::span<const LayoutChange> changes);
 /// Whether `host` takes controllers, with this address and zone.
 bool has_joined(const Scenario& scenario, const HostSpec& host);
 

@@ -155,6 +155,13 @@ class Cluster:
         return reports
 
 
+def make_joining_host(host_a, name="d", zone="a"):
+    """`name` is one letter, which also determines the address."""
+    arguments = [name if argument == "a" else argument for argument in host_a.up_arguments]
+    return Cluster(host_a.program, host_a.directory.with_name(name), *arguments,
+                   "--join", f"{SUBNET}.{12 + ord(name) - ord('a')}", "--zone", zone)
+
+
 def start_hosts(hosts):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         statuses = list(executor.map(Cluster.start_cluster, hosts.values()))

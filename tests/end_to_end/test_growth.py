@@ -4,7 +4,7 @@ import concurrent.futures
 import shutil
 import time
 
-from lasting_cluster import SUBNET, USER_COUNT, Cluster, start_hosts, write_scenario
+from lasting_cluster import USER_COUNT, Cluster, make_joining_host, start_hosts, write_scenario
 from process_cluster import wait_until
 
 CROWD_COUNT = 3000
@@ -47,12 +47,6 @@ def wait_for_regions(cluster, region_count, user_count):
 def list_replicas(cluster):
     return [replica["name"] for region in cluster.get_status()["regions"]
             for replica in region["replicas"]]
-
-
-def make_joining_host(host_a):
-    arguments = ["d" if argument == "a" else argument for argument in host_a.up_arguments]
-    return Cluster(host_a.program, host_a.directory.with_name("d"), *arguments,
-                   "--join", f"{SUBNET}.15", "--zone", "a")
 
 
 def test_region_splits_under_load_while_its_leader_fails(program, tmp_path):

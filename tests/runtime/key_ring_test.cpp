@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/random.hpp"
 #include "protocol/token.hpp"
 #include "runtime/test_cluster.hpp"
 
@@ -89,6 +90,62 @@ TEST(KeyRingTest, EachOldTokenKeyLastsOneTokenLifetime) {
   EXPECT_FALSE(verifier.accepts_token(steps.front(), token_lifetime));
   EXPECT_TRUE(verifier.accepts_token(steps.back(), token_lifetime));
   EXPECT_TRUE(keys.make_credential(host, test_nodes).secondary_token_keys().empty());
+}
+
+TEST(KeyRingTest, RotationOfFormatVersion1Continues) {
+  wire::PreviousKeys stored;
+  stored.set_run_key(Key{1}.data(), key_bytes);
+  stored.set_token_key(Key{2}.data(), key_bytes);
+  EXPECT_EQ(KeyRing({3}, {4}, stored).list_run_keys(), (std::vector<Key>{{1}, {3}}));
+  stored.set_has_switched(true);
+  EXPECT_EQ(KeyRing({3}, {4}, stored).list_run_keys(), (std::vector<Key>{{3}, {1}}));
+}
+
+TEST(KeyRingTest, MachineFromAnOldBackupSwitchesWhileAnotherIsDown) {
+  KeyRing keys({3}, {4}, KeyRing({1}, {2}).get_previous_keys());
+  const wire::KeyStatus status = KeyRing({3}, {4}).get_status();
+  keys.advance_rotation(std::array{PeerKeyStatus{status, status}, PeerKeyStatus{}}, 0s);
+  EXPECT_TRUE(keys.has_switched());
+}
+
+TEST(KeyRingTest, NoOrderOfRotationsAndRestartsSeparatesTwoMachines) {
+  constexpr std::size_t machine_count = 3;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    Random random(seed);
+    std::vector rings(machine_count, KeyRing({1}, {1}));
+    std::vector peers(machine_count, std::vector<PeerKeyStatus>(machine_count - 1));
+    Key key{1};
+    Time now{};
+    const auto run_step = [&] {
+      const std::size_t index = random.draw_index(machine_count);
+      const std::size_t offset = random.draw_index(machine_count - 1);
+      KeyRing& ring = rings[index];
+      if (random.draw_bernoulli(0.03)) {
+        ring = KeyRing(key, key, ring.get_previous_keys());
+        std::ranges::fill(peers[index], PeerKeyStatus{});
+      } else if (random.draw_bernoulli(0.2) && !ring.is_newest_key(key)) {
+        ring.begin_rotation(key, key);
+        for (PeerKeyStatus& peer : peers[index]) peer.confirmed.reset();
+      } else if (random.draw_bernoulli(0.5)) {
+        const wire::KeyStatus status = rings[(index + 1 + offset) % machine_count].get_status();
+        peers[index][offset] = {status, status};
+      } else {
+        ring.advance_rotation(peers[index], now += 1s);
+      }
+    };
+    for (int step = 0; step < 2000; ++step) {
+      // Few values, so that the operator also returns to earlier keys.
+      if (step < 1700 && random.draw_bernoulli(0.04)) key[0] = 1 + random.draw_index(3);
+      run_step();
+      for (const KeyRing& sender : rings) {
+        for (const KeyRing& receiver : rings) {
+          ASSERT_EQ(std::ranges::count(receiver.list_run_keys(), sender.list_run_keys().front()), 1)
+              << "seed " << seed << ", step " << step;
+        }
+      }
+    }
+    for (const KeyRing& ring : rings) EXPECT_EQ(ring.list_run_keys(), std::vector{key}) << seed;
+  }
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint32_t file_version = 1;
+/// Version 2 holds all accepted keys.
+constexpr std::uint32_t previous_keys_version = 2;
 constexpr std::string_view network_name = "network.bin";
 constexpr std::string_view world_name = "world.bin";
 constexpr std::string_view config_name = "config.bin";
@@ -32,14 +34,15 @@ void write_message(const fs::path& path, Message& message, mode_t mode) {
 }
 
 template <typename Message, typename Predicate>
-Message read_message(const fs::path& path, Predicate is_consistent) {
+Message read_message(const fs::path& path, Predicate is_consistent,
+                     std::uint32_t max_version = file_version) {
   Message message;
   if (!message.ParseFromString(history::read_file(path)) || !is_consistent(message)) {
     throw InputError(fmt::format("{}: not a valid {}", path.string(), message.GetTypeName()));
   }
-  if (message.version() != file_version) {
+  if (message.version() < file_version || message.version() > max_version) {
     throw InputError(fmt::format("{}: version is {}, expected {}", path.string(), message.version(),
-                                 file_version));
+                                 max_version));
   }
   return message;
 }
@@ -173,22 +176,26 @@ wire::Credential ClusterDirectory::read_credential(NodeAddress node) const {
       get_credential_path(node), [](const wire::Credential& credential) {
         const std::size_t byte_count = credential.peer_node_keys_size() * key_bytes;
         return credential.pair_keys().size() == byte_count &&
-               (credential.secondary_pair_keys().empty() ||
-                credential.secondary_pair_keys().size() == byte_count);
+               std::ranges::all_of(credential.secondary_pair_keys(), [&](const std::string& keys) {
+                 return keys.size() == byte_count;
+               });
       });
 }
 
 void ClusterDirectory::store_previous_keys(wire::PreviousKeys keys) const {
-  keys.set_version(file_version);
+  keys.set_version(previous_keys_version);
   store_private_file(get_cluster_path() / previous_keys_name, keys.SerializeAsString());
 }
 
 wire::PreviousKeys ClusterDirectory::read_previous_keys() const {
   const fs::path path = get_cluster_path() / previous_keys_name;
   if (!fs::exists(path)) return {};
-  return read_message<wire::PreviousKeys>(path, [](const wire::PreviousKeys& keys) {
-    return keys.run_key().size() == keys.token_key().size();
-  });
+  return read_message<wire::PreviousKeys>(
+      path,
+      [](const wire::PreviousKeys& keys) {
+        return keys.run_key().size() == keys.token_key().size();
+      },
+      previous_keys_version);
 }
 
 bool ClusterDirectory::is_derived_entry(const fs::path& path) const {

@@ -39,7 +39,15 @@ void HostChannel::send_observation(std::size_t host_index, const wire::Observati
 
 void HostChannel::set_keys(std::span<const Key> run_keys, wire::KeyStatus status) {
   keys_.clear();
-  for (const Key& run_key : run_keys) keys_.push_back(derive_key(run_key, "launchers"));
+  pending_key_.reset();
+  for (const Key& run_key : run_keys) {
+    keys_.push_back(derive_key(run_key, "launchers"));
+    if (keys_.size() > 1 && compute_key_id(run_key) == status.key_id()) pending_key_ = keys_.back();
+  }
+  if (status.key_id() != own_key_status_.key_id()) {
+    key_change_us_ = read_monotonic_us();
+    for (auto& [host_index, peer] : key_statuses_) peer.confirmed.reset();
+  }
   own_key_status_ = std::move(status);
 }
 
@@ -53,12 +61,18 @@ void HostChannel::broadcast_gossip(wire::LayoutGossip gossip) {
   }
 }
 
+void HostChannel::send_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
+  wire::HostMessage message;
+  *message.mutable_layout() = gossip;
+  if (host_index < endpoints_.size()) send_message(host_index, std::move(message));
+}
+
 void HostChannel::reply_to_gossip(const wire::LayoutGossip& request,
                                   const wire::LayoutGossip& reply) {
   wire::HostMessage message;
   *message.mutable_layout() = reply;
-  send_packet({{request.reply_ipv4_address(), static_cast<std::uint16_t>(request.reply_port())},
-               seal_message(std::move(message))});
+  send_to_endpoint({request.reply_ipv4_address(), static_cast<std::uint16_t>(request.reply_port())},
+                   std::move(message));
 }
 
 void HostChannel::add_hosts(std::vector<Endpoint> endpoints) {
@@ -68,17 +82,24 @@ void HostChannel::add_hosts(std::vector<Endpoint> endpoints) {
   if (bundling_) bundling_->add_hosts(endpoints_);
 }
 
-std::string HostChannel::seal_message(wire::HostMessage message) const {
+std::string HostChannel::seal_message(wire::HostMessage message, const Key& key) const {
   message.set_version(message_version);
   message.set_sender_host_index(own_index_);
   *message.mutable_key_status() = own_key_status_;
   std::string bytes = message.SerializeAsString();
-  append_tag(keys_.front(), bytes);
+  append_tag(key, bytes);
   return bytes;
 }
 
 void HostChannel::send_message(std::size_t host_index, wire::HostMessage message) {
-  send_packet({endpoints_[host_index], seal_message(std::move(message))});
+  send_to_endpoint(endpoints_[host_index], std::move(message));
+}
+
+/// A machine with an empty or old directory shares only the key file's key with the others.
+void HostChannel::send_to_endpoint(Endpoint endpoint, wire::HostMessage message) {
+  if (pending_key_ && !message.has_observation())
+    send_packet({endpoint, seal_message(message, *pending_key_)});
+  send_packet({endpoint, seal_message(std::move(message), keys_.front())});
 }
 
 void HostChannel::send_packet(const OutgoingDatagram& packet) {
@@ -107,9 +128,9 @@ void HostChannel::handle_datagram(std::string_view bytes) {
     return;
   }
   const std::size_t sender = message.sender_host_index();
+  if (sender < endpoints_.size()) key_statuses_[sender].latest = message.key_status();
   if (message.has_layout() && gossip_handler_) return gossip_handler_(sender, message.layout());
   if (message.has_layout() || sender >= endpoints_.size() || own_index_ == unknown_index) return;
-  key_statuses_[sender] = message.key_status();
   const Time now = clock_.get_time();
   if (message.has_observation()) {
     handler_(sender, message.observation());
@@ -121,10 +142,21 @@ void HostChannel::handle_datagram(std::string_view bytes) {
       message.mutable_clock_probe()->set_heartbeat_us(time->count());
     send_message(sender, std::move(message));
   } else {
+    confirm_key_status(message);
     merge_heartbeat(own_index_, message.clock_probe());
     add_clock_sample(sender, message.clock_probe());
     if (bundling_) update_bundle_size(sender, message.clock_probe());
   }
+}
+
+void HostChannel::confirm_key_status(const wire::HostMessage& response) {
+  std::int64_t& confirmed_us = confirmed_request_us_[response.sender_host_index()];
+  const std::int64_t request_us = response.clock_probe().request_us();
+  // A request from before a reboot can be ahead of the monotonic clock.
+  if (request_us <= std::max(confirmed_us, key_change_us_) || request_us > read_monotonic_us())
+    return;
+  confirmed_us = request_us;
+  key_statuses_[response.sender_host_index()].confirmed = response.key_status();
 }
 
 void HostChannel::merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe) {
@@ -141,7 +173,8 @@ void HostChannel::update_bundle_size(std::size_t host_index, const wire::ClockPr
   for (const std::size_t size : bundling_->list_probe_sizes(launcher.ipv4_address)) {
     wire::HostMessage message = make_clock_probe();
     message.mutable_clock_probe()->set_bundle_bytes(size);
-    send_packet(bundling_->make_probe({launcher, seal_message(std::move(message))}, size));
+    send_packet(
+        bundling_->make_probe({launcher, seal_message(std::move(message), keys_.front())}, size));
   }
 }
 
@@ -149,10 +182,13 @@ std::size_t HostChannel::get_bundle_bytes(std::size_t host_index) const {
   return bundling_ ? bundling_->get_confirmed_size(endpoints_[host_index].ipv4_address) : 0;
 }
 
+std::int64_t HostChannel::read_monotonic_us() const {
+  return clock_.to_instant(clock_.get_time()).time_since_epoch().count();
+}
+
 wire::HostMessage HostChannel::make_clock_probe() const {
   wire::HostMessage message;
-  message.mutable_clock_probe()->set_request_us(
-      clock_.to_instant(clock_.get_time()).time_since_epoch().count());
+  message.mutable_clock_probe()->set_request_us(read_monotonic_us());
   if (const std::optional<Time> time = get_last_heartbeat())
     message.mutable_clock_probe()->set_heartbeat_us(time->count());
   return message;
@@ -178,12 +214,13 @@ std::optional<ClockEstimate> HostChannel::get_clock_estimate(std::size_t host_in
   return ClockEstimate{clock_.to_instant(Time::zero()) - sample->origin, sample->round_trip};
 }
 
-/// Probes the first host, those that have not answered yet, and one other in turn.
+/// Probes the first host, those that have not answered yet, and one other in turn. In a key
+/// rotation, it probes all.
 Time HostChannel::send_clock_probes() {
   probed_index_ = (probed_index_ + 1) % endpoints_.size();
   for (std::size_t host_index = 0; host_index < endpoints_.size(); ++host_index) {
-    const bool is_due =
-        host_index == 0 || host_index == probed_index_ || !clock_samples_[host_index];
+    const bool is_due = host_index == 0 || host_index == probed_index_ ||
+                        !clock_samples_[host_index] || keys_.size() > 1;
     if (host_index != own_index_ && is_due) send_message(host_index, make_clock_probe());
   }
   return clock_.get_time() + probe_interval;

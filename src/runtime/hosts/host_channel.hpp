@@ -7,7 +7,7 @@
 
 #include "runtime/hosts/host_bundling.hpp"
 #include "runtime/launcher.pb.h"
-#include "runtime/network/keys.hpp"
+#include "runtime/network/key_ring.hpp"
 #include "runtime/network/udp_socket.hpp"
 #include "runtime/system/event_sources.hpp"
 
@@ -36,18 +36,18 @@ class HostChannel {
               std::vector<Endpoint> endpoints, std::size_t own_index, const Key& run_key,
               HostBundling* bundling);
 
+  std::size_t get_own_index() const { return own_index_; }
   void set_observation_handler(ObservationHandler handler) { handler_ = std::move(handler); }
   void send_observation(std::size_t host_index, const wire::Observation& observation);
 
   /// The first of `run_keys` signs. Every later message carries `status`.
   void set_keys(std::span<const Key> run_keys, wire::KeyStatus status);
-  /// Returns the status in the host's last message, or an empty one.
-  const wire::KeyStatus& get_key_status(std::size_t host_index) {
-    return key_statuses_[host_index];
-  }
+  const PeerKeyStatus& get_key_status(std::size_t host_index) { return key_statuses_[host_index]; }
   void set_gossip_handler(GossipHandler handler) { gossip_handler_ = std::move(handler); }
   /// Sends `gossip` to all other hosts, and asks for their replies.
   void broadcast_gossip(wire::LayoutGossip gossip);
+  /// Asks for no reply, and ignores an unknown `host_index`.
+  void send_gossip(std::size_t host_index, const wire::LayoutGossip& gossip);
   void reply_to_gossip(const wire::LayoutGossip& request, const wire::LayoutGossip& reply);
 
   /// `endpoints` starts with the present ones.
@@ -72,8 +72,11 @@ class HostChannel {
   void merge_heartbeat(std::size_t host_index, const wire::ClockProbe& probe);
   void add_clock_sample(std::size_t host_index, const wire::ClockProbe& probe);
   void update_bundle_size(std::size_t host_index, const wire::ClockProbe& response);
+  std::int64_t read_monotonic_us() const;
   wire::HostMessage make_clock_probe() const;
-  std::string seal_message(wire::HostMessage message) const;
+  void confirm_key_status(const wire::HostMessage& response);
+  std::string seal_message(wire::HostMessage message, const Key& key) const;
+  void send_to_endpoint(Endpoint endpoint, wire::HostMessage message);
   void send_message(std::size_t host_index, wire::HostMessage message);
   void send_packet(const OutgoingDatagram& packet);
   void receive_messages();
@@ -86,7 +89,11 @@ class HostChannel {
   std::size_t own_index_;
   std::vector<Key> keys_;
   wire::KeyStatus own_key_status_;
-  std::map<std::size_t, wire::KeyStatus> key_statuses_;
+  std::optional<Key> pending_key_;  ///< The newest key, unless it signs.
+  std::map<std::size_t, PeerKeyStatus> key_statuses_;
+  /// Only the response to a probe with a higher `request_us` confirms a key status.
+  std::int64_t key_change_us_ = 0;
+  std::map<std::size_t, std::int64_t> confirmed_request_us_;  ///< By host index.
   HostBundling* bundling_;
   ObservationHandler handler_;
   GossipHandler gossip_handler_;

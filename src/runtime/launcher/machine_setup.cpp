@@ -169,6 +169,27 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   return endpoints;
 }
 
+/// Machines that disagree on any of these values cannot exchange a datagram.
+std::string format_run_key_context(const LaunchOptions& options, std::string_view scenario) {
+  return fmt::format("run {} {} {} {}", format_utc_time(options.host->start_time),
+                     options.host->base_port, options.policy, scenario);
+}
+
+KeyRing set_up_keys(const LaunchOptions& options, const ClusterDirectory& directory,
+                    const Key& run_key) {
+  if (!options.state) return {run_key, derive_token_key(run_key)};
+  wire::PreviousKeys stored = directory.read_previous_keys();
+  // Without a key file, each start has another run key, and stored tokens must stay valid.
+  if (!options.host)
+    return {run_key, options.state->load_or_store_token_key(derive_token_key(run_key)), stored};
+  // The key file can be overwritten at any time, so it must not be the only copy of a key in use.
+  KeyRing keys = load_host_keys(options);
+  stored.clear_version();
+  if (keys.get_previous_keys().SerializeAsString() != stored.SerializeAsString())
+    directory.store_previous_keys(keys.get_previous_keys());
+  return keys;
+}
+
 }  // namespace
 
 std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
@@ -183,10 +204,28 @@ std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
 }
 
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario) {
-  // Machines that disagree on any of these values cannot exchange a datagram.
   return derive_key(read_key_file(options.host->key_file),
-                    fmt::format("run {} {} {} {}", format_utc_time(options.host->start_time),
-                                options.host->base_port, options.policy, scenario));
+                    format_run_key_context(options, scenario));
+}
+
+KeyRing load_host_keys(const LaunchOptions& options) {
+  wire::PreviousKeys stored = ClusterDirectory(options.output_directory).read_previous_keys();
+  const auto make_key_ring = [&] {
+    const Key run_key = derive_key(read_key_file(options.host->key_file), stored.run_key_context());
+    return KeyRing(run_key, derive_token_key(run_key), stored);
+  };
+  const std::string context = format_run_key_context(options, options.state->get_scenario_digest());
+  if (!stored.entries().empty() && stored.run_key_context() != context) {
+    if (make_key_ring().is_rotating()) {
+      throw InputError(fmt::format(
+          "--base-port {} or --policy {} differs from the last start, and the rotation to the key "
+          "of --key-file is not complete; complete it with the previous options first",
+          options.host->base_port, options.policy));
+    }
+    stored.clear_entries();
+  }
+  stored.set_run_key_context(context);
+  return make_key_ring();
 }
 
 MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options) {
@@ -203,10 +242,7 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
     setup.endpoints = set_up_loopback(deployment, setup);
     if (!options.state) directory.create_exclusively(serialize_scenario(deployment.scenario));
   }
-  Key token_key = derive_token_key(setup.run_key);
-  // Without a key file, each start has another run key, and stored tokens must stay valid.
-  if (options.state && !options.host) token_key = options.state->load_or_store_token_key(token_key);
-  setup.keys = KeyRing(setup.run_key, token_key, directory.read_previous_keys());
+  setup.keys = set_up_keys(options, directory, setup.run_key);
   extend_bundle_ports(setup.sockets, setup);
   directory.write_network(deployment.network);
   directory.write_world(deployment.scenario);

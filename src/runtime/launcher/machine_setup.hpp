@@ -39,6 +39,8 @@ std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
 /// Reads the key file of `options.host`. `scenario` identifies the scenario.
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario);
 inline Key derive_token_key(const Key& run_key) { return derive_key(run_key, "admission tokens"); }
+/// Returns the keys of a state directory with `--host`. The key file has the newest one.
+KeyRing load_host_keys(const LaunchOptions& options);
 /// Binds this machine's sockets, and then writes the files that its nodes read.
 MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& options);
 /// Adds the nodes that `deployment` has gained to `setup`, and returns the local ones' sockets.

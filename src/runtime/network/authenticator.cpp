@@ -17,7 +17,7 @@ void Authenticator::set_credential(wire::Credential credential) {
   for (auto& [node_key, old_peer] : std::exchange(peers_, {})) {
     if (Peer* const peer = find_peer(parse_node_key(node_key).value())) {
       old_peer.key = peer->key;
-      old_peer.secondary_key = peer->secondary_key;
+      old_peer.secondary_keys = peer->secondary_keys;
       *peer = std::move(old_peer);
     }
   }
@@ -40,9 +40,10 @@ std::optional<Datagram> Authenticator::open_datagram(std::string_view bytes, Tim
 
   const std::optional<NodeAddress> sender = find_previous_hop(datagram->envelope, options_.address);
   Peer* const peer = sender ? find_peer(*sender) : nullptr;
-  const bool is_authentic =
-      peer && (verify_tag(peer->key, bytes) ||
-               (peer->secondary_key && verify_tag(*peer->secondary_key, bytes)));
+  const bool is_authentic = peer && (verify_tag(peer->key, bytes) ||
+                                     std::ranges::any_of(peer->secondary_keys, [&](const Key& key) {
+                                       return verify_tag(key, bytes).has_value();
+                                     }));
   if (!is_authentic) return count_rejection(counters_.forged);
 
   if (datagram->arrival < options_.min_arrival || datagram->arrival > now + max_arrival_lead) {
@@ -64,7 +65,7 @@ Authenticator::Peer* Authenticator::find_peer(NodeAddress address) {
   if (const auto found = peers_.find(node_key); found != peers_.end()) return &found->second;
   const std::optional<Key> key = find_pair_key(options_.credential, address);
   if (!key) return nullptr;
-  Peer peer{*key, find_secondary_pair_key(options_.credential, address), options_.first_sequence};
+  Peer peer{*key, list_secondary_pair_keys(options_.credential, address), options_.first_sequence};
   return &peers_.emplace(node_key, std::move(peer)).first->second;
 }
 

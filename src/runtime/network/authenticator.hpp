@@ -46,7 +46,7 @@ class Authenticator {
  private:
   struct Peer {
     Key key{};
-    std::optional<Key> secondary_key;
+    std::vector<Key> secondary_keys;
     std::uint64_t next_sequence = 0;
     ReplayFilter replay_filter;
     /// When the peer's token bucket is full again.

@@ -6,39 +6,62 @@
 
 namespace skylease::runtime {
 
-/// The keys of one launcher. A rotation has three steps, and each may start only once all nodes of
-/// the cluster have loaded the previous one: accept the new keys, sign with them, drop the old
-/// ones.
+/// What a launcher knows about the keys of another one.
+struct PeerKeyStatus {
+  std::optional<wire::KeyStatus> latest;  ///< From the last message, which can be of any age.
+  /// A status that the peer had after this launcher published its newest key.
+  std::optional<wire::KeyStatus> confirmed;
+};
+
+/// The keys of one launcher. A rotation has three steps: accept the new keys, sign with them, drop
+/// the old ones. Another rotation can begin at any step, because that drops no key.
 class KeyRing {
  public:
   KeyRing() = default;
-  /// `run_key` and `token_key` are the newest keys.
-  KeyRing(const Key& run_key, const Key& token_key, wire::PreviousKeys previous = {})
-      : run_key_(run_key), token_key_(token_key), previous_(std::move(previous)) {}
+  /// `run_key` and `token_key` are the newest keys. If `previous` has others, a rotation begins.
+  KeyRing(const Key& run_key, const Key& token_key, const wire::PreviousKeys& previous = {});
 
-  bool is_rotating() const { return !previous_.run_key().empty(); }
-  bool has_switched() const { return !is_rotating() || previous_.has_switched(); }
-  bool is_newest_key(const Key& run_key) const { return run_key == run_key_; }
-  const wire::PreviousKeys& get_previous_keys() const { return previous_; }
+  bool is_rotating() const { return entries_.size() > 1; }
+  bool has_switched() const { return entries_.front() == newest_; }
+  bool is_newest_key(const Key& run_key) const { return run_key == newest_.run_key; }
+  bool accepts_key(const std::string& key_id) const;
+  /// Returns what the next start needs as `previous`.
+  wire::PreviousKeys get_previous_keys() const;
   wire::KeyStatus get_status() const;
   /// Returns the accepted run keys. The first one signs.
-  std::vector<Key> list_run_keys() const { return order_keys(run_key_, previous_.run_key()); }
+  std::vector<Key> list_run_keys() const;
   /// See `derive_credential`.
   wire::Credential make_credential(NodeAddress node, std::span<const NodeAddress> nodes) const;
 
-  /// A second call before `switch_keys` replaces the new keys.
   void begin_rotation(const Key& run_key, const Key& token_key);
-  void switch_keys() { previous_.set_has_switched(true); }
-  /// The old token key stays until the tokens that it has signed up to `now` have expired.
-  void finish_rotation(Time now);
+  /// Takes the next step if `peers`, one for each other machine, permit it. Returns whether the
+  /// keys have changed. Requires that the local nodes have loaded the present keys.
+  bool advance_rotation(std::span<const PeerKeyStatus> peers, Time now);
+  void switch_keys();
+  /// Drops the old keys that none of `peers` can use. A token key stays until the tokens that it
+  /// has signed up to `now` have expired.
+  void finish_rotation(Time now, std::span<const PeerKeyStatus> peers = {});
 
  private:
-  std::vector<Key> order_keys(const Key& newest_key, const std::string& previous_key) const;
+  struct Entry {
+    Key run_key{};
+    Key token_key{};
 
-  Key run_key_{};
-  Key token_key_{};
-  wire::PreviousKeys previous_;
+    bool operator==(const Entry&) const = default;
+  };
+
+  bool can_switch(std::span<const PeerKeyStatus> peers) const;
+  std::vector<Entry> list_unused_entries(std::span<const PeerKeyStatus> peers) const;
+
+  std::vector<Entry> entries_;  ///< The first one signs.
+  Entry newest_;
+  std::vector<wire::SecondaryTokenKey> expiring_token_keys_;
+  std::string run_key_context_;
+  std::vector<Entry> unused_entries_;
+  Time drop_time_{};  ///< Of `unused_entries_`.
 };
+
+std::string compute_key_id(const Key& run_key);
 
 /// Gives `node` the token keys of `credential`, if it has any.
 void load_token_keys(const wire::Credential& credential, Node& node);

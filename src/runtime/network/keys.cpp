@@ -132,8 +132,12 @@ std::optional<Key> find_pair_key(const wire::Credential& credential, NodeAddress
   return find_peer_key(credential, credential.pair_keys(), peer);
 }
 
-std::optional<Key> find_secondary_pair_key(const wire::Credential& credential, NodeAddress peer) {
-  return find_peer_key(credential, credential.secondary_pair_keys(), peer);
+std::vector<Key> list_secondary_pair_keys(const wire::Credential& credential, NodeAddress peer) {
+  std::vector<Key> keys;
+  for (const std::string& pair_keys : credential.secondary_pair_keys()) {
+    if (const auto key = find_peer_key(credential, pair_keys, peer)) keys.push_back(*key);
+  }
+  return keys;
 }
 
 void append_tag(const Key& key, std::string& message) {

@@ -35,7 +35,7 @@ std::string compute_digest(std::string_view bytes);
 wire::Credential derive_credential(const Key& run_key, NodeAddress node,
                                    std::span<const NodeAddress> nodes);
 std::optional<Key> find_pair_key(const wire::Credential& credential, NodeAddress peer);
-std::optional<Key> find_secondary_pair_key(const wire::Credential& credential, NodeAddress peer);
+std::vector<Key> list_secondary_pair_keys(const wire::Credential& credential, NodeAddress peer);
 
 constexpr bool holds_token_key(Role role) {
   return role == Role::controller || role == Role::access_node;

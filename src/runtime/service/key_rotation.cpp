@@ -7,12 +7,6 @@
 #include "runtime/service/service.hpp"
 
 namespace skylease::runtime {
-namespace {
-
-/// Datagrams that were signed with the old key arrive within this time.
-constexpr Duration old_key_grace_period = 2s;
-
-}  // namespace
 
 nlohmann::json Service::rotate_token(const Json& request) {
   if (!options_.rotate_token) throw InputError("the cluster was started with --no-http");
@@ -28,8 +22,6 @@ nlohmann::json Service::rotate_keys(const Json& /*request*/) {
     throw InputError(fmt::format("--key-file {} holds the key in use; write a new one to it first",
                                  options_.host->key_file.string()));
   }
-  if (keys.is_rotating() && keys.has_switched())
-    throw InputError("the previous key rotation is not complete; see `skylease status`");
   keys.begin_rotation(run_key, derive_token_key(run_key));
   // In this order, a crash or a failed write loses neither token key.
   directory_.store_previous_keys(keys.get_previous_keys());
@@ -43,18 +35,15 @@ void Service::advance_key_rotation() {
   const Time now = clock_.get_time();
   try {
     if (!are_keys_published_) return;
+    if (!setup_.keys.is_rotating()) return;
+    std::vector<PeerKeyStatus> peers;
+    for (const std::size_t host_index : layout_.list_peer_hosts())
+      peers.push_back(host_channel_->get_key_status(host_index));
     KeyRing keys = setup_.keys;
-    if (!keys.is_rotating() || !list_lagging_hosts(keys.has_switched()).empty()) return;
-    if (keys.has_switched()) {
-      old_key_end_ = std::min(old_key_end_, now + old_key_grace_period);
-      if (now < old_key_end_) return;
-      keys.finish_rotation(now);
-    } else {
-      old_key_end_ = infinite_time;
-      keys.switch_keys();
-    }
-    directory_.store_previous_keys(keys.get_previous_keys());
+    const bool has_changed = keys.advance_rotation(peers, now);
+    if (has_changed) directory_.store_previous_keys(keys.get_previous_keys());
     setup_.keys = std::move(keys);
+    if (!has_changed) return;
     publish_keys();
     if (!setup_.keys.is_rotating()) progress_.print_timed_line("rotated the keys");
   } catch (const std::runtime_error& error) {
@@ -62,15 +51,13 @@ void Service::advance_key_rotation() {
   }
 }
 
-std::set<std::string> Service::list_lagging_hosts(bool needs_switch) {
+std::set<std::string> Service::list_lagging_hosts() {
   std::set<std::string> names;
   if (!setup_.keys.is_rotating()) return names;
   const std::string key_id = setup_.keys.get_status().key_id();
-  for (const NodeAddress node : deployment_.nodes) {
-    if (supervisor_.is_local(node)) continue;
-    const std::size_t host_index = deployment_.get_host_index(node);
-    const wire::KeyStatus& status = host_channel_->get_key_status(host_index);
-    if (status.key_id() != key_id || (needs_switch && !status.has_switched()))
+  for (const std::size_t host_index : layout_.list_peer_hosts()) {
+    const std::optional<wire::KeyStatus>& status = host_channel_->get_key_status(host_index).latest;
+    if (!status || status->key_id() != key_id)
       names.insert(deployment_.scenario.hosts[host_index].name);
   }
   return names;

@@ -7,6 +7,8 @@
 #include "core/errors.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/machine_setup.hpp"
+#include "runtime/launcher/progress_printer.hpp"
+#include "scenario/customers.hpp"
 #include "scenario/host_placement.hpp"
 
 namespace skylease::runtime {
@@ -18,11 +20,40 @@ constexpr Duration contact_timeout = 3s;
 constexpr Duration fetch_timeout = 500ms;
 constexpr Duration join_timeout = 20s;
 
-wire::NumberedChange encode_change(std::size_t index, const LayoutChange& change) {
+wire::NumberedChange encode_change(std::size_t index, std::string text) {
   wire::NumberedChange message;
   message.set_index(index);
-  message.set_text(serialize_layout_change(change));
+  message.set_text(std::move(text));
   return message;
+}
+
+bool is_retired(const HostSpec& host, std::span<const LayoutChange> changes) {
+  return !accepts_replicas(host, changes) &&
+         std::ranges::count(changes, host.name, &LayoutChange::host) > 0;
+}
+
+std::optional<std::string> describe_difference(const wire::LayoutGossip& own,
+                                               const wire::LayoutGossip& other) {
+  if (other.customer_host_count() != own.customer_host_count()) {
+    return fmt::format("has --customer-hosts {}, and this one {}; restart the one with fewer",
+                       other.customer_host_count(), own.customer_host_count());
+  }
+  if (other.network_digest() != own.network_digest()) {
+    return fmt::format(
+        "has another network (revision {}) than this one (revision {}); run the missing `apply`, "
+        "or "
+        "continue the wrong one from `skylease restore --replace-host`",
+        other.network_revision(), own.network_revision());
+  }
+  if (other.applied_count() != own.applied_count()) {
+    return fmt::format(
+        "has applied {} layout changes, and this one {}; if this lasts, see "
+        "logs/launcher.log of the one with fewer",
+        other.applied_count(), own.applied_count());
+  }
+  if (other.layout_digest() == own.layout_digest()) return std::nullopt;
+  return "has other layout changes than this one; continue the wrong one from `skylease restore "
+         "--replace-host`";
 }
 
 }  // namespace
@@ -40,57 +71,137 @@ LayoutExchange::LayoutExchange(asio::io_context& io, const RunClock& clock,
 
 void LayoutExchange::propose_change(std::size_t index, const LayoutChange& change) {
   wire::LayoutGossip gossip = make_gossip();
-  *gossip.mutable_query()->mutable_proposal() = encode_change(index, change);
+  *gossip.mutable_query()->mutable_proposal() =
+      encode_change(index, serialize_layout_change(change));
   query_controllers(gossip.query());
   if (hosts_) hosts_->broadcast_gossip(gossip);
 }
 
 void LayoutExchange::confirm_changes() {
-  applied_count_ = deployment_.scenario.changes.size();
+  const std::size_t count = deployment_.scenario.changes.size();
+  unapplied_changes_.erase(unapplied_changes_.begin(),
+                           unapplied_changes_.begin() + (count - applied_count_));
+  applied_count_ = count;
+  unsplittable_regions_.clear();
   answers_.clear();
 }
 
 std::optional<std::string> LayoutExchange::find_silent_host() const {
-  for (const Region& region : deployment_.network.regions) {
-    for (const ControllerId replica : list_latest_replicas(deployment_.network, region)) {
-      if (supervisor_.is_local(to_address(replica))) continue;
-      const std::size_t host = deployment_.get_host_index(to_address(replica));
-      if (!contacts_.contains(host) || !is_recent(contacts_.at(host)))
-        return deployment_.scenario.hosts[host].name;
-    }
+  const Scenario& scenario = deployment_.scenario;
+  for (std::size_t index = 0; hosts_ && index < scenario.hosts.size(); ++index) {
+    if (accepts_replicas(scenario.hosts[index], scenario.changes) && !is_answering(index))
+      return scenario.hosts[index].name;
   }
   return std::nullopt;
 }
 
-wire::LayoutGossip LayoutExchange::make_gossip() const {
-  wire::LayoutGossip gossip;
-  gossip.mutable_query()->set_change_count(changes_.size());
+std::set<std::size_t> LayoutExchange::list_peer_hosts() const {
+  if (!hosts_) return {};
+  std::set<std::size_t> indexes;
+  for (const NodeAddress node : deployment_.nodes) indexes.insert(deployment_.get_host_index(node));
+  const Scenario& scenario = deployment_.scenario;
+  for (std::size_t index = 0; index < scenario.hosts.size(); ++index) {
+    if (accepts_replicas(scenario.hosts[index], scenario.changes) || is_answering(index))
+      indexes.insert(index);
+  }
+  indexes.erase(hosts_->get_own_index());
+  return indexes;
+}
+
+bool LayoutExchange::is_answering(std::size_t host_index) const {
+  return host_index == hosts_->get_own_index() ||
+         (contacts_.contains(host_index) && is_recent(contacts_.at(host_index)));
+}
+
+std::optional<std::string> LayoutExchange::find_outdated_host() const {
+  const Scenario& scenario = deployment_.scenario;
+  for (const auto& [index, contact] : contacts_) {
+    if (index >= scenario.hosts.size() || !is_recent(contact) ||
+        contact.gossip.applied_count() >= applied_count_)
+      continue;
+    // A machine with a failed disk must not block its own retirement.
+    const HostSpec& host = scenario.hosts[index];
+    if (!is_retired(host, scenario.changes) ||
+        std::ranges::count(host.roles, Role::access_node) > 0)
+      return host.name;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> LayoutExchange::list_host_differences() {
+  const wire::LayoutGossip own = make_gossip();
+  std::vector<std::string> differences;
+  for (const auto& [index, contact] : contacts_) {
+    if (index >= deployment_.scenario.hosts.size() || !is_recent(contact)) continue;
+    if (const auto text = describe_difference(own, contact.gossip))
+      differences.push_back(
+          fmt::format("host {} {}", deployment_.scenario.hosts[index].name, *text));
+  }
+  return differences;
+}
+
+wire::LayoutGossip LayoutExchange::make_gossip() {
+  const Scenario& scenario = deployment_.scenario;
+  wire::LayoutGossip& gossip = own_gossip_;
+  if (hosts_ && (!gossip.has_query() || gossip.network_revision() != scenario.revision)) {
+    gossip.set_network_digest(
+        compute_digest(serialize_scenario({.satellites = scenario.satellites,
+                                           .gateways = scenario.gateways,
+                                           .ground_cells = scenario.ground_cells})));
+  }
+  if (!gossip.has_query() || gossip.applied_count() != applied_count_) {
+    std::string text;
+    for (const LayoutChange& change : std::span(scenario.changes).first(applied_count_))
+      text += serialize_layout_change(change);
+    gossip.set_layout_digest(compute_digest(text));
+  }
+  gossip.mutable_query()->set_change_count(get_change_count());
   gossip.set_applied_count(applied_count_);
-  gossip.set_network_revision(deployment_.network.revision);
+  gossip.set_network_revision(scenario.revision);
+  gossip.set_customer_host_count(get_customer_host_count(scenario));
   return gossip;
 }
 
 Time LayoutExchange::poll_sources() {
   const Time now = clock_.get_time();
   if (hosts_) hosts_->broadcast_gossip(make_gossip());
-  if (applied_count_ < changes_.size()) return now + poll_interval;
+  if (!unapplied_changes_.empty()) return now + poll_interval;
 
-  const bool may_activate = std::ranges::none_of(contacts_, [this](const auto& entry) {
-    return is_recent(entry.second) && entry.second.applied_count < applied_count_;
-  });
-  const bool may_split =
-      std::ranges::any_of(answers_,
-                          [](const auto& entry) { return entry.second.has_bisection(); }) &&
-      !find_scheduled_change(deployment_.scenario, now) && !find_silent_host();
-  if (const auto change = choose_layout_change(deployment_.network, std::exchange(answers_, {}),
-                                               now, may_activate, may_split)) {
-    propose_change(changes_.size(), *change);
-  }
+  propose_automatic_change(now);
   wire::LayoutQuery query = make_gossip().query();
   if (const auto count = get_split_user_count(deployment_.scenario.tunables))
     query.set_min_split_user_count(*count);
+  *query.mutable_approved_replacements() =
+      find_outdated_host() ? wire::ControllerList()
+                           : list_due_replacements(deployment_.scenario, deployment_.network, now);
   query_controllers(query);
   return now + poll_interval;
+}
+
+void LayoutExchange::propose_automatic_change(Time now) {
+  LayoutAnswers answers = std::exchange(answers_, {});
+  for (auto& [id, answer] : answers) {
+    if (unsplittable_regions_.contains(deployment_.network.get_controller(id).region))
+      answer.clear_bisection();
+  }
+  const bool may_activate = std::ranges::none_of(contacts_, [this](const auto& entry) {
+    return is_recent(entry.second) && entry.second.gossip.applied_count() < applied_count_;
+  });
+  const bool may_split =
+      std::ranges::any_of(answers,
+                          [](const auto& entry) { return entry.second.has_bisection(); }) &&
+      !find_scheduled_change(deployment_.scenario, now) && !find_silent_host();
+  const auto change =
+      choose_layout_change(deployment_.network, answers, now, may_activate, may_split);
+  if (!change) return;
+  try {
+    if (change->action == LayoutAction::split)
+      check_layout_change(*change, deployment_.scenario, deployment_.network, now);
+    propose_change(applied_count_, *change);
+  } catch (const InputError& error) {
+    unsplittable_regions_.insert(to_id<RegionId>(change->region));
+    print_line(fmt::format("warning: region {} cannot split: {}", change->region, error.what()));
+  }
 }
 
 void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
@@ -114,21 +225,25 @@ void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
 }
 
 void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
-  if (host_index != HostChannel::unknown_index)
-    contacts_[host_index] = {clock_.get_time(), gossip.applied_count()};
+  if (host_index != HostChannel::unknown_index) contacts_[host_index] = {clock_.get_time(), gossip};
   if (gossip.has_next_change()) learn_change(gossip.next_change());
   if (gossip.query().has_proposal()) query_controllers(gossip.query());
-  if (gossip.reply_port() == 0) return;
+  // A host that lacks changes need not know this one, and so cannot ask for them.
+  const bool is_reply = gossip.reply_port() == 0;
+  if (is_reply && gossip.query().change_count() >= get_change_count()) return;
   wire::LayoutGossip reply = make_gossip();
-  if (const std::size_t index = gossip.query().change_count(); index < changes_.size()) {
-    *reply.mutable_next_change() = encode_change(index, changes_[index]);
+  if (const std::size_t index = gossip.query().change_count(); index < get_change_count()) {
+    *reply.mutable_next_change() = encode_change(
+        index, index < applied_count_ ? serialize_layout_change(deployment_.scenario.changes[index])
+                                      : unapplied_changes_[index - applied_count_]);
   }
+  if (is_reply) return hosts_->send_gossip(host_index, reply);
   hosts_->reply_to_gossip(gossip, reply);
 }
 
 void LayoutExchange::learn_change(const wire::NumberedChange& change) {
-  if (change.index() != changes_.size()) return;
-  changes_.push_back(deserialize_layout_change(change.text()));
+  if (change.index() != get_change_count()) return;
+  unapplied_changes_.push_back(change.text());
   if (hosts_) hosts_->broadcast_gossip(make_gossip());
 }
 
@@ -144,11 +259,13 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
   const std::uint16_t base_port = options.host->base_port;
   asio::io_context io;
   const RunClock clock = RunClock::from_start_time(options.host->start_time);
+  const KeyRing keys = load_host_keys(options);
   HostChannel channel(
       io, clock,
       bind_udp_socket({list_launcher_endpoints({&host, 1}, base_port)[0].ipv4_address, 0}),
       list_launcher_endpoints(scenario.hosts, base_port), HostChannel::unknown_index,
-      derive_run_key(options, options.state->get_scenario_digest()), nullptr);
+      keys.list_run_keys().front(), nullptr);
+  channel.set_keys(keys.list_run_keys(), keys.get_status());
   Network network = make_network(scenario, make_world(scenario));
   std::optional<std::size_t> cluster_count;
   std::uint32_t cluster_revision = 0;
@@ -156,23 +273,35 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
     cluster_count = std::max<std::size_t>(cluster_count.value_or(0), reply.query().change_count());
     cluster_revision = std::max(cluster_revision, reply.network_revision());
     if (reply.has_next_change() && reply.next_change().index() == scenario.changes.size()) {
-      append_layout_change(deserialize_layout_change(reply.next_change().text()), scenario,
-                           network);
+      append_committed_change(reply.next_change().text(), scenario, network);
     }
+    if (reply.customer_host_count() > get_customer_host_count(scenario))
+      set_customer_host_count(scenario, reply.customer_host_count());
   });
+  // The others need not run when a machine that has joined starts again.
+  const auto needs_join = [&] { return joining_host && !has_joined(scenario, *joining_host); };
 
   const Time start = clock.get_time();
   while (clock.get_time() <
-         start + (joining_host || cluster_count ? join_timeout : fetch_timeout)) {
+         start + (needs_join() || cluster_count ? join_timeout : fetch_timeout)) {
     const std::size_t count = scenario.changes.size();
     wire::LayoutGossip gossip;
     gossip.mutable_query()->set_change_count(count);
     if (cluster_count && *cluster_count <= count) {
-      if (!joining_host || has_joined(scenario, host)) return;
+      if (!needs_join()) return;
       if (cluster_revision > scenario.revision) {
         throw InputError(
             "--join: the cluster has had an `apply`; prepare an empty directory with `skylease "
             "restore --new-host`");
+      }
+      for (std::size_t index = 0; index < scenario.hosts.size(); ++index) {
+        const std::optional<wire::KeyStatus>& status = channel.get_key_status(index).latest;
+        if (!status || keys.accepts_key(status->signing_key_id())) continue;
+        throw InputError(fmt::format(
+            "--join: host {} is in a key rotation, and does not sign with the key of --key-file; "
+            "complete the rotation, or prepare an empty directory with `skylease restore "
+            "--new-host`",
+            scenario.hosts[index].name));
       }
       const LayoutChange change{.action = LayoutAction::add_host,
                                 .at = clock.get_time(),
@@ -180,12 +309,14 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
                                 .address = host.address,
                                 .zone = host.zone};
       check_layout_change(change, scenario, network, clock.get_time());
-      *gossip.mutable_query()->mutable_proposal() = encode_change(count, change);
+      *gossip.mutable_query()->mutable_proposal() =
+          encode_change(count, serialize_layout_change(change));
     }
+    channel.add_hosts(list_launcher_endpoints(scenario.hosts, base_port));
     channel.broadcast_gossip(gossip);
     run_until(io, poll_interval, [&] { return scenario.changes.size() > count; });
   }
-  if (!joining_host) return;
+  if (!needs_join()) return;
   throw std::runtime_error(fmt::format(
       "--join: timeout after {} s: {}", to_seconds(join_timeout),
       cluster_count ? "region 0 has not committed the change"

@@ -23,41 +23,54 @@ class LayoutExchange {
 
   /// The proposal can be lost, or lose against another with the same `index`.
   void propose_change(std::size_t index, const LayoutChange& change);
-  /// Returns all committed changes that are known, applied or not.
-  const std::vector<LayoutChange>& get_changes() const { return changes_; }
+  /// Returns the serialized committed changes that follow the first `get_applied_count()`.
+  const std::vector<std::string>& get_unapplied_changes() const { return unapplied_changes_; }
+  std::size_t get_applied_count() const { return applied_count_; }
+  std::size_t get_change_count() const { return applied_count_ + unapplied_changes_.size(); }
   /// Call when all local nodes have loaded the changes in the deployment.
   void confirm_changes();
 
-  /// Returns the name of a host that runs controllers and does not answer.
+  /// Returns the name of a host that takes controllers and does not answer.
   std::optional<std::string> find_silent_host() const;
+  /// Returns the indexes of the other hosts that have a node, take controllers, or answer.
+  std::set<std::size_t> list_peer_hosts() const;
+  /// Returns the name of a running host whose nodes lack a change, and would not reach a new
+  /// leader.
+  std::optional<std::string> find_outdated_host() const;
+  /// Describes each running host whose network, layout or options differ, with the remedy.
+  std::vector<std::string> list_host_differences();
 
  private:
   struct Contact {
     Time time{};
-    std::size_t applied_count = 0;
+    wire::LayoutGossip gossip;
   };
 
-  wire::LayoutGossip make_gossip() const;
+  wire::LayoutGossip make_gossip();
   Time poll_sources();
+  void propose_automatic_change(Time now);
   void query_controllers(const wire::LayoutQuery& query);
   void handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip);
   void learn_change(const wire::NumberedChange& change);
+  bool is_answering(std::size_t host_index) const;
   bool is_recent(const Contact& contact) const;
 
   const RunClock& clock_;
   const Deployment& deployment_;
   Supervisor& supervisor_;
   HostChannel* hosts_;
-  std::vector<LayoutChange> changes_ = deployment_.scenario.changes;
-  std::size_t applied_count_ = changes_.size();
+  std::size_t applied_count_ = deployment_.scenario.changes.size();
+  std::vector<std::string> unapplied_changes_;
+  std::set<RegionId> unsplittable_regions_;    ///< In the applied layout.
   std::set<ControllerId> polled_controllers_;  ///< Those whose answer is outstanding.
   LayoutAnswers answers_;
   std::map<std::size_t, Contact> contacts_;  ///< By host index.
+  wire::LayoutGossip own_gossip_;            ///< Caches the digests.
   RepeatingTimer timer_;
 };
 
-/// Adds the changes that the other launchers have to `scenario`, for a machine with an empty
-/// directory. With `joining_host`, it also makes the cluster add that host.
+/// Adds the changes and customer hosts that the other launchers have to `scenario`, before the
+/// nodes start. With `joining_host`, it also makes the cluster add that host.
 void fetch_layout_changes(const LaunchOptions& options, const std::optional<HostSpec>& joining_host,
                           Scenario& scenario);
 

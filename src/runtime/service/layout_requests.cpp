@@ -11,13 +11,18 @@ namespace skylease::runtime {
 
 /// After an error, such as a full disk, the next tick tries again.
 void Service::apply_layout_changes() try {
-  if (layout_.get_changes().size() == deployment_.scenario.changes.size()) return;
+  if (layout_.get_change_count() == deployment_.scenario.changes.size()) return;
   Scenario updated = state_.read_scenario();
+  // A failed attempt can have stored changes that the deployment lacks.
+  updated.changes = deployment_.scenario.changes;
+  updated.hosts = deployment_.scenario.hosts;
   Network network = deployment_.network;
-  for (const LayoutChange& change :
-       std::span(layout_.get_changes()).subspan(updated.changes.size())) {
-    progress_.print_timed_line("layout change: " + serialize_layout_change(change));
-    append_layout_change(change, updated, network);
+  for (const std::string& text :
+       std::span(layout_.get_unapplied_changes())
+           .subspan(updated.changes.size() - layout_.get_applied_count())) {
+    progress_.print_timed_line("layout change: " + text);
+    if (const auto reason = append_committed_change(text, updated, network))
+      progress_.print_timed_line("rejected the layout change: " + *reason);
   }
   deploy_scenario(updated);
 } catch (const std::runtime_error& error) {
@@ -88,8 +93,16 @@ nlohmann::json Service::propose_layout_change(const Json& request) {
 
 nlohmann::json Service::describe_unfinished_change(const Json& /*request*/) {
   apply_layout_changes();
+  if (!layout_.get_unapplied_changes().empty())
+    return "the launcher has not applied a committed change, and retries; see logs/launcher.log";
   const Time query_time = clock_.get_time();
-  return find_unfinished_change(deployment_.network, query_layout({}), query_time).value_or("");
+  const auto change = find_unfinished_change(deployment_.network, query_layout({}), query_time);
+  const std::optional<std::string> host = layout_.find_outdated_host();
+  if (!change || !host) return change.value_or("");
+  return fmt::format(
+      "{}, because host {} has not applied the layout; if this lasts, see its logs/launcher.log, "
+      "or stop it",
+      *change, *host);
 }
 
 }  // namespace skylease::runtime

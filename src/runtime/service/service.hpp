@@ -120,8 +120,8 @@ class Service : private LauncherBase {
   Json rotate_token(const Json& request);
   Json rotate_keys(const Json& request);
   void advance_key_rotation();
-  /// Returns the other hosts that lack the newest key or, if `needs_switch`, do not sign with it.
-  std::set<std::string> list_lagging_hosts(bool needs_switch);
+  /// Returns the other hosts that lack the newest key.
+  std::set<std::string> list_lagging_hosts();
 
   // These are in network_changes.cpp.
   void update_network(const Json& request, const Responder& respond);
@@ -155,7 +155,6 @@ class Service : private LauncherBase {
   bool is_polling_service_ = false;
   bool is_segment_intact_ = true;   ///< False after an I/O error in the current segment.
   bool are_keys_published_ = true;  ///< The nodes' credentials are up to date.
-  Time old_key_end_ = infinite_time;
   Time next_tick_{};
   Time next_rotation_{};
   /// Absent after a restart of terminal hosts, until their users are served again.

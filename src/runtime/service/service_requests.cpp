@@ -115,7 +115,8 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
           {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
           {"is_resuming", is_resuming},
           {"is_rotating_keys", setup_.keys.is_rotating() || !are_keys_published_},
-          {"hosts_without_new_key", list_lagging_hosts(/*needs_switch=*/false)},
+          {"hosts_without_new_key", list_lagging_hosts()},
+          {"host_differences", layout_.list_host_differences()},
           {"launcher_pid", ::getpid()},
           {"nodes", std::move(nodes)}};
 }

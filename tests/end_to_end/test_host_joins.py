@@ -1,0 +1,55 @@
+"""Machines that join, return or restart with an outdated view of the cluster."""
+
+import shutil
+import time
+
+from lasting_cluster import SUBNET, make_joining_host, start_hosts
+from process_cluster import wait_until
+
+
+def test_machines_reach_hosts_that_are_not_in_the_scenario_file(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    with make_joining_host(hosts["a"]) as first, make_joining_host(hosts["a"], "e", "b") as second:
+        first.start_cluster()
+        edge.run_command("retire-host", "a")
+        for name in "bc":
+            hosts[name].run_command("fault", "drain", f"host:{name}", "except=gateway:*")
+        wait_until(lambda: edge.get_region()["leader"] == "controller:0.3")
+        second.start_cluster()
+
+        for host in hosts.values():
+            host.run_command("down")
+        shutil.rmtree(edge.directory)
+        edge.read_error("up", *edge.up_arguments, "--timeout-s", 0, expected_status=3)
+        wait_until(lambda: edge.get_region()["replicas"][-1]["name"] == "controller:0.3")
+
+
+def test_join_returns_a_machine_that_was_retired_while_stopped(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    with make_joining_host(hosts["a"]) as added:
+        added.start_cluster()
+        hosts["a"].run_command("down")
+        edge.run_command("retire-host", "a")
+        hosts["a"].start_cluster("--join", f"{SUBNET}.12", "--zone", "a")
+        assert edge.run_command("retire-host", "d")["added_replicas"][0]["host"] == "a"
+
+
+def test_machines_adopt_customer_hosts_and_status_names_differences(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    edge.run_command("down")
+    node_count = edge.start_cluster("--customer-hosts", 4)["node_count"]
+    wait_until(lambda: "host edge has --customer-hosts 4" in str(hosts["a"].get_status()))
+    for name in "abc":
+        hosts[name].run_command("down")
+        assert hosts[name].start_cluster()["node_count"] == node_count
+    with make_joining_host(hosts["a"]) as added:
+        assert added.start_cluster()["node_count"] == node_count
+    wait_until(lambda: not edge.get_status()["host_differences"])
+    edge.run_command("apply", "--retire", "cell:town")
+    wait_until(lambda: "host edge has another network" in str(hosts["a"].get_status()))
