@@ -140,6 +140,11 @@ void ApiServer::publish_endpoint() {
 
 }  // namespace
 
+void check_api_options(const fs::path& output_directory, const ApiOptions& options) {
+  if (options.is_disabled) return;
+  const ApiServer server(output_directory, options);
+}
+
 runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::LaunchOptions launch,
                                       const ApiOptions& options) {
   if (options.is_disabled) return runtime::launch_cluster(deployment, launch);

@@ -23,4 +23,7 @@ struct ApiOptions {
 runtime::LaunchResult launch_with_api(const Deployment& deployment, runtime::LaunchOptions launch,
                                       const ApiOptions& options);
 
+/// Throws the InputError with which `launch_with_api` would refuse `options`.
+void check_api_options(const std::filesystem::path& output_directory, const ApiOptions& options);
+
 }  // namespace skylease::api

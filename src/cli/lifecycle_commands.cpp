@@ -58,9 +58,8 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
   scenario.populations = std::move(updated.populations);
 }
 
-void run_launcher(const UpArguments& arguments) {
-  runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
-                                arguments.launch.options.host);
+void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& state,
+                       bool& has_started) {
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
   add_customer_hosts(state, launch.customer_host_count, scenario);
@@ -74,15 +73,31 @@ void run_launcher(const UpArguments& arguments) {
   std::optional<HostSpec> joining_host;
   if (!arguments.join_address.empty())
     joining_host = {launch.host.name, arguments.join_address, {}, arguments.join_zone};
+  if (joining_host) api::check_api_options(arguments.state_directory, launch.api);
   if (launch.options.host && (joining_host || !state.is_first_start(launch.options.host)))
     update_from_other_hosts(launch.options, joining_host, scenario);
-  if (!arguments.stays_in_foreground) {
-    launch.options.start_handler = [&](const auto& /*control*/) {
-      runtime::detach_daemon(
-          runtime::ClusterDirectory(arguments.state_directory).get_launcher_log_path());
-    };
-  }
+  launch.options.start_handler = [&](const auto& /*control*/) {
+    has_started = true;
+    if (arguments.stays_in_foreground) return;
+    runtime::detach_daemon(
+        runtime::ClusterDirectory(arguments.state_directory).get_launcher_log_path());
+  };
   launch.launch_cluster(Deployment(std::move(scenario)));
+}
+
+void run_launcher(const UpArguments& arguments) {
+  runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
+                                arguments.launch.options.host);
+  std::optional<Scenario> previous;
+  if (arguments.launch.customer_host_count) previous = state.read_scenario();
+  bool has_started = false;
+  try {
+    launch_from_state(arguments, state, has_started);
+  } catch (const InputError&) {
+    // --customer-hosts can never be lowered, so a refused start must not keep it.
+    if (previous && !has_started) state.store_scenario(*previous);
+    throw;
+  }
 }
 
 ExitStatus run_up(const UpArguments& arguments) {

@@ -64,6 +64,11 @@ std::vector<std::string> list_colocation_risks(const Scenario& scenario, const N
   return risks;
 }
 
+bool is_retired(const HostSpec& host, std::span<const LayoutChange> changes) {
+  return !accepts_replicas(host, changes) &&
+         std::ranges::count(changes, host.name, &LayoutChange::host) > 0;
+}
+
 std::optional<std::size_t> find_named_host(const Scenario& scenario, std::string_view name) {
   const auto found = std::ranges::find(scenario.hosts, name, &HostSpec::name);
   if (found == scenario.hosts.end()) return std::nullopt;

@@ -21,4 +21,7 @@ std::vector<std::string> list_colocation_risks(const Scenario& scenario, const N
 
 std::optional<std::size_t> find_named_host(const Scenario& scenario, std::string_view name);
 
+/// Whether `changes` have retired `host`, and not added it again.
+bool is_retired(const HostSpec& host, std::span<const LayoutChange> changes);
+
 }  // namespace skylease

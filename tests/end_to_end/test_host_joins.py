@@ -1,10 +1,22 @@
 """Machines that join, return or restart with an outdated view of the cluster."""
 
 import shutil
+import subprocess
 import time
 
 from lasting_cluster import SUBNET, make_joining_host, start_hosts
 from process_cluster import wait_until
+
+FAST_CLOCK_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += 86400;
+  return result;
+}
+"""
 
 
 def test_machines_reach_hosts_that_are_not_in_the_scenario_file(make_hosts):
@@ -53,3 +65,17 @@ def test_machines_adopt_customer_hosts_and_status_names_differences(make_hosts):
     wait_until(lambda: not edge.get_status()["host_differences"])
     edge.run_command("apply", "--retire", "cell:town")
     wait_until(lambda: "host edge has another network" in str(hosts["a"].get_status()))
+
+
+def test_join_with_a_fast_clock_blocks_no_change(make_hosts, tmp_path, monkeypatch):
+    library = tmp_path / "fast_clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAST_CLOCK_SOURCE,
+                   text=True, check=True)
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    with make_joining_host(hosts["a"]) as added, monkeypatch.context() as environment:
+        environment.setenv("LD_PRELOAD", str(library))
+        added.run_program("up", "--state", added.directory, *added.up_arguments, "--timeout-s", 0,
+                          expected_statuses=(0, 3))
+    wait_until(lambda: "add_host" in (hosts["edge"].directory / "logs/launcher.log").read_text())
+    hosts["edge"].run_command("retire-host", "d")

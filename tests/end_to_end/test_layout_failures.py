@@ -5,7 +5,7 @@ import os
 import socket
 import time
 
-from lasting_cluster import Cluster, make_joining_host, start_hosts, write_scenario
+from lasting_cluster import SUBNET, Cluster, make_joining_host, start_hosts, write_scenario
 from process_cluster import wait_until
 
 
@@ -68,3 +68,31 @@ def test_split_ends_after_a_lost_machine_is_retired(make_hosts):
         (moved,) = edge.run_command("retire-host", "d")["added_replicas"]
         assert moved["host"] == "c"
         wait_until(lambda: all(region["user_count"] for region in edge.get_status()["regions"]))
+
+
+def test_occupied_port_of_a_removed_replica_blocks_no_split(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    base_port = 21000
+    for host in hosts.values():
+        host.up_arguments += ("--base-port", base_port)
+    start_hosts(hosts)
+    with make_joining_host(hosts["a"]) as added, socket.socket(type=socket.SOCK_DGRAM) as occupant:
+        added.start_cluster()
+        occupant.bind((f"{SUBNET}.15", base_port - 2))
+        edge.read_error("move", "0.0", "--to", "d", "--timeout-s", 3, expected_status=3)
+        wait_until(lambda: "controller:0.3" in list_replica_names(edge))
+        edge.run_command("retire-host", "d")
+        edge.run_command("split", "--region", 0)
+
+
+def test_retired_host_needs_no_address(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    with edge.up_arguments[0].open("a") as scenario:
+        # An IPv6 literal has no IPv4 address, and needs no name server.
+        for at_s, keys in enumerate(('action = "add_host"\naddress = "::1"\nzone = "a"',
+                                     'action = "retire_host"')):
+            scenario.write(f'[[changes]]\nat_s = {at_s}\nhost = "lost"\n{keys}\n')
+    start_hosts(hosts)
+    edge.run_command("move", "0.0", "--to", "a")

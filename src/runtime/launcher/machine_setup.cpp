@@ -24,14 +24,17 @@ std::size_t find_host_index(const Scenario& scenario, const std::string& name) {
                                scenario.name, fmt::join(names, ", ")));
 }
 
-std::uint32_t resolve_address(const HostSpec& host) {
+std::optional<std::uint32_t> resolve_address(const HostSpec& host, bool is_optional) {
   asio::io_context io;
   std::error_code error;
   const auto results =
       asio::ip::udp::resolver(io).resolve(asio::ip::udp::v4(), host.address, "0", error);
   if (error) {
-    throw InputError(fmt::format("host {}: address = \"{}\" has no IPv4 address: {}", host.name,
-                                 host.address, error.message()));
+    const std::string message = fmt::format("host {}: address = \"{}\" has no IPv4 address: {}",
+                                            host.name, host.address, error.message());
+    if (!is_optional) throw InputError(message);
+    print_line("warning: " + message);
+    return std::nullopt;
   }
   return results.begin()->endpoint().address().to_v4().to_uint();
 }
@@ -50,7 +53,9 @@ Endpoint make_endpoint(std::uint32_t address, std::uint16_t base_port, int offse
 /// other's.
 EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_port,
                              std::vector<Endpoint>& launcher_endpoints) {
-  launcher_endpoints = list_launcher_endpoints(deployment.scenario.hosts, base_port);
+  launcher_endpoints = list_launcher_endpoints(
+      deployment.scenario.hosts, base_port,
+      [&](const HostSpec& host) { return is_retired(host, deployment.scenario.changes); });
   std::map<std::uint32_t, int> port_counts;
   std::map<std::uint32_t, int> added_replica_counts;
   for (const Endpoint launcher : launcher_endpoints) ++port_counts[launcher.ipv4_address];
@@ -60,7 +65,11 @@ EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_po
       nodes, {}, [&](NodeAddress node) { return get_node_revision(deployment.network, node); });
   EndpointMap endpoints;
   for (const NodeAddress node : nodes) {
-    const std::uint32_t address = launcher_endpoints[deployment.get_host_index(node)].ipv4_address;
+    const auto [address, launcher_port] = launcher_endpoints[deployment.get_host_index(node)];
+    if (launcher_port == 0) {
+      endpoints[node] = {};
+      continue;
+    }
     const bool is_added_replica =
         node.role == Role::controller && deployment.network.controllers[node.index].addition;
     endpoints[node] = make_endpoint(
@@ -70,17 +79,23 @@ EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_po
   return endpoints;
 }
 
+/// A removed replica never starts, so its port can be in other use.
+bool needs_socket(const Deployment& deployment, NodeAddress node, const HostSetup& host) {
+  return deployment.get_host_index(node) == host.host_index &&
+         (node.role != Role::controller || !deployment.network.controllers[node.index].is_removed);
+}
+
 /// Replaces each port 0 in `endpoints` with the port that the kernel chose.
 SocketMap bind_node_sockets(const std::vector<NodeAddress>& nodes, EndpointMap& endpoints,
                             MachineSetup& setup) {
   constexpr std::size_t spare_file_count = 64;
-  setup.local_node_count += nodes.size();
-  require_open_file_limit(2 * setup.local_node_count + spare_file_count);
+  require_open_file_limit(2 * (setup.local_node_count + nodes.size()) + spare_file_count);
   SocketMap sockets;
   for (const NodeAddress node : nodes) {
     sockets[node] = bind_udp_socket(endpoints[node]);
     endpoints[node] = get_local_endpoint(sockets[node]);
   }
+  setup.local_node_count += nodes.size();
   return sockets;
 }
 
@@ -128,6 +143,7 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
                         const ClusterDirectory& directory, MachineSetup& setup) {
   HostSetup& host = setup.host.emplace();
   host.host_index = find_host_index(deployment.scenario, options.host->name);
+  resolve_address(deployment.scenario.hosts[host.host_index], /*is_optional=*/false);
   const std::string scenario = options.state ? options.state->get_scenario_digest()
                                              : serialize_scenario(deployment.scenario);
   setup.run_key = derive_run_key(options, scenario);
@@ -135,8 +151,7 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
       fmt::format("1:{:02x}", fmt::join(derive_key(setup.run_key, "identity"), ""));
 
   std::vector<NodeAddress> nodes = deployment.nodes;
-  std::erase_if(
-      nodes, [&](NodeAddress node) { return deployment.get_host_index(node) != host.host_index; });
+  std::erase_if(nodes, [&](NodeAddress node) { return !needs_socket(deployment, node, host); });
   EndpointMap endpoints =
       assign_endpoints(deployment, options.host->base_port, host.launcher_endpoints);
   setup.ipv4_address = host.launcher_endpoints[host.host_index].ipv4_address;
@@ -192,13 +207,16 @@ KeyRing set_up_keys(const LaunchOptions& options, const ClusterDirectory& direct
 
 }  // namespace
 
-std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
-                                              std::uint16_t base_port) {
+std::vector<Endpoint> list_launcher_endpoints(
+    std::span<const HostSpec> hosts, std::uint16_t base_port,
+    const std::function<bool(const HostSpec&)>& is_optional) {
   std::vector<Endpoint> endpoints;
   for (const HostSpec& host : hosts) {
-    const std::uint32_t address = resolve_address(host);
-    endpoints.push_back(make_endpoint(
-        address, base_port, std::ranges::count(endpoints, address, &Endpoint::ipv4_address)));
+    const std::optional<std::uint32_t> address = resolve_address(host, is_optional(host));
+    endpoints.push_back(
+        address ? make_endpoint(*address, base_port,
+                                std::ranges::count(endpoints, *address, &Endpoint::ipv4_address))
+                : Endpoint{});
   }
   return endpoints;
 }
@@ -264,12 +282,19 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
   for (const NodeAddress node : deployment.nodes) {
     if (setup.endpoints.contains(node)) continue;
     added[node] = options.host ? assigned[node] : Endpoint{setup.ipv4_address, 0};
-    if (!setup.host || deployment.get_host_index(node) == setup.host->host_index)
-      local_nodes.push_back(node);
+    if (!setup.host || needs_socket(deployment, node, *setup.host)) local_nodes.push_back(node);
   }
   SocketMap sockets = bind_node_sockets(local_nodes, added, setup);
   setup.endpoints.merge(added);
-  if (setup.host) setup.host->launcher_endpoints = std::move(launcher_endpoints);
+  // The name of a retired host can cease to resolve, or resolve again.
+  for (const auto& [node, endpoint] : assigned) {
+    if (setup.endpoints.at(node).port == 0) setup.endpoints[node] = endpoint;
+  }
+  if (setup.host) setup.host->launcher_endpoints.resize(launcher_endpoints.size());
+  for (std::size_t index = 0; index < launcher_endpoints.size(); ++index) {
+    if (launcher_endpoints[index].port != 0)
+      setup.host->launcher_endpoints[index] = launcher_endpoints[index];
+  }
   extend_bundle_ports(sockets, setup);
   if (setup.host && setup.host->bundling)
     setup.host->bundling->set_node_count(setup.local_node_count);

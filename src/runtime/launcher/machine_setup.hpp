@@ -33,8 +33,11 @@ struct MachineSetup {
   std::optional<HostSetup> host;
 };
 
-std::vector<Endpoint> list_launcher_endpoints(std::span<const HostSpec> hosts,
-                                              std::uint16_t base_port);
+/// A host whose name does not resolve gets port 0 if `is_optional`, and causes InputError
+/// otherwise.
+std::vector<Endpoint> list_launcher_endpoints(
+    std::span<const HostSpec> hosts, std::uint16_t base_port,
+    const std::function<bool(const HostSpec&)>& is_optional);
 
 /// Reads the key file of `options.host`. `scenario` identifies the scenario.
 Key derive_run_key(const LaunchOptions& options, std::string_view scenario);

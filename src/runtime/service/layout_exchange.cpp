@@ -27,9 +27,12 @@ wire::NumberedChange encode_change(std::size_t index, std::string text) {
   return message;
 }
 
-bool is_retired(const HostSpec& host, std::span<const LayoutChange> changes) {
-  return !accepts_replicas(host, changes) &&
-         std::ranges::count(changes, host.name, &LayoutChange::host) > 0;
+void set_change_time(Time time, wire::NumberedChange& message) try {
+  LayoutChange change = deserialize_layout_change(message.text());
+  change.at = time;
+  message.set_text(serialize_layout_change(change));
+} catch (const InputError& error) {
+  print_line(fmt::format("warning: the proposal of a joining host: {}", error.what()));
 }
 
 std::optional<std::string> describe_difference(const wire::LayoutGossip& own,
@@ -227,7 +230,13 @@ void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
 void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
   if (host_index != HostChannel::unknown_index) contacts_[host_index] = {clock_.get_time(), gossip};
   if (gossip.has_next_change()) learn_change(gossip.next_change());
-  if (gossip.query().has_proposal()) query_controllers(gossip.query());
+  if (gossip.query().has_proposal()) {
+    wire::LayoutQuery query = gossip.query();
+    // A joining machine has only its wall clock. A later time would count as a scheduled change.
+    if (host_index == HostChannel::unknown_index)
+      set_change_time(clock_.get_time(), *query.mutable_proposal());
+    query_controllers(query);
+  }
   // A host that lacks changes need not know this one, and so cannot ask for them.
   const bool is_reply = gossip.reply_port() == 0;
   if (is_reply && gossip.query().change_count() >= get_change_count()) return;
@@ -260,11 +269,11 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
   asio::io_context io;
   const RunClock clock = RunClock::from_start_time(options.host->start_time);
   const KeyRing keys = load_host_keys(options);
-  HostChannel channel(
-      io, clock,
-      bind_udp_socket({list_launcher_endpoints({&host, 1}, base_port)[0].ipv4_address, 0}),
-      list_launcher_endpoints(scenario.hosts, base_port), HostChannel::unknown_index,
-      keys.list_run_keys().front(), nullptr);
+  const auto is_other_host = [&](const HostSpec& each) { return each.name != host.name; };
+  const Endpoint own_endpoint = list_launcher_endpoints({&host, 1}, base_port, is_other_host)[0];
+  std::size_t host_count = 0;
+  HostChannel channel(io, clock, bind_udp_socket({own_endpoint.ipv4_address, 0}), {},
+                      HostChannel::unknown_index, keys.list_run_keys().front(), nullptr);
   channel.set_keys(keys.list_run_keys(), keys.get_status());
   Network network = make_network(scenario, make_world(scenario));
   std::optional<std::size_t> cluster_count;
@@ -309,10 +318,13 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
                                 .address = host.address,
                                 .zone = host.zone};
       check_layout_change(change, scenario, network, clock.get_time());
+      // A launcher that cannot bind its port must fail before its join is committed.
+      if (!own_index) bind_udp_socket(own_endpoint);
       *gossip.mutable_query()->mutable_proposal() =
           encode_change(count, serialize_layout_change(change));
     }
-    channel.add_hosts(list_launcher_endpoints(scenario.hosts, base_port));
+    if (std::exchange(host_count, scenario.hosts.size()) != scenario.hosts.size())
+      channel.add_hosts(list_launcher_endpoints(scenario.hosts, base_port, is_other_host));
     channel.broadcast_gossip(gossip);
     run_until(io, poll_interval, [&] { return scenario.changes.size() > count; });
   }
