@@ -11,6 +11,7 @@
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/system/daemon.hpp"
 #include "scenario/customers.hpp"
+#include "scenario/host_placement.hpp"
 
 namespace skylease {
 namespace {
@@ -38,9 +39,27 @@ void add_customer_hosts(const runtime::StateDirectory& state,
   if (get_customer_host_count(scenario) != stored_count) state.store_scenario(scenario);
 }
 
-void run_launcher(const UpArguments& arguments) {
-  runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
-                                arguments.launch.options.host);
+void update_from_other_hosts(const runtime::LaunchOptions& options,
+                             const std::optional<HostSpec>& joining_host, Scenario& scenario) {
+  Scenario updated = options.state->read_scenario();
+  runtime::fetch_layout_changes(options, joining_host, updated);
+  if (updated.changes == scenario.changes &&
+      get_customer_host_count(updated) == get_customer_host_count(scenario))
+    return;
+  try {
+    options.state->store_scenario(updated);
+  } catch (const std::runtime_error& error) {
+    if (!find_named_host(scenario, options.host->name)) throw;
+    // The launcher learns the changes again, and retries.
+    return fmt::print(stderr, "warning: cannot store the other hosts' changes: {}\n", error.what());
+  }
+  scenario.changes = std::move(updated.changes);
+  scenario.hosts = std::move(updated.hosts);
+  scenario.populations = std::move(updated.populations);
+}
+
+void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& state,
+                       bool& has_started) {
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
   add_customer_hosts(state, launch.customer_host_count, scenario);
@@ -54,22 +73,31 @@ void run_launcher(const UpArguments& arguments) {
   std::optional<HostSpec> joining_host;
   if (!arguments.join_address.empty())
     joining_host = {launch.host.name, arguments.join_address, {}, arguments.join_zone};
-  // The others need not run when a machine that has joined starts again.
-  if (joining_host && has_joined(scenario, *joining_host)) joining_host.reset();
-  if (joining_host || (!state.has_started() && !state.is_first_start(launch.options.host))) {
-    runtime::fetch_layout_changes(launch.options, joining_host, scenario);
-    Scenario stored = state.read_scenario();
-    stored.changes = scenario.changes;
-    stored.hosts = scenario.hosts;
-    state.store_scenario(stored);
-  }
-  if (!arguments.stays_in_foreground) {
-    launch.options.start_handler = [&](const auto& /*control*/) {
-      runtime::detach_daemon(
-          runtime::ClusterDirectory(arguments.state_directory).get_launcher_log_path());
-    };
-  }
+  if (joining_host) api::check_api_options(arguments.state_directory, launch.api);
+  if (launch.options.host && (joining_host || !state.is_first_start(launch.options.host)))
+    update_from_other_hosts(launch.options, joining_host, scenario);
+  launch.options.start_handler = [&](const auto& /*control*/) {
+    has_started = true;
+    if (arguments.stays_in_foreground) return;
+    runtime::detach_daemon(
+        runtime::ClusterDirectory(arguments.state_directory).get_launcher_log_path());
+  };
   launch.launch_cluster(Deployment(std::move(scenario)));
+}
+
+void run_launcher(const UpArguments& arguments) {
+  runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
+                                arguments.launch.options.host);
+  std::optional<Scenario> previous;
+  if (arguments.launch.customer_host_count) previous = state.read_scenario();
+  bool has_started = false;
+  try {
+    launch_from_state(arguments, state, has_started);
+  } catch (const InputError&) {
+    // --customer-hosts can never be lowered, so a refused start must not keep it.
+    if (previous && !has_started) state.store_scenario(*previous);
+    throw;
+  }
 }
 
 ExitStatus run_up(const UpArguments& arguments) {
