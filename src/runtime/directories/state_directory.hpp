@@ -56,6 +56,8 @@ class StateDirectory {
   bool has_started() const { return state_.has_start_time_us(); }
   /// False also for a host that joins after time 0: the others have created the Raft groups.
   bool is_first_start(const std::optional<HostOptions>& host) const;
+  /// Returns the last value of `record_time`, or 0.
+  Time get_last_time() const { return Time(state_.last_time_us()); }
   /// Returns the wall-clock instant of time 0.
   UtcTime get_start_time() const { return UtcTime(Duration(state_.start_time_us())); }
   /// Throws InputError if a restart as `host_name` with `start_time` would not continue the state.

@@ -44,7 +44,7 @@ class LauncherBase {
   void load_nodes(bool first_start);
   /// Sets the clock of a first start, and returns when its nodes are due to start.
   void wait_for_start_time();
-  void align_clock();
+  void align_clock(Time min_time = Time::min());
   double get_clock_error_ms() const;
   /// Makes the cluster available to other threads.
   void open_control(bool knows_all_terminals = true);

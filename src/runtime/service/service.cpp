@@ -60,7 +60,11 @@ void Service::start_nodes() {
   if (setup_.is_first_start) {
     wait_for_start_time();
   } else if (options_.host) {
-    align_clock();
+    // Grant versions are epochs, so time must not move back. A machine that joined for controllers
+    // can have run ahead on its own wall clock.
+    const bool has_only_controllers = std::ranges::all_of(
+        supervisor_.list_nodes(), [](NodeAddress node) { return node.role == Role::controller; });
+    align_clock(has_only_controllers ? Time::min() : state_.get_last_time());
   } else {
     clock_ = RunClock::from_start_time(state_.get_start_time());
   }

@@ -1,0 +1,51 @@
+"""Restarts with wrong wall clocks."""
+
+import subprocess
+import time
+
+from lasting_cluster import Cluster, start_hosts, write_scenario
+from process_cluster import wait_until
+
+LAG_S = 15
+LAGGING_CLOCK_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec -= LAG_S;
+  return result;
+}
+"""
+
+
+def test_status_lists_an_isolated_gateway_until_its_clock_is_confirmed(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.run_command("fault", "cut", "gateway:a")
+        cluster.run_command("fault", "kill", "gateway:a", "duration_s=0.1")
+        wait_until(lambda: cluster.get_status()["nodes_with_unconfirmed_clock"] == ["gateway:a"])
+
+
+def test_hosts_do_not_adopt_a_time_before_their_last_run(make_hosts, tmp_path, monkeypatch):
+    def start_launcher(host):
+        host.run_program("up", "--state", host.directory, *host.up_arguments, "--timeout-s", 0,
+                         expected_statuses=(0, 3))
+
+    library = tmp_path / "lagging_clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DLAG_S={LAG_S}", "-xc", "-", "-o", library],
+                   input=LAGGING_CLOCK_SOURCE, text=True, check=True)
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    first_host, *other_hosts = hosts.values()
+    first_host.run_command("down")
+    time.sleep(LAG_S)
+    last_epoch = other_hosts[0].get_status()["epoch"]
+    for host in other_hosts:
+        host.run_command("down")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        start_launcher(first_host)
+    for host in other_hosts:
+        start_launcher(host)
+        assert host.get_status()["epoch"] > last_epoch
