@@ -380,6 +380,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
 void AdmissionService::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
   if (environment_.replica.is_ready()) unapplied_entries_.reset();
+  locations_.propose_locations();
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
     DelayedAnswer delayed = delayed_answers_.front();

@@ -8,7 +8,9 @@ constexpr std::uint32_t min_rate_bps = 256'000;
 class TokenTest : public ScriptedClusterTest {
  protected:
   AdmissionToken request_token(std::uint32_t sequence, RegionId region = home_region) {
-    return request_answer(make_request(3, sequence, min_rate_bps), region).token.value();
+    AdmissionRequest request = make_request(3, sequence, min_rate_bps);
+    request.report = make_report(3, region);
+    return request_answer(request, region).token.value();
   }
 
   std::vector<Answer> exchange_report(const TerminalReport& report, RegionId region = home_region) {

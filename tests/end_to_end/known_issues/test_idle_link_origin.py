@@ -6,7 +6,6 @@ from expected_failure import assert_promise, mark_known_issue, poll_condition
 from lasting_cluster import Cluster, write_scenario
 
 
-@mark_known_issue("an idle terminal with one link keeps the origin restore")
 def test_only_link_of_an_idle_terminal_is_adopted(program, tmp_path):
     def count_restore_links():
         return sum(link.origin == "restore"

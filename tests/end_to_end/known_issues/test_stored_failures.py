@@ -1,0 +1,52 @@
+"""Scenarios and seeds that break a promise in the simulator."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from expected_failure import assert_promise, mark_known_issue
+
+SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
+SEEDS = {
+    "several": (640030, 640041, 640086, 640178),
+    "no-fault": (640186,),
+    "low-limits": (1237, 2155, 3866),
+}
+REPLAYS = {
+    **{path.stem: ("--replay", path)
+       for path in sorted(SEARCH_DIRECTORY.glob("known_failures/*.toml"))},
+    **{f"{name}-{seed}": ("--class", name, "--seed", seed, "--count", 1)
+       for name, seeds in SEEDS.items() for seed in seeds},
+}
+
+
+def assert_search_passes(program, *arguments):
+    result = subprocess.run([program.with_name("fault_search"), *map(str, arguments)],
+                            capture_output=True, text=True)
+    assert result.returncode in (0, 1), result.stderr
+    assert not re.search(r"(exception|signal)=\d", result.stdout), result.stdout
+    assert_promise(result.returncode == 0, result.stdout)
+
+
+@mark_known_issue("a stored failure; any change of timing can hide it without fixing it")
+@pytest.mark.parametrize("name", REPLAYS)
+def test_stored_scenario_keeps_promises(program, name):
+    assert_search_passes(program, *REPLAYS[name])
+
+
+@mark_known_issue("check counts fewer slow_restore than the independent checker")
+def test_checkers_agree_on_slow_restores(program, tmp_path):
+    scenario, output_directory = tmp_path / "scenario.toml", tmp_path / "out"
+    subprocess.run([program.with_name("fault_search"), "--class", "several", "--seed", "70146",
+                    "--write-scenario", scenario], check=True)
+    result = subprocess.run([program, "simulate", scenario, "--output", output_directory])
+    assert result.returncode in (0, 1, 3)
+    users_per_host = re.search(r"users_per_host = (\d+)", scenario.read_text())[1]
+    result = subprocess.run(
+        [sys.executable, "-m", "tests.independent", output_directory, "--jobs", "2",
+         "--program", program.resolve(), "--users-per-host", users_per_host],
+        cwd=SEARCH_DIRECTORY.parents[1], capture_output=True, text=True)
+    assert "report.json" in result.stdout, result.stderr
+    assert_promise("slow_restore: found" not in result.stdout, result.stdout.splitlines()[-1])
