@@ -1,0 +1,54 @@
+"""Starts the cluster of lasting_cluster.py for one test, and reads its metrics and reports."""
+
+import collections
+import contextlib
+
+from lasting_cluster import Cluster, parse_json_sequence, write_scenario
+
+NO_SPLITS = "scheduler.region_split_factor = 0\n"
+TWO_REGIONS = {
+    "prefix": NO_SPLITS + "scheduler.region_user_count = 120\n",
+    "suffix": '[[populations]]\nname = "east"\ncount = 120\n'
+              "area = { lat_deg = 0, lon_deg = 100, radius_km = 30 }\n",
+}
+
+
+@contextlib.contextmanager
+def start_ring(program, directory, prefix=NO_SPLITS, suffix=""):
+    """Yields the cluster and its client."""
+    scenario = write_scenario(directory, prefix, suffix)
+    with Cluster(program, directory / "state", scenario) as cluster:
+        cluster.start_cluster()
+        yield cluster, cluster.connect_client()
+
+
+def create_users(client, count, lon_deg, **terms):
+    """Returns the admitted users of `count` new terminals on the equator."""
+    states = client.create_terminals(
+        [{"lat_deg": 0, "lon_deg": lon_deg, "admission": terms}] * count)
+    client.wait_for_answers(timeout_s=60)
+    return sorted({state.user for state in states} & list_users(client, "admitted"))
+
+
+def list_users(client, admission):
+    return {state.user for state in client.list_terminals(admission=admission)}
+
+
+def move_users(client, users, lat_deg, lon_deg):
+    client.update_terminals(
+        {"user": user, "lat_deg": lat_deg, "lon_deg": lon_deg} for user in users)
+
+
+def read_samples(client, prefix):
+    """Returns the value of each series of /metrics that starts with `prefix`."""
+    with client.transport.open_response("GET", "/metrics") as response:
+        lines = response.read().decode().splitlines()
+    return [float(line.split()[-1]) for line in lines if line.startswith(prefix)]
+
+
+def sum_report_counters(cluster, key):
+    """Stops the cluster, and sums the counters under `key` over the reports of all windows."""
+    cluster.run_command("down")
+    result = cluster.run_program("check", "--json", cluster.directory, expected_statuses=(0, 1, 3))
+    return sum((collections.Counter(report[key]) for report in parse_json_sequence(result.stdout)),
+               collections.Counter())

@@ -1,0 +1,35 @@
+"""Scenarios and seeds that break a promise in the simulator."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from expected_failure import assert_promise, mark_known_issue
+
+SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
+SEEDS = {
+    "several": (640030, 640041, 640086, 640178),
+    "no-fault": (640186,),
+    "low-limits": (1349, 3866),
+}
+REPLAYS = {
+    **{path.stem: ("--replay", path)
+       for path in sorted(SEARCH_DIRECTORY.glob("known_failures/*.toml"))},
+    **{f"{name}-{seed}": ("--class", name, "--seed", seed, "--count", 1)
+       for name, seeds in SEEDS.items() for seed in seeds},
+}
+
+
+def assert_search_passes(program, *arguments):
+    result = subprocess.run([program.with_name("fault_search"), *map(str, arguments)],
+                            capture_output=True, text=True)
+    assert result.returncode in (0, 1), result.stderr
+    assert not re.search(r"(exception|signal)=\d", result.stdout), result.stdout
+    assert_promise(result.returncode == 0, result.stdout)
+
+
+@mark_known_issue("a stored failure; any change of timing can hide it without fixing it")
+@pytest.mark.parametrize("name", REPLAYS)
+def test_stored_scenario_keeps_promises(program, name):
+    assert_search_passes(program, *REPLAYS[name])
