@@ -60,8 +60,6 @@ class StateDirectory {
   Time get_last_time() const { return Time(state_.last_time_us()); }
   /// Returns the wall-clock instant of time 0.
   UtcTime get_start_time() const { return UtcTime(Duration(state_.start_time_us())); }
-  /// Returns the argument of the last stored `record_time`.
-  Time get_last_time() const { return Time(state_.last_time_us()); }
   /// Throws InputError if a restart as `host_name` with `start_time` would not continue the state.
   void check_restart(const std::string& host_name, UtcTime start_time) const;
   /// Returns once the record is durable.
