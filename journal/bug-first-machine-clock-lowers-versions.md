@@ -7,7 +7,9 @@ meanwhile. After `up`, all machines adopted its time, and epochs and grant versi
 
 **Missing invariant.** The time that a launcher finally uses is not behind its last run.
 
-**Fix.** A launcher skips a machine whose time is behind, with a warning, and takes the next one's or its own. A machine with only
-controllers is exempt: it may have joined with a clock that was ahead. The slow machine keeps its time until it is corrected and restarted.
+**Fix.** `up` refuses such a time, as it refuses such a wall clock, and identifies the machine. A machine with only controllers is
+exempt: it may have joined with a clock that was ahead.
+
+**Failed attempt.** Taking the next machine's time left the slow machine's replica unreachable, so a region of three never elected a leader.
 
 **Test.** `test_hosts_do_not_adopt_a_time_before_their_last_run`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 
 namespace skylease::runtime {
@@ -55,22 +56,21 @@ void LauncherBase::wait_until(Time time) {
   run_until(io_, time - clock_.get_time(), [this] { return should_abort(); });
 }
 
-/// Adopts the time of the first host that answers and is not behind `min_time`, because wall clocks
-/// can differ by more than a grant map's lead.
+/// Adopts the time of the first host that answers, because wall clocks can differ by more than a
+/// grant map's lead. Throws `InputError` if another host's time is adopted and is below `min_time`.
 void LauncherBase::align_clock(Time min_time) {
   wait_until(clock_.get_time() + clock_sampling_duration);
-  std::optional<ClockEstimate> estimate;
-  for (std::size_t index = 0; index <= setup_.host->host_index && !estimate; ++index) {
-    estimate = host_channel_->get_clock_estimate(index);
-    if (!estimate && index == 0) print_line("warning: the first host did not answer");
-    if (!estimate || clock_.get_time() + estimate->offset >= min_time) continue;
-    print_line(fmt::format(
-        "warning: the clock of host number {} is behind this host's last run; correct it and "
-        "restart that host",
-        index + 1));
-    estimate.reset();
-  }
+  std::size_t index = 0;
+  while (!host_channel_->get_clock_estimate(index)) ++index;  // This host always has an estimate.
+  if (index > 0) print_line("warning: the first host did not answer; using the next host's clock");
+  const std::optional<ClockEstimate> estimate = host_channel_->get_clock_estimate(index);
   if (!estimate) return;
+  if (index != setup_.host->host_index && clock_.get_time() + estimate->offset < min_time) {
+    throw InputError(
+        fmt::format("the clock of [[hosts]] entry {} is behind this host's last run; grant "
+                    "versions would decrease. Stop that host and correct its clock",
+                    index + 1));
+  }
   clock_ = RunClock(clock_.to_instant(-estimate->offset));
   print_line(fmt::format("corrected the clock by {:+.2f} ms; the error is at most {:.2f} ms",
                          estimate->offset / 1.0ms, estimate->round_trip / 2.0ms));
