@@ -20,6 +20,13 @@ def test_hosts_start_together_and_a_machine_can_be_replaced(make_hosts):
     assert report["valid"] and report["admissions"]["admitted"] == USER_COUNT
 
 
+def test_status_lists_remote_faults(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    hosts["edge"].run_command("fault", "kill", "satellite:40")
+    assert hosts["a"].get_status()["faults"] == [{"action": "kill", "node": "satellite:40"}]
+
+
 def test_hosts_rotate_keys_and_are_restored_from_backups(make_hosts, tmp_path):
     hosts = make_hosts(time.time() + 8)
     edge = hosts["edge"]

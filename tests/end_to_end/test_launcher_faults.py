@@ -3,6 +3,7 @@
 import contextlib
 import os
 import resource
+import shutil
 import signal
 
 import pytest
@@ -110,3 +111,34 @@ def test_history_expires_while_no_segment_can_be_created(cluster):
     for number in range(last_number + 30, last_number + 1, -1):
         (cluster.directory / f"segments/{number:08}").touch()
     wait_until(lambda: sum(path.is_dir() for path in list_segments(cluster)) == 2)
+
+
+def test_restart_skips_a_node_that_retires(cluster):
+    epoch = cluster.run_command("apply", "--retire", "satellite:40")["epoch"]
+    cluster.wait_until_time(epoch / 10 + 2)
+    cluster.run_command("restart", "*")
+    assert not cluster.get_status()["nodes_draining"]
+
+
+def test_replace_keeps_a_linked_data_directory(cluster, tmp_path):
+    cluster.run_command("down")
+    path = cluster.directory / "data/controller-1"
+    path.symlink_to(path.rename(tmp_path / "disk"))
+    cluster.start_cluster()
+    cluster.wait_until_healthy()
+    cluster.run_command("replace", "controller:0.1")
+    assert path.is_symlink()
+
+
+def test_up_recreates_deleted_directories(cluster):
+    cluster.run_command("down")
+    for name in ("logs", "segments"):
+        shutil.rmtree(cluster.directory / name)
+    assert cluster.start_cluster()["serving"]
+
+
+def test_up_refuses_an_expired_directory(cluster):
+    cluster.run_command("down")
+    with (cluster.directory / "cluster/state.bin").open("ab") as file:
+        file.write(b"\x20\x00")  # Overrides `ServiceState.start_time_us` with 0.
+    assert "expired at 1976" in cluster.read_error("up")
