@@ -64,15 +64,17 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
   const Nodes gateways = filter_nodes(cluster.nodes, [](const NodeState& node) {
     return node.get_address().role == Role::gateway && node.has_answered;
   });
-  // No replica leads without a confirmed clock either, so this cause comes first.
-  if (!gateways.empty() && sum_metric(gateways, "clock_unconfirmed") == gateways.size()) {
-    return "no gateway has a confirmed clock; that needs a node that kept running, or a terminal "
-           "host and an access node";
-  }
+  const bool lacks_clock =
+      !gateways.empty() && sum_metric(gateways, "clock_unconfirmed") == gateways.size();
+  const std::string clock_cause =
+      "no gateway has a confirmed clock; that needs a node that kept running, or a terminal host "
+      "and an access node";
   for (const auto& [region, group] : group_by_region(cluster.nodes)) {
     if (group.find_leader() || !group.replicas.front().is_region_active) continue;
-    return fmt::format("region {} has no leader; {}", to_index(region), group.describe_wait());
+    return fmt::format("region {} has no leader; {}{}", to_index(region), group.describe_wait(),
+                       lacks_clock ? "; " + clock_cause : "");
   }
+  if (lacks_clock) return clock_cause;
   if (gateways.empty()) return "no gateway is running";
   if (sum_metric(gateways, "clock_synchronized") == 0) return "no gateway has a synchronized clock";
   // An access node without links sleeps, and so does not notice that it has lost its gateways.

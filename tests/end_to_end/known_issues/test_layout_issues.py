@@ -43,6 +43,11 @@ def test_layouts_converge_after_a_recovery_of_region_0(make_hosts):
     for host in controller_hosts:
         shutil.rmtree(host.directory)
         run_without_waiting(host, "up", *host.up_arguments)
+    # Only a terminal host can confirm the clocks of restarted machines.
+    run_without_waiting(edge, "up", *edge.up_arguments)
+    wait_until(lambda: not edge.get_status()["nodes_down"]
+               and not edge.get_status()["nodes_with_unconfirmed_clock"])
+    edge.run_command("down")
     for host in controller_hosts:
         run_without_waiting(host, "recover", "--region", 0, "--accept-data-loss")
     wait_until(lambda: hosts["a"].get_region()["leader"])
