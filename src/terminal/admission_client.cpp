@@ -67,6 +67,7 @@ void finish_request(AdmissionState& admission, Phase phase, Time next_transmissi
   admission.phase = phase;
   admission.awaits_answer = false;
   admission.has_timed_out = false;
+  admission.is_postponed = false;
   admission.last_answer_refused = phase == Phase::refused;
   admission.next_transmission = next_transmission;
 }
@@ -90,6 +91,7 @@ bool try_accept_answer(AdmissionState& admission, const Answer& answer) {
 
 /// The request can still commit, so it keeps its sequence number and region.
 void postpone_request(AdmissionState& admission, Time retry_time) {
+  admission.is_postponed = admission.is_changing;
   if (admission.is_changing && std::exchange(admission.awaits_answer, false))
     admission.next_transmission = retry_time;
   if (admission.phase != Phase::requesting || !admission.awaits_answer) return;
@@ -142,6 +144,7 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
   }
   admission.change_refusal = AdmissionReason::none;
   admission.has_timed_out = false;
+  admission.is_postponed = false;
   admission.committed_mask <<= 1;
   admission.replaces_unanswered_request =
       phase != Phase::released &&
@@ -169,6 +172,7 @@ void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
 void AdmissionClient::start_request(Terminal& terminal) {
   if (terminal.admission.phase == Phase::released && terminal.admission.is_bound) {
     terminal.admission.has_queued_request = true;
+    terminal.admission.is_postponed = false;
     return changes_.mark_changed(terminal.user);
   }
   if (!terminal.is_active()) start_sequence(terminal, Phase::requesting);
@@ -270,10 +274,12 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
 }
 
 bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
+  const AdmissionState& admission = terminal.admission;
   // A `commit_timeout` could contradict an acknowledgement from before a restart.
-  return terminal.is_active() &&
-         (terminal.admission.is_changing || !terminal.admission.may_be_admitted) &&
-         clock_.get_time() >= terminal.admission.first_transmission + overdue_request_age;
+  const bool accepts_timeout =
+      admission.has_queued_request ||
+      (terminal.is_active() && (admission.is_changing || !admission.may_be_admitted));
+  return accepts_timeout && clock_.get_time() >= admission.first_transmission + overdue_request_age;
 }
 
 void AdmissionClient::schedule_token_renewal(Terminal& terminal) {
@@ -298,6 +304,12 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   // timeout.
   if (answer.reason == AdmissionReason::commit_timeout && is_from_before_restart(admission, answer))
     return;
+  // A release is overdue only on behalf of the queued request, which has no sequence number yet.
+  if (answer.reason == AdmissionReason::commit_timeout && admission.phase == Phase::released &&
+      answer.sequence == admission.sequence) {
+    admission.is_postponed = admission.has_queued_request;
+    return reviews_.request_review(terminal.user, Priority::routine);
+  }
   if (is_decision && !try_accept_answer(admission, answer)) {
     return record_answer(answer, AdmissionEvent::voided);
   }

@@ -78,6 +78,8 @@ struct AdmissionState {
   bool awaits_answer = false;  ///< The current request has been transmitted.
   /// The current request has had a `commit_timeout`, and no committed answer yet.
   bool has_timed_out = false;
+  /// Likewise for a change of terms, or the queued request. Unlike the above, it ends no phase.
+  bool is_postponed = false;
   /// A restart can have lost an acknowledgement, and no committed answer has arrived since.
   bool may_be_admitted = false;
   /// The lowest link limit of the undecided requests that `terms` has replaced. Any can be

@@ -20,7 +20,7 @@ constexpr const char* phase_names[] = {"inactive", "requesting", "refused", "adm
 const char* get_state_name(const terminal::Terminal& terminal) {
   const terminal::AdmissionState& admission = terminal.admission;
   if (terminal.is_admitted() && admission.suspended) return "suspended";
-  if (admission.has_queued_request) return "requesting";
+  if (admission.has_queued_request) return admission.is_postponed ? "refused" : "requesting";
   if (terminal.is_refused()) return "refused";
   return phase_names[to_index(admission.phase)];
 }
@@ -57,7 +57,7 @@ SnapshotHashes UserWatcher::hash_snapshot(UserId user) const {
   SnapshotHashes hashes{boost::hash_value(std::tuple(
       std::string_view(get_state_name(terminal)), terminal.admission.reason,
       RowCodec<ServiceTerms>::encode_row(terminal.admission.terms), terminal.admission.is_changing,
-      terminal.admission.change_refusal, terminal.demand_bps))};
+      terminal.admission.change_refusal, terminal.admission.is_postponed, terminal.demand_bps))};
   for (const terminal::Link& link : terminal.links) {
     if (link.held) boost::hash_combine(hashes.links, std::pair(link.node, link.version));
   }
@@ -80,6 +80,11 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
   *snapshot.mutable_terms() = to_wire_terms(terminal.admission.terms);
   snapshot.set_is_changing(terminal.admission.is_changing);
   snapshot.set_change_refusal(to_index(terminal.admission.change_refusal));
+  if (terminal.admission.is_postponed) {
+    const std::uint32_t timeout = to_index(AdmissionReason::commit_timeout);
+    if (terminal.admission.is_changing) snapshot.set_change_refusal(timeout);
+    if (terminal.admission.has_queued_request) snapshot.set_reason(timeout);
+  }
   snapshot.set_demand_bps(terminal.demand_bps);
   snapshot.mutable_position()->set_lat_deg(position.lat_deg);
   snapshot.mutable_position()->set_lon_deg(position.lon_deg);

@@ -15,10 +15,9 @@
 
 namespace skylease {
 
-/// A simulated cluster of two regions, whose terminal hosts get the queries that the API and the
-/// launcher of `up` send.
-class CustomerClusterTest : public testing::Test {
- protected:
+/// A simulated cluster, by default of two regions, whose terminal hosts get the queries that the
+/// API and the launcher of `up` send.
+struct CustomerCluster {
   using Operation = FaultCommand::Operation;
   using Commands = std::vector<wire::HostQuery>;
 
@@ -28,7 +27,8 @@ class CustomerClusterTest : public testing::Test {
   static constexpr LatLon cell{50, 0};  ///< No satellite covers it.
   static constexpr std::uint32_t subscriber_count = 40;
 
-  CustomerClusterTest() {
+  explicit CustomerCluster(Deployment source = make_deployment(), std::uint64_t seed = 1)
+      : deployment(std::move(source)), seed(seed) {
     for (const NodeAddress node : deployment.nodes) cluster.add_process(node, {});
     run_for(startup_duration + 2s);
   }
@@ -100,7 +100,7 @@ run = { duration_s = 100 }
     dynamic_cast<TerminalHost&>(get_node(host)).handle_query(poll, [&](const auto& exchange) {
       for (const wire::LedgerQuery& query : exchange.ledger_exchange().queries()) {
         for (const NodeAddress replica : list_replicas(to_id<RegionId>(query.region()))) {
-          if (random.draw_bernoulli(0.05)) continue;
+          if (random.draw_bernoulli(0.05) || !cluster.find_process(replica)->get_node()) continue;
           if (const auto answer = answer_ledger_query(get_node(replica), query))
             *ledger_answers[host].add_answers() = *answer;
         }
@@ -190,17 +190,20 @@ run = { duration_s = 100 }
     return make_node(deployment.network, &deployment.world, std::move(options), context);
   }
 
-  const Deployment deployment = make_deployment();
+  const Deployment deployment;
+  const std::uint64_t seed;
   const NodeAddress customer_host = deployment.nodes.back();
-  Random random{1};
+  Random random{seed};
   bool relays_queries = true;
   std::map<NodeAddress, wire::LedgerAnswers> ledger_answers;
   std::map<NodeAddress, DiskImage> start_disks;
   std::map<NodeAddress, DiskImage> restored_disks;
   simulator::VirtualCluster cluster{
-      {deployment.network, std::bind_front(&CustomerClusterTest::start_node, this), 1},
+      {deployment.network, std::bind_front(&CustomerCluster::start_node, this), seed},
       -startup_duration,
       1};
 };
+
+class CustomerClusterTest : public testing::Test, protected CustomerCluster {};
 
 }  // namespace skylease

@@ -39,6 +39,34 @@ TEST_F(CustomerRequestTest, RepeatOfARefusedRequestIsDecidedAgain) {
   EXPECT_EQ(find_entry(get_region(west), user)->sequence, 2);
 }
 
+TEST_F(CustomerRequestTest, ChangesAndRequestsAfterAReleaseTimeOutWithoutAQuorum) {
+  const std::uint32_t changed = admit_terminal(west);
+  const std::uint32_t released = admit_terminal(west);
+  const auto command_followers = [&](Operation operation) {
+    for (const NodeAddress replica : list_replicas(get_region(west)) | std::views::drop(1))
+      cluster.execute_command({operation, replica});
+  };
+  command_followers(Operation::kill);
+  change_terminal(changed, {make_request(200'000)});
+  change_terminal(released, {make_release(), make_request(200'000)});
+  run_for(3s);
+  const std::uint32_t timeout = to_index(AdmissionReason::commit_timeout);
+  EXPECT_EQ(get_terminal(changed).change_refusal(), timeout);
+  EXPECT_TRUE(get_terminal(changed).is_changing());
+  EXPECT_EQ(get_terminal(released).state(), "refused");
+  EXPECT_EQ(get_terminal(released).reason(), timeout);
+
+  command_followers(Operation::restart);
+  run_for(6s);
+  for (const std::uint32_t user : {changed, released}) {
+    const wire::UserSnapshot snapshot = get_terminal(user);
+    EXPECT_EQ(snapshot.state(), "admitted");
+    EXPECT_EQ(snapshot.terms().min_rate_bps(), 200'000);
+    EXPECT_NE(snapshot.reason(), timeout);
+    EXPECT_EQ(snapshot.change_refusal(), 0);
+  }
+}
+
 TEST_F(CustomerRequestTest, RequestsThatReplaceEachOtherBecomeOverdue) {
   const std::uint32_t user = create_terminal(west);
   for (const NodeAddress replica : list_replicas(get_region(west))) {

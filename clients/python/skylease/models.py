@@ -63,7 +63,8 @@ class TerminalState:
 
     @property
     def awaits_answer(self) -> bool:
-        return self.admission == "requesting" or self.change_pending
+        has_timed_out = self.change_refusal == "commit_timeout"
+        return self.admission == "requesting" or (self.change_pending and not has_timed_out)
 
     @property
     def granted_rate_bps(self) -> int:
