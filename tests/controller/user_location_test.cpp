@@ -55,7 +55,8 @@ TEST_F(UserLocationTest, UserReturnsFromARegionThatLostItsTransferCount) {
   // The other region admits the repeated request from an empty ledger, as after a recovery.
   report_move(other_report, home_region);
   const NodeAddress leader = find_leader(other_region);
-  Ledger& ledger = const_cast<Ledger&>(get_replica_ledger(*cluster.find_process(leader)->get_node()));
+  Ledger& ledger =
+      const_cast<Ledger&>(get_replica_ledger(*cluster.find_process(leader)->get_node()));
   LedgerEntry entry = get_entry(other_region);
   entry.transfer_count = 0;
   ledger.store_entry(entry);
