@@ -28,14 +28,14 @@ std::optional<std::string> find_gateway_user(const ClusterClient& client, const 
                      describe_nodes(users));
 }
 
-std::optional<std::string> find_leadership(const ClusterClient& client, const Nodes& replicas) {
+std::optional<std::string> find_group_dependency(const ClusterClient& client, const Nodes& replicas) {
   if (replicas.empty()) return std::nullopt;
   const std::map<RegionId, Group> groups = group_by_region(client.select_nodes({"controller:*"}));
   for (const NodeState& replica : replicas) {
     const NodeState* const leader = groups.at(replica.region).find_leader();
     if (!leader || leader->key == replica.key) return "no replica leads instead of " + replica.name;
   }
-  return std::nullopt;
+  return find_quorum_risk(client, replicas, RestartDisk::kept);
 }
 
 /// Returns what still depends on those of `nodes` that run.
@@ -47,8 +47,8 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
       return fmt::format("{} still has {} links", node.name, node.get_metric("links"));
     }
   }
-  if (auto leadership = find_leadership(client, filter_nodes(running, Role::controller)))
-    return leadership;
+  if (auto dependency = find_group_dependency(client, filter_nodes(running, Role::controller)))
+    return dependency;
   return find_gateway_user(client, filter_nodes(running, Role::gateway));
 }
 

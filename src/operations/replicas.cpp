@@ -149,14 +149,17 @@ std::map<RegionId, Group> group_by_region(const Nodes& nodes) {
   return groups;
 }
 
+std::optional<std::string> find_quorum_risk(const ClusterClient& client, const Nodes& replicas,
+                                            RestartDisk disk) {
+  const std::map<RegionId, Group> groups = query_groups(client);
+  for (const NodeState& replica : replicas) {
+    if (auto risk = find_restart_risk(groups.at(replica.region), replica, disk)) return risk;
+  }
+  return std::nullopt;
+}
+
 void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
-  const auto find_risk = [&]() -> std::optional<std::string> {
-    const std::map<RegionId, Group> groups = query_groups(client);
-    for (const NodeState& replica : replicas) {
-      if (auto risk = find_restart_risk(groups.at(replica.region), replica, disk)) return risk;
-    }
-    return std::nullopt;
-  };
+  const auto find_risk = [&] { return find_quorum_risk(client, replicas, disk); };
   if (!find_risk()) return;
   std::this_thread::sleep_for(leaderless_confirmation_time);
   if (const std::optional<std::string> risk = find_risk()) throw InputError("refused: " + *risk);

@@ -23,8 +23,11 @@ struct Group {
 /// Ignores the `nodes` that are not controllers.
 std::map<RegionId, Group> group_by_region(const Nodes& nodes);
 
-/// Throws InputError if restarting any one of `replicas` now would cost its group the quorum or,
-/// with an empty `disk`, could lose committed entries.
+/// Describes why restarting one of `replicas` now would cost its group the quorum or, with an empty
+/// `disk`, could lose committed entries.
+std::optional<std::string> find_quorum_risk(const ClusterClient& client, const Nodes& replicas,
+                                            RestartDisk disk);
+/// Throws InputError if that risk outlasts an election.
 void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk);
 
 /// Restarts first those of `replicas` that are down, then one per region at a time, the leader
