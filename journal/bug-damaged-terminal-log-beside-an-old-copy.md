@@ -11,7 +11,10 @@ With one copy missing and a bit of the other's last record flipped, it dropped t
 snapshot and the newest is valid nowhere, or if an unreadable tail has no counterpart in the other copy. An invalid last record is an interrupted append only if it is short,
 or has zeros in place of its end or of a sector.
 
-**What no reader can know.** A copy that is truncated, or overwritten without a trace of its records, looks like an old or a missing one. If the other copy is old too, both are lost.
+The first version refused a torn append whose *first* sector was lost, and garbage after the last record, even beside an intact copy. A second tester found
+that on real processes. Both now count as interrupted appends (`AppendThatLostItsFirstSectorOrLeftGarbageIsIgnored`).
+
+**What no reader can know.** A copy that is truncated, or whose last records are overwritten without a trace, looks like an old or a missing one. If the other copy is old too, both are lost.
 
 **Cost.** A copy that is both older and unreadable in its only record cannot be ordered, so the host refuses although the other copy is complete. Removing the named file resolves that.
 

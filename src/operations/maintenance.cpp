@@ -28,7 +28,8 @@ std::optional<std::string> find_gateway_user(const ClusterClient& client, const 
                      describe_nodes(users));
 }
 
-std::optional<std::string> find_group_dependency(const ClusterClient& client, const Nodes& replicas) {
+std::optional<std::string> find_group_dependency(const ClusterClient& client,
+                                                 const Nodes& replicas) {
   if (replicas.empty()) return std::nullopt;
   const std::map<RegionId, Group> groups = group_by_region(client.select_nodes({"controller:*"}));
   for (const NodeState& replica : replicas) {

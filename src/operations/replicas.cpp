@@ -166,10 +166,11 @@ void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, 
 }
 
 void restart_replicas(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
-  restart_and_catch_up(client, filter_nodes(replicas, std::not_fn(&NodeState::is_running)), disk);
-  for (Nodes remaining = filter_nodes(replicas, &NodeState::is_running); !remaining.empty();) {
+  restart_and_catch_up(client, filter_nodes(replicas, std::not_fn(&NodeState::has_answered)), disk);
+  for (Nodes remaining = filter_nodes(replicas, &NodeState::has_answered); !remaining.empty();) {
+    remaining = client.refresh_nodes(remaining);  // Omits those that have been moved.
     Nodes round;
-    for (const auto& [region, group] : group_by_region(client.refresh_nodes(remaining))) {
+    for (const auto& [region, group] : group_by_region(remaining)) {
       round.push_back(std::ranges::min(
           group.replicas, {}, [](const NodeState& each) { return each.has_flag("leader"); }));
       std::erase_if(remaining, [&](const NodeState& each) { return each.key == round.back().key; });

@@ -35,10 +35,11 @@ void append_record(std::string& file, std::string_view payload) {
   file.append(payload);
 }
 
-bool is_interrupted_append(std::string_view tail) {
+bool is_interrupted_append(std::string_view tail, std::size_t offset) {
   constexpr std::size_t sector_bytes = 512;
   const std::string_view written = tail.substr(0, tail.find_last_not_of('\0') + 1);
   if (written.size() < sizeof(RecordHeader)) return true;
+  if (written.find_first_not_of('\0') >= sector_bytes - offset % sector_bytes) return true;
   RecordHeader header{};
   std::memcpy(&header, written.data(), sizeof(header));
   if (header.length_checksum != header.compute_length_checksum()) return false;

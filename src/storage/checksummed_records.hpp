@@ -12,9 +12,9 @@ inline constexpr std::size_t record_header_bytes = 16;
 /// Frames `payload` with its length and checksums, and appends it to `file`.
 void append_record(std::string& file, std::string_view payload);
 
-/// Whether an interrupted append can leave `tail`, which starts with an invalid record: a part of
-/// one record, with zeros in place of its end or of a whole sector.
-bool is_interrupted_append(std::string_view tail);
+/// Whether an interrupted append at `offset` of a file can leave `tail`, which starts with an
+/// invalid record: a part of one record, with zeros in place of its end or of a whole sector.
+bool is_interrupted_append(std::string_view tail, std::size_t offset);
 
 class RecordReader {
  public:

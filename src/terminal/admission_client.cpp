@@ -374,8 +374,10 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
           (is_current ||
            (admission.is_changing && answer.sequence >= admission.min_valid_sequence))) {
         follow_redirect(terminal, answer.region);
+        break;
       }
-      break;
+      // The region has only an earlier entry, and redirects the current request if it gets it.
+      [[fallthrough]];
     case AnswerKind::unknown:
       // The repeat has the same sequence number, so it changes nothing if this answer is outdated.
       if (terminal.is_admitted() && sender == admission.region &&

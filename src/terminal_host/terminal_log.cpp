@@ -95,14 +95,14 @@ bool has_record_structure(std::string_view file) {
 
 /// Whether the tail of `copy` can be a confirmed record that is newer than all of `other`.
 bool may_have_newer_tail(const LogCopy& copy, const LogCopy& other) {
+  // Bytes without any trace of a record are as good as missing.
+  if (!has_record_structure(copy.tail)) return false;
   const bool is_longer = copy.head.size() + copy.tail.size() > other.head.size();
   if (!copy.head.empty()) {
-    if (storage::is_interrupted_append(copy.tail)) return false;
+    if (storage::is_interrupted_append(copy.tail, copy.head.size())) return false;
     return other.first_revision <= copy.last_revision &&
            (is_longer || other.last_revision <= copy.last_revision);
   }
-  // A file without any trace of a record is as good as missing.
-  if (!has_record_structure(copy.tail)) return false;
   // Both a record's header and the start of its payload, with the revision, identify it.
   const auto is_range_equal = [&](std::size_t offset, std::size_t count) {
     return other.head.substr(offset).starts_with(copy.tail.substr(offset, count));

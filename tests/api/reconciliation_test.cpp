@@ -75,6 +75,22 @@ TEST_F(ReconciliationTest, RestoredLedgerGetsLaterAdmissionsChangesReleasesAndTr
   EXPECT_THAT(list_serving_regions(added), ElementsAre(get_region(west)));
 }
 
+TEST_F(ReconciliationTest, RestoredRedirectGetsTheUserThatReturnedAndChangedItsTerms) {
+  const std::uint32_t user = admit_terminal(west);
+  change_terminal(user, {make_move(east)});
+  run_for(5s);
+  const auto backup = back_up_nodes(list_replicas(get_region(west)));
+  change_terminal(user, {make_request(200'000)});
+  run_for(2s);
+  change_terminal(user, {make_move(west)});
+  run_for(5s);
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  run_for(25s);
+  ASSERT_THAT(list_serving_regions(user), ElementsAre(get_region(west)));
+  EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, 200'000);
+}
+
 /// The parameter states whether the host's disk is lost, instead of replaced by an older one.
 class HostRecoveryTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
 

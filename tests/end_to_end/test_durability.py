@@ -314,4 +314,6 @@ def test_state_directory_of_version_1_opens(new_cluster):
         assert customer.get_state().population == "customers"
         cluster.run_command("down")
         assert os.listdir(cluster.directory / "data" / HOST) == ["terminals.log"]
+    # `ServiceState.version` is 4, which older programs refuse.
+    assert (cluster.directory / "cluster/state.bin").read_bytes().startswith(b"\x08\x04")
     assert cluster.check_safety()[0]["populations"]["external"]["admitted"] == 2

@@ -47,6 +47,23 @@ def test_paused_terminal_host_does_not_block_the_launcher(cluster):
         assert "did not answer within" not in read_log(cluster)
 
 
+def test_restart_starts_a_hung_replica_first(cluster):
+    cluster.wait_until_healthy()
+    index = 1 if cluster.get_region()["leader"] == "controller:0.2" else 2
+    with pause_process(cluster, f"controller-{index}"):
+        cluster.run_command("restart", "controller:*")
+        assert cluster.get_status()["nodes_down"] == []
+
+
+def test_restart_skips_a_replica_that_is_moved_meanwhile(cluster):
+    cluster.wait_until_healthy()
+    leader = cluster.get_region()["leader"]
+    cluster.run_program("move", "--state", cluster.directory, leader, "--timeout-s", 0,
+                        expected_statuses=(0, 3))
+    cluster.run_command("restart", "controller:*")
+    cluster.wait_until_healthy()
+
+
 def test_paused_satellite_stops_neither_a_key_rotation_nor_its_restart(cluster):
     with pause_process(cluster, "access-node-39"):
         cluster.run_command("rotate-keys")

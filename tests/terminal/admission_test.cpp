@@ -174,6 +174,16 @@ TEST_F(Admission, FollowsARedirectOnlyFromItsCurrentRegion) {
   EXPECT_EQ(reports.at(0).region, RegionId{1});
 }
 
+TEST_F(Admission, RepeatsItsRequestAfterARedirectOfAnEarlierAdmission) {
+  send_answer({.user = user, .sequence = 1});
+  run_until(100ms);
+  requests.clear();
+  send_answer({.user = user, .sequence = 0, .kind = AnswerKind::redirected, .region = RegionId{1}});
+  run_until(200ms);
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_EQ(requests.front().region, RegionId{0});
+}
+
 TEST_F(Admission, NeitherSendsNorReceivesWithoutSignal) {
   radio.cqis.fill(0);
   send_answer({.user = user, .sequence = 1});

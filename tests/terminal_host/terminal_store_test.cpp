@@ -198,6 +198,29 @@ TEST_F(TerminalStoreTest, DamagedByteLosesNothingBesideACopyOfAnyAge) {
   }
 }
 
+TEST_F(TerminalStoreTest, AppendThatLostItsFirstSectorOrLeftGarbageIsIgnored) {
+  constexpr std::size_t sector_bytes = 512;
+  create_terminal();
+  // Each version ends at another offset within its sector.
+  for (int index = 0; index < 200; ++index) {
+    wire::HostQuery query;
+    query.set_set_name(std::string(1 + index % 7, 'a'));
+    send_query(query);
+    complete_writes();
+    const std::string intact = disk.at(log_file_names[0]);
+    const wire::TerminalLogRecord expected = read_terminal_log(disk, {0, user_count});
+    wire::TerminalLogRecord unconfirmed = expected;
+    unconfirmed.mutable_external_terminals(0)->set_name(std::string(2 * sector_bytes, 'b'));
+    std::string torn = intact;
+    storage::append_record(torn, unconfirmed.SerializeAsString());
+    std::fill_n(&torn[intact.size()], sector_bytes - intact.size() % sector_bytes, '\0');
+    for (const std::string& damaged : {torn, intact + std::string(100, '\xFF')}) {
+      const DiskImage image{{log_file_names[0], damaged}, {log_file_names[1], intact}};
+      ASSERT_EQ(read_terminal_log(image, {0, user_count}).revision(), expected.revision());
+    }
+  }
+}
+
 TEST_F(TerminalStoreTest, SnapshotsBoundTheLog) {
   wire::HostQuery query;
   query.set_user(create_terminal());

@@ -21,8 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 /// In version 1, terminal hosts had other files, which they convert when they start. Version 3
-/// added drains and restores.
-constexpr std::uint32_t state_version = 3;
+/// added drains and restores. From version 4 on, regions hold copies of terminals, which an older
+/// program would not keep current.
+constexpr std::uint32_t state_version = 4;
 constexpr const char* state_name = "state.bin";
 constexpr const char* token_key_name = "token.key";
 
