@@ -12,7 +12,7 @@ namespace {}  // namespace
 std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
                                                   std::span<const AdmissionToken> tokens,
                                                   const NodeStatus& status) const {
-  if (claim.kind == ClaimKind::release) return Rank{};
+  if (claim.is_release()) return Rank{};
   if (std::ranges::count(status.fenced_regions, claim.region) == 0) return std::nullopt;
   if (claim.is_share()) {
     const Lease* lease = links_.get_leases().find_lease(claim.region, claim.user);

@@ -104,14 +104,15 @@ void FloorTable::grant_request(UserId user) {
 void FloorTable::demote_floor(UserId user) {
   Entry entry = get_entry(user);
   if (entry.rank.kind <= FloorKind::offered) return;
-  entry.claimed_kind = std::exchange(entry.rank.kind, FloorKind::offered);
+  entry.claimed_rank = entry.rank;
+  entry.rank.kind = FloorKind::offered;
   write_entry(user, entry);
 }
 
 void FloorTable::reinstate_floor(UserId user) {
   Entry entry = get_entry(user);
-  if (entry.rank.kind != FloorKind::offered || entry.claimed_kind == FloorKind::none) return;
-  entry.rank.kind = entry.claimed_kind;
+  if (entry.rank.kind != FloorKind::offered || !entry.claimed_rank) return;
+  entry.rank = *entry.claimed_rank;
   write_entry(user, entry);
 }
 

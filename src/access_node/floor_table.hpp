@@ -28,8 +28,9 @@ class FloorTable {
     Floor requested;
     /// The first epoch in which `requested` may take the units of lower ranks.
     std::optional<Epoch> preemption_epoch;
-    bool is_guaranteed = false;                ///< No later request takes the room of `requested`.
-    FloorKind claimed_kind = FloorKind::none;  ///< Before a demotion.
+    bool is_guaranteed = false;  ///< No later request takes the room of `requested`.
+    /// Before a demotion. A plan's request replaces `rank` even if it fails.
+    std::optional<Rank> claimed_rank;
   };
 
   /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps only

@@ -57,6 +57,7 @@ void LinkTable::follow_plan(UserId user) {
   if (lease.floor_units == 0 && !states_.contains(user)) return;
 
   LinkState& state = states_[user];
+  state.is_revoked = false;
   if (planned && (lease.cap_units > 0 || state.cap_units == 0)) state.claimed_share.reset();
   const bool is_copy = lease.protection && lease.floor_units > 0;
   if (state.planned_floor == lease.get_floor() && state.is_planned_copy == is_copy) return;
@@ -111,6 +112,13 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   updated_users_.push_back(user);
   LinkState& state = states_[user];
   state.is_preempted = false;
+  state.is_revoked = claim.kind == ClaimKind::revocation;
+  if (state.is_revoked) {
+    state.region = claim.region;
+    state.claimed_share.reset();
+    mismatch_epochs_[user] = 0;
+    return ClaimOutcome::granted;
+  }
   // A lease is all that a standby needs.
   if (claim.kind == ClaimKind::release ||
       (claim.cap_units == 0 && leases_.find_lease_in_force(user, {}))) {
@@ -159,6 +167,8 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
   if (stored == states_.end()) return share;
 
   LinkState& state = stored->second;
+  if (planned && state.is_revoked)
+    return LinkShare{.region = planned->region, .origin = GrantOrigin::restore};
   if (entry.rank.kind == FloorKind::none && !state.claimed_share && !state.is_preempted &&
       state.planned_floor.is_empty()) {
     states_.erase(stored);
@@ -232,6 +242,7 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
       const Claim standby{user, state.region, ClaimKind::share};
       apply_claim(standby, {}, epoch);
     }
+    if (state.is_revoked && epoch_count >= revocation_epochs) apply_claim({user}, {}, epoch);
     // A planned floor that only waits for a quarantine is about to match.
     epoch_count +=
         state.planned_floor.is_empty() || floors_.get_entry(user).requested != state.planned_floor;
@@ -247,7 +258,7 @@ std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
   for (const auto& [user, epoch_count] : mismatch_epochs_) {
     if (epoch_count < floor_report_delay_epochs) continue;
     const LinkState& state = states_.at(user);
-    if (state.claimed_share && state.is_recovery) continue;
+    if (state.is_revoked || (state.claimed_share && state.is_recovery)) continue;
     const int overdue_epochs =
         epoch_count - (state.claimed_share ? share_report_delay_epochs : floor_report_delay_epochs);
     if (overdue_epochs < 0 || overdue_epochs % claim_report_interval_epochs != 0) continue;

@@ -69,6 +69,7 @@ class LinkTable {
     Floor planned_floor;
     bool is_planned_copy = false;
     bool is_preempted = false;
+    bool is_revoked = false;  ///< The lease gives no units.
     Floor adopted_floor;  ///< The last held floor that a lease matched.
   };
 

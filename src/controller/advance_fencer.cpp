@@ -29,15 +29,14 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
   next_step_time_ = now + advance_fence_step_interval;
   add_new_areas();
   const Time start = get_epoch_start(epoch);
-  const std::size_t satellite_count = environment_.network.get_satellite_count();
+  const std::size_t node_count = environment_.network.get_access_node_count();
   int work = 0;
-  for (std::size_t count = 0; count * steps_per_sweep < satellite_count &&
+  for (std::size_t count = 0; count * steps_per_sweep < node_count &&
                               work < environment_.get_limits().max_fence_step_work;
        ++count) {
-    const AccessNodeId satellite =
-        environment_.network.get_satellite_id(next_index_++ % satellite_count);
-    Target& target = get_target(satellite);
-    if (now < target.fence_time || sessions_.find_session(satellite)) continue;
+    const auto node = to_id<AccessNodeId>(next_index_++ % node_count);
+    Target& target = get_target(node);
+    if (now < target.fence_time || sessions_.find_session(node)) continue;
     if (now >= target.coverage_test_time) {
       target.coverage_test_time = now + coverage_test_interval;
       target.uncovered_area_count = 0;
@@ -45,9 +44,9 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
     const auto untested_areas = std::span(areas_).subspan(target.uncovered_area_count);
     if (untested_areas.empty()) continue;
     ++work;
-    if (may_cover_areas(environment_.network, satellite, start, start + advance_fence_horizon,
+    if (may_cover_areas(environment_.network, node, start, start + advance_fence_horizon,
                         untested_areas)) {
-      send_fence(satellite, epoch);
+      send_fence(node, epoch);
       work += fence_work;
     } else {
       target.uncovered_area_count = areas_.size();
@@ -55,9 +54,9 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
   }
 }
 
-AdvanceFencer::Target& AdvanceFencer::get_target(AccessNodeId satellite) {
-  targets_.resize(environment_.network.get_satellite_count());
-  return targets_[environment_.network.get_satellite_index(satellite)];
+AdvanceFencer::Target& AdvanceFencer::get_target(AccessNodeId node) {
+  targets_.resize(environment_.network.get_access_node_count());
+  return targets_[to_index(node)];
 }
 
 void AdvanceFencer::add_new_areas() {
@@ -66,8 +65,8 @@ void AdvanceFencer::add_new_areas() {
   }
 }
 
-void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
-  Target& target = get_target(satellite);
+void AdvanceFencer::send_fence(AccessNodeId node, Epoch epoch) {
+  Target& target = get_target(node);
   wire::Message message;
   wire::Fence& fence = *message.mutable_advance_fence();
   fence.set_region(to_index(environment_.region));
@@ -76,10 +75,10 @@ void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
     fence.set_confirmed_incarnation(target.incarnation);
   }
   const std::vector<GatewayId> gateways = rank_gateways(
-      environment_.network, satellite, get_epoch_start(epoch), target.unanswered_count + 1);
+      environment_.network, node, get_epoch_start(epoch), target.unanswered_count + 1);
   const GatewayId gateway = std::exchange(target.gateway, std::nullopt)
                                 .value_or(gateways[target.unanswered_count % gateways.size()]);
-  environment_.send_to_node(satellite, gateway, message);
+  environment_.send_to_node(node, gateway, message);
   ++environment_.counters.advance_fences;
   target.fence_time = environment_.get_time() +
                       advance_fence_retry_interval *
@@ -89,8 +88,7 @@ void AdvanceFencer::send_fence(AccessNodeId satellite, Epoch epoch) {
 void AdvanceFencer::handle_receipt(AccessNodeId node, GatewayId gateway,
                                    const wire::FenceReceipt& receipt) {
   raft::Replica& replica = environment_.replica;
-  if (!environment_.network.is_satellite(node) ||
-      receipt.region() != to_index(environment_.region) || !replica.is_leader()) {
+  if (receipt.region() != to_index(environment_.region) || !replica.is_leader()) {
     return;
   }
   Target& target = get_target(node);

@@ -116,6 +116,10 @@ inline constexpr int adoption_review_epochs = 8;
 /// release would make the leader plan the floor again.
 inline constexpr int floor_release_epochs = 3;
 
+/// A terminal without an admission revokes the leases that no plan has removed after this time.
+inline constexpr Duration revocation_delay = 2s;
+/// A revocation lapses unless it is repeated, because the user can have been admitted again.
+inline constexpr int revocation_epochs = 10;
 /// A split transfers its users at a pace that takes this long.
 inline constexpr Duration split_pass_duration = 5s;
 

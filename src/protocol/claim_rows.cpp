@@ -51,13 +51,13 @@ std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
   const std::uint32_t kind = kind_and_weight % weight_factor;
   const std::uint32_t weight = kind_and_weight / weight_factor + 1;
   const std::optional<Floor> floor = decode_capped_floor(floor_value, cap_units);
-  if (!floor || region > UINT16_MAX || kind > to_index(ClaimKind::replacement) ||
+  if (!floor || region > UINT16_MAX || kind > to_index(ClaimKind::revocation) ||
       preemption > UINT8_MAX || weight > max_weight) {
     return std::nullopt;
   }
   Claim claim{to_id<UserId>(user), to_id<RegionId>(region), to_id<ClaimKind>(kind), *floor,
               static_cast<std::uint16_t>(cap_units)};
-  if (floor->is_empty() != (claim.is_share() || claim.kind == ClaimKind::release))
+  if (floor->is_empty() != (claim.is_share() || claim.is_release()))
     return std::nullopt;
   if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
   claim.weight = weight;

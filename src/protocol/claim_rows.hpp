@@ -16,6 +16,8 @@ enum class ClaimKind : std::uint8_t {
   recovery,    ///< A share that ends by itself after `recovery_claim_epochs`.
   /// A floor for the minimum that replaces working ones, so it asks for a guarantee.
   replacement,
+  /// A release that also suspends the link's lease for `revocation_epochs`.
+  revocation,
 };
 
 /// The whole state that a terminal asks one access node for.
@@ -31,6 +33,7 @@ struct Claim {
   std::uint32_t arrival_epoch = 0;
   std::uint8_t weight = 1;
 
+  bool is_release() const { return kind == ClaimKind::release || kind == ClaimKind::revocation; }
   bool is_share() const { return kind == ClaimKind::share || kind == ClaimKind::recovery; }
   bool is_minimum() const { return kind == ClaimKind::minimum || kind == ClaimKind::replacement; }
   bool operator==(const Claim&) const = default;

@@ -13,7 +13,7 @@ namespace {
 
 bool is_shown_by_map(const Claim& claim, const Link* link) {
   // A release stays pending, because the next map can still show an earlier claim that it ends.
-  if (!link || claim.kind == ClaimKind::release) return false;
+  if (!link || claim.is_release()) return false;
   const Grant& grant = link->grant;
   if (claim.cap_units == 0 && grant.origin != GrantOrigin::restore) {
     return grant.floor.kind <= FloorKind::copy;
@@ -73,7 +73,7 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   const bool needs_token = has_floor || (claim.is_share() && !is_leased);
   queues_[node].claims.push_back({claim, needs_token ? terminal.get_token() : std::nullopt});
   const bool confirms_plan = has_floor && link && claim.floor == link->grant.floor.planned;
-  claim_count_ += claim.kind != ClaimKind::release && !confirms_plan;
+  claim_count_ += !claim.is_release() && !confirms_plan;
 
   const Floor held_floor = link ? link->grant.get_floor() : Floor{};
   if (has_floor || !held_floor.is_empty()) {

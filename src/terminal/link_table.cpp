@@ -96,7 +96,7 @@ LinkTable::RetentionRank LinkTable::get_retention_rank(const Terminal& terminal,
   const Grant& grant = link.grant;
   const std::uint32_t floor_bps = grant.floor.unit_count * get_unit_rate_bps(grant.cqi);
   return {classify_link(terminal, link), std::min(floor_bps, terminal.admission.terms.min_rate_bps),
-          floor_bps > 0 && grant.origin != GrantOrigin::restore};
+          (floor_bps > 0 || !link.has_units()) && grant.origin != GrantOrigin::restore};
 }
 
 /// Returns the oldest link of the lowest rank. The terminal holds at least one link.

@@ -149,7 +149,7 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
   const auto remains = [&](const Link& link) {
     const Claim* claim = claims.find_claim(link.node);
     return link.held && (&link == kept_link || !is_managed(terminal, link) ||
-                         (claim && claim->kind != ClaimKind::release));
+                         (claim && !claim->is_release()));
   };
   bool needs_standby = terminal.is_admitted() && std::ranges::none_of(terminal.links, remains);
   for (const Link& link : terminal.links) {
@@ -168,8 +168,30 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
   }
 }
 
+bool ShareKeeper::try_revoke_leases(const Terminal& terminal, const ClaimState& claims) {
+  const Time due_time = terminal.last_link_end + revocation_delay;
+  if (clock_.get_time() < due_time) {
+    reviews_.schedule_review(terminal.user, due_time);
+    return false;
+  }
+  for (const Link& link : terminal.links) {
+    // A lease without units can still get some, for example as a shared copy.
+    if (claims.find_claim(link.node)) continue;
+    if (nodes_.get_node(link.node).is_announcing()) {
+      claims_.send_claim(terminal, link.node, {.kind = ClaimKind::revocation});
+    } else {
+      reviews_.schedule_review(terminal.user, clock_.get_time() + max_claim_age);
+    }
+  }
+  return true;
+}
+
 void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment) {
   const ClaimState claims = claims_.update_state(terminal);
+  const Phase phase = terminal.admission.phase;
+  if ((phase == Phase::released || phase == Phase::refused) && !terminal.links.empty() &&
+      try_revoke_leases(terminal, claims))
+    return;
   const Link* kept_link = nullptr;
   if (needs_units(terminal, assessment)) {
     kept_link = claim_units(terminal, assessment, claims);
@@ -177,7 +199,7 @@ void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment
     if (!kept_link && assessment.renewed_rate_bps > 0) return;
   } else if (terminal.is_admitted() && !assessment.has_link && terminal.report.underserved &&
              !has_pending_claim(
-                 claims, [](const Claim& claim) { return claim.kind != ClaimKind::release; })) {
+                 claims, [](const Claim& claim) { return !claim.is_release(); })) {
     claim_share(terminal, false);
   }
   if (std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {

@@ -34,6 +34,9 @@ class ShareKeeper {
   void claim_share(Terminal& terminal, bool needs_units);
   void claim_first_unit(const Terminal& terminal);
   void release_claims(const Terminal& terminal, const ClaimState& claims, const Link* kept_link);
+  /// Ends the units of a terminal without an admission, also on a node that no plan reaches.
+  /// Returns false while the leader has time to remove them.
+  bool try_revoke_leases(const Terminal& terminal, const ClaimState& claims);
 
   const HostClock& clock_;
   const NodeTable& nodes_;

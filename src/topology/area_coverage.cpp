@@ -1,5 +1,7 @@
 #include "topology/area_coverage.hpp"
 
+#include <algorithm>
+
 #include "topology/search_cap.hpp"
 
 namespace skylease {
@@ -14,12 +16,20 @@ constexpr double max_approach_per_sample_km =
 
 }  // namespace
 
-bool may_cover_areas(const Network& network, AccessNodeId satellite, Time start, Time end,
+bool may_cover_areas(const Network& network, AccessNodeId node, Time start, Time end,
                      std::span<const UserArea> areas) {
-  const Lifetime& lifetime = network.get_satellite(satellite).lifetime;
+  const bool is_satellite = network.is_satellite(node);
+  const Lifetime& lifetime =
+      is_satellite ? network.get_satellite(node).lifetime : network.get_cell(node).lifetime;
   if (!lifetime.overlaps_range(get_epoch(start), get_epoch(end) + 1)) return false;
+  if (!is_satellite) {
+    const GroundCell& cell = network.get_cell(node);
+    return std::ranges::any_of(areas, [&](const UserArea& area) {
+      return get_length(cell.position - area.centre) <= area.radius_km + cell.radius_km;
+    });
+  }
   for (Time time = start; time < end + sample_interval; time += sample_interval) {
-    const std::optional<Footprint> footprint = compute_footprint(network, satellite, time);
+    const std::optional<Footprint> footprint = compute_footprint(network, node, time);
     if (!footprint) continue;
     // A chord is shorter than the surface distance, so this is a lower bound.
     double gap_km = 2 * earth_radius_km;

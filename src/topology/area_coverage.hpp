@@ -1,4 +1,4 @@
-// A conservative test of whether a satellite passes over some areas within minutes or hours.
+// A conservative test of whether an access node covers some areas within minutes or hours.
 #pragma once
 
 #include <span>
@@ -13,8 +13,8 @@ struct UserArea {
   double radius_km = 0;
 };
 
-/// Returns false only if `satellite` covers no point of `areas` between `start` and `end`.
-bool may_cover_areas(const Network& network, AccessNodeId satellite, Time start, Time end,
+/// Returns false only if `node` covers no point of `areas` between `start` and `end`.
+bool may_cover_areas(const Network& network, AccessNodeId node, Time start, Time end,
                      std::span<const UserArea> areas);
 
 }  // namespace skylease

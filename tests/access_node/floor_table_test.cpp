@@ -71,6 +71,16 @@ struct TableHarness {
 
 struct FloorTableTest : testing::Test, TableHarness {};
 
+TEST_F(FloorTableTest, ReinstatedFloorKeepsItsRankAfterARefusedPlan) {
+  const Rank rank{FloorKind::confirmed, 2, 70, UserId{1}};
+  table.hold_floor(make_rank(0), make_floor(units_per_beam - 10));
+  table.hold_floor(rank, make_floor(10));
+  table.demote_floor(rank.user);
+  EXPECT_FALSE(table.request_floor(make_rank(1, FloorKind::offered), make_floor(20), std::nullopt));
+  table.reinstate_floor(rank.user);
+  EXPECT_EQ(get_entry(1).rank, rank);
+}
+
 TEST(RankTest, OrdersByKindThenPriorityThenEarlierAdmissionThenLowerUser) {
   using enum FloorKind;
   const std::vector<Rank> ascending{{copy, 9, 1, UserId{0}},      {offered, 9, 1, UserId{0}},

@@ -52,6 +52,22 @@ TEST(AdvanceFencerTest, RestartedSatellitesGetTheTermAgain) {
       7s, 110s, "faults = [{ at_s = 6, action = 'kill', target = 'satellite:*', duration_s = 1 }]");
 }
 
+TEST(AdvanceFencerTest, EmptyCellsWithinTheTravelMarginGetATerm) {
+  Scenario scenario = make_fault_scenario();
+  scenario.ground_cells.push_back({"near", to_position({41.15, -6})});
+  scenario.ground_cells.push_back({"far", to_position({41.15, 30})});
+  const Deployment deployment(scenario);
+  std::set<std::string> fenced_names;
+  for (const RecordFile& file : simulate_deployment(deployment, {}).history.files) {
+    HistoryReader(file).visit_rows<PlanRecord>([&](const PlanRecord& plan) {
+      if (plan.result == PlanResult::accepted)
+        fenced_names.emplace(deployment.network.get_access_node_name(plan.access_node));
+    });
+  }
+  EXPECT_TRUE(fenced_names.contains("near"));
+  EXPECT_FALSE(fenced_names.contains("far"));
+}
+
 TEST(AdvanceFencerTest, UnansweredFencesBackOff) {
   Deployment deployment(make_fault_scenario());
   deployment.scenario.run.duration = 50s;

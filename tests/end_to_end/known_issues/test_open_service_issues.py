@@ -15,28 +15,6 @@ def list_served_users(client):
             if state.granted_rate_bps >= state.min_rate_bps > 0}
 
 
-@mark_known_issue("a ground cell gets no term in advance, so it grants no claim")
-def test_empty_cell_serves_minimum_without_controllers(program, tmp_path):
-    # No satellite covers latitude 30.
-    cells = "".join(f"[[ground_cells]]\nlat_deg = 30\nlon_deg = {10 + 0.25 * index}\n"
-                    for index in range(8))
-    (tmp_path / "cells.toml").write_text(cells)
-    with start_ring(program, tmp_path, 'include = ["cells.toml"]') as (_, client):
-        terminal = client.create_terminal(30, 10)
-        client.update_terminals([{"user": terminal.user, "admission": {"min_rate_bps": 128_000}}])
-        move_users(client, [terminal.user], 0, 10)
-        require_precondition(poll_condition(lambda: list_served_users(client), 30), "not admitted")
-        terminal.set_position(30, 10)
-        time.sleep(4)
-        require_precondition(list_served_users(client), "the first cell serves no minimum")
-        client.inject_fault("kill", "controller:*", None)
-        for step in range(1, 41):
-            terminal.set_position(30, 10 + 0.0375 * step)
-            time.sleep(0.2)
-        time.sleep(3)
-        assert_promise(list_served_users(client), terminal.get_state())
-
-
 @mark_known_issue("the old region's leases add to the new region's after a transfer")
 def test_transfer_keeps_rate_limit(program, tmp_path):
     max_rate_bps = 2_000_000

@@ -5,19 +5,12 @@ from pathlib import Path
 
 from expected_failure import assert_promise, mark_known_issue
 
-FAILURE_DIRECTORY = Path(__file__).parents[2] / "fault_search/known_failures"
-
 
 def check_search(program, *arguments):
     result = subprocess.run([Path(program).with_name("fault_search"), "--jobs", "1", *arguments],
                             capture_output=True, text=True)
     assert result.returncode in (0, 1), result.stderr
     assert_promise(result.returncode == 0, result.stdout)
-
-
-@mark_known_issue("a one-way cut keeps the leases of released users")
-def test_release_ends_leases_on_a_node_that_does_not_hear_its_leader(program):
-    check_search(program, "--replay", FAILURE_DIRECTORY / "node_does_not_hear_its_leader.toml")
 
 
 @mark_known_issue("users stay unserved when load limits bind")
