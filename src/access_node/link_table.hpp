@@ -70,7 +70,7 @@ class LinkTable {
     bool is_planned_copy = false;
     bool is_preempted = false;
     bool is_revoked = false;  ///< The lease gives no units.
-    Floor adopted_floor;  ///< The last held floor that a lease matched.
+    Floor adopted_floor;      ///< The last held floor that a lease matched.
   };
 
   void follow_plan(UserId user);

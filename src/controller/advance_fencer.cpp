@@ -31,8 +31,8 @@ void AdvanceFencer::handle_timer(Epoch epoch) {
   const Time start = get_epoch_start(epoch);
   const std::size_t node_count = environment_.network.get_access_node_count();
   int work = 0;
-  for (std::size_t count = 0; count * steps_per_sweep < node_count &&
-                              work < environment_.get_limits().max_fence_step_work;
+  for (std::size_t count = 0;
+       count * steps_per_sweep < node_count && work < environment_.get_limits().max_fence_step_work;
        ++count) {
     const auto node = to_id<AccessNodeId>(next_index_++ % node_count);
     Target& target = get_target(node);

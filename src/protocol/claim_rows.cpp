@@ -57,8 +57,7 @@ std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
   }
   Claim claim{to_id<UserId>(user), to_id<RegionId>(region), to_id<ClaimKind>(kind), *floor,
               static_cast<std::uint16_t>(cap_units)};
-  if (floor->is_empty() != (claim.is_share() || claim.is_release()))
-    return std::nullopt;
+  if (floor->is_empty() != (claim.is_share() || claim.is_release())) return std::nullopt;
   if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
   claim.weight = weight;
   claim.arrival_epoch = arrival_epoch;

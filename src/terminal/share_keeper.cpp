@@ -148,8 +148,8 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
                                  const Link* kept_link) {
   const auto remains = [&](const Link& link) {
     const Claim* claim = claims.find_claim(link.node);
-    return link.held && (&link == kept_link || !is_managed(terminal, link) ||
-                         (claim && !claim->is_release()));
+    return link.held &&
+           (&link == kept_link || !is_managed(terminal, link) || (claim && !claim->is_release()));
   };
   bool needs_standby = terminal.is_admitted() && std::ranges::none_of(terminal.links, remains);
   for (const Link& link : terminal.links) {
@@ -198,8 +198,7 @@ void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment
     // A claim that is about to fail still works until its replacement does.
     if (!kept_link && assessment.renewed_rate_bps > 0) return;
   } else if (terminal.is_admitted() && !assessment.has_link && terminal.report.underserved &&
-             !has_pending_claim(
-                 claims, [](const Claim& claim) { return !claim.is_release(); })) {
+             !has_pending_claim(claims, [](const Claim& claim) { return !claim.is_release(); })) {
     claim_share(terminal, false);
   }
   if (std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {
