@@ -1,11 +1,36 @@
 #include <CLI/CLI.hpp>
+#include <boost/regex.hpp>
 #include <csignal>
 #include <cstdio>
+#include <iostream>
 
 #include "cli/commands.hpp"
 
 namespace skylease {
 namespace {
+
+/// CLI11 reads an integer with a leading zero as octal.
+std::string remove_leading_zeros(const std::string& text) {
+  static const boost::regex zeros(R"(^(\s*[-+]?)0+(?=\d))");
+  return boost::regex_replace(text, zeros, "$1");
+}
+
+void make_integers_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT") ||
+        type_name.starts_with("ENUM"))
+      option->transform(remove_leading_zeros);
+  }
+  for (CLI::App* subcommand : command.get_subcommands(nullptr)) make_integers_decimal(*subcommand);
+}
+
+/// Returns false, after a message, if any write to standard output has failed.
+bool flush_standard_output() {
+  if (std::cout.flush() && std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return true;
+  std::fprintf(stderr, "error: cannot write standard output, so it is incomplete\n");
+  return false;
+}
 
 ExitStatus run_command_line(int argument_count, char** arguments) {
   CLI::App app{"Schedules satellite and ground links as fenced, time-limited leases.", "skylease"};
@@ -28,6 +53,7 @@ ExitStatus run_command_line(int argument_count, char** arguments) {
   add_backup_commands(app);
   add_rotation_commands(app);
   add_node_commands(app);
+  make_integers_decimal(app);
 
   try {
     app.parse(argument_count, arguments);
@@ -49,12 +75,17 @@ int main(int argc, char** argv) {
   using skylease::ExitStatus;
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is then an error like a full disk.
   try {
-    return static_cast<int>(skylease::run_command_line(argc, argv));
+    const ExitStatus status = skylease::run_command_line(argc, argv);
+    const bool is_output_complete = skylease::flush_standard_output();
+    return static_cast<int>(
+        is_output_complete || status != ExitStatus::promises_kept ? status : ExitStatus::bad_input);
   } catch (const skylease::InputError& error) {
     std::fprintf(stderr, "error: %s\n", error.what());
     return static_cast<int>(ExitStatus::bad_input);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "error: %s\n", error.what());
-    return static_cast<int>(ExitStatus::invalid_run);
+    // `fmt::print` throws if a write fails.
+    return static_cast<int>(skylease::flush_standard_output() ? ExitStatus::invalid_run
+                                                              : ExitStatus::bad_input);
   }
 }
