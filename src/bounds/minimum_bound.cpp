@@ -41,22 +41,34 @@ Links find_links(const Network& network, std::span<const MinimumClass> classes, 
   return links;
 }
 
-/// At any ratio, each beam serves the class of which it holds the most.
-double count_users_at_any_ratio(const Links& links) {
+double sum_weights(std::span<const MinimumClass> classes) {
+  double total_weight = 0;
+  for (const MinimumClass& users : classes) total_weight += users.weight;
+  return total_weight;
+}
+
+/// At any ratio, each beam serves the class of which it holds the most. Uncovered classes need
+/// nothing, and keep their share of the total, as at the same ratio.
+double count_users_at_any_ratio(const Links& links, std::span<const MinimumClass> classes) {
   boost::unordered_flat_map<std::uint32_t, double> beam_user_counts;
+  std::vector<bool> is_covered(classes.size());
   double total = 0;
   for (const Link& link : links) {
     double& user_count = beam_user_counts[link.option.get_beam_key()];
     const double gain = std::max(0.0, units_per_beam / link.units_per_user - user_count);
     user_count += gain;
     total += gain;
+    is_covered[link.class_index] = true;
   }
-  return total;
+  double covered_weight = 0;
+  for (std::size_t index = 0; index < classes.size(); ++index) {
+    if (is_covered[index]) covered_weight += classes[index].weight;
+  }
+  return total * (sum_weights(classes) / covered_weight);
 }
 
 double count_users_at_same_ratio(const Links& links, std::span<const MinimumClass> classes) {
-  double total_weight = 0;
-  for (const MinimumClass& users : classes) total_weight += users.weight;
+  const double total_weight = sum_weights(classes);
   LinearProgram program;
   const int total_column = program.add_column(1);
   boost::unordered_flat_map<std::size_t, int> class_rows;
@@ -79,7 +91,7 @@ double count_users_at_same_ratio(const Links& links, std::span<const MinimumClas
 
 double count_users(const Links& links, std::span<const MinimumClass> classes, Ratio ratio) {
   if (links.empty()) return unconstrained;
-  return ratio == Ratio::any ? count_users_at_any_ratio(links)
+  return ratio == Ratio::any ? count_users_at_any_ratio(links, classes)
                              : count_users_at_same_ratio(links, classes);
 }
 
@@ -129,8 +141,10 @@ double count_users_in_worst_case(const std::vector<Links>& instants,
 
 MinimumBound compute_minimum_bound(const Network& network, std::span<const MinimumClass> classes) {
   const std::vector<Links> instants = screen_instants(network, classes);
-  return {count_users_in_worst_case(instants, classes, Ratio::same),
-          count_users_in_worst_case(instants, classes, Ratio::any)};
+  const double any_ratio_count = count_users_in_worst_case(instants, classes, Ratio::any);
+  // The two searches try failures at different instants, and the relaxation bounds both counts.
+  return {std::min(any_ratio_count, count_users_in_worst_case(instants, classes, Ratio::same)),
+          any_ratio_count};
 }
 
 }  // namespace skylease::bounds

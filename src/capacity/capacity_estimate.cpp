@@ -3,18 +3,23 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <utility>
 
+#include "controller/change_service.hpp"
 #include "core/errors.hpp"
 #include "core/report.hpp"
 #include "deployment/nodes.hpp"
 #include "forecast/cells.hpp"
 #include "scenario/survey.hpp"
+#include "scenario/terms_schedule.hpp"
 
 namespace skylease::capacity {
 namespace {
 
 /// Long enough for the forecast to reclaim the quotas that tiles have not used.
 constexpr Epoch retry_delay_epochs = 200;
+/// Limits the rounds of repeated requests between the service changes of a long scenario.
+constexpr int max_retry_round_count = 16;
 constexpr std::size_t max_class_count = 200;
 /// Several beam diameters.
 constexpr double max_influence_km = 3000;
@@ -31,18 +36,41 @@ constexpr double max_step_per_copy = 4;
 
 using SpareRates = std::map<TileId, double>;
 
+/// The requests of one user.
 struct Request {
   Time arrival{};
   UserId user{};
-  AdmissionLoad load;
+  AdmissionLoad load;  ///< With the terms of the latest request.
   AdmissionVerdict verdict{false, AdmissionReason::no_capacity};
+  std::vector<TimedTerms> changes;
+  std::optional<ServiceTerms> admitted_terms;
 
   bool lacks_capacity() const { return verdict.reason == AdmissionReason::no_capacity; }
+  /// A terminal does not repeat a refused change.
+  bool is_repeated() const { return lacks_capacity() && !admitted_terms; }
+  const ServiceTerms& get_last_terms() const {
+    return changes.empty() ? load.terms : changes.back().terms;
+  }
 };
 
 Scenario merge_regions(Scenario scenario) {
   scenario.tunables.region_user_count = std::numeric_limits<std::uint32_t>::max();
+  scenario.changes.clear();
   return scenario;
+}
+
+bool requests_minimum(std::span<const TimedTerms> schedule) {
+  return std::ranges::any_of(schedule,
+                             [](const TimedTerms& entry) { return entry.terms.min_rate_bps > 0; });
+}
+
+bool has_minimums(const World& world, const Population& population) {
+  for (std::uint32_t offset = 0; offset < population.spec.count; ++offset) {
+    if (requests_minimum(
+            list_requested_terms(world, to_id<UserId>(population.first_user + offset))))
+      return true;
+  }
+  return false;
 }
 
 std::size_t find_population(const World& world, std::string_view name) {
@@ -50,7 +78,7 @@ std::size_t find_population(const World& world, std::string_view name) {
   for (const Population& population : world.get_populations()) {
     if (population.spec.name != name) {
       names.push_back(population.spec.name);
-    } else if (population.min_rate_user_count == 0) {
+    } else if (!has_minimums(world, population)) {
       throw InputError(fmt::format("population \"{}\" has no minimums: min_rate_share = {}", name,
                                    population.spec.min_rate_share));
     } else {
@@ -61,25 +89,57 @@ std::size_t find_population(const World& world, std::string_view name) {
       fmt::format("unknown population \"{}\"; expected one of {}", name, fmt::join(names, ", ")));
 }
 
-/// Returns the requests for minimums in order of arrival. Best effort never displaces one.
-std::vector<Request> list_requests(const World& world, const Network& network) {
+/// Removes the changes after `time` that lower the minimum or need nothing more.
+void remove_reductions(Request& request, Time time) {
+  std::vector<TimedTerms> changes = std::exchange(request.changes, {});
+  for (const TimedTerms& change : changes) {
+    const ServiceTerms& current = request.get_last_terms();
+    if (change.time <= time || (controller::is_increase(current, change.terms) &&
+                                change.terms.min_rate_bps >= current.min_rate_bps))
+      request.changes.push_back(change);
+  }
+}
+
+/// The population `population_index` must fit at its peak. Its own reductions are therefore
+/// ignored, as are those of others after its last request.
+void remove_irrelevant_reductions(const World& world, std::size_t population_index,
+                                  std::span<Request> requests) {
+  Time last_time{};
+  for (Request& request : requests) {
+    if (world.get_population_index(request.user) != population_index) continue;
+    remove_reductions(request, Time{});
+    last_time = std::max(last_time,
+                         request.changes.empty() ? request.arrival : request.changes.back().time);
+  }
+  for (Request& request : requests) remove_reductions(request, last_time);
+}
+
+/// Returns the users that ever request a minimum, in order of arrival. Best effort never displaces
+/// a minimum.
+std::vector<Request> list_requests(const World& world, const Network& network,
+                                   std::size_t population_index) {
   forecast::CellLocator cells(network);
   std::vector<Request> requests;
   for (std::uint32_t index = 0; index < world.get_user_count(); ++index) {
     const auto user = to_id<UserId>(index);
+    const std::vector<TimedTerms> schedule = list_requested_terms(world, user);
+    if (!requests_minimum(schedule)) continue;
     const UserProfile profile = world.get_user(user);
-    if (profile.terms.min_rate_bps == 0) continue;
     const Vec3 position = world.get_position(user, get_epoch(profile.arrival));
     // As in the ledger, the loss is quantized and excludes rain.
-    const AdmissionLoad load{get_tile(position), profile.terms,
+    const AdmissionLoad load{get_tile(position), schedule.front().terms,
                              round_up_loss(profile.shadowing_db)};
-    requests.push_back({profile.arrival, user,
-                        profile.is_moving ? load : cells.assign_cell(load, to_lat_lon(position))});
+    requests.push_back(
+        {.arrival = profile.arrival,
+         .user = user,
+         .load = profile.is_moving ? load : cells.assign_cell(load, to_lat_lon(position)),
+         .changes = {schedule.begin() + 1, schedule.end()}});
   }
   // Identifiers are in spatial order, so ties are broken at random.
   std::ranges::sort(requests, {}, [](const Request& request) {
     return std::pair(request.arrival, mix_bits(to_index(request.user)));
   });
+  remove_irrelevant_reductions(world, population_index, requests);
   return requests;
 }
 
@@ -112,13 +172,30 @@ class AdmissionReplay {
     while (!forecast_.is_window_complete()) forecast_.advance_epoch(epoch_);
   }
 
-  /// Sets each verdict. Refused requests are repeated, as terminals do, while that admits any.
+  /// Submits the arrivals and changes in order of time, and sets each verdict.
   void submit_requests(std::span<Request> requests) {
-    admit_requests(requests);
-    while (std::ranges::any_of(requests, &Request::lacks_capacity)) {
-      for (Epoch count = 0; count < retry_delay_epochs; ++count) forecast_.advance_epoch(++epoch_);
-      if (!admit_requests(requests)) break;
+    std::multimap<Time, std::pair<Request*, ServiceTerms>> changes;
+    for (Request& request : requests) {
+      for (const auto& [time, terms] : request.changes) changes.insert({time, {&request, terms}});
     }
+    std::size_t arrived_count = 0;
+    const auto submit_arrivals = [&](Time end) {
+      for (; arrived_count < requests.size() && requests[arrived_count].arrival <= end;
+           ++arrived_count)
+        submit_terms(requests[arrived_count], requests[arrived_count].load.terms);
+    };
+    Time next_retry{};
+    for (const auto& [time, change] : changes) {
+      submit_arrivals(time);
+      if (time >= next_retry) {
+        repeat_requests(requests.first(arrived_count));
+        next_retry = time + std::max<Duration>(get_epoch_start(retry_delay_epochs),
+                                               changes.rbegin()->first / max_retry_round_count);
+      }
+      submit_terms(*change.first, change.second);
+    }
+    submit_arrivals(infinite_time);
+    repeat_requests(requests);
   }
 
   void add_load(const AdmissionLoad& load) { forecast_.add_load(load); }
@@ -133,16 +210,36 @@ class AdmissionReplay {
   }
 
  private:
-  /// Returns true if it admitted any.
-  bool admit_requests(std::span<Request> requests) {
-    bool has_admitted = false;
-    for (Request& request : requests) {
-      if (!request.lacks_capacity()) continue;
-      request.verdict = forecast_.evaluate_request(request.load, epoch_);
-      if (request.verdict.admitted) forecast_.add_load(request.load);
-      has_admitted = has_admitted || request.verdict.admitted;
+  /// Repeats refused requests, as terminals do, while that admits any.
+  void repeat_requests(std::span<Request> requests) {
+    for (bool has_admitted = true;
+         has_admitted && std::ranges::any_of(requests, &Request::is_repeated);) {
+      for (Epoch count = 0; count < retry_delay_epochs; ++count) forecast_.advance_epoch(++epoch_);
+      has_admitted = false;
+      for (Request& request : requests) {
+        if (!request.is_repeated()) continue;
+        submit_terms(request, request.load.terms);
+        has_admitted |= request.verdict.admitted;
+      }
     }
-    return has_admitted;
+  }
+
+  /// As a leader does, tests `terms` in place of the admitted ones, which a refusal restores.
+  void submit_terms(Request& request, ServiceTerms terms) {
+    const auto update_forecast = [&](void (CapacityForecast::*update)(const AdmissionLoad&)) {
+      if (!request.admitted_terms || request.admitted_terms->min_rate_bps == 0) return;
+      AdmissionLoad load = request.load;
+      load.terms = *request.admitted_terms;
+      (forecast_.*update)(load);
+    };
+    update_forecast(&CapacityForecast::remove_load);
+    request.load.terms = terms;
+    request.verdict =
+        controller::is_increase(request.admitted_terms.value_or(ServiceTerms{}), terms)
+            ? forecast_.evaluate_request(request.load, epoch_)
+            : AdmissionVerdict{true};
+    if (request.verdict.admitted) request.admitted_terms = terms;
+    update_forecast(&CapacityForecast::add_load);
   }
 
   CapacityForecast forecast_;
@@ -234,7 +331,7 @@ double CapacityStudy::compute_uncovered_share() const {
 }
 
 CapacityEstimate CapacityStudy::estimate_capacity() const {
-  std::vector<Request> requests = list_requests(world_, network_);
+  std::vector<Request> requests = list_requests(world_, network_, population_index_);
   remove_distant_requests(world_.get_populations()[population_index_], requests);
   AdmissionReplay replay(network_, scenario_.tunables);
   replay.submit_requests(requests);
@@ -271,11 +368,11 @@ CapacityEstimate CapacityStudy::estimate_capacity() const {
 bounds::MinimumBound CapacityStudy::compute_optimum() const {
   std::vector<bounds::MinimumClass> classes;
   // Arrival is independent of position, so the first requests are a random sample.
-  for (const Request& request : list_requests(world_, network_)) {
+  for (const Request& request : list_requests(world_, network_, population_index_)) {
     if (world_.get_population_index(request.user) != population_index_) continue;
     classes.push_back({world_.get_position(request.user, get_epoch(request.arrival)),
                        request.load.loss_db + scenario_.tunables.fade_margin_db,
-                       request.load.terms.min_rate_bps});
+                       request.get_last_terms().min_rate_bps});
     if (classes.size() == max_class_count) break;
   }
   return bounds::compute_minimum_bound(network_, classes);

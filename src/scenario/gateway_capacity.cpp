@@ -2,16 +2,33 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
+#include "scenario/terms_schedule.hpp"
+
 namespace skylease {
 namespace {
 
-double sum_minimums_gbps(const World& world) {
+/// Every user counts from the start to the end, with the terms that it requests at each time.
+double find_peak_minimums_gbps(const World& world) {
   double sum_bps = 0;
+  std::map<Epoch, double> changes_bps;
   for (std::uint32_t index = 0; index < world.get_user_count(); ++index) {
-    const ServiceTerms terms = world.get_user(to_id<UserId>(index)).terms;
-    sum_bps += (terms.protection == Protection::dedicated ? 2.0 : 1.0) * terms.min_rate_bps;
+    std::optional<double> previous_bps;
+    for (const auto& [time, terms] : list_requested_terms(world, to_id<UserId>(index))) {
+      const double rate_bps =
+          (terms.protection == Protection::dedicated ? 2.0 : 1.0) * terms.min_rate_bps;
+      (previous_bps ? changes_bps[get_epoch(time)] : sum_bps) +=
+          rate_bps - previous_bps.value_or(0);
+      previous_bps = rate_bps;
+    }
   }
-  return sum_bps / 1e9;
+  double peak_bps = sum_bps;
+  for (const auto& [epoch, change_bps] : changes_bps) {
+    sum_bps += change_bps;
+    peak_bps = std::max(peak_bps, sum_bps);
+  }
+  return peak_bps / 1e9;
 }
 
 }  // namespace
@@ -25,7 +42,7 @@ std::vector<std::string> find_gateway_shortages(const Scenario& scenario, const 
     total_gbps += capacity_gbps;
     zone_capacities_gbps[to_index(network.gateways[index].zone)] += capacity_gbps;
   }
-  const double required_gbps = sum_minimums_gbps(world);
+  const double required_gbps = find_peak_minimums_gbps(world);
   const auto describe_shortage = [&](std::string_view subject, double capacity_gbps) {
     return fmt::format(
         "{} {:.6g} Gbit/s for {:.6g} Gbit/s of minimums; add gateways or raise capacity_gbps",
