@@ -1,5 +1,7 @@
 #include "scenario/coordinates.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
@@ -13,7 +15,7 @@ constexpr std::size_t max_position_length = 100;
 std::string normalize_angle(std::string_view text) {
   std::string angle = normalize_typography(text);
   // After `d` and `m`, a lower-case `s` means seconds, not south.
-  static const boost::regex letter_units(R"((\d)d ?([\d.,]+)m(?: ?([\d.,]+)s)?)");
+  static const boost::regex letter_units(R"((\d) ?d ?([\d.,]+) ?m(?: ?([\d.,]+) ?s)?)");
   angle = boost::to_upper_copy(boost::regex_replace(angle, letter_units, "$1 $2 $3"));
   for (const char* unit :
        {"°", "º", "˚", "DEGREES", "DEG", "′", "″", "’", "”", "´", "'", "\"", ":"}) {
@@ -44,25 +46,74 @@ std::optional<double> parse_sexagesimal(std::string_view text, Axis axis) {
   return std::nullopt;
 }
 
-std::optional<LatLon> parse_pair(std::string_view latitude, std::string_view longitude) {
-  const std::optional<double> lat_deg = parse_coordinate(latitude, Axis::latitude);
-  const std::optional<double> lon_deg = parse_coordinate(longitude, Axis::longitude);
-  return lat_deg && lon_deg ? std::optional(LatLon{*lat_deg, *lon_deg}) : std::nullopt;
-}
+struct AngleTexts {
+  std::string latitude;
+  std::string longitude;
+  /// `41 8,61` is either 41 and 8.61, or 41°8' and 61.
+  bool is_ambiguous = false;
+};
 
-/// Parses a latitude followed by a longitude, or a point in well-known text (WKT).
-std::optional<LatLon> parse_position(std::string_view text) {
-  if (text.size() > max_position_length) return std::nullopt;
+/// Splits a latitude followed by a longitude, or a point in well-known text (WKT).
+std::optional<AngleTexts> split_position(std::string_view text) {
+  if (text.empty() || text.size() > max_position_length) return std::nullopt;
   const std::string position = normalize_typography(text);
   boost::smatch match;
   static const boost::regex wkt_point(R"(POINT ?Z? ?\( ?(\S+) ([^ )]+)[^)]*\))",
                                       boost::regex::icase);
-  if (boost::regex_match(position, match, wkt_point)) return parse_pair(match.str(2), match.str(1));
+  if (boost::regex_match(position, match, wkt_point)) return AngleTexts{match[2], match[1]};
+  // Minutes have no sign and are below 60.
+  static const boost::regex spaced_pair(
+      R"(\(?([-+]?\d+(?:,\d+)?(?:°)?) +([-+]?\d+(?:,\d+)?(?:°)?)\)?)");
+  static const boost::regex minutes(R"([0-5]?\d(,\d+)?(?:°)?)");
+  if (boost::regex_match(position, match, spaced_pair)) {
+    return AngleTexts{
+        match[1], match[2],
+        std::ranges::count(position, ',') == 1 && boost::regex_match(match.str(2), minutes)};
+  }
   static const boost::regex pair(R"(\(?(?|([^;/]+)[;/]([^;/]+?)|(.+[NS]),?(.+[EW]))"
                                  R"(|([NS].+?),? ?([EW].+?)|(.+), (.+?)|([^,]+),([^,]+?))"
                                  R"(|(\S+) +(\S+?))\)?)");
-  if (boost::regex_match(position, match, pair)) return parse_pair(match.str(1), match.str(2));
+  if (boost::regex_match(position, match, pair)) return AngleTexts{match[1], match[2]};
   return std::nullopt;
+}
+
+/// `latitude_axis` is `Axis::longitude` to accept a latitude in the wider range of longitudes.
+std::optional<LatLon> parse_pair(const std::optional<AngleTexts>& texts, Axis latitude_axis) {
+  if (!texts) return std::nullopt;
+  const std::optional<double> lat_deg = parse_coordinate(texts->latitude, latitude_axis);
+  const std::optional<double> lon_deg = parse_coordinate(texts->longitude, Axis::longitude);
+  return lat_deg && lon_deg ? std::optional(LatLon{*lat_deg, *lon_deg}) : std::nullopt;
+}
+
+AngleTexts get_axis_texts(const Record& record) {
+  return {std::string(record.get_text("lat")), std::string(record.get_text("lon"))};
+}
+
+bool uses_axes(const Record& record) {
+  if (record.get_text("lat").empty() && record.get_text("lon").empty()) return false;
+  return !record.has_uncertain_axes ||
+         !parse_pair(split_position(record.get_text("position")), Axis::latitude);
+}
+
+std::optional<AngleTexts> find_angle_texts(const Record& record) {
+  return uses_axes(record) ? get_axis_texts(record) : split_position(record.get_text("position"));
+}
+
+void check_uncertain_axes(const Record& record, const LatLon& position) {
+  // One of the two can be rounded.
+  constexpr double max_difference_km = 1;
+  const std::optional<LatLon> axes = parse_pair(get_axis_texts(record), Axis::latitude);
+  if (!axes ||
+      get_surface_distance_km(to_direction(*axes), to_direction(position)) <= max_difference_km)
+    return;
+  reject_value(record.location, "position", record.get_text("position"),
+               fmt::format("ambiguous, because other fields give {}, {}; set columns.position, or "
+                           "columns.lat and columns.lon",
+                           axes->lat_deg, axes->lon_deg));
+}
+
+std::ptrdiff_t count_comma_majority(std::string_view angle) {
+  return std::ranges::count(angle, ',') - std::ranges::count(angle, '.');
 }
 
 double read_coordinate(const Record& record, std::string_view key, Axis axis) {
@@ -81,18 +132,57 @@ std::optional<double> parse_coordinate(std::string_view text, Axis axis) {
   return angle_deg && get_range_deg(axis).contains(*angle_deg) ? angle_deg : std::nullopt;
 }
 
+bool is_position_text(std::string_view text) {
+  const std::optional<AngleTexts> texts = split_position(text);
+  return parse_pair(texts, Axis::latitude) || parse_pair(texts, Axis::longitude);
+}
+
 LatLon read_position(const Record& record) {
-  if (!record.get_text("lat").empty() || !record.get_text("lon").empty()) {
+  if (uses_axes(record)) {
     return {read_coordinate(record, "lat", Axis::latitude),
             read_coordinate(record, "lon", Axis::longitude)};
   }
   if (record.get_text("position").empty()) throw RecordError("has no coordinates", "");
-  const std::optional<LatLon> position = parse_position(record.get_text("position"));
+  const std::optional<AngleTexts> texts = split_position(record.get_text("position"));
+  if (texts && texts->is_ambiguous) {
+    record.reject_field("position",
+                        "ambiguous, because the comma can be a decimal mark or a separator; write "
+                        "\"LATITUDE; LONGITUDE\"");
+  }
+  const std::optional<LatLon> position = parse_pair(texts, Axis::latitude);
   if (!position) {
     record.reject_field("position",
                         "expected the text \"LATITUDE, LONGITUDE\", or the fields lat and lon");
   }
+  check_uncertain_axes(record, *position);
   return *position;
+}
+
+std::optional<LatLon> find_unchecked_position(const Record& record) {
+  return parse_pair(find_angle_texts(record), Axis::longitude);
+}
+
+std::optional<bool> infer_decimal_comma(std::span<const Column> columns,
+                                        std::span<const Record> records) {
+  // A point before exactly three digits can separate thousands.
+  static const boost::regex decimal_point(R"(\d\.(?!\d{3}\b)\d)");
+  std::ptrdiff_t comma_majority = 0;
+  for (const Column& column : columns) {
+    for (const Record& record : records) {
+      const std::string_view text = record.get_text(column.key);
+      if (column.is_small_number) {
+        comma_majority += count_comma_majority(text);
+      } else if (column.is_position) {
+        if (uses_axes(record) || !is_position_text(text)) continue;
+        const std::optional<AngleTexts> texts = split_position(text);
+        if (texts) comma_majority += count_comma_majority(texts->latitude + texts->longitude);
+      } else if (column.is_required &&
+                 boost::regex_search(text.begin(), text.end(), decimal_point)) {
+        --comma_majority;
+      }
+    }
+  }
+  return comma_majority == 0 ? std::nullopt : std::optional(comma_majority > 0);
 }
 
 }  // namespace skylease::input

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/regex.hpp>
 #include <utility>
 
 #include "scenario/coordinates.hpp"
@@ -27,6 +26,7 @@ struct Row {
   std::string_view get_field(std::optional<std::size_t> index) const {
     return index && *index < fields.size() ? fields[*index] : std::string_view();
   }
+  bool is_comment() const { return !fields.empty() && fields.front().starts_with("# "); }
 };
 
 /// Feeds libcsv one line at a time, because it reports no positions.
@@ -101,10 +101,15 @@ class RowParser {
 };
 
 struct Layout {
+  std::span<const Column> columns;
   char delimiter = ',';
   Row first_row;
   bool has_header = false;
   std::vector<std::optional<std::size_t>> field_indexes;  ///< One for each column.
+
+  std::span<const std::string> get_header() const {
+    return std::span(first_row.fields).first(has_header ? first_row.fields.size() : 0);
+  }
 };
 
 bool is_number(std::string_view field) {
@@ -112,43 +117,101 @@ bool is_number(std::string_view field) {
          parse_coordinate(field, Axis::longitude);
 }
 
-/// Returns the layout of a table that starts at `row`, if one does.
-std::optional<Layout> match_layout(const Row& row, char delimiter,
-                                   std::span<const Column> columns) {
-  Layout layout{delimiter, row};
-  layout.has_header = std::ranges::any_of(
-      columns, [](const Column& column) { return column.is_required && !column.index; });
-  for (const Column& column : columns) {
-    auto index = column.index;
-    if (!index && layout.has_header) index = find_column(column, row.fields);
-    if (column.is_required && (!index || *index >= row.fields.size())) return std::nullopt;
-    if (!layout.has_header && column.is_small_number && !is_number(row.get_field(index)))
-      return std::nullopt;
-    layout.field_indexes.push_back(index);
-  }
-  return layout;
+bool is_coordinate(std::string_view field, const Column& column) {
+  return column.is_position ? is_position_text(field) : column.is_small_number && is_number(field);
 }
 
-std::optional<Layout> find_layout(const TextFile& file, char quote,
-                                  std::span<const Column> columns) {
-  // The comma is last because it also occurs as a decimal mark.
-  for (const char delimiter : {'\t', ';', '|', ','}) {
-    RowParser parser(file, delimiter, quote, max_preamble_lines);
-    while (const std::optional<Row> row = parser.read_row()) {
-      if (auto layout = match_layout(*row, delimiter, columns)) return layout;
+bool has_coordinate(const Row& row, const Layout& layout) {
+  for (std::size_t index = 0; index < layout.columns.size(); ++index) {
+    if (is_coordinate(row.get_field(layout.field_indexes[index]), layout.columns[index]))
+      return true;
+  }
+  return false;
+}
+
+bool requires_header(std::span<const Column> columns) {
+  return std::ranges::any_of(
+      columns, [](const Column& column) { return column.is_required && !column.index; });
+}
+
+/// Returns the layout of a table that starts at `row`, if one does.
+std::optional<Layout> match_layout(const Row& row, char delimiter, std::span<const Column> columns,
+                                   bool has_header) {
+  std::vector<std::optional<std::size_t>> indexes;
+  for (const Column& column : columns) {
+    auto index = column.index;
+    if (!index && has_header) index = find_column(column, row.fields);
+    if (column.is_required && (!index || *index >= row.fields.size())) return std::nullopt;
+    if (!has_header && column.is_required && (column.is_small_number || column.is_position) &&
+        !is_coordinate(row.get_field(index), column))
+      return std::nullopt;
+    indexes.push_back(index);
+  }
+  return Layout{columns, delimiter, row, has_header, std::move(indexes)};
+}
+
+std::ptrdiff_t count_named_columns(const Row& row, std::span<const Column> columns) {
+  return std::ranges::count_if(
+      columns, [&](const Column& column) { return find_column(column, row.fields).has_value(); });
+}
+
+std::optional<Layout> find_named_layout(RowParser& parser, char delimiter,
+                                        std::span<const Column> columns, bool accepts_comment) {
+  while (const std::optional<Row> row = parser.read_row()) {
+    if (row->is_comment() && !accepts_comment) continue;
+    if (auto layout = match_layout(*row, delimiter, columns, true)) return layout;
+  }
+  return std::nullopt;
+}
+
+/// The header, if there is one, is the row before the first record that names the most columns.
+std::optional<Layout> find_indexed_layout(RowParser& parser, char delimiter,
+                                          std::span<const Column> columns) {
+  std::optional<Layout> header_layout;
+  std::pair<bool, std::ptrdiff_t> best_rank;
+  while (const std::optional<Row> row = parser.read_row()) {
+    const std::optional<Layout> layout = match_layout(*row, delimiter, columns, false);
+    if (layout && !row->is_comment()) return header_layout ? header_layout : layout;
+    const std::pair rank(!row->is_comment(), count_named_columns(*row, columns));
+    if (rank.second == 0 || rank < best_rank) continue;
+    if (auto candidate = match_layout(*row, delimiter, columns, true)) {
+      header_layout = std::move(candidate);
+      best_rank = rank;
     }
   }
   return std::nullopt;
 }
 
+std::optional<Layout> find_layout(const TextFile& file, char quote,
+                                  std::span<const ColumnSet> column_sets) {
+  // NumPy writes the header as a comment.
+  for (const bool accepts_comment : {false, true}) {
+    for (const ColumnSet& columns : column_sets) {
+      // The comma is last because it also occurs as a decimal mark.
+      for (const char delimiter : {'\t', ';', '|', ','}) {
+        RowParser parser(file, delimiter, quote, max_preamble_lines);
+        std::optional<Layout> layout =
+            requires_header(columns)
+                ? find_named_layout(parser, delimiter, columns, accepts_comment)
+                : find_indexed_layout(parser, delimiter, columns);
+        if (layout) return layout;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+bool has_digit(std::string_view field) {
+  return field.find_first_of("0123456789") != std::string_view::npos;
+}
+
 /// Returns true if no required column holds a digit, as in a row of units.
-bool has_only_labels(const Row& row, const Layout& layout, std::span<const Column> columns) {
-  for (std::size_t index = 0; index < columns.size(); ++index) {
-    const std::string_view field = row.get_field(layout.field_indexes[index]);
-    if (columns[index].is_required && field.find_first_of("0123456789") != std::string_view::npos)
+bool has_only_labels(const Row& row, const Layout& layout) {
+  for (std::size_t index = 0; index < layout.columns.size(); ++index) {
+    if (layout.columns[index].is_required && has_digit(row.get_field(layout.field_indexes[index])))
       return false;
   }
-  return true;
+  return !has_coordinate(row, layout);
 }
 
 bool is_total_row(const Row& row) {
@@ -164,61 +227,164 @@ bool has_excess_fields(const Row& row, const Layout& layout) {
          !std::ranges::all_of(std::span(row.fields).subspan(expected_count), &std::string::empty);
 }
 
-/// Returns null if `row` is a record.
-const char* find_skip_reason(const Row& row, bool is_last_row, const Layout& layout,
-                             std::span<const Column> columns) {
+/// Returns null unless `row` is something other than a record.
+const char* find_annotation_reason(const Row& row, bool is_last_row, const Layout& layout) {
   if (row.line < layout.first_row.line) return "precedes the table";
-  if (row.has_open_quote) return "has a quoted field that is not closed";
-  if (row.fields.front().starts_with("# ")) return "is a comment";
-  if (row.line == layout.first_row.line + 1 && has_only_labels(row, layout, columns))
+  if (row.has_open_quote) return nullptr;
+  if (row.is_comment()) return "is a comment";
+  if (row.line == layout.first_row.line + 1 && has_only_labels(row, layout))
     return "has no numbers and follows the header";
   if (is_last_row && is_total_row(row)) return "is a row of totals";
-  if (has_excess_fields(row, layout))
-    return "has more fields than the first row; quote fields that contain the delimiter";
   return nullptr;
 }
 
-/// Returns whether the required columns have a decimal comma, or nothing if they do not tell.
-std::optional<bool> infer_decimal_comma(std::span<const Column> columns,
-                                        std::span<const Record> records) {
-  // A point before exactly three digits can separate thousands.
-  static const boost::regex decimal_point(R"(\d\.(?!\d{3}\b)\d)");
-  std::ptrdiff_t comma_majority = 0;
-  for (const Column& column : columns) {
-    if (!column.is_required) continue;
-    for (const Record& record : records) {
-      const std::string_view text = record.get_text(column.key);
-      if (column.is_small_number) {
-        comma_majority += std::ranges::count(text, ',') - std::ranges::count(text, '.');
-      } else if (boost::regex_search(text.begin(), text.end(), decimal_point)) {
-        --comma_majority;
-      }
+/// Decides whether a short row lacks its last fields, or can lack an earlier one. In the second
+/// case its last field belongs to a later column, and is of the same type as the values there.
+class ShortRowDetector {
+ public:
+  enum FieldType : std::uint8_t { number = 1, text = 2, any = number | text };
+
+  static FieldType get_type(std::string_view field) {
+    if (field.empty()) return any;
+    const bool has_number_form =
+        has_digit(field) && field.find_first_not_of("0123456789.,' ", 1) == std::string_view::npos;
+    return has_number_form || parse_number(field) ? number : text;
+  }
+
+  void add_row(const Row& row) {
+    column_types_.resize(std::max(column_types_.size(), row.fields.size()));
+    for (std::size_t index = 0; index < row.fields.size(); ++index) {
+      if (!row.fields[index].empty()) column_types_[index] |= get_type(row.fields[index]);
     }
   }
-  return comma_majority == 0 ? std::nullopt : std::optional(comma_majority > 0);
-}
+
+  /// Call after all rows have been added.
+  bool is_ambiguous(std::size_t field_count, FieldType last_type) const {
+    return std::ranges::any_of(std::span(column_types_).subspan(field_count),
+                               [&](std::uint8_t types) { return (types & last_type) != 0; });
+  }
+
+ private:
+  std::vector<std::uint8_t> column_types_;
+};
+
+/// Reads the rows that one header applies to.
+class SectionReader {
+ public:
+  SectionReader(const TextFile& file, Layout layout, RecordList& records)
+      : file_(file), layout_(std::move(layout)), records_(records) {
+    for (std::size_t column = 0; column < layout_.columns.size(); ++column) {
+      const Column& axis = layout_.columns[column];
+      has_uncertain_axes_ |= axis.is_small_number && !axis.index && layout_.field_indexes[column] &&
+                             !find_heading(axis.names, axis.qualifiers, layout_.get_header());
+    }
+  }
+
+  /// Returns the layout of the next section if `row` is another header.
+  std::optional<Layout> match_header(const Row& row, std::span<const ColumnSet> column_sets) const {
+    if (!layout_.has_header || row.line <= layout_.first_row.line || row.has_open_quote ||
+        (row.is_comment() && !layout_.first_row.is_comment()) || is_header(row) ||
+        has_coordinate(row, layout_))
+      return std::nullopt;
+    if (std::ranges::any_of(layout_.columns, [](const Column& column) { return !!column.index; }) &&
+        std::ranges::is_permutation(row.fields, layout_.first_row.fields)) {
+      reject_input(file_.format_location(row.line),
+                   fmt::format("the header has another order than in line {}, so the indexes in "
+                               "`columns` are ambiguous; select the columns by name",
+                               layout_.first_row.line));
+    }
+    for (const ColumnSet& columns : column_sets) {
+      if (!requires_header(columns)) continue;
+      // In a table with `lat` and `lon`, a record can have a word such as `location` as a value.
+      if (columns.data() != layout_.columns.data() && count_named_columns(row, columns) < 2)
+        continue;
+      if (auto layout = match_layout(row, layout_.delimiter, columns, true)) return layout;
+    }
+    return std::nullopt;
+  }
+
+  void read_row(const Row& row, bool is_last_row) {
+    if (is_header(row)) return;
+    if (const char* reason = find_annotation_reason(row, is_last_row, layout_))
+      return records_.skip_annotation(row.line, reason);
+    if (row.has_open_quote)
+      return records_.skip_line(row.line, "has a quoted field that is not closed");
+    if (has_excess_fields(row, layout_)) {
+      return records_.skip_line(
+          row.line, "has more fields than the first row; quote fields that contain the delimiter");
+    }
+    detector_.add_row(row);
+    if (row.fields.size() < layout_.first_row.fields.size() && has_coordinate(row, layout_)) {
+      short_rows_.push_back({records_.get_records().size(), row.line, row.fields.size(),
+                             ShortRowDetector::get_type(row.fields.back())});
+    }
+    Record record = records_.select_fields(
+        file_.format_location(row.line), layout_.columns, layout_.field_indexes,
+        layout_.get_header(), [&](std::size_t index) { return std::string(row.get_field(index)); });
+    record.has_uncertain_axes = has_uncertain_axes_;
+    records_.add_record(std::move(record));
+  }
+
+  /// Call after the last row.
+  void remove_ambiguous_rows() {
+    if (short_rows_.empty()) return;
+    std::vector<Record>& records = records_.get_records();
+    for (const ShortRow& row : short_rows_) {
+      if (!detector_.is_ambiguous(row.field_count, row.last_type)) continue;
+      records_.skip_line(row.line,
+                         "has fewer fields than other rows, so its columns are ambiguous; write a "
+                         "delimiter for each empty field");
+      records[row.record_index].fields.clear();
+    }
+    const auto section = std::ranges::subrange(
+        records.begin() + static_cast<std::ptrdiff_t>(short_rows_.front().record_index),
+        records.end());
+    records.erase(
+        std::ranges::remove_if(section, [](const Record& each) { return each.fields.empty(); })
+            .begin(),
+        records.end());
+  }
+
+ private:
+  struct ShortRow {
+    std::size_t record_index = 0;
+    std::size_t line = 0;
+    std::size_t field_count = 0;
+    ShortRowDetector::FieldType last_type{};
+  };
+
+  bool is_header(const Row& row) const {
+    return layout_.has_header && row.fields == layout_.first_row.fields;
+  }
+
+  const TextFile& file_;
+  Layout layout_;
+  RecordList& records_;
+  bool has_uncertain_axes_ = false;
+  ShortRowDetector detector_;
+  std::vector<ShortRow> short_rows_;
+};
 
 }  // namespace
 
-bool read_delimited_records(const TextFile& file, std::span<const Column> columns,
+bool read_delimited_records(const TextFile& file, std::span<const ColumnSet> column_sets,
                             RecordList& records, char quote) {
-  const std::optional<Layout> layout = find_layout(file, quote, columns);
+  const std::optional<Layout> layout = find_layout(file, quote, column_sets);
   if (!layout) return false;
-  const auto header = layout->has_header ? layout->first_row.fields : std::vector<std::string>();
+  std::optional<SectionReader> section(std::in_place, file, *layout, records);
   RowParser parser(file, layout->delimiter, quote, file.get_line_count());
   for (std::optional<Row> next_row = parser.read_row(); next_row;) {
     const Row row = std::move(*next_row);
     next_row = parser.read_row();
-    if (layout->has_header && row.fields == header) continue;
-    if (const char* reason = find_skip_reason(row, !next_row, *layout, columns)) {
-      records.skip_line(row.line, reason);
-      continue;
+    if (std::optional<Layout> next_layout = section->match_header(row, column_sets)) {
+      section->remove_ambiguous_rows();
+      section.emplace(file, std::move(*next_layout), records);
     }
-    records.add_record(records.select_fields(
-        file.format_location(row.line), columns, layout->field_indexes, header,
-        [&](std::size_t index) { return std::string(row.get_field(index)); }));
+    section->read_row(row, !next_row);
   }
-  std::optional<bool> has_decimal_comma = infer_decimal_comma(columns, records.get_records());
+  section->remove_ambiguous_rows();
+  std::optional<bool> has_decimal_comma =
+      infer_decimal_comma(layout->columns, records.get_records());
   if (layout->delimiter == ',') has_decimal_comma = has_decimal_comma.value_or(false);
   for (Record& record : records.get_records()) record.has_decimal_comma = has_decimal_comma;
   return true;

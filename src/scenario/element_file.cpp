@@ -59,6 +59,15 @@ UtcTime parse_epoch(const Record& record, DateOrder date_order) {
   return *epoch;
 }
 
+std::optional<UtcTime> parse_decay_time(const Record& record, DateOrder date_order) {
+  const std::string_view text = record.get_text("DECAY_DATE");
+  const std::optional<UtcTime> time = parse_utc_time(text, date_order);
+  // Exports write an absent date as `None`, `NaT` or `0000-00-00`.
+  if (!time && text.find_first_of("123456789") != std::string_view::npos)
+    record.reject_field("DECAY_DATE", "expected an unambiguous date such as 2024-11-18");
+  return time;
+}
+
 ElementSet parse_elements(const Record& record, DateOrder date_order) {
   const double catalog_id = record.get_number("NORAD_CAT_ID", {0, 999'999'999});
   if (catalog_id != std::floor(catalog_id))
@@ -95,12 +104,11 @@ std::vector<ElementRecord> read_element_file(const std::filesystem::path& path,
     try {
       check_conventions(record);
       const ElementSet elements = parse_elements(record, date_order);
-      element_records.push_back(
-          {.location = record.location,
-           .name = normalize_typography(record.get_text("OBJECT_NAME")),
-           .elements = elements,
-           .is_debris = is_debris(record),
-           .decay_time = parse_utc_time(record.get_text("DECAY_DATE"), date_order)});
+      element_records.push_back({.location = record.location,
+                                 .name = normalize_typography(record.get_text("OBJECT_NAME")),
+                                 .elements = elements,
+                                 .is_debris = is_debris(record),
+                                 .decay_time = parse_decay_time(record, date_order)});
     } catch (const RecordError& error) {
       records.skip_record(record.make_skipped(error));
     }

@@ -78,6 +78,40 @@ std::optional<SkippedRecord> find_skip_reason(const ElementRecord& record,
   return find_propagation_failure(record, time);
 }
 
+void SetSelector::add_sets(std::span<const ElementRecord> records) {
+  for (const ElementRecord& record : records) {
+    ElementRecord& nearest =
+        nearest_by_id_.try_emplace(record.elements.catalog_id, record).first->second;
+    // A TLE has no decay date, so that of any other set holds.
+    const std::optional<UtcTime> decay_time =
+        record.decay_time ? record.decay_time : nearest.decay_time;
+    if (get_age_days(record.elements, time_) < get_age_days(nearest.elements, time_))
+      nearest = record;
+    if (!nearest.decay_time) nearest.decay_time = decay_time;
+  }
+}
+
+std::vector<ElementRecord> SetSelector::select_sets(std::span<const ElementRecord> records,
+                                                    const ElementFilter& filter,
+                                                    std::vector<SkippedRecord>& skipped) const {
+  // Files name a satellite differently, or not at all.
+  ElementFilter orbit_filter = filter;
+  orbit_filter.name = "*";
+  std::vector<ElementRecord> selected;
+  for (const ElementRecord& record : records) {
+    const ElementRecord& nearest = nearest_by_id_.at(record.elements.catalog_id);
+    if (auto reason = find_skip_reason(record, filter, time_)) {
+      skipped.push_back(std::move(*reason));
+    } else if (const auto nearest_reason = find_skip_reason(nearest, orbit_filter, time_)) {
+      skipped.push_back(make_skipped(
+          record, "is superseded by a set that " + nearest_reason->reason, nearest.location));
+    } else {
+      selected.push_back(record);
+    }
+  }
+  return selected;
+}
+
 std::vector<ElementRecord> remove_duplicate_sets(std::span<const ElementRecord> records,
                                                  UtcTime time,
                                                  std::vector<SkippedRecord>& skipped) {

@@ -1,6 +1,7 @@
 // Decides which element sets become satellites.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -28,6 +29,24 @@ std::optional<SkippedRecord> find_propagation_failure(const ElementRecord& recor
 /// Returns why `record` is not a working satellite that passes `filter` at `time`, if it is not.
 std::optional<SkippedRecord> find_skip_reason(const ElementRecord& record,
                                               const ElementFilter& filter, UtcTime time);
+
+/// Judges each satellite by its set whose epoch is nearest to one time, whichever file has it.
+class SetSelector {
+ public:
+  explicit SetSelector(UtcTime time) : time_(time) {}
+
+  /// Call for every file before `select_sets`.
+  void add_sets(std::span<const ElementRecord> records);
+  /// Returns the `records` that pass `filter`, as does their satellite's nearest set. Appends the
+  /// others to `skipped`.
+  std::vector<ElementRecord> select_sets(std::span<const ElementRecord> records,
+                                         const ElementFilter& filter,
+                                         std::vector<SkippedRecord>& skipped) const;
+
+ private:
+  UtcTime time_;
+  std::map<std::uint64_t, ElementRecord> nearest_by_id_;
+};
 
 /// Keeps for each catalogue number the set whose epoch is nearest to `time`, in the order of the
 /// numbers' first occurrence, and appends the others to `skipped`.

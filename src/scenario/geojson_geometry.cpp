@@ -1,5 +1,7 @@
 #include "scenario/geojson_geometry.hpp"
 
+#include <algorithm>
+
 #include "scenario/coordinates.hpp"
 #include "scenario/record_list.hpp"
 
@@ -33,10 +35,15 @@ double read_coordinate(const json& position, Axis axis) {
   return *angle_deg;
 }
 
+bool has_decimal_comma(const json& angle) {
+  return angle.is_string() && angle.get_ref<const std::string&>().find(',') != std::string::npos;
+}
+
 /// Converts the geometry of one GeoJSON feature.
 class GeometryReader {
  public:
-  GeometryReader(const Record& record, SiteList& sites) : record_(record), sites_(sites) {}
+  GeometryReader(Record record, SiteList& sites)
+      : record_(std::make_shared<Record>(std::move(record))), sites_(sites) {}
 
   void add_geometry(const json& geometry) {
     const json& type = get_member(geometry, "type");
@@ -59,7 +66,7 @@ class GeometryReader {
         reject_record_value("geometry.type", type.dump(), "expected a GeoJSON geometry type");
       }
     } catch (const RecordError& error) {
-      sites_.skip_record(record_, error);
+      sites_.skip_record(*record_, error);
     }
   }
 
@@ -69,11 +76,13 @@ class GeometryReader {
         position[1].is_number()) {
       sites_.count_position({position[1].get<double>(), position[0].get<double>()});
     }
+    if (position.is_array() && std::ranges::any_of(position, has_decimal_comma))
+      record_->has_decimal_comma = true;
     try {
       return LatLon{read_coordinate(position, Axis::latitude),
                     read_coordinate(position, Axis::longitude)};
     } catch (const RecordError& error) {
-      sites_.skip_record(record_, error);
+      sites_.skip_record(*record_, error);
       return std::nullopt;
     }
   }
@@ -85,12 +94,12 @@ class GeometryReader {
   void add_line(const json& positions) {
     std::vector<TrackPoint> track;
     for (const json& position : positions) {
-      if (const auto point = read_point(position)) track.push_back({&record_, *point});
+      if (const auto point = read_point(position)) track.push_back({record_.get(), *point});
     }
     sites_.add_track(record_, track);
   }
 
-  const Record& record_;
+  std::shared_ptr<Record> record_;
   SiteList& sites_;
 };
 
@@ -107,8 +116,7 @@ bool is_geojson_object(const json& object) {
 
 void add_geojson_object(const std::string& location, const json& object, JsonRecordFactory& factory,
                         SiteList& sites) {
-  const Record record = factory.make_record(location, get_member(object, "properties"));
-  GeometryReader(record, sites)
+  GeometryReader(factory.make_record(location, get_member(object, "properties")), sites)
       .add_geometry(object.contains("geometry") ? object["geometry"] : object);
 }
 

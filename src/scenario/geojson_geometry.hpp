@@ -1,6 +1,6 @@
 #pragma once
 
-#include "scenario/json_file.hpp"
+#include "scenario/json_record.hpp"
 #include "scenario/site_list.hpp"
 
 namespace skylease::input {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 #include <utility>
 
@@ -42,29 +43,22 @@ std::string quote_non_finite_numbers(std::string_view text) {
   return result;
 }
 
-/// Builds each record from SAX events, and removes it after its visit. The library's own filtering
-/// parser takes quadratic time for a long array of objects.
+/// Receives an element of an outermost array. `root_key` is the root's member that contains it.
+using ElementVisitor =
+    std::function<void(std::size_t line, const std::string& root_key, const json& element)>;
+
+/// Builds each element of the outermost arrays from SAX events, and removes it after its visit. The
+/// library's own filtering parser takes quadratic time for a long array of objects.
 class ObjectExtractor : public nlohmann::json_sax<json> {
  public:
-  ObjectExtractor(const TextFile& file, RecordList& records, const JsonObjectVisitor& visit)
-      : file_(file), records_(records), visit_(visit) {}
-
-  /// `text` starts at `first_line` of the file. Throws `InputError` unless it is one JSON value.
-  void parse_document(std::string_view text, std::size_t first_line) {
-    stream_ = std::istringstream(quote_non_finite_numbers(text));
-    line_ = first_line;
-    line_offset_ = held_value_count_ = 0;
-    const std::size_t previous_record_count = record_count_;
-    json::sax_parse(stream_, this, json::input_format_t::json, /*strict=*/true,
+  /// Returns the root without those elements. `text` starts at `first_line` of `file`. Throws
+  /// `InputError` unless it is one JSON value.
+  static json parse_document(const TextFile& file, std::string_view text, std::size_t first_line,
+                             const ElementVisitor& visit) {
+    ObjectExtractor extractor(file, text, first_line, visit);
+    json::sax_parse(extractor.stream_, &extractor, json::input_format_t::json, /*strict=*/true,
                     /*ignore_comments=*/true);
-    json root = std::exchange(root_, {});
-    if (record_count_ > previous_record_count || root.is_array()) return;
-    if (root.contains("geometry") || !std::ranges::all_of(root, &json::is_object) || root.empty())
-      return emit_record(first_line, root);
-    for (const auto& member : root.items()) {
-      member.value().emplace("name", member.key());
-      emit_record(first_line, member.value());
-    }
+    return std::move(extractor.root_);
   }
 
   bool null() override { return add_value(nullptr); }
@@ -102,6 +96,10 @@ class ObjectExtractor : public nlohmann::json_sax<json> {
     std::string key;  ///< Of the member that is being parsed.
   };
 
+  ObjectExtractor(const TextFile& file, std::string_view text, std::size_t first_line,
+                  const ElementVisitor& visit)
+      : file_(file), visit_(visit), stream_(quote_non_finite_numbers(text)), line_(first_line) {}
+
   /// The parser reports no positions, but it consumes the stream one character at a time.
   std::size_t find_current_line() {
     const std::size_t end = stream_.rdbuf()->pubseekoff(0, std::ios::cur, std::ios::in);
@@ -138,7 +136,7 @@ class ObjectExtractor : public nlohmann::json_sax<json> {
     } else if (OpenValue& parent = open_values_.back(); parent.is_record_list) {
       // Other values in an object's array are an attribute of that object, such as its tags.
       if (open_values_.size() == 1 || child.value.is_object() || child.value.is_null())
-        emit_record(child.line, child.value);
+        visit_(child.line, open_values_.front().key, child.value);
       held_value_count_ = child.previous_held_count;
     } else if (parent.value.is_array()) {
       parent.value.push_back(std::move(child.value));
@@ -146,6 +144,118 @@ class ObjectExtractor : public nlohmann::json_sax<json> {
       parent.value[parent.key] = std::move(child.value);
     }
     return true;
+  }
+
+  const TextFile& file_;
+  const ElementVisitor& visit_;
+  std::istringstream stream_;
+  std::size_t line_;  ///< Of the character at `line_offset_` in `stream_`.
+  std::size_t line_offset_ = 0;
+  std::vector<OpenValue> open_values_;  ///< From the root to the value that is being parsed.
+  json root_;                           ///< Without the elements of record lists.
+  std::size_t held_value_count_ = 0;
+};
+
+/// Decides which objects of a document are its records.
+class DocumentReader {
+ public:
+  DocumentReader(const TextFile& file, RecordList& records, const JsonObjectClassifier& classify,
+                 const JsonObjectVisitor& visit)
+      : file_(file), records_(records), classify_(classify), visit_(visit) {}
+
+  /// `text` starts at `first_line`. `is_line` is true for one of several JSON Lines.
+  void read_document(std::string_view text, std::size_t first_line, bool is_line) {
+    const auto emit_element = [&](std::size_t line, const std::string& /*root_key*/,
+                                  const json& element) { emit_record(line, element); };
+    if (trim_text(text).starts_with('[')) {
+      ObjectExtractor::parse_document(file_, text, first_line, emit_element);
+      return;
+    }
+    // An array can precede the members that show whether it is part of a record.
+    Outline outline = read_outline(text, first_line);
+    const Form form = select_form(outline, is_line);
+    if (form == Form::list) {
+      skip_enclosing_records(outline.root, first_line);
+      ObjectExtractor::parse_document(file_, text, first_line, emit_element);
+      return;
+    }
+    if (!outline.list_lines.empty() && !std::exchange(has_reported_inner_list_, true)) {
+      records_.skip_annotation(outline.list_lines.begin()->second,
+                               "is in an array inside another record; no such array is read");
+    }
+    if (form == Form::single) return emit_record(first_line, outline.root);
+    for (const auto& member : outline.root.items()) {
+      if (!member.value().is_object()) {
+        records_.skip_annotation({file_.format_location(first_line), abbreviate_text(member.key()),
+                                  "is not a JSON object", abbreviate_text(member.value().dump())});
+        continue;
+      }
+      member.value().emplace("name", member.key());
+      emit_record(first_line, member.value());
+    }
+  }
+
+ private:
+  enum class Form : std::uint8_t { list, keyed, single };
+
+  struct Outline {
+    json root;  ///< Without the elements of its outermost arrays.
+    bool has_elements = false;
+    /// For each member of the root, the line of its first element with coordinates, if it has one.
+    std::map<std::string, std::size_t> list_lines;
+  };
+
+  bool has_coordinates(const json& value) const {
+    return value.is_object() && classify_(value) >= RecordEvidence::nested_coordinates;
+  }
+
+  bool has_own_coordinates(const json& value) const {
+    return value.is_object() && classify_(value) == RecordEvidence::own_coordinates;
+  }
+
+  Outline read_outline(std::string_view text, std::size_t first_line) const {
+    bool has_elements = false;
+    std::map<std::string, std::size_t> list_lines;
+    json root = ObjectExtractor::parse_document(
+        file_, text, first_line,
+        [&](std::size_t line, const std::string& root_key, const json& element) {
+          has_elements = true;
+          if (!list_lines.contains(root_key) && has_coordinates(element))
+            list_lines.emplace(root_key, line);
+        });
+    return {std::move(root), has_elements, std::move(list_lines)};
+  }
+
+  Form select_form(const Outline& outline, bool is_line) const {
+    const json& root = outline.root;
+    if (!root.is_object()) return root.is_array() ? Form::list : Form::single;
+    const RecordEvidence evidence = classify_(root);
+    const auto member_count =
+        std::ranges::count_if(root, [&](const json& member) { return has_coordinates(member); });
+    if (!outline.list_lines.empty()) {
+      if (is_line && evidence == RecordEvidence::own_coordinates) return Form::single;
+      const bool are_lists_in_records =
+          std::ranges::all_of(outline.list_lines, [&](const auto& entry) {
+            return root.contains(entry.first) && has_own_coordinates(root[entry.first]);
+          });
+      return are_lists_in_records && member_count > 1 ? Form::keyed : Form::list;
+    }
+    if (evidence >= RecordEvidence::mixed_fields) return Form::single;
+    if (member_count == 0 && outline.has_elements) return Form::list;
+    if (member_count > 1 && !is_line) return Form::keyed;
+    const bool has_only_objects = !root.empty() && std::ranges::all_of(root, &json::is_object);
+    return has_only_objects && !root.contains("geometry") ? Form::keyed : Form::single;
+  }
+
+  void skip_enclosing_records(const json& root, std::size_t line) {
+    const auto skip_object = [&](const std::string& key, const json& value) {
+      if (!has_own_coordinates(value)) return;
+      records_.skip_annotation({file_.format_location(line), abbreviate_text(key),
+                                "has coordinates, but is outside the array of records",
+                                abbreviate_text(value.dump())});
+    };
+    skip_object("", root);
+    for (const auto& member : root.items()) skip_object(member.key(), member.value());
   }
 
   void emit_record(std::size_t line, const json& value) {
@@ -157,62 +267,31 @@ class ObjectExtractor : public nlohmann::json_sax<json> {
 
   const TextFile& file_;
   RecordList& records_;
+  const JsonObjectClassifier& classify_;
   const JsonObjectVisitor& visit_;
-  std::istringstream stream_;
-  std::size_t line_ = 1;  ///< Of the character at `line_offset_` in `stream_`.
-  std::size_t line_offset_ = 0;
-  std::vector<OpenValue> open_values_;  ///< From the root to the value that is being parsed.
-  json root_;                           ///< Without the elements of record lists.
   std::size_t record_count_ = 0;
-  std::size_t held_value_count_ = 0;
+  bool has_reported_inner_list_ = false;
 };
 
 bool is_json_value(std::string_view text) { return json::accept(quote_non_finite_numbers(text)); }
 
 }  // namespace
 
-void visit_json_objects(const TextFile& file, RecordList& records, const JsonObjectVisitor& visit) {
-  ObjectExtractor extractor(file, records, visit);
+void visit_json_objects(const TextFile& file, RecordList& records,
+                        const JsonObjectClassifier& classify, const JsonObjectVisitor& visit) {
+  DocumentReader reader(file, records, classify, visit);
   const std::string_view text = trim_text(file.get_text());
   const std::size_t first_line_end = text.find('\n');
   if (first_line_end == std::string_view::npos || !is_json_value(text.substr(0, first_line_end)))
-    return extractor.parse_document(file.get_text(), 1);
+    return reader.read_document(file.get_text(), 1, false);
   for (std::size_t line = 1; line <= file.get_line_count(); ++line) {
     if (trim_text(file.get_line(line)).empty()) continue;
     if (is_json_value(file.get_line(line))) {
-      extractor.parse_document(file.get_line(line), line);
+      reader.read_document(file.get_line(line), line, true);
     } else {
       records.skip_line(line, "is not valid JSON");
     }
   }
-}
-
-Record JsonRecordFactory::make_record(const std::string& location, const json& object) {
-  std::vector<std::string> names;
-  std::vector<const json*> values;
-  const auto add_members = [&](const json& parent) {
-    if (!parent.is_object()) return;
-    for (const auto& member : parent.items()) {
-      if (member.value().is_object()) continue;
-      names.push_back(member.key());
-      values.push_back(&member.value());
-    }
-  };
-  add_members(object);
-  std::ranges::for_each(object, add_members);
-  if (names != member_names_) {
-    for (std::size_t column = 0; column < columns_.size(); ++column) {
-      member_indexes_[column] = find_column(columns_[column], names);
-      if (member_indexes_[column]) found_keys_.insert(columns_[column].key);
-    }
-    member_names_ = std::move(names);
-  }
-  const auto format_value = [&](std::size_t index) {
-    const json& value = *values[index];
-    if (value.is_null()) return std::string();
-    return value.is_string() ? value.get<std::string>() : value.dump();
-  };
-  return records_.select_fields(location, columns_, member_indexes_, member_names_, format_value);
 }
 
 }  // namespace skylease::input

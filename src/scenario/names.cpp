@@ -1,12 +1,28 @@
 #include "scenario/names.hpp"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
+#include <memory>
 
 namespace skylease::input {
+namespace {
+
+constexpr std::size_t max_name_bytes = 100;
+
+/// Returns the same text for spellings that differ only in letter case or Unicode form.
+std::string fold_spelling(const std::string& name) {
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> folded(
+      utf8proc_NFKC_Casefold(
+          reinterpret_cast<const utf8proc_uint8_t*>(normalize_typography(name).c_str())),
+      &std::free);
+  return folded ? reinterpret_cast<const char*>(folded.get()) : name;
+}
+
+}  // namespace
 
 bool is_utf8(std::string_view text) {
   // The conversion drops invalid sequences.
@@ -14,7 +30,7 @@ bool is_utf8(std::string_view text) {
 }
 
 bool is_valid_name(std::string_view name) {
-  return name.size() <= 100 && is_utf8(name) &&
+  return name.size() <= max_name_bytes && is_utf8(name) &&
          std::ranges::none_of(name, [](unsigned char byte) { return byte < ' ' || byte == '*'; });
 }
 
@@ -29,6 +45,8 @@ std::string read_label_field(const Record& record, std::string_view key) {
 }
 
 std::string read_name_field(const Record& record, std::string_view key) {
+  // A no-break space of 2 bytes becomes 1. A MultiPoint repeats this call for each point.
+  if (record.get_text(key).size() > 2 * max_name_bytes) record.reject_field(key, name_requirement);
   std::string name = read_label_field(record, key);
   if (!is_valid_name(name)) record.reject_field(key, name_requirement);
   return name;
@@ -39,6 +57,13 @@ void forbid_placeholder(const Record& record, std::string_view key) {
     if (boost::iequals(record.get_text(key), placeholder))
       record.reject_field(key, "expected a name");
   }
+}
+
+void ZoneSpellings::add_zone(const std::string& zone, std::string_view location) {
+  const std::string& spelling = spellings_.emplace(fold_spelling(zone), zone).first->second;
+  if (zone == spelling) return;
+  reject_value(location, "zone", zone,
+               fmt::format("differs from zone {} only in letter case or Unicode form", spelling));
 }
 
 std::string NameRegistry::read_name(const TableReader& table, const std::string& default_name) {

@@ -27,6 +27,16 @@ std::string read_name_field(const Record& record, std::string_view key);
 /// Throws `RecordError` if the field `key` stands for a missing value, as `n/a` does.
 void forbid_placeholder(const Record& record, std::string_view key);
 
+/// Rejects two spellings of one zone, which would count as independent failure domains.
+class ZoneSpellings {
+ public:
+  /// Throws an `InputError` at `location` if another spelling of `zone` has been added.
+  void add_zone(const std::string& zone, std::string_view location);
+
+ private:
+  std::map<std::string, std::string> spellings_;
+};
+
 /// The names of one kind of object, which must be unique.
 class NameRegistry {
  public:

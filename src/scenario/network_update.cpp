@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "core/errors.hpp"
+#include "scenario/names.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/selector.hpp"
 #include "topology/relay_paths.hpp"
@@ -24,16 +25,12 @@ constexpr double min_move_km = 0.02;
 std::vector<ElementRecord> read_usable_sets(const NetworkUpdate& update, UtcTime time,
                                             std::vector<SkippedRecord>& skipped) {
   std::vector<ElementRecord> records;
-  for (const std::filesystem::path& path : update.element_files) {
-    for (ElementRecord& record : read_element_file(path, skipped)) {
-      if (auto reason = find_skip_reason(record, {.max_age_days = update.max_age_days}, time)) {
-        skipped.push_back(std::move(*reason));
-      } else {
-        records.push_back(std::move(record));
-      }
-    }
-  }
-  return remove_duplicate_sets(records, time, skipped);
+  for (const std::filesystem::path& path : update.element_files)
+    std::ranges::move(read_element_file(path, skipped), std::back_inserter(records));
+  SetSelector selector(time);
+  selector.add_sets(records);
+  return remove_duplicate_sets(
+      selector.select_sets(records, {.max_age_days = update.max_age_days}, skipped), time, skipped);
 }
 
 void add_orbit_update(Satellite& satellite, const OrbitUpdate& update, Time now) {
@@ -288,10 +285,21 @@ class ScenarioUpdater {
       if (listed.zone.empty())
         listed.zone =
             get_zone_name(sort_gateways_by_distance(network_, listed.position, time_).front());
+      check_zone_spelling(listed.zone);
       listed.first_epoch = epoch_;
       listed.revision = revision_;
       changes_.added_gateways.push_back(listed.name);
       scenario_.gateways.push_back(std::move(listed));
+    }
+  }
+
+  void check_zone_spelling(const std::string& name) const {
+    const auto has_name = [&](const auto& zone) { return zone.name == name; };
+    if (std::ranges::any_of(network_.zones, has_name)) return;
+    for (const auto& zone : network_.zones) {
+      input::ZoneSpellings spellings;
+      spellings.add_zone(zone.name, "");
+      spellings.add_zone(name, update_.gateway_file.string());
     }
   }
 

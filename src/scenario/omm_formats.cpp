@@ -1,11 +1,12 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <pugixml.hpp>
 
 #include "scenario/delimited_file.hpp"
 #include "scenario/element_formats.hpp"
-#include "scenario/json_file.hpp"
+#include "scenario/json_record.hpp"
 
 namespace skylease::input {
 namespace {
@@ -112,11 +113,14 @@ void read_omm_kvn_records(const TextFile& file, RecordList& records) {
 void read_omm_json_records(const TextFile& file, RecordList& records) {
   const std::vector<Column> columns = make_omm_columns();
   JsonRecordFactory factory(columns, records);
-  visit_json_objects(file, records, [&](const std::string& location, const nlohmann::json& object) {
+  const auto add_object = [&](const std::string& location, const nlohmann::json& object) {
     Record record = factory.make_record(location, object);
     if (!record.fields.empty()) return records.add_record(std::move(record));
     records.skip_record(record.make_skipped("has no OMM keyword", abbreviate_text(object.dump())));
-  });
+  };
+  visit_json_objects(file, records, std::bind_front(&JsonRecordFactory::classify_object, &factory),
+                     add_object);
+  factory.set_decimal_marks();
 }
 
 void read_omm_xml_records(const TextFile& file, RecordList& records) {
@@ -138,7 +142,7 @@ void read_omm_xml_records(const TextFile& file, RecordList& records) {
 }
 
 void read_omm_csv_records(const TextFile& file, RecordList& records) {
-  read_delimited_records(file, make_omm_columns(), records);
+  read_delimited_records(file, std::array{make_omm_columns()}, records);
 }
 
 }  // namespace skylease::input

@@ -45,12 +45,19 @@ void add_users(const TableReader& table, std::span<const Feature> features, Popu
   for (const Feature& feature : features)
     spatial_order.emplace(mobility::get_hilbert_index(to_direction(feature.points[0])), &feature);
   const std::size_t first_skipped_index = skipped.size();
+  std::uintmax_t name_bytes = 0;
   for (const auto& [hilbert_index, feature] : spatial_order) {
+    // Each point of a MultiPoint gets a copy of the name.
+    name_bytes += feature->record->get_text("name").size();
+    if (name_bytes > max_file_bytes) {
+      table.reject_key("path", fmt::format("{}: the names of the users exceed the limit of {} MiB",
+                                           feature->record->location, max_file_bytes >> 20));
+    }
     try {
-      spec.listed_users.push_back(read_user(feature->record));
+      spec.listed_users.push_back(read_user(*feature->record));
       spec.places.push_back({feature->points.front()});
     } catch (const RecordError& error) {
-      skipped.push_back(feature->record.make_skipped(error));
+      skipped.push_back(feature->record->make_skipped(error));
     }
   }
   if (spec.places.empty())
@@ -73,10 +80,10 @@ void add_places_and_routes(std::span<Feature> features, PopulationSpec& spec) {
 void read_population_file(const TableReader& table, PopulationSpec& spec, Scenario& scenario) {
   std::vector<SkippedRecord>& skipped = scenario.skipped_records;
   const std::size_t first_skipped_index = skipped.size();
-  SiteFile file = read_site_source(table, FeatureUse::users, skipped);
+  const double user_weight = table.read_number("weight", share_weight_range).value_or(spec.weight);
+  auto [file, has_terms] = read_site_source(table, FeatureUse::users, skipped, user_weight);
   std::vector<Feature>& features = file.features;
   const bool has_points = !features.front().is_line;
-  const bool has_terms = has_points && has_service_terms(features, table);
   const bool has_unweighted_points = has_points && !has_field(features, "weight");
   // A `count` that includes skipped records still matches, so that those never reject the file.
   const bool count_matches = spec.count >= features.size() &&
@@ -90,16 +97,23 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
     table.forbid_keys({"vehicles"}, "each record of the file is one user with its own position");
     spec.spread_km = 0;
     add_users(table, features, spec, skipped);
-  } else if (has_unweighted_points && spec.count == features.size() && !table.has_key("vehicles")) {
+  } else if (has_unweighted_points && !table.has_key("vehicles") &&
+             (spec.count == features.size() ||
+              spec.count == features.size() + file.unusable_count)) {
     add_users(table, features, spec, skipped);
   } else {
-    for (const char* key : {"priority", "max_rate_kbps"}) {
+    for (const char* key : {"min_rate_kbps", "priority", "max_rate_kbps"}) {
       if (!has_field(features, key)) continue;
       scenario.warnings.push_back(fmt::format(
           "{}: {}: the field {} is unused, because the records are places or routes and not users",
           table.format_location("path"), *table.read_string("path"), key));
     }
     add_places_and_routes(features, spec);
+  }
+  if (const std::optional<SkippedRecord>& point = file.first_unreadable_time) {
+    scenario.warnings.push_back(
+        fmt::format("{}: time = \"{}\" is unreadable; points with such a time count as having none",
+                    point->location, point->detail));
   }
   if ((has_terms || has_unweighted_points) && !file.unused_numeric_fields.empty()) {
     scenario.warnings.push_back(fmt::format(

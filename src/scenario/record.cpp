@@ -37,19 +37,26 @@ bool is_qualified_name(std::string heading, const std::string& name,
 
 }  // namespace
 
-std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header) {
+std::optional<std::size_t> find_heading(std::span<const std::string> names,
+                                        std::span<const std::string> qualifiers,
+                                        std::span<const std::string> header) {
+  if (names.empty()) return std::nullopt;
   std::vector<std::string> headings;
   std::ranges::transform(header, std::back_inserter(headings), normalize_name);
   std::set<std::size_t> qualified_indexes;
-  for (const std::string& spelling : column.names) {
+  for (const std::string& spelling : names) {
     const std::string name = normalize_name(spelling);
     for (std::size_t index = 0; index < headings.size(); ++index) {
       if (headings[index] == name) return index;
-      if (is_qualified_name(headings[index], name, column.qualifiers))
-        qualified_indexes.insert(index);
+      if (is_qualified_name(headings[index], name, qualifiers)) qualified_indexes.insert(index);
     }
   }
   return qualified_indexes.size() == 1 ? std::optional(*qualified_indexes.begin()) : std::nullopt;
+}
+
+std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header) {
+  const auto index = find_heading(column.names, column.qualifiers, header);
+  return index ? index : find_heading(column.fallback_names, column.qualifiers, header);
 }
 
 void reject_record_value(std::string_view key, std::string_view value, std::string_view problem) {

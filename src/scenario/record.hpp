@@ -18,16 +18,23 @@ namespace skylease::input {
 struct Column {
   std::string key;
   std::vector<std::string> names;  ///< Accepted names, best first.
+  /// Names that can also mean something else. They apply only if none of `names` does.
+  std::vector<std::string> fallback_names;
   /// Lower-case words that can accompany a name, as in `Total population`. `#` stands for a year.
   std::vector<std::string> qualifiers;
   std::optional<std::size_t> index;  ///< From 0; overrides `names`.
   bool is_required = false;
   /// True for a number that is below 1,000, in which a comma can only be a decimal mark.
   bool is_small_number = false;
+  bool is_position = false;  ///< True for a latitude and a longitude in one field.
 };
 
-/// Returns the index in `header` of the best of `column.names`, or else of the only name with
-/// qualifiers. Letter case, spaces and punctuation are ignored.
+/// Returns the index in `header` of the best of `names`, or else of the only name with
+/// `qualifiers`. Letter case, spaces and punctuation are ignored.
+std::optional<std::size_t> find_heading(std::span<const std::string> names,
+                                        std::span<const std::string> qualifiers,
+                                        std::span<const std::string> header);
+/// Calls `find_heading` with `column.names`, and then with `column.fallback_names`.
 std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header);
 
 /// A defect that makes one record unusable, but not the rest of its file.
@@ -52,6 +59,9 @@ struct Record {
   std::string location;
   boost::container::flat_map<std::string, std::string, std::less<>> fields;
   std::optional<bool> has_decimal_comma = false;  ///< Absent if the file does not tell.
+  /// True if `lat` or `lon` has a fallback name or is in a nested object, and can therefore mean
+  /// something other than the record's position.
+  bool has_uncertain_axes = false;
 
   /// Returns the trimmed field, which is empty if `key` is absent.
   std::string_view get_text(std::string_view key) const;

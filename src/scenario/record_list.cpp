@@ -24,6 +24,11 @@ void RecordList::add_record(Record record) {
 }
 
 void RecordList::skip_record(SkippedRecord record) {
+  skip_annotation(std::move(record));
+  ++malformed_count_;
+}
+
+void RecordList::skip_annotation(SkippedRecord record) {
   const auto earlier = std::span(skipped_).subspan(first_skipped_index_);
   if (earlier.size() >= max_malformed_count) {
     reject_input(record.location,
@@ -34,8 +39,16 @@ void RecordList::skip_record(SkippedRecord record) {
 }
 
 void RecordList::skip_line(std::size_t line, std::string reason) {
-  skip_record({file_.format_location(line), "", std::move(reason),
-               abbreviate_text(trim_text(file_.get_line(line)))});
+  skip_record(describe_line(line, std::move(reason)));
+}
+
+void RecordList::skip_annotation(std::size_t line, std::string reason) {
+  skip_annotation(describe_line(line, std::move(reason)));
+}
+
+SkippedRecord RecordList::describe_line(std::size_t line, std::string reason) const {
+  return {file_.format_location(line), "", std::move(reason),
+          abbreviate_text(trim_text(file_.get_line(line)))};
 }
 
 Record RecordList::select_fields(std::string location, std::span<const Column> columns,

@@ -28,8 +28,12 @@ class RecordList {
   void add_record(Record record);
   /// Appends to `skipped`, and counts toward `max_malformed_count`.
   void skip_record(SkippedRecord record);
+  /// As `skip_record`, for a value that is not meant as a record.
+  void skip_annotation(SkippedRecord record);
   /// Calls `skip_record` with the text of `line` as the detail.
   void skip_line(std::size_t line, std::string reason);
+  /// As `skip_line`, for a title, comment or other line that is not meant as a record.
+  void skip_annotation(std::size_t line, std::string reason);
   /// Returns a record, without adding it, that has the field at `indexes[i]` for `columns[i]`.
   /// `names` has the name of each field, if known, and `get_field` returns the text at an index.
   Record select_fields(std::string location, std::span<const Column> columns,
@@ -38,15 +42,20 @@ class RecordList {
                        const std::function<std::string(std::size_t)>& get_field);
 
   std::vector<Record>& get_records() { return records_; }
+  /// Excludes annotations.
+  std::size_t get_malformed_count() const { return malformed_count_; }
   /// Returns the names of the numbers that the first calls of `select_fields` did not select.
   const std::set<std::string>& get_unused_numeric_fields() const { return unused_numeric_fields_; }
 
  private:
+  SkippedRecord describe_line(std::size_t line, std::string reason) const;
+
   const TextFile& file_;
   std::size_t max_record_count_;
   std::vector<SkippedRecord>& skipped_;
   std::size_t first_skipped_index_;
   std::vector<Record> records_;
+  std::size_t malformed_count_ = 0;
   std::size_t sampled_record_count_ = 0;
   std::set<std::string> unused_numeric_fields_;
 };

@@ -103,16 +103,11 @@ std::optional<UtcTime> read_start(const Documents& documents,
   return element_source ? element_source->run.start : get_median_epoch(sources);
 }
 
-std::vector<ElementRecord> select_records(const ElementSource& source, Scenario& scenario) {
-  std::vector<ElementRecord> selected;
+std::vector<ElementRecord> select_records(const ElementSource& source, const SetSelector& selector,
+                                          Scenario& scenario) {
   std::vector<SkippedRecord> skipped;
-  for (const ElementRecord& record : source.records) {
-    if (auto reason = find_skip_reason(record, source.filter, scenario.run.start)) {
-      skipped.push_back(std::move(*reason));
-    } else {
-      selected.push_back(record);
-    }
-  }
+  std::vector<ElementRecord> selected =
+      selector.select_sets(source.records, source.filter, skipped);
   if (selected.empty())
     source.table.reject_key("path",
                             "no element set is usable:\n" + summarize_skipped_records(skipped, 1));
@@ -157,9 +152,11 @@ void read_element_files(const Documents& documents, Scenario& scenario, std::opt
         [](const Satellite& each) { return std::holds_alternative<ElementSet>(each.orbit); });
     return;
   }
+  SetSelector selector(scenario.run.start);
+  for (const ElementSource& source : sources) selector.add_sets(source.records);
   std::vector<ElementRecord> records;
   for (const ElementSource& source : sources)
-    std::ranges::move(select_records(source, scenario), std::back_inserter(records));
+    std::ranges::move(select_records(source, selector, scenario), std::back_inserter(records));
   for (const ElementRecord& record :
        remove_duplicate_sets(records, scenario.run.start, scenario.skipped_records)) {
     scenario.satellites.push_back({std::to_string(record.elements.catalog_id), record.elements});

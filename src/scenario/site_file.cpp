@@ -9,6 +9,7 @@
 #include "scenario/delimited_file.hpp"
 #include "scenario/geojson_geometry.hpp"
 #include "scenario/names.hpp"
+#include "scenario/track_times.hpp"
 
 namespace skylease::input {
 namespace {
@@ -31,9 +32,11 @@ void apply_geonames_indexes(std::span<Column> columns) {
   std::vector<std::string> descriptions;
   for (const Column& column : columns) {
     if (!column.is_required) continue;
-    descriptions.push_back(
-        column.index ? fmt::format("{} (index {})", column.key, *column.index)
-                     : fmt::format("{} (named {})", column.key, fmt::join(column.names, ", ")));
+    std::vector<std::string> names = column.names;
+    std::ranges::copy(column.fallback_names, std::back_inserter(names));
+    descriptions.push_back(column.index
+                               ? fmt::format("{} (index {})", column.key, *column.index)
+                               : fmt::format("{} (named {})", column.key, fmt::join(names, ", ")));
   }
   reject_input(
       file.format_location(1),
@@ -52,10 +55,12 @@ std::vector<Column> require_columns(std::vector<Column> columns,
 void read_table_records(const TextFile& file, std::vector<Column> columns, RecordList& records) {
   const bool is_geonames = is_geonames_table(file);
   if (is_geonames) apply_geonames_indexes(columns);
-  const std::vector<Column> axis_columns = require_columns(columns, {"lat", "lon"});
-  if (!read_delimited_records(file, axis_columns, records, is_geonames ? no_quote : '"') &&
-      !read_delimited_records(file, require_columns(columns, {"position"}), records)) {
-    reject_missing_header(file, axis_columns);
+  std::vector<ColumnSet> column_sets = {require_columns(columns, {"lat", "lon"}),
+                                        require_columns(columns, {"position"})};
+  if (!read_delimited_records(file, column_sets, records, is_geonames ? no_quote : '"')) {
+    const bool selects_position =
+        std::ranges::find(columns, true, &Column::is_position)->is_required;
+    reject_missing_header(file, selects_position ? column_sets.back() : column_sets.front());
   }
 }
 
@@ -63,10 +68,16 @@ void read_table_records(const TextFile& file, std::vector<Column> columns, Recor
 void read_json_records(const TextFile& file, std::span<const Column> columns, RecordList& records,
                        SiteList& sites) {
   JsonRecordFactory factory(columns, records);
-  visit_json_objects(file, records, [&](const std::string& location, const nlohmann::json& object) {
+  const auto classify_object = [&](const nlohmann::json& object) {
+    return is_geojson_object(object) ? RecordEvidence::own_coordinates
+                                     : factory.classify_object(object);
+  };
+  const auto add_object = [&](const std::string& location, const nlohmann::json& object) {
     if (is_geojson_object(object)) return add_geojson_object(location, object, factory, sites);
     records.add_record(factory.make_record(location, object));
-  });
+  };
+  visit_json_objects(file, records, classify_object, add_object);
+  factory.set_decimal_marks();
   for (const Column& column : columns) {
     if (!column.is_required || column.is_small_number) continue;
     if (column.index) {
@@ -80,47 +91,47 @@ void read_json_records(const TextFile& file, std::span<const Column> columns, Re
   }
 }
 
-/// A time only serves to detect position errors, so a point without a readable one is still used.
-std::optional<double> read_time_s(const Record& record, DateOrder date_order) {
-  const std::string_view text = record.get_text("time");
-  if (text.empty()) return std::nullopt;
-  if (const auto time_s = record.find_number("time")) return time_s;
-  const std::optional<UtcTime> time = parse_utc_time(text, date_order);
-  return time ? std::optional(to_seconds(time->time_since_epoch())) : std::nullopt;
-}
-
-/// Records with the same `route` field are the points of one line, in file order.
-void add_records(std::span<Record> records, SiteList& sites) {
+/// With `has_routes`, records with the same `route` field are the points of one line, in file
+/// order. Returns the first point of a line whose time is unreadable.
+std::optional<SkippedRecord> add_records(std::span<Record> records, bool has_routes,
+                                         SiteList& sites) {
   const DateOrder date_order = infer_date_order(records, "time");
   std::vector<std::vector<TrackPoint>> tracks;
   std::map<std::string_view, std::size_t> index_by_route;
   for (Record& record : records) {
-    // The range of longitudes includes that of latitudes.
-    const auto lat_deg = parse_coordinate(record.get_text("lat"), Axis::longitude);
-    const auto lon_deg = parse_coordinate(record.get_text("lon"), Axis::longitude);
-    if (lat_deg && lon_deg) sites.count_position({*lat_deg, *lon_deg});
+    if (const auto position = find_unchecked_position(record)) sites.count_position(*position);
     LatLon position;
     try {
       position = read_position(record);
-      forbid_placeholder(record, "route");
+      if (has_routes) forbid_placeholder(record, "route");
     } catch (const RecordError& error) {
       sites.skip_record(record, error);
       continue;
     }
-    if (record.get_text("route").empty()) {
-      sites.add_point(std::move(record), position);
+    if (!has_routes || record.get_text("route").empty()) {
+      sites.add_point(std::make_shared<Record>(std::move(record)), position);
       continue;
     }
     const auto [entry, is_new] = index_by_route.emplace(record.get_text("route"), tracks.size());
     if (is_new) tracks.emplace_back();
-    tracks[entry->second].push_back({&record, position, read_time_s(record, date_order)});
+    tracks[entry->second].push_back({&record, position});
   }
-  for (const std::vector<TrackPoint>& track : tracks) sites.add_track(*track.front().record, track);
+  std::optional<SkippedRecord> first_unreadable_time;
+  for (std::vector<TrackPoint>& track : tracks) {
+    read_track_times(track, date_order);
+    for (const TrackPoint& point : track) {
+      const std::string_view text = point.record->get_text("time");
+      if (!first_unreadable_time && !point.time_s && !text.empty())
+        first_unreadable_time = point.record->make_skipped("", abbreviate_text(text));
+    }
+    sites.add_track(std::make_shared<Record>(*track.front().record), track);
+  }
+  return first_unreadable_time;
 }
 
 std::optional<SkippedRecord> find_filter_reason(const SiteFilter& filter, const Feature& feature) {
   const auto skip_outside = [&](const char* key, const Interval& range, double value) {
-    return feature.record.make_skipped(
+    return feature.record->make_skipped(
         fmt::format("is outside filter.{} = [{}, {}]", key, range.low, range.high),
         fmt::format("{}", value));
   };
@@ -140,39 +151,43 @@ std::optional<SkippedRecord> find_filter_reason(const SiteFilter& filter, const 
 
 std::vector<Column> make_site_columns() {
   const auto make_axis_column = [](const char* key, std::vector<std::string> names,
-                                   const std::string& direction) {
+                                   const char* fallback_name, const std::string& direction) {
     return Column{.key = key,
                   .names = std::move(names),
+                  .fallback_names = {fallback_name},
                   .qualifiers = {"decimal", "degrees", "deg", "dec", "dms", "dd", "wgs84", "gps",
                                  "°", direction, direction.substr(0, 1)},
                   .is_small_number = true};
   };
-  return {
-      make_axis_column("lat", {"lat_deg", "lat", "latitude", "latitude_deg", "y"}, "north"),
-      make_axis_column("lon", {"lon_deg", "lon", "longitude", "longitude_deg", "lng", "long", "x"},
-                       "east"),
-      {.key = "position",
-       .names = {"lat_lon", "lat_lng", "lat_long", "coordinates", "position", "wkt", "geometry",
-                 "location"}},
-      {.key = "name", .names = {"name", "site", "station", "city", "town", "place", "customer"}},
-      {.key = "weight",
-       .names = {"weight", "population", "pop_max", "pop", "subscribers", "users"},
-       .qualifiers = {"#", "total", "estimated", "estimate", "est", "census"}},
-      {.key = "min_rate_kbps", .names = {"min_rate_kbps", "min_rate_kbit/s"}},
-      {.key = "max_rate_kbps", .names = {"max_rate_kbps", "max_rate_kbit/s"}},
-      {.key = "priority", .names = {"priority"}},
-      {.key = "share_weight", .names = {"share_weight", "weight"}},
-      {.key = "zone", .names = {"zone"}},
-      {.key = "capacity_gbps", .names = {"capacity_gbps"}},
-      {.key = "radius_km", .names = {"radius_km"}},
-      {.key = "route", .names = {"route", "route_id"}},
-      {.key = "time",
-       .names = {"time", "time_s", "timestamp", "date_time", "base_date_time"},
-       .qualifiers = {"utc"}}};
+  return {make_axis_column("lat", {"lat_deg", "lat", "latitude", "latitude_deg"}, "y", "north"),
+          make_axis_column("lon", {"lon_deg", "lon", "longitude", "longitude_deg", "lng", "long"},
+                           "x", "east"),
+          {.key = "position",
+           .names = {"lat_lon", "lat_lng", "lat_long", "coordinates", "position", "wkt", "geometry",
+                     "location"},
+           .is_position = true},
+          {.key = "name",
+           .names = {"name", "site", "station"},
+           .fallback_names = {"city", "town", "place", "customer"}},
+          {.key = "weight",
+           .names = {"weight", "population", "pop_max", "pop", "subscribers", "users"},
+           .qualifiers = {"#", "total", "estimated", "estimate", "est", "census"}},
+          {.key = "min_rate_kbps", .names = {"min_rate_kbps", "min_rate_kbit/s"}},
+          {.key = "max_rate_kbps", .names = {"max_rate_kbps", "max_rate_kbit/s"}},
+          {.key = "priority", .names = {"priority"}},
+          {.key = "share_weight", .names = {"share_weight", "weight"}},
+          {.key = "zone", .names = {"zone"}},
+          {.key = "capacity_gbps", .names = {"capacity_gbps"}},
+          {.key = "radius_km", .names = {"radius_km"}},
+          {.key = "route", .names = {"route", "route_id"}},
+          {.key = "time",
+           .names = {"time", "time_s", "timestamp", "date_time", "base_date_time"},
+           .qualifiers = {"utc"}}};
 }
 
 SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
-                        std::vector<SkippedRecord>& skipped) {
+                        std::vector<SkippedRecord>& skipped,
+                        const PointListPredicate& is_point_list) {
   RecordList records(file, max_site_record_count, skipped);
   SiteList sites;
   if (file.is_json()) {
@@ -180,24 +195,31 @@ SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
   } else {
     read_table_records(file, {columns.begin(), columns.end()}, records);
   }
-  add_records(records.get_records(), sites);
-  return {sites.take_features(file, skipped), records.get_unused_numeric_fields()};
+  const std::span<Record> rows = records.get_records();
+  const bool has_routes =
+      !is_point_list || !is_point_list(rows, rows.size() + records.get_malformed_count());
+  std::optional<SkippedRecord> first_unreadable_time = add_records(rows, has_routes, sites);
+  return {sites.take_features(file, skipped), records.get_unused_numeric_fields(),
+          records.get_malformed_count() + sites.get_unusable_count(),
+          std::move(first_unreadable_time)};
 }
 
 bool has_field(std::span<const Feature> features, std::string_view key) {
   return std::ranges::any_of(
-      features, [&](const Feature& feature) { return !feature.record.get_text(key).empty(); });
+      features, [&](const Feature& feature) { return !feature.record->get_text(key).empty(); });
 }
 
-void parse_weights(std::vector<Feature>& features, std::vector<SkippedRecord>& skipped) {
+void parse_weights(std::vector<Feature>& features, std::vector<SkippedRecord>& skipped,
+                   double default_weight) {
   if (!has_field(features, "weight")) return;
   std::vector<Feature> weighted;
   weighted.reserve(features.size());
   for (Feature& feature : features) {
-    const Record& record = feature.record;
+    const Record& record = *feature.record;
     try {
-      feature.weight =
-          record.get_text("weight").empty() ? 0 : record.get_number("weight", weight_range);
+      feature.weight = record.get_text("weight").empty()
+                           ? default_weight
+                           : record.get_number("weight", weight_range);
       weighted.push_back(std::move(feature));
     } catch (const RecordError& error) {
       skipped.push_back(record.make_skipped(error));
@@ -218,7 +240,7 @@ void apply_site_filter(const SiteFilter& filter, std::vector<Feature>& features,
   const std::string reason = fmt::format("is beyond filter.max_count = {}", *filter.max_count);
   for (const Feature& feature : std::span(features).subspan(*filter.max_count)) {
     skipped.push_back(
-        feature.record.make_skipped(reason, fmt::format("weight {}", feature.weight)));
+        feature.record->make_skipped(reason, fmt::format("weight {}", feature.weight)));
   }
   features.resize(*filter.max_count);
 }

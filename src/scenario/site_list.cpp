@@ -6,20 +6,22 @@
 
 namespace skylease::input {
 
-void SiteList::add_point(Record record, const LatLon& position) {
-  check_size(record);
+void SiteList::add_point(std::shared_ptr<const Record> record, const LatLon& position) {
+  check_size(*record);
   features_.push_back({std::move(record), {position}});
 }
 
-void SiteList::add_track(const Record& record, std::span<const TrackPoint> track) {
+void SiteList::add_track(const std::shared_ptr<const Record>& record,
+                         std::span<const TrackPoint> track) {
   for (Route& route : split_track(track, skipped_)) {
-    check_size(record);
+    check_size(*record);
     features_.push_back({.record = record, .points = std::move(route), .is_line = true});
   }
 }
 
 void SiteList::skip_record(const Record& record, const RecordError& error) {
   check_size(record);
+  ++unusable_count_;
   skipped_.push_back(record.make_skipped(error));
 }
 

@@ -1,8 +1,5 @@
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
-#include <map>
-
 #include "scenario/names.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/site_source.hpp"
@@ -72,14 +69,15 @@ class SiteReader {
     if (!is_valid_name(prefix)) table.reject_key("name", name_requirement);
     std::vector<Site> sites;
     const std::size_t first_skipped_index = skipped_.size();
-    for (const Feature& feature : read_site_source(table, FeatureUse::sites, skipped_).features) {
+    const SiteSource source = read_site_source(table, FeatureUse::sites, skipped_);
+    for (const Feature& feature : source.file.features) {
       Site site{.position = to_position(feature.points.front()),
-                .location = feature.record.location};
+                .location = feature.record->location};
       try {
-        site.name = read_name_field(feature.record, "name");
-        read_fields_(feature.record, site);
+        site.name = read_name_field(*feature.record, "name");
+        read_fields_(*feature.record, site);
       } catch (const RecordError& error) {
-        skipped_.push_back(feature.record.make_skipped(error));
+        skipped_.push_back(feature.record->make_skipped(error));
         continue;
       }
       if (site.name.empty()) site.name = fmt::format("{}-{}", prefix, sites.size() + 1);
@@ -102,7 +100,7 @@ class SiteReader {
 }  // namespace
 
 void read_gateways(const Documents& documents, Scenario& scenario) {
-  std::map<std::string, std::string> zone_spellings;
+  ZoneSpellings zone_spellings;
   SiteReader reader("gateway", max_node_count, read_gateway_fields, scenario.skipped_records);
   for (const TableReader& table : documents.get_entries("gateways")) {
     check_site_keys(table, {"name", "zone", "lat_deg", "lon_deg", "capacity_gbps"});
@@ -112,13 +110,7 @@ void read_gateways(const Documents& documents, Scenario& scenario) {
     if (!is_valid_name(default_zone)) table.reject_key("zone", name_requirement);
     for (const Site& site : reader.read_sites(table)) {
       const std::string& zone = site.zone.empty() ? default_zone : site.zone;
-      // Two spellings of one zone would count as independent failure domains.
-      const std::string& spelling =
-          zone_spellings.emplace(boost::to_lower_copy(zone), zone).first->second;
-      if (zone != spelling) {
-        reject_value(site.location, "zone", zone,
-                     fmt::format("differs from zone {} only in letter case", spelling));
-      }
+      zone_spellings.add_zone(zone, site.location);
       scenario.gateways.push_back({site.name, zone, site.position});
       assign_present(scenario.gateways.back().capacity_gbps, capacity_gbps);
       assign_present(scenario.gateways.back().capacity_gbps, site.capacity_gbps);

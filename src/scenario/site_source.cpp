@@ -1,6 +1,7 @@
 #include "scenario/site_source.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/errors.hpp"
 
@@ -19,18 +20,25 @@ SiteFilter read_filter(const TableReader& entry) {
   return filter;
 }
 
-std::vector<Column> read_columns(const TableReader& entry) {
+std::vector<Column> read_columns(const TableReader& entry, FeatureUse use) {
   std::vector<Column> columns = make_site_columns();
+  if (use == FeatureUse::users)
+    std::ranges::find(columns, "name", &Column::key)->names.emplace_back("customer");
   const std::optional<TableReader> table = entry.read_table("columns");
   if (!table) return columns;
   KeyList keys;
   for (const Column& column : columns) keys.push_back(column.key);
   table->check_keys(keys);
   for (Column& column : columns) {
+    if (column.is_small_number && table->has_key("position")) {
+      column.names.clear();
+      column.fallback_names.clear();
+    }
     if (!table->has_key(column.key)) continue;
     column.is_required = true;
     if (table->get_node(column.key)->is_string()) {
       column.names = {*table->read_string(column.key)};
+      column.fallback_names.clear();
       column.qualifiers.clear();
     } else {
       column.index = table->read_integer(column.key, {0, 10'000});
@@ -39,7 +47,34 @@ std::vector<Column> read_columns(const TableReader& entry) {
   return columns;
 }
 
-void remove_unusable_features(FeatureUse use, std::vector<Feature>& features,
+/// Returns true if the population `table` has no `count`, or one that equals `record_count`.
+bool is_count_compatible(const TableReader& table, std::size_t record_count) {
+  const auto count = table.read_integer("count", {1, 1e15});
+  return !count || std::cmp_equal(*count, record_count);
+}
+
+/// Returns true if `records`, which are points, are users with their own terms.
+template <typename Records>
+bool has_service_terms(Records&& records, std::size_t record_count, const TableReader& table) {
+  return std::ranges::any_of(records, [&](const Record& record) {
+    // An empty field stands for the population's value.
+    return !record.get_text("min_rate_kbps").empty() ||
+           (record.fields.contains("min_rate_kbps") && is_count_compatible(table, record_count)) ||
+           ((record.fields.contains("priority") || record.fields.contains("max_rate_kbps")) &&
+            !table.has_key("count"));
+  });
+}
+
+/// A list of users can say which route each user serves.
+bool is_user_list(const TableReader& table, std::span<const Record> records,
+                  std::size_t record_count) {
+  const std::optional<TableReader> columns = table.read_table("columns");
+  return !(columns && columns->has_key("route")) && !table.has_key("vehicles") &&
+         is_count_compatible(table, record_count) &&
+         has_service_terms(records, record_count, table);
+}
+
+void remove_unusable_features(FeatureUse use, bool has_places, std::vector<Feature>& features,
                               std::vector<SkippedRecord>& skipped) {
   const bool uses_lines =
       use == FeatureUse::users && std::ranges::any_of(features, &Feature::is_line);
@@ -50,11 +85,11 @@ void remove_unusable_features(FeatureUse use, std::vector<Feature>& features,
       reason = uses_lines ? "is a point in a file of lines" : "is a line, not a point";
     } else if (feature.is_line) {
       reason = normalize_route(feature.points);
-    } else if (use == FeatureUse::users && feature.weight <= 0) {
+    } else if (has_places && feature.weight <= 0) {
       reason = "has no positive weight";
     }
     if (reason) {
-      skipped.push_back(feature.record.make_skipped(*reason));
+      skipped.push_back(feature.record->make_skipped(*reason));
     } else {
       usable.push_back(std::move(feature));
     }
@@ -71,40 +106,41 @@ void check_site_keys(const TableReader& table, KeyList entry_keys) {
   if (!table.has_key("path")) table.forbid_keys(file_keys, "this key requires `path`");
 }
 
-bool has_service_terms(std::span<const Feature> features, const TableReader& table) {
-  return has_field(features, "min_rate_kbps") ||
-         (!table.has_key("count") &&
-          (has_field(features, "priority") || has_field(features, "max_rate_kbps")));
-}
-
 void reject_unusable_file(const TableReader& table, std::span<const SkippedRecord> skipped) {
   if (skipped.empty()) table.reject_key("path", "the file has no records");
   table.reject_key("path", "no record is usable:\n" + summarize_skipped_records(skipped, 1));
 }
 
-SiteFile read_site_source(const TableReader& table, FeatureUse use,
-                          std::vector<SkippedRecord>& skipped) {
+SiteSource read_site_source(const TableReader& table, FeatureUse use,
+                            std::vector<SkippedRecord>& skipped, double default_user_weight) {
   const std::filesystem::path path = table.resolve_path(*table.read_string("path"));
   const std::string encoding = table.read_string("encoding").value_or("");
-  const std::vector<Column> columns = read_columns(table);
+  const std::vector<Column> columns = read_columns(table, use);
   const SiteFilter filter = read_filter(table);
   const std::size_t first_skipped = skipped.size();
   SiteFile file;
   try {
-    file = read_site_file(read_text_file(path, encoding), columns, skipped);
+    file = read_site_file(read_text_file(path, encoding), columns, skipped,
+                          use == FeatureUse::users ? std::bind_front(is_user_list, std::cref(table))
+                                                   : PointListPredicate());
   } catch (const InputError& error) {
     table.reject_key("path", error.what());
   }
   std::vector<Feature>& features = file.features;
-  const bool has_places = use == FeatureUse::users &&
-                          std::ranges::none_of(features, &Feature::is_line) &&
-                          !has_service_terms(features, table);
+  const bool has_points =
+      use == FeatureUse::users && std::ranges::none_of(features, &Feature::is_line);
+  std::vector<std::reference_wrapper<const Record>> records;
+  records.reserve(features.size());
+  for (const Feature& feature : features) records.emplace_back(*feature.record);
+  const bool has_terms =
+      has_points && has_service_terms(records, features.size() + file.unusable_count, table);
+  const bool has_places = has_points && !has_terms;
   if (has_places || filter.max_count || filter.weight != weight_range)
-    parse_weights(features, skipped);
-  remove_unusable_features(use, features, skipped);
+    parse_weights(features, skipped, has_terms ? default_user_weight : 0);
+  remove_unusable_features(use, has_places, features, skipped);
   apply_site_filter(filter, features, skipped);
   if (features.empty()) reject_unusable_file(table, std::span(skipped).subspan(first_skipped));
-  return file;
+  return {std::move(file), has_terms};
 }
 
 }  // namespace skylease::input

@@ -21,12 +21,16 @@ void check_site_keys(const TableReader& table, KeyList entry_keys);
 [[noreturn]] void reject_unusable_file(const TableReader& table,
                                        std::span<const SkippedRecord> skipped);
 
-/// Reads the file that `table` names, applies its `filter`, and appends every record that is not
-/// in the result to `skipped`. The result has a feature.
-SiteFile read_site_source(const TableReader& table, FeatureUse use,
-                          std::vector<SkippedRecord>& skipped);
+struct SiteSource {
+  SiteFile file;
+  /// True if each point is one user with its own terms, and no place.
+  bool has_service_terms = false;
+};
 
-/// True if each point of the population `table` is one user with its own terms, and no place.
-bool has_service_terms(std::span<const Feature> features, const TableReader& table);
+/// Reads the file that `table` names, applies its `filter`, and appends every record that is not
+/// in the result to `skipped`. The result has a feature. `default_user_weight` applies to a user
+/// whose `weight` is empty.
+SiteSource read_site_source(const TableReader& table, FeatureUse use,
+                            std::vector<SkippedRecord>& skipped, double default_user_weight = 1);
 
 }  // namespace skylease::input

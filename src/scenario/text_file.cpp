@@ -13,7 +13,6 @@
 namespace skylease::input {
 namespace {
 
-constexpr std::uintmax_t max_file_bytes = 512 << 20;
 constexpr std::ptrdiff_t max_line_count = 30'000'000;
 constexpr std::string_view byte_order_mark = "\uFEFF";
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -11,6 +12,7 @@
 
 namespace skylease::input {
 
+inline constexpr std::uintmax_t max_file_bytes = 512 << 20;
 inline constexpr Interval latitude_range_deg{-90, 90};
 /// Includes the convention of 0 to 360 degrees east.
 inline constexpr Interval longitude_range_deg{-180.000001, 360};

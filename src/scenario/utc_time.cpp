@@ -45,6 +45,9 @@ std::optional<date::sys_days> parse_date(const std::string& text, DateOrder orde
   std::istringstream stream(normalized);
   date::sys_days day;
   if (format == nullptr || !date::from_stream(stream, format, day)) return std::nullopt;
+  // The library wraps a day of the year that does not exist.
+  if (std::string_view(format) == "%Y-%j" && date::format(format, day) != normalized)
+    return std::nullopt;
   return day;
 }
 

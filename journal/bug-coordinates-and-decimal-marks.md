@@ -1,0 +1,16 @@
+# Coordinates and decimal marks were misread
+
+**Found by** an independent model tester.
+Swapped axes in one column passed. Beside `41,15; -8,61`, or JSON strings with decimal commas, `231.800` and `64,125` were off by a factor of 1,000.
+`41 -8,61` gave 41.13 N, 61 E, and the `s` of `41d 9m 30 s` meant south.
+
+**Cause.** The checks of axes and decimal marks saw only the `lat` and `lon` columns of tables. The first comma of a position was always its separator.
+
+**Missing invariant.** Every form of a position gets the same checks.
+
+**Fix.** `find_angle_texts` yields the two angles of any record, and tables and JSON share `infer_decimal_comma`. JSON numbers keep their value in such a file.
+`41 8,61` is reported as ambiguous.
+
+**Cost.** None.
+
+**Tests.** `UserFileTest`, `InputAmbiguityTest.RejectionNamesTheAmbiguity`.
