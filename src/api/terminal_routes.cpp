@@ -30,6 +30,8 @@ const Population& find_external_population(const World& world, const TableReader
 
 /// `limit` is null if any position is allowed.
 wire::TerminalPosition read_position(const TableReader& body, const PopulationSpec* limit) {
+  // Unlike a scenario, the API's schema has no longitudes above 180.
+  body.read_number("lon_deg", {-180, 180});
   const LatLon position = body.read_position();
   if (limit != nullptr &&
       get_surface_distance_km(to_position(position), to_position(limit->area.centre)) >

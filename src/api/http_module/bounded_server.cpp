@@ -10,17 +10,21 @@
 namespace skylease::api {
 namespace {
 
-/// Makes the library call `process_and_close_socket` on its accepting thread.
-class InlineQueue final : public httplib::TaskQueue {
- public:
-  void enqueue(std::function<void()> task) override { task(); }
-  void shutdown() override {}
-};
+/// Lets a shortage of descriptors or memory end before the next `accept`.
+constexpr Duration accept_retry_delay = 10ms;
 
-/// Turns off library features that the API does not need: ranges, form decoding and compression.
+/// Whether `request` has a body that the library does not read.
+bool has_ignored_body(const httplib::Request& request) {
+  if (request.method == "POST" || request.method == "PUT" || request.method == "PATCH")
+    return false;
+  if (!request.has_header("Content-Length")) return request.has_header("Transfer-Encoding");
+  return request.method != "DELETE" && (request.has_header("Transfer-Encoding") ||
+                                        request.get_header_value("Content-Length") != "0");
+}
+
+/// Turns off library features that the API does not need: form decoding and compression.
 /// Brotli at the library's fixed quality takes longer than any handler.
 void simplify_request(httplib::Request& request) {
-  request.ranges.clear();
   for (const char* name : {"Accept-Encoding", "Content-Encoding", "Content-Type"}) {
     request.headers.erase(name);
   }
@@ -31,11 +35,9 @@ void simplify_request(httplib::Request& request) {
 }
 
 /// The connection that this thread serves. The library does not pass it to handlers.
-thread_local socket_t served_socket = INVALID_SOCKET;
+thread_local const BoundedStream* served_stream = nullptr;
 
-bool wait_for_disconnect(Duration timeout) {
-  return BoundedStream(served_socket).wait_for_disconnect(timeout);
-}
+bool wait_for_disconnect(Duration timeout) { return served_stream->wait_for_disconnect(timeout); }
 
 void copy_response(const HttpResponse& source, httplib::Response& response) {
   response.status = static_cast<int>(source.status);
@@ -91,19 +93,19 @@ class BoundedServer final : public HttpServer, private httplib::Server {
     }
   };
 
-  bool process_and_close_socket(socket_t socket) override;
+  void accept_connections();
   void remove_closed_connections();
+  void add_connection(socket_t socket);
   void serve_connection(socket_t socket);
 
-  /// Set when the library could not parse this thread's request. The next bytes are no request.
-  static inline thread_local bool has_parse_error = false;
+  /// Set when a part of this thread's request stays unread. The next bytes are no request.
+  static inline thread_local bool has_unread_input = false;
 
   std::thread acceptor_;
   std::list<Connection> connections_;  ///< Belongs to `acceptor_` while that runs.
 };
 
 BoundedServer::BoundedServer() {
-  new_task_queue = [] { return new InlineQueue; };
   set_payload_max_length(max_body_bytes);
   set_tcp_nodelay(true);
   // The default is SO_REUSEPORT, with which two clusters would share one port without an error.
@@ -117,15 +119,16 @@ BoundedServer::BoundedServer() {
                        {"X-Content-Type-Options", "nosniff"}});
   set_error_handler(Handler([](const httplib::Request&, httplib::Response& response) {
     if (!response.body.empty()) return;
-    has_parse_error = true;
-    const auto status = static_cast<HttpStatus>(response.status);
+    has_unread_input = true;
+    const HttpStatus status = served_stream->exceeds_body_limit()
+                                  ? HttpStatus::content_too_large
+                                  : static_cast<HttpStatus>(response.status);
     copy_response(make_error_response(status, describe_parse_error(status)), response);
     response.set_header("Connection", "close");
   }));
 }
 
 BoundedServer::~BoundedServer() {
-  // Server::stop does nothing if the accepting thread has not entered its loop yet.
   const runtime::FileDescriptor listener(svr_sock_.exchange(INVALID_SOCKET));
   ::shutdown(listener.get(), SHUT_RDWR);
   if (acceptor_.joinable()) acceptor_.join();
@@ -152,6 +155,11 @@ std::optional<std::uint16_t> BoundedServer::bind_port(const std::string& address
 void BoundedServer::start_serving(HttpHandler handler) {
   const Handler forward_request = [handler = std::move(handler)](const httplib::Request& request,
                                                                  httplib::Response& response) {
+    // The library does not limit a chunked body. The error handler completes the response.
+    if (request.body.size() > max_body_bytes) {
+      response.status = static_cast<int>(HttpStatus::content_too_large);
+      return;
+    }
     copy_response(
         handler({request.method == "HEAD" ? "GET" : request.method, request.path,
                  request.get_header_value("Authorization"), request.body, request.params}),
@@ -167,8 +175,19 @@ void BoundedServer::start_serving(HttpHandler handler) {
     sigset_t signals;
     sigfillset(&signals);
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    listen_after_bind();
+    accept_connections();
   });
+}
+
+/// Replaces the library's loop, which closes the listening socket after a transient error.
+void BoundedServer::accept_connections() {
+  while (svr_sock_ != INVALID_SOCKET) {
+    if (const socket_t socket = ::accept4(svr_sock_, nullptr, nullptr, SOCK_CLOEXEC); socket >= 0) {
+      add_connection(socket);
+    } else {
+      std::this_thread::sleep_for(accept_retry_delay);
+    }
+  }
 }
 
 /// At the limit, waits briefly for the threads whose clients have already disconnected.
@@ -183,36 +202,39 @@ void BoundedServer::remove_closed_connections() {
   });
 }
 
-bool BoundedServer::process_and_close_socket(socket_t socket) {
+void BoundedServer::add_connection(socket_t socket) {
   runtime::FileDescriptor descriptor(socket);
   remove_closed_connections();
-  if (connections_.size() == max_connection_count) {
-    reject_connection(socket);
-    return false;
-  }
+  if (connections_.size() == max_connection_count) return reject_connection(socket);
   try {
     connections_.push_back(
         {std::move(descriptor),
          std::async(std::launch::async, &BoundedServer::serve_connection, this, socket)});
   } catch (const std::system_error&) {
-    return false;  // The process is at its thread limit.
+    return;  // The process is at its thread limit.
   }
-  return true;
 }
 
 void BoundedServer::serve_connection(socket_t socket) {
-  served_socket = socket;
   BoundedStream stream(socket);
+  served_stream = &stream;
   const auto handle_headers = [&stream](httplib::Request& request) {
+    if (has_ignored_body(request)) {
+      has_unread_input = true;
+      // The library copies this header to the response.
+      request.headers.erase("Connection");
+      request.set_header("Connection", "close");
+    }
     simplify_request(request);
     stream.begin_body();
   };
-  for (bool is_closed = false; !is_closed && !has_parse_error && stream.begin_request();) {
+  for (bool is_closed = false; !is_closed && !has_unread_input && stream.begin_request();) {
     if (!process_request(stream, /*close_connection=*/false, is_closed, handle_headers)) break;
   }
   ::shutdown(socket, SHUT_WR);
-  if (has_parse_error) stream.discard_input();
+  if (has_unread_input) stream.discard_input();
   ::shutdown(socket, SHUT_RD);
+  served_stream = nullptr;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <string_view>
 
 #include "api/http.hpp"
@@ -11,7 +12,8 @@
 
 namespace skylease::api {
 
-/// A connection whose reads fail once the current request is too large or too slow.
+/// A connection whose reads fail once the current request is too large or too slow. It omits
+/// `Range` headers: the API ignores them, and the library would answer an unknown unit with 416.
 class BoundedStream final : public httplib::Stream {
  public:
   static constexpr std::chrono::seconds timeout = 5s;
@@ -24,10 +26,16 @@ class BoundedStream final : public httplib::Stream {
     if (!fill_buffer()) return false;
     deadline_ = Clock::now() + timeout;
     remaining_bytes_ = max_header_bytes;
+    is_in_body_ = false;
     return true;
   }
 
-  void begin_body() { remaining_bytes_ = max_body_bytes; }
+  void begin_body() {
+    remaining_bytes_ = max_encoded_body_bytes;
+    is_in_body_ = true;
+  }
+
+  bool exceeds_body_limit() const { return is_in_body_ && remaining_bytes_ == 0; }
 
   /// Lets a client that is still sending a rejected request finish and read the response.
   void discard_input() {
@@ -44,10 +52,10 @@ class BoundedStream final : public httplib::Stream {
   bool is_writable() const override { return wait_for_event(POLLOUT, timeout); }
 
   ssize_t read(char* output, std::size_t size) override {
-    if (remaining_bytes_ == 0 || !fill_buffer()) return -1;
-    size = unread_.copy(output, std::min(size, remaining_bytes_));
-    unread_.remove_prefix(size);
-    remaining_bytes_ -= size;
+    if (is_in_body_) return read_bytes(output, size);
+    if (unread_line_.empty() && !read_header_line()) return -1;
+    size = unread_line_.copy(output, size);
+    unread_line_.remove_prefix(size);
     return size;
   }
 
@@ -70,6 +78,26 @@ class BoundedStream final : public httplib::Stream {
  private:
   using Clock = std::chrono::steady_clock;
 
+  /// A chunk of 1 byte has 5 bytes of framing.
+  static constexpr std::size_t max_encoded_body_bytes = 6 * max_body_bytes + max_header_bytes;
+
+  ssize_t read_bytes(char* output, std::size_t size) {
+    if (remaining_bytes_ == 0 || !fill_buffer()) return -1;
+    size = unread_.copy(output, std::min(size, remaining_bytes_));
+    unread_.remove_prefix(size);
+    remaining_bytes_ -= size;
+    return size;
+  }
+
+  bool read_header_line() {
+    do {
+      line_.clear();
+      for (char byte = 0; byte != '\n' && read_bytes(&byte, 1) > 0;) line_ += byte;
+    } while (boost::istarts_with(line_, "Range:"));
+    unread_line_ = line_;
+    return !line_.empty();
+  }
+
   bool wait_for_event(short event, Clock::duration duration) const {
     pollfd descriptor{socket_, event};
     return TEMP_FAILURE_RETRY(::poll(&descriptor, 1, duration / 1ms)) > 0;
@@ -88,6 +116,9 @@ class BoundedStream final : public httplib::Stream {
   std::size_t remaining_bytes_ = 0;
   std::array<char, 4096> buffer_{};
   std::string_view unread_;
+  bool is_in_body_ = false;
+  std::string line_;
+  std::string_view unread_line_;
 };
 
 }  // namespace skylease::api
