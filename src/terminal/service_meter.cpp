@@ -9,10 +9,11 @@ using ServicePhase = ServiceStatus::Phase;
 
 ServicePhase get_next_phase(ServicePhase phase, const ServiceReview& review) {
   if (!review.needs_service) return ServicePhase::idle;
-  if (review.is_served) return ServicePhase::served;
   const bool is_interrupted =
-      phase == ServicePhase::interrupted ||
+      phase == ServicePhase::interrupted || phase == ServicePhase::uncovered ||
       (phase == ServicePhase::served && (review.has_minimum || review.has_link_failure));
+  if (!review.is_covered) return is_interrupted ? ServicePhase::uncovered : ServicePhase::idle;
+  if (review.is_served) return ServicePhase::served;
   return is_interrupted ? ServicePhase::interrupted : ServicePhase::waiting;
 }
 
@@ -23,17 +24,22 @@ void ServiceMeter::update_status(ServiceStatus& status, Epoch epoch, const Servi
   if (phase == status.phase && review.has_minimum == status.has_minimum) return;
   totals_ = get_totals(epoch);
   epoch_ = epoch;
-  const Epoch lost_epochs = epoch - status.start_epoch;
-  if (status.phase == ServicePhase::interrupted && phase == ServicePhase::served &&
-      lost_epochs > 0) {
+  const bool was_served = status.phase == ServicePhase::served;
+  const Epoch lost_epochs =
+      status.earlier_lost_epochs +
+      (status.phase == ServicePhase::interrupted ? epoch - status.start_epoch : 0);
+  if (phase == ServicePhase::served && lost_epochs > 0) {
     totals_.restore_epochs += lost_epochs;
     ++totals_.restore_counts[std::ranges::lower_bound(restore_bucket_epochs, lost_epochs) -
                              restore_bucket_epochs.begin()];
   }
   count_status(status, -1);
-  status = {epoch, phase, review.has_minimum};
+  const bool is_interrupted =
+      phase == ServicePhase::interrupted || phase == ServicePhase::uncovered;
+  status = {epoch, static_cast<std::uint32_t>(is_interrupted ? lost_epochs : 0), phase,
+            review.has_minimum};
   count_status(status, 1);
-  if (phase == ServicePhase::interrupted && review.has_failed_grant) {
+  if (was_served && phase == ServicePhase::interrupted && review.has_failed_grant) {
     --status.start_epoch;
     if (status.has_minimum) ++totals_.unserved_user_epochs;
   }
@@ -47,7 +53,9 @@ ServiceTotals ServiceMeter::get_totals(Epoch epoch) const {
 }
 
 void ServiceMeter::count_status(const ServiceStatus& status, int increment) {
-  if (!status.has_minimum || status.phase == ServicePhase::idle) return;
+  if (!status.has_minimum || status.phase == ServicePhase::idle ||
+      status.phase == ServicePhase::uncovered)
+    return;
   min_rate_user_count_ += increment;
   if (status.phase != ServicePhase::served) unserved_user_count_ += increment;
 }

@@ -20,17 +20,19 @@ struct ServiceTotals {
 
 /// The meter's state for one terminal.
 struct ServiceStatus {
-  enum class Phase : std::uint8_t { idle, waiting, served, interrupted };
+  /// `uncovered` is a part of an interruption that is not counted.
+  enum class Phase : std::uint8_t { idle, waiting, served, interrupted, uncovered };
 
   Epoch start_epoch = 0;
+  std::uint32_t earlier_lost_epochs = 0;  ///< Of the current interruption, before `start_epoch`.
   Phase phase = Phase::idle;
   bool has_minimum = false;
 };
 
 /// What one review found.
 struct ServiceReview {
-  bool needs_service =
-      false;  ///< The terminal is admitted, in coverage, and has a minimum or demand.
+  bool needs_service = false;  ///< The terminal is admitted, and has a minimum or demand.
+  bool is_covered = true;
   bool has_minimum = false;
   bool is_served = false;  ///< In the next epoch.
   /// Without one, a best-effort terminal that is not served only waits for its turn.

@@ -18,8 +18,9 @@ ServiceReview make_service_review(Radio& radio, const Terminal& terminal,
   const std::uint32_t min_rate_bps = terminal.admission.get_owed_rate_bps(epoch);
   const bool is_active = terminal.is_admitted() && (min_rate_bps > 0 || terminal.demand_bps > 0);
   // No promise applies to a terminal that hears no access node, as in a tunnel.
-  return {.needs_service = is_active && (assessment.has_link ||
-                                         !radio.find_candidate_nodes(terminal.user).empty()),
+  return {.needs_service = is_active,
+          .is_covered = is_active &&
+                        (assessment.has_link || !radio.find_candidate_nodes(terminal.user).empty()),
           .has_minimum = min_rate_bps > 0,
           .is_served = assessment.renewed_rate_bps >= std::max(min_rate_bps, 1U),
           .has_link_failure = assessment.has_failing_planned_units || terminal.recovery_epoch,

@@ -51,5 +51,29 @@ TEST_F(ServiceMeterTest, BestEffortCountsOnlyRestoresAfterALinkFailure) {
   EXPECT_THAT(meter.get_totals(20).restore_counts, ElementsAre(0, 1, 0, 0, 0, 0, 0));
 }
 
+TEST_F(ServiceMeterTest, AnInterruptionContinuesAfterUncoveredTimeWhichIsNotCounted) {
+  add_review(0, true);
+  add_review(10, false);
+  review.is_covered = false;
+  add_review(25, false);
+  review.is_covered = true;
+  add_review(100, false);
+  add_review(110, true);
+  const ServiceTotals totals = meter.get_totals(120);
+  EXPECT_EQ(totals.min_rate_user_epochs, 45);
+  EXPECT_EQ(totals.unserved_user_epochs, 25);
+  EXPECT_EQ(totals.restore_epochs, 25);
+  EXPECT_THAT(totals.restore_counts, ElementsAre(0, 0, 0, 0, 0, 0, 1));
+}
+
+TEST_F(ServiceMeterTest, AChangeOfTermsDoesNotRestartAnInterruption) {
+  add_review(0, true);
+  add_review(10, false);
+  review.has_minimum = false;
+  add_review(25, false);
+  add_review(35, true);
+  EXPECT_EQ(meter.get_totals(40).restore_epochs, 25);
+}
+
 }  // namespace
 }  // namespace skylease::terminal
