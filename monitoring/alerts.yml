@@ -20,8 +20,8 @@ groups:
 
       - alert: SkyleaseRegionLosesQuorumOnNextFailure
         expr: >-
-          sum by (job, region) (skylease_controller_voting) - 1
-          <= count by (job, region) (skylease_node_up{role="controller"}) / 2
+          count by (job, region) (skylease_node_up{role="controller"})
+          unless max by (job, region) (skylease_controller_has_spare_voter) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -36,11 +36,11 @@ tests:
         values: 1x72
       - series: 'skylease_node_up{job="skylease", role="controller", region="3", node="c"}'
         values: 1x72
-      - series: 'skylease_controller_voting{job="skylease", region="3", node="a"}'
-        values: 1x72
-      - series: 'skylease_controller_voting{job="skylease", region="3", node="b"}'
-        values: 1x72
-      - series: 'skylease_controller_voting{job="skylease", region="3", node="c"}'
+      - series: 'skylease_controller_has_spare_voter{job="skylease", region="3", node="a"}'
+        values: 0x72
+      - series: 'skylease_controller_has_spare_voter{job="skylease", region="3", node="b"}'
+        values: 0x72
+      - series: 'skylease_controller_has_spare_voter{job="skylease", region="3", node="c"}'
         values: 1x11 0x60
     alert_rule_test:
       - {alertname: SkyleaseRegionLosesQuorumOnNextFailure, eval_time: 115s, exp_alerts: []}

@@ -129,6 +129,7 @@ class Controller final : public Node, private raft::Host {
     return {{"leader", replica_.is_leader()},
             {"ready", replica_.is_ready() && leadership_},
             {"voting", replica_.is_voting() && replica_.is_member()},
+            {"has_spare_voter", replica_.has_spare_voter()},
             {"non_member", !replica_.is_member()},
             {"has_leader", replica_.get_leader().has_value()},
             {"disk_failing", replica_.is_disk_failing()},

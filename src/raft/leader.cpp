@@ -32,6 +32,22 @@ bool Leader::has_quorum_contact(Time now) const {
   return tally.has_quorum();
 }
 
+bool Leader::has_spare_voter(Time now) const {
+  const Membership& membership = member_.get_membership();
+  return std::ranges::all_of(membership.list_members(), [&](std::size_t failed_index) {
+    Tally tally(membership);
+    const auto add_voter = [&](std::size_t index, const MemberStatus& status, Index durable_index) {
+      if (index != failed_index && durable_index >= overdue_index_) tally.add_member(index, status);
+    };
+    add_voter(member_.options.member_index, member_.get_status(),
+              member_.storage.get_durable_index());
+    for (const Peer& peer : peers_) {
+      if (peer.is_responsive(now)) add_voter(peer.member_index, peer.status, peer.durable_index);
+    }
+    return tally.get_majority_value() > 0;
+  });
+}
+
 Index Leader::get_retention_index(Time now) const {
   Index index = member_.get_log().get_last_index();
   for (const Peer& peer : peers_) {
@@ -134,6 +150,10 @@ void Leader::handle_timer(Time now) {
   }
   advance_confirmed_round();
   if (!transfer_) advance_membership(now);
+  if (now >= next_sync_check_time_) {
+    overdue_index_ = std::exchange(checked_index_, member_.get_log().get_last_index());
+    next_sync_check_time_ = now + sync_check_interval;
+  }
 
   const bool heartbeat_due = now >= next_heartbeat_time_;
   if (heartbeat_due) {

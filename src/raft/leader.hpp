@@ -27,6 +27,8 @@ class Leader {
   bool is_transferring() const { return transfer_.has_value(); }
   /// False once no quorum has answered within `check_quorum_timeout`.
   bool has_quorum_contact(Time now) const;
+  /// See `Replica::has_spare_voter`.
+  bool has_spare_voter(Time now) const;
   /// Responsive followers need no entry up to this index.
   Index get_retention_index(Time now) const;
 
@@ -100,6 +102,9 @@ class Leader {
   Time last_heartbeat_time_;
   Time next_heartbeat_time_;
   std::optional<Transfer> transfer_;
+  Time next_sync_check_time_ = Time::min();
+  Index checked_index_ = 0;  ///< The last index at the latest sync check.
+  Index overdue_index_ = 0;  ///< The last index at the sync check before it.
 };
 
 }  // namespace skylease::raft

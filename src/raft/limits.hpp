@@ -32,6 +32,8 @@ inline constexpr Duration check_quorum_timeout = 400ms;
 /// Extends the timeouts before first contact, because members do not start at the same instant.
 inline constexpr Duration first_contact_grace = 600ms;
 inline constexpr Duration transfer_timeout = 1s;
+/// A member that takes longer to sync an entry can stop counting as a spare voter.
+inline constexpr Duration sync_check_interval = 1s;
 
 /// The shortest time between two disk writes, bursts, acknowledgements or confirmation rounds.
 inline constexpr Duration batch_interval = 4ms;

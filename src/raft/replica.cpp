@@ -205,6 +205,10 @@ std::vector<std::string_view> Replica::list_unapplied_entries() const {
 
 bool Replica::is_voting() const { return state_->member.voting; }
 
+bool Replica::has_spare_voter() const {
+  return is_leader() && state_->leader->has_spare_voter(state_->last_event_time);
+}
+
 Term Replica::get_term() const { return state_->member.get_term(); }
 
 std::optional<std::size_t> Replica::get_leader() const {

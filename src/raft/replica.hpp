@@ -45,6 +45,9 @@ class Replica {
   bool is_candidate() const;
   /// False from a restart until this replica has caught up.
   bool is_voting() const;
+  /// True for a leader that has a majority of voters after the failure of any one member. A voter
+  /// counts only while it answers and syncs the log in time. For monitoring only.
+  bool has_spare_voter() const;
   Term get_term() const;
   std::optional<std::size_t> get_leader() const;
   /// Returns the previous leader if it was replaced within `failed_leader_timeout`.
