@@ -4,19 +4,20 @@
  * @typedef {[latDeg: number, lonDeg: number]} Position
  * @typedef {{name: string, first_user: number, count: number, min_rate_count: number,
  *   customer_hosts: number}} Population
- * @typedef {{scenario: string, start: string, user_count: number, satellite_count: number,
+ * @typedef {{scenario: string, version: string, start: string, user_count: number,
  *   access_nodes: string[], gateways: {name: string, zone: string, position: Position}[],
  *   populations: Population[], regions: {centre: Position, tiles: number[][]}[]}} Network
  * @typedef {{region: number, leader: ?string, term: number, user_count: number,
+ *   has_leader: ?boolean, has_spare_voter: ?boolean,
  *   replicas: {name: string, site: string, state: string, term: number}[]}} RegionStatus
  * @typedef {{time_s: number, admitted_users: number, refused_users: number, min_rate_users: number,
  *   min_rate_users_served: number, gateway_count: number, down_nodes: string[],
- *   regions: RegionStatus[]}} Status
+ *   network_version: string, is_partial: boolean, regions: RegionStatus[]}} Status
  * @typedef {{state: string, link_count: number, max_beam_load: number, position: ?Position,
  *   next_position: ?Position}} AccessNode
  * @typedef {{time_s: number, next_time_s: number, access_nodes: AccessNode[]}} AccessNodeList
  * @typedef {{end_s: number, min_rate_user_epochs: number, unserved_user_epochs: number,
- *   restore_counts: number[]}} Second
+ *   complete: boolean, restore_counts: number[]}} Second
  * @typedef {{restore_bounds_ms: number[], seconds: Second[]}} Timeline
  * @typedef {{start_s: number, end_s: ?number, action: string, node: string}} Fault
  * @typedef {{occupied_units: number[], users: number[], first_units: number[],
@@ -54,6 +55,8 @@ function awaitResponse(promise, request) {
 export class Api {
   /** @param {string} token */
   constructor(token) {
+    // `fetch` throws on other characters, as it does on a failed connection.
+    if (!/^[ -~]*$/.test(token)) throw new AuthenticationError("the token is not printable ASCII");
     this.headers = {Authorization: `Bearer ${token}`};
   }
 

@@ -54,10 +54,13 @@ export function formatCount(count) {
   return count.toLocaleString("en-US");
 }
 
-/** @param {number} rateBps */
+/**
+ * Does not round, so different rates never read the same.
+ * @param {number} rateBps
+ */
 export function formatRate(rateBps) {
-  if (rateBps < 1e6) return `${Math.round(rateBps / 1e3)} kbit/s`;
-  return `${(rateBps / 1e6).toFixed(1)} Mbit/s`;
+  if (rateBps < 1e6) return `${rateBps / 1e3} kbit/s`;
+  return `${(rateBps / 1e6).toFixed(6).replace(/0{1,5}$/, "")} Mbit/s`;
 }
 
 /**

@@ -19,12 +19,16 @@ const WORST_TILES_PAUSE_MS = 2000;
 const TOKEN_PREFIX = "#token=";
 const WRONG_TOKEN_TEXT = "The token is wrong. Without --token-file, each start makes a new one.";
 
-/** @param {Network} network */
-function showScenario(network) {
-  const cellCount = network.access_nodes.length - network.satellite_count;
-  document.title = `${network.scenario} · Skylease`;
-  setText("scenario", `${network.scenario} · ${formatCount(network.satellite_count)} satellites` +
-    ` · ${formatCount(cellCount)} cells · ${formatCount(network.gateways.length)} gateways`);
+/**
+ * Counts only the access nodes in service, which are those with a position.
+ * @param {Network} network @param {import("./api.js").AccessNode[]} nodes
+ */
+function showScenario(network, nodes) {
+  const names = network.access_nodes.filter((_, index) => nodes[index].position);
+  const satelliteCount = names.filter(name => name.startsWith("satellite:")).length;
+  setText("scenario", `${network.scenario} · ${formatCount(satelliteCount)} satellites` +
+    ` · ${formatCount(names.length - satelliteCount)} cells` +
+    ` · ${formatCount(network.gateways.length)} gateways`);
 }
 
 class Dashboard {
@@ -35,11 +39,12 @@ class Dashboard {
     this.clock = new ClusterClock();
     this.connection = new ConnectionMonitor(error => this.handleError(error));
     this.hasBeenDisconnected = false;
+    this.isPartial = false;
     /** @type {BeamPanel} */
     this.beam = new BeamPanel(api, network, user => this.user.selectUser(user));
     this.user = new UserPanel(api, network, this.clock, this.beam);
     this.map = new MapPanel(network, land, node => this.beam.selectBeam(node));
-    showScenario(network);
+    document.title = `${network.scenario} · Skylease`;
     addFaultControls(api, network);
   }
 
@@ -57,9 +62,10 @@ class Dashboard {
     if (error instanceof AuthenticationError) location.reload();
   }
 
-  /** Another cluster can have taken the address while the page was disconnected. */
+  /** An operator can change the network, and another cluster can take the address. */
   async reloadIfNetworkChanged() {
     const network = await this.api.getJson("network");
+    this.network.version = network.version;
     if (JSON.stringify(network) !== JSON.stringify(this.network)) location.reload();
     this.hasBeenDisconnected = false;
   }
@@ -67,9 +73,10 @@ class Dashboard {
   async loadStatus() {
     const [status, timeline, {faults}] =
       await Promise.all(["status", "timeline", "faults"].map(path => this.api.getJson(path)));
-    const hasNewGateways = status.gateway_count > this.network.gateways.length;
-    if (this.hasBeenDisconnected || hasNewGateways) await this.reloadIfNetworkChanged();
+    const hasNewVersion = status.network_version !== this.network.version;
+    if (this.hasBeenDisconnected || hasNewVersion) await this.reloadIfNetworkChanged();
     this.clock.addSample(status.time_s);
+    this.isPartial = status.is_partial;
     this.map.downNodes = status.down_nodes;
     showSummary(status, this.map.nodes.access_nodes, timeline.seconds);
     showHealth(status, this.map.nodes.access_nodes, faults);
@@ -85,6 +92,7 @@ class Dashboard {
     // An operator has changed the network.
     if (nodes.access_nodes.length !== this.network.access_nodes.length) return location.reload();
     this.map.nodes = nodes;
+    showScenario(this.network, nodes.access_nodes);
     const loads = nodes.access_nodes.map(node => node.max_beam_load * node.link_count);
     const maxLoad = Math.max(...loads);
     if (this.beam.selection.node < 0 && maxLoad > 0) this.beam.showBeam(loads.indexOf(maxLoad));
@@ -93,7 +101,7 @@ class Dashboard {
   async loadWorstTiles() {
     const list = await this.api.getJson("worst-tiles");
     this.map.worstTiles = list.tiles;
-    showWorstTiles(list, user => this.user.followUser(user));
+    showWorstTiles(list, this.isPartial, user => this.user.followUser(user));
   }
 
   drawFrames() {
@@ -110,8 +118,8 @@ class Dashboard {
 
 /** @param {string} token */
 async function connectDashboard(token) {
-  const api = new Api(token);
   try {
+    const api = new Api(token);
     const [network, land] = await Promise.all([api.getJson("network"), loadLand()]);
     sessionStorage.setItem("token", token);
     getElement("dashboard").hidden = false;

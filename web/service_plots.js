@@ -24,6 +24,15 @@ export function computeAvailability(seconds) {
     sumValues(seconds.map(second => second.min_rate_user_epochs));
 }
 
+/**
+ * Returns a suffix for figures that lack a terminal host, and otherwise an empty string.
+ * @param {Second[]} seconds
+ */
+export function describeMissingSeconds(seconds) {
+  const count = seconds.filter(second => !second.complete).length;
+  return count > 0 ? ` · ${count} s incomplete` : "";
+}
+
 /** @param {string} id @param {Second[]} seconds @param {Fault[]} faults @param {number[]} yRange */
 function createTimePlot(id, seconds, faults, yRange) {
   const startS = seconds.length > 0 ? seconds[0].end_s - 1 : 0;
@@ -54,8 +63,9 @@ export function drawAvailability({seconds}, faults) {
     plot.drawGridLine(value, `${Number((100 * value).toFixed(2))}%`);
   }
   drawLine(plot.context, points.map(([x, y]) => plot.toPixel(x, y)), COLORS.good, 2);
-  setText("availability-summary", points.length === 0 ? "No minimum is admitted" :
-    `Worst second ${formatAvailability(lowest)} · faults are shaded`);
+  const summary = points.length === 0 ? "No minimum is admitted" :
+    `Worst second ${formatAvailability(lowest)} · faults are shaded`;
+  setText("availability-summary", summary + describeMissingSeconds(seconds));
 }
 
 /** @param {Timeline} timeline @param {Fault[]} faults */
@@ -75,6 +85,7 @@ export function drawRestores({seconds, restore_bounds_ms: boundsMs}, faults) {
     });
   }
   const count = formatCount(sumValues(seconds.flatMap(second => second.restore_counts)));
-  setText("restores-summary", slowestBucket < 0 ? "No restores" :
-    `${count} restores, slowest ${labels[slowestBucket]} · disc size shows the count`);
+  const summary = slowestBucket < 0 ? "No restores" :
+    `${count} restores, slowest ${labels[slowestBucket]} · disc size shows the count`;
+  setText("restores-summary", summary + describeMissingSeconds(seconds));
 }

@@ -4,10 +4,14 @@ import {getCategoryColor} from "./canvas.js";
 import {
   createElement, createRow, formatAvailability, formatCount, getElement, setText,
 } from "./dom.js";
-import {computeAvailability} from "./service_plots.js";
+import {computeAvailability, describeMissingSeconds} from "./service_plots.js";
 
 /** @typedef {import("./api.js").Status} Status */
 /** @typedef {import("./api.js").AccessNode} AccessNode */
+
+/** The threshold of the alert SkyleaseAvailabilityLow. */
+const MAX_HEALTHY_UNSERVED_SHARE = 0.001;
+const MAX_DEGRADED_UNSERVED_SHARE = 0.5;
 
 /** @param {string} label @param {string} value */
 function createFigure(label, value, suffix = "", className = "") {
@@ -33,20 +37,26 @@ export function showHealth(status, nodes, faults) {
   const [gatewayCount, controllerCount] =
     ["gateway", "controller"].map(role => countDownNodes(status, role));
   const hostCount = status.down_nodes.length - gatewayCount - controllerCount;
-  const leaderlessCount = status.regions.filter(region => region.leader === null).length;
+  const leaderlessCount = status.regions.filter(region => region.has_leader === false).length;
+  const unservedCount = status.min_rate_users - status.min_rate_users_served;
+  const unservedShare = unservedCount / Math.max(status.min_rate_users, 1);
   const problems = Object.entries({
     "regions without a leader": leaderlessCount,
     "gateways down": gatewayCount,
     "controllers down": controllerCount,
     "terminal hosts down": hostCount,
     "access nodes down": nodes.filter(node => node.state === "down").length,
+    "minimums unserved": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unservedCount : 0,
+    "regions without a spare voter":
+      status.regions.filter(region => region.has_spare_voter === false).length,
     "active faults": faults.filter(fault => fault.end_s === null).length,
   }).filter(([, count]) => count > 0).map(([label, count]) => `${label} ${formatCount(count)}`);
-  const hasOutage = (gatewayCount > 0 && gatewayCount === status.gateway_count) ||
-    (status.min_rate_users > 0 && status.min_rate_users_served === 0);
+  const hasOutage = unservedShare > MAX_DEGRADED_UNSERVED_SHARE ||
+    (gatewayCount > 0 && gatewayCount === status.gateway_count && !status.is_partial);
   const state = hasOutage ? "Outage" : problems.length > 0 ? "Degraded" : "Healthy";
   getElement("health").className = state.toLowerCase();
-  setText("health", problems.length > 0 ? `${state}: ${problems.join(", ")}` : state);
+  const label = status.is_partial ? `${state} on this machine` : state;
+  setText("health", problems.length > 0 ? `${label}: ${problems.join(", ")}` : label);
 }
 
 /**
@@ -55,18 +65,25 @@ export function showHealth(status, nodes, faults) {
 export function showSummary(status, nodes, seconds) {
   const [upCount, downCount] =
     ["up", "down"].map(state => nodes.filter(node => node.state === state).length);
-  const leaderCount = status.regions.filter(region => region.leader !== null).length;
+  const regions = status.regions.filter(region => region.has_leader !== null);
+  const leaderCount = regions.filter(region => region.has_leader).length;
   getElement("summary").replaceChildren(
     createFigure("Admitted users", formatCount(status.admitted_users),
       ` and ${formatCount(status.refused_users)} refused`),
     createFraction("Minimums served", status.min_rate_users_served, status.min_rate_users),
     createFigure(`Availability, last ${seconds.length} s`,
-      formatAvailability(computeAvailability(seconds))),
+      formatAvailability(computeAvailability(seconds)), describeMissingSeconds(seconds)),
     createFigure("Links", formatCount(nodes.reduce((sum, node) => sum + node.link_count, 0))),
     createFraction("Access nodes up", upCount, upCount + downCount),
     createFraction("Gateways up", status.gateway_count - countDownNodes(status, "gateway"),
       status.gateway_count),
-    createFraction("Regions with a leader", leaderCount, status.regions.length));
+    createFraction("Regions with a leader", leaderCount, regions.length));
+}
+
+/** @param {import("./api.js").RegionStatus} region */
+function describeAbsentLeader({has_leader: hasLeader}) {
+  if (hasLeader === null) return "unknown";
+  return hasLeader ? "not seen here" : createElement("span", "error", "none");
 }
 
 /** @param {import("./api.js").RegionStatus} region */
@@ -77,7 +94,7 @@ function createRegionRow(region) {
   const replicas = region.replicas.map(({name, site, state}) =>
     Object.assign(createElement("i", `replica ${state}`), {title: `${name} at ${site}: ${state}`}));
   return createRow([[swatch, String(region.region)],
-    leader ? `${leader.name} ${leader.site}` : createElement("span", "error", "none"),
+    leader ? `${leader.name} ${leader.site}` : describeAbsentLeader(region),
     String(region.term), formatCount(region.user_count), replicas]);
 }
 

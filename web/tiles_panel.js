@@ -31,14 +31,15 @@ function createTileRow(tile, selectUser) {
 
 /**
  * @param {{complete: boolean, tiles: TileProblem[]}} list
+ * @param {boolean} isPartial The cluster has other machines.
  * @param {(user: number) => void} selectUser
  */
-export function showWorstTiles({complete, tiles}, selectUser) {
+export function showWorstTiles({complete, tiles}, isPartial, selectUser) {
   const table = getElement("tiles");
   // Replacing a pressed button would discard its click.
   if (table.matches(":active")) return;
   table.replaceChildren(...tiles.map(tile => createTileRow(tile, selectUser)));
   const summary = tiles.length > 0 ? "Click a position to follow one of its users" :
-    "Every request is admitted and every minimum is served";
+    `Every request is admitted and every minimum is served${isPartial ? " on this machine" : ""}`;
   setText("tiles-summary", complete ? summary : "Incomplete: a terminal host did not answer");
 }

@@ -7,6 +7,7 @@ import {addTooltip, formatRate, getTypedElement, removeRolePrefix, setText} from
 const MIN_SPAN_S = 20;
 const MAX_SPAN_S = 120;
 const RECONNECT_PAUSE_MS = 300;
+const POSITION_PAUSE_MS = 1000;
 const LEGEND_MARGIN_PIXELS = 12;
 const MAX_LABEL_LENGTH = 12;
 /** @type {Record<string, string>} */
@@ -101,6 +102,8 @@ export class UserPanel {
     pollWhileVisible(RECONNECT_PAUSE_MS, () => this.readStream(), error => {
       if (!this.stream.signal.aborted) setText("user-summary", describeError(error));
     });
+    // The stream reports every error that this request can have.
+    pollWhileVisible(POSITION_PAUSE_MS, () => this.loadPosition(), () => {});
   }
 
   /** @param {number} user */
@@ -120,16 +123,20 @@ export class UserPanel {
   }
 
   /**
-   * `text` is a user's number, or a name. Quotes mark a name that consists of digits.
+   * `text` is a user's number, or a name. A name of digits, even one in quotes, takes an
+   * additional pair of quotes. Surrounding spaces are ignored unless a name has them.
    * @param {string} text
    */
   async findUser(text) {
     if (/^\s*\d+\s*$/.test(text)) return this.followUser(Number(text));
-    const name = text.trim().replace(/^"(.*)"$/, "$1");
+    const isQuoted = /^\s*("+)\s*\d+\s*\1\s*$/.test(text);
+    const name = isQuoted ? text.trim().slice(1, -1) : text.trim();
     this.clearSelection(name ? "Loading" : "Enter a user's number or name");
     if (!name) return;
     try {
-      const {terminals} = await this.api.getJson(`terminals?name=${encodeURIComponent(name)}`);
+      const pages = await Promise.all([...new Set([isQuoted ? name : text, name])].map(
+        candidate => this.api.getJson(`terminals?name=${encodeURIComponent(candidate)}`)));
+      const terminals = pages.flatMap(page => page.terminals);
       if (terminals.length === 0) throw new Error(`No terminal has the name "${name}"`);
       if (this.input.value === text) this.followUser(terminals[0].user);
     } catch (error) {
@@ -148,6 +155,15 @@ export class UserPanel {
   getState() {
     const current = this.spans.find(span => span.endS === Infinity);
     return current && current.state;
+  }
+
+  /** The stream omits moves that change no link. */
+  async loadPosition() {
+    const state = this.getState();
+    if (!state) return;
+    const current = await this.api.getJson(`terminals/${this.user}`);
+    Object.assign(state, {time_s: current.time_s, lat_deg: current.lat_deg,
+      lon_deg: current.lon_deg});
   }
 
   async readStream() {

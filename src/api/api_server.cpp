@@ -1,7 +1,6 @@
 #include "api/api_server.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "api/http_module.hpp"
 #include "api/routes.hpp"
@@ -26,8 +25,8 @@ std::string make_url(const std::string& address, std::uint16_t port) {
 /// The routes and caches for one version of the deployment.
 struct Service {
   Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
-          TerminalRegistry& registry)
-      : view(control), router(tokens) {
+          TerminalRegistry& registry, LauncherStatistics& statistics)
+      : view(control, statistics), router(tokens) {
     router.add_route("GET", "/v1", [this](const RouteRequest&) {
       return make_json_response(router.list_routes());
     });
@@ -59,10 +58,12 @@ class ApiServer {
 
   fs::path directory_;
   TokenStore tokens_;
+  bool prints_token_;
   std::string url_;
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
   std::unique_ptr<TerminalRegistry> registry_;
+  std::optional<LauncherStatistics> statistics_;
   std::mutex service_mutex_;
   std::shared_ptr<Service> service_;
   /// Last, so that its threads end before what they use is destroyed.
@@ -71,7 +72,8 @@ class ApiServer {
 
 ApiServer::ApiServer(const fs::path& output_directory, const ApiOptions& options)
     : directory_(fs::current_path() / output_directory),
-      tokens_(directory_, options.token_file, options.read_token_file) {
+      tokens_(directory_, options.token_file, options.read_token_file),
+      prints_token_(options.prints_token) {
   const std::optional<std::uint16_t> port = server_->bind_port(options.address, options.port);
   if (!port) {
     throw InputError(
@@ -89,6 +91,7 @@ ApiServer::~ApiServer() {
 
 void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& control) {
   control_ = control;
+  statistics_.emplace(control->get_time());
   registry_ =
       std::make_unique<TerminalRegistry>(runtime::ClusterDirectory(directory_).get_cluster_path());
   server_->start_serving(std::bind_front(&ApiServer::handle_request, this));
@@ -104,16 +107,21 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
 HttpResponse ApiServer::handle_request(const HttpRequest& request) {
   std::unique_lock lock(service_mutex_);
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, tokens_, *registry_);
+    service_ = std::make_shared<Service>(control_, tokens_, *registry_, *statistics_);
   const std::shared_ptr<Service> service = service_;
   lock.unlock();
   HttpResponse response = service->router.handle_request(request);
   if (response.read_chunk) {
     // A stream refers to its service, and so keeps it alive. It ends with its token.
-    response.read_chunk = [this, authorization = request.authorization,
-                           stream = std::pair(service, response.read_chunk)](
-                              const DisconnectWaiter& wait_for_disconnect) {
-      return tokens_.find_access(authorization) ? stream.second(wait_for_disconnect) : std::nullopt;
+    response.read_chunk =
+        [this, authorization = request.authorization,
+         stream = std::pair(service, response.read_chunk), has_ended = false](
+            const DisconnectWaiter& wait_for_disconnect) mutable -> std::optional<std::string> {
+      if (has_ended) return std::nullopt;
+      if (tokens_.find_access(authorization)) return stream.second(wait_for_disconnect);
+      has_ended = true;
+      return make_error_response(HttpStatus::unauthorized, "the token of this stream has expired")
+          .body;
     };
   }
   return response;
@@ -132,9 +140,8 @@ void ApiServer::publish_endpoint() {
                       {"read_token_file", tokens_.get_path(Access::read_only).string()}}));
   fs::rename(temporary_path, created_paths_.emplace_back(directory_ / "api.json"));
 
-  // A redirected stream is a log file, which others may be able to read.
   const std::string fragment =
-      ::isatty(STDERR_FILENO) ? "#token=" + tokens_.get_token(Access::full).get_text() : "";
+      prints_token_ ? "#token=" + tokens_.get_token(Access::full).get_text() : "";
   runtime::print_line(fmt::format("dashboard: {}/{} (token in {})", url_, fragment, token_path));
 }
 

@@ -1,6 +1,8 @@
 // Serves the HTTP API, the metrics and the dashboard of a cluster. See docs/api.md.
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -15,6 +17,9 @@ struct ApiOptions {
   std::uint16_t port = 0;            ///< 0: the system chooses.
   std::filesystem::path token_file;  ///< Empty: a new token is written to the output directory.
   std::filesystem::path read_token_file;  ///< Likewise.
+  /// A redirected stream is a log file, which others may be able to read. The default is evaluated
+  /// before `up` forks the launcher, whose own standard error is a pipe to the caller.
+  bool prints_token = ::isatty(STDERR_FILENO) != 0;
 };
 
 /// As `runtime::launch_cluster`, and serves HTTP from time 0 until the cluster stops. Meanwhile

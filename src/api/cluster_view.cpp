@@ -11,6 +11,7 @@ namespace {
 // Slightly below the dashboard's polling intervals.
 constexpr Duration max_sample_age = 800ms;
 constexpr Duration max_access_node_sample_age = 1800ms;
+constexpr Duration refresh_timeout = 200ms;
 
 constexpr Duration host_query_interval = 1ms;
 /// An access node visits all of its links to answer.
@@ -23,33 +24,23 @@ wire::NodeQuery make_load_query() {
   return query;
 }
 
-void add_sample(const wire::ServiceSample& sample, terminal::ServiceTotals& totals) {
-  totals.min_rate_user_epochs += sample.min_rate_user_epochs();
-  totals.unserved_user_epochs += sample.unserved_user_epochs();
-  totals.restore_epochs += sample.restore_epochs();
-  std::ranges::transform(totals.restore_counts, sample.restore_counts(),
-                         totals.restore_counts.begin(), std::plus());
-}
-
 }  // namespace
 
-double NodeSample::get_metric(const std::string& name) const {
-  const auto entry = answer.metrics().find(name);
-  return entry == answer.metrics().end() ? 0 : entry->second;
-}
-
-ClusterView::ClusterView(std::shared_ptr<runtime::ClusterControl> control)
+ClusterView::ClusterView(std::shared_ptr<runtime::ClusterControl> control,
+                         LauncherStatistics& statistics)
     : snapshot_(control->get_snapshot()),
       control_(std::move(control)),
+      statistics_(statistics),
+      status_samples_(max_sample_age, [this] { return read_status_samples(); }),
+      access_node_metrics_(max_access_node_sample_age,
+                           [this] { return read_access_node_metrics(); }),
       loads_(max_access_node_sample_age,
-             [this] { return sample_nodes(Role::access_node, make_load_query()); }),
+             [this] { return sample_nodes(get_nodes(Role::access_node), make_load_query()); }),
       timeline_(max_sample_age, [this] { return read_timeline(); }) {
   for (const Role role :
        {Role::controller, Role::access_node, Role::gateway, Role::terminal_host}) {
     std::ranges::copy_if(snapshot_->local_nodes, std::back_inserter(nodes_[role]),
                          [&](NodeAddress node) { return node.role == role; });
-    samples_.emplace_back(role == Role::access_node ? max_access_node_sample_age : max_sample_age,
-                          [this, role] { return sample_nodes(role); });
   }
 }
 
@@ -71,32 +62,50 @@ std::set<std::uint32_t> ClusterView::list_external_host_users() const {
   return first_users;
 }
 
-std::vector<NodeSample> ClusterView::sample_nodes(Role role, const wire::NodeQuery& query) {
-  const std::vector<NodeAddress>& nodes = nodes_.at(role);
+std::vector<NodeSample> ClusterView::sample_nodes(const std::vector<NodeAddress>& nodes,
+                                                  const wire::NodeQuery& query, Duration timeout) {
   std::vector<NodeSample> samples;
   samples.reserve(nodes.size());
-  for (wire::NodeAnswer& answer : control_->query_nodes(nodes, query)) {
+  for (wire::NodeAnswer& answer : control_->query_nodes(nodes, query, timeout)) {
     samples.push_back({nodes[samples.size()], std::move(answer)});
   }
   return samples;
 }
 
+StatusSamples ClusterView::read_status_samples() {
+  StatusSamples samples;
+  std::vector<NodeAddress> nodes;
+  for (const Role role : {Role::controller, Role::gateway, Role::terminal_host}) {
+    samples.try_emplace(role);
+    std::ranges::copy(get_nodes(role), std::back_inserter(nodes));
+  }
+  const Time start = control_->get_time();
+  std::vector<NodeSample> first_samples = sample_nodes(nodes);
+  // The wait for a slow or silent node has outdated the answers of the others.
+  std::vector<NodeSample> second_samples(nodes.size());
+  if (control_->get_time() - start > max_sample_age - refresh_timeout)
+    second_samples = sample_nodes(nodes, {}, refresh_timeout);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    NodeSample& sample = (second_samples[index].is_up() ? second_samples : first_samples)[index];
+    samples[nodes[index].role].push_back(std::move(sample));
+  }
+  return samples;
+}
+
+AccessNodeMetrics ClusterView::read_access_node_metrics() {
+  const std::lock_guard lock(statistics_.access_node_mutex);
+  AccessNodeMetrics metrics{sample_nodes(get_nodes(Role::access_node))};
+  metrics.aggregates = statistics_.access_nodes.add_samples(metrics.samples);
+  return metrics;
+}
+
 ServiceTimeline ClusterView::read_timeline() {
   wire::NodeQuery query;
   query.mutable_host()->set_get_service_samples(terminal_host::max_service_sample_count);
-  const std::vector<NodeAddress>& hosts = nodes_.at(Role::terminal_host);
-  ServiceTimeline timeline;
-  std::map<std::int64_t, std::size_t> host_counts;
-  for (const wire::NodeAnswer& answer : control_->query_nodes(hosts, query)) {
-    for (const wire::ServiceSample& sample : answer.host().samples()) {
-      add_sample(sample, timeline[sample.time_s()]);
-      ++host_counts[sample.time_s()];
-    }
-  }
-  // A partial sum would look like a counter that decreases.
-  std::erase_if(timeline,
-                [&](const auto& entry) { return host_counts[entry.first] < hosts.size(); });
-  return timeline;
+  std::vector<HostSamples> hosts;
+  for (NodeSample& sample : sample_nodes(get_nodes(Role::terminal_host), query))
+    hosts.push_back({sample.node, std::move(*sample.answer.mutable_host())});
+  return statistics_.service.add_samples(hosts, control_->get_time());
 }
 
 wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {

@@ -1,35 +1,41 @@
 #pragma once
 
-#include <deque>
 #include <set>
 
+#include "api/access_node_aggregator.hpp"
 #include "api/cached_value.hpp"
+#include "api/service_accumulator.hpp"
 #include "deployment/deployment.hpp"
 #include "runtime/launcher/cluster_control.hpp"
-#include "terminal/service_meter.hpp"
 
 namespace skylease::api {
-
-struct NodeSample {
-  NodeAddress node;
-  wire::NodeAnswer answer;
-
-  bool is_up() const { return !answer.metrics().empty() || !answer.occupied_units().empty(); }
-  /// Returns 0 if the node did not report the metric.
-  double get_metric(const std::string& name) const;
-};
 
 /// Keeps a query and its answer within one message of the control channel.
 inline constexpr int max_terminals_per_query = 250;
 
-/// The sums over the terminal hosts, by second.
-using ServiceTimeline = std::map<std::int64_t, terminal::ServiceTotals>;
+/// What outlives each version of the deployment, so that no counter decreases at a change.
+struct LauncherStatistics {
+  explicit LauncherStatistics(Time start) : service(start) {}
+
+  ServiceAccumulator service;
+  std::mutex access_node_mutex;  ///< Held from the query until its samples are added.
+  AccessNodeAggregator access_nodes;
+};
+
+struct AccessNodeMetrics {
+  std::vector<NodeSample> samples;
+  std::map<std::string, double> aggregates;
+};
+
+/// The samples of a machine's controllers, gateways and terminal hosts, each in ascending order.
+using StatusSamples = std::map<Role, std::vector<NodeSample>>;
 
 /// The API's only access to the nodes. It queries them on demand, and caches or paces the queries
 /// so that their cost to a node has a bound whatever the clients do. Thread-safe.
 class ClusterView {
  public:
-  explicit ClusterView(std::shared_ptr<runtime::ClusterControl> control);
+  /// `statistics` must outlive the view.
+  ClusterView(std::shared_ptr<runtime::ClusterControl> control, LauncherStatistics& statistics);
 
   const Deployment& get_deployment() const { return snapshot_->deployment; }
   const Network& get_network() const { return get_deployment().network; }
@@ -44,11 +50,11 @@ class ClusterView {
   /// Returns the first user of each of this machine's hosts that can have external terminals.
   std::set<std::uint32_t> list_external_host_users() const;
 
-  /// Returns one sample for each of this machine's nodes with `role`, in ascending order.
-  std::shared_ptr<const std::vector<NodeSample>> get_samples(Role role) {
-    return samples_[to_index(role)].get_value();
+  std::shared_ptr<const StatusSamples> get_status_samples() { return status_samples_.get_value(); }
+  std::shared_ptr<const AccessNodeMetrics> get_access_node_metrics() {
+    return access_node_metrics_.get_value();
   }
-  /// As `get_samples(Role::access_node)`, with loads instead of the far more expensive metrics.
+  /// Returns the loads of this machine's access nodes, which cost far less than their metrics.
   std::shared_ptr<const std::vector<NodeSample>> get_loads() { return loads_.get_value(); }
   std::shared_ptr<const ServiceTimeline> get_timeline() { return timeline_.get_value(); }
 
@@ -57,15 +63,20 @@ class ClusterView {
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 
  private:
-  std::vector<NodeSample> sample_nodes(Role role, const wire::NodeQuery& query = {});
+  std::vector<NodeSample> sample_nodes(const std::vector<NodeAddress>& nodes,
+                                       const wire::NodeQuery& query = {}, Duration timeout = 1s);
+  StatusSamples read_status_samples();
+  AccessNodeMetrics read_access_node_metrics();
   ServiceTimeline read_timeline();
   /// Waits until the `interval`s of the earlier queries of `node` have passed.
   wire::NodeAnswer query_node(NodeAddress node, const wire::NodeQuery& query, Duration interval);
 
   std::shared_ptr<const runtime::DeploymentSnapshot> snapshot_;
   std::shared_ptr<runtime::ClusterControl> control_;
+  LauncherStatistics& statistics_;
   std::map<Role, std::vector<NodeAddress>> nodes_;
-  std::deque<CachedValue<std::vector<NodeSample>>> samples_;
+  CachedValue<StatusSamples> status_samples_;
+  CachedValue<AccessNodeMetrics> access_node_metrics_;
   CachedValue<std::vector<NodeSample>> loads_;
   CachedValue<ServiceTimeline> timeline_;
   std::mutex pacing_mutex_;

@@ -69,47 +69,6 @@ void add_node_metrics(const Network& network, const NodeSample& sample, FamilySe
                      std::move(labels));
 }
 
-/// One series per access node and metric would make 50,000 series at full size.
-class AccessNodeAggregator {
- public:
-  void add_metrics(const std::vector<NodeSample>& samples, FamilySet& families) {
-    for (auto& [name, aggregate] : aggregates_) {
-      if (!name.ends_with("_total")) aggregate.value = 0;
-    }
-    for (std::size_t index = 0; index < samples.size(); ++index) {
-      for (const auto& [name, value] : samples[index].answer.metrics())
-        add_value(name, index, value);
-    }
-    for (const auto& [name, aggregate] : aggregates_) {
-      families.add_value("access_node_" + name, "The aggregate of the node metric " + name,
-                         aggregate.value);
-    }
-  }
-
- private:
-  struct Aggregate {
-    double value = 0;
-    std::vector<double> last_counts;  ///< Of a counter, by node.
-  };
-
-  void add_value(const std::string& name, std::size_t node_index, double value) {
-    if (name == "active_gateway") return;  // An identifier has no aggregate.
-    Aggregate& aggregate = aggregates_[name];
-    if (name.ends_with("_total")) {
-      // Summing increases keeps the counter monotonic when a node dies or restarts.
-      if (aggregate.last_counts.size() <= node_index) aggregate.last_counts.resize(node_index + 1);
-      const double last_count = std::exchange(aggregate.last_counts[node_index], value);
-      aggregate.value += value < last_count ? value : value - last_count;
-    } else if (name.ends_with("_seconds")) {
-      aggregate.value = std::max(aggregate.value, std::abs(value));
-    } else {
-      aggregate.value += value;
-    }
-  }
-
-  std::unordered_map<std::string, Aggregate> aggregates_;
-};
-
 void add_service_metrics(const terminal::ServiceTotals& totals, FamilySet& families) {
   const auto to_duration_s = [](Epoch epochs) { return to_seconds(epochs * epoch_duration); };
   constexpr double epoch_s = to_seconds(epoch_duration);
@@ -135,19 +94,19 @@ void add_service_metrics(const terminal::ServiceTotals& totals, FamilySet& famil
   }
 }
 
-HttpResponse collect_metrics(ClusterView& view, AccessNodeAggregator& aggregator) {
+HttpResponse collect_metrics(ClusterView& view) {
   FamilySet families;
   families.add_value("run_time_seconds", "Time since run.start", view.get_time_s());
-  for (const Role role :
-       {Role::controller, Role::access_node, Role::gateway, Role::terminal_host}) {
-    const auto samples = view.get_samples(role);
-    for (const NodeSample& sample : *samples)
-      add_node_metrics(view.get_network(), sample, families);
-    if (role == Role::access_node) aggregator.add_metrics(*samples, families);
+  for (const auto status = view.get_status_samples(); const auto& [role, samples] : *status) {
+    for (const NodeSample& sample : samples) add_node_metrics(view.get_network(), sample, families);
   }
-  if (const auto timeline = view.get_timeline(); !timeline->empty()) {
-    add_service_metrics(timeline->rbegin()->second, families);
-  }
+  const auto access_nodes = view.get_access_node_metrics();
+  for (const NodeSample& sample : access_nodes->samples)
+    add_node_metrics(view.get_network(), sample, families);
+  for (const auto& [name, value] : access_nodes->aggregates)
+    families.add_value("access_node_" + name, "The aggregate of the node metric " + name, value);
+  if (!view.get_nodes(Role::terminal_host).empty())
+    add_service_metrics(view.get_timeline()->totals, families);
   return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
           .body = get_http_module().serialize_metrics(families.take_families())};
 }
@@ -155,11 +114,7 @@ HttpResponse collect_metrics(ClusterView& view, AccessNodeAggregator& aggregator
 }  // namespace
 
 void add_metrics_routes(Router& router, ClusterView& view) {
-  // The cache's mutex also guards the aggregator.
-  add_cached_route(router, "/metrics", 500ms,
-                   [&view, aggregator = AccessNodeAggregator()]() mutable {
-                     return collect_metrics(view, aggregator);
-                   });
+  add_cached_route(router, "/metrics", 500ms, [&view] { return collect_metrics(view); });
 }
 
 }  // namespace skylease::api

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "api/routes.hpp"
 #include "deployment/nodes.hpp"
 #include "scenario/utc_time.hpp"
@@ -55,6 +57,7 @@ Json describe_network(const Deployment& deployment, Time now) {
     access_nodes.push_back(get_node_name(network, {Role::access_node, index}));
   }
   return {{"scenario", deployment.scenario.name},
+          {"version", get_network_version(network, now)},
           {"start", format_utc_time(network.start)},
           {"duration_s", to_seconds(deployment.scenario.run.duration)},
           {"user_count", network.user_count},
@@ -67,8 +70,17 @@ Json describe_network(const Deployment& deployment, Time now) {
 
 }  // namespace
 
+std::string get_network_version(const Network& network, Time now) {
+  std::size_t move_count = 0;
+  for (const GatewaySite& gateway : network.gateways) {
+    move_count += std::ranges::count_if(
+        gateway.moves, [&](const GatewayMove& move) { return move.first_epoch <= get_epoch(now); });
+  }
+  return fmt::format("{}.{}.{}", network.revision, move_count, network.regions.size());
+}
+
 void add_network_routes(Router& router, ClusterView& view) {
-  add_cached_route(router, "/v1/network", 1min, [&view] {
+  add_cached_route(router, "/v1/network", 1s, [&view] {
     return make_json_response(
         describe_network(view.get_deployment(), view.get_control().get_time()));
   });

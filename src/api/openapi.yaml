@@ -289,7 +289,7 @@ paths:
       summary: Availability and restores of each of the last 300 seconds
       responses:
         "200":
-          description: What the terminals observed. Empty while a terminal host does not answer
+          description: What the terminals of this machine observed
           content: {application/json: {schema: {$ref: "#/components/schemas/Timeline"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -537,7 +537,9 @@ components:
           description: A request for other terms awaits its answer. The terms here still apply
           type: boolean
         change_refusal:
-          description: Why the last request for other terms was refused, such as no_capacity
+          description: >-
+            Why the last request for other terms was refused, such as no_capacity. commit_timeout
+            decides nothing, so such a change stays change_pending and is repeated
           type: string
           nullable: true
         demand_bps: {type: integer, format: int64}
@@ -613,9 +615,11 @@ components:
     Status:
       type: object
       required: [time_s, admitted_users, refused_users, min_rate_users, min_rate_users_served,
-                 gateway_count, down_nodes, regions]
+                 gateway_count, down_nodes, regions, network_version, is_partial]
       properties:
         time_s: {type: number}
+        network_version: {type: string, description: The `version` of the current Network}
+        is_partial: {type: boolean, description: "The cluster has other machines, whose nodes and users are omitted"}
         admitted_users: {type: integer}
         refused_users: {type: integer}
         min_rate_users: {type: integer}
@@ -629,10 +633,18 @@ components:
 
     RegionStatus:
       type: object
-      required: [region, leader, term, user_count, replicas]
+      required: [region, leader, has_leader, has_spare_voter, term, user_count, replicas]
       properties:
         region: {type: integer}
-        leader: {type: string, nullable: true}
+        leader: {type: string, nullable: true, description: Null unless it runs on this machine}
+        has_leader:
+          description: Whether a replica on this machine knows a leader. Null with `is_partial` if none answers
+          type: boolean
+          nullable: true
+        has_spare_voter:
+          description: Whether a quorum remains after any one failure. Null if `leader` is
+          type: boolean
+          nullable: true
         term: {type: integer, format: int64}
         user_count: {type: integer}
         replicas:
@@ -658,25 +670,27 @@ components:
               restore_counts has one count for each inclusive upper bound in restore_bounds_ms, and
               one for longer restores
             type: object
-            required: [end_s, min_rate_user_epochs, unserved_user_epochs, restore_counts]
+            required: [end_s, complete, min_rate_user_epochs, unserved_user_epochs, restore_counts]
             properties:
               end_s: {type: integer}
+              complete: {type: boolean, description: False if the counts lack a terminal host}
               min_rate_user_epochs: {type: integer}
               unserved_user_epochs: {type: integer}
               restore_counts: {$ref: "#/components/schemas/Integers"}
 
     Network:
       type: object
-      required: [scenario, start, duration_s, user_count, satellite_count, access_nodes, gateways,
-                 populations, regions]
+      required: [scenario, version, start, duration_s, user_count, satellite_count, access_nodes,
+                 gateways, populations, regions]
       properties:
         scenario: {type: string}
+        version: {type: string, description: "Changes with the rest of this description, while the cluster runs"}
         start: {type: string, format: date-time}
         duration_s: {type: number}
         user_count: {type: integer}
-        satellite_count: {type: integer}
+        satellite_count: {type: integer, description: Includes retired satellites}
         access_nodes:
-          description: Names by identifier. Satellites precede cells
+          description: Names by identifier. Satellites precede cells, except for those that `apply` has added
           type: array
           items: {type: string}
         gateways:

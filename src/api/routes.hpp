@@ -17,6 +17,9 @@ void add_listing_routes(Router& router, ClusterView& view);
 void add_fault_routes(Router& router, ClusterView& view);
 void add_metrics_routes(Router& router, ClusterView& view);
 
+/// Returns a text that changes whenever the description in /v1/network does.
+std::string get_network_version(const Network& network, Time now);
+
 /// Adds a GET route whose response `make_response` builds at most once per `max_age`.
 inline void add_cached_route(Router& router, std::string path, Duration max_age,
                              std::function<HttpResponse()> make_response) {

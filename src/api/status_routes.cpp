@@ -20,18 +20,19 @@ const char* get_replica_state(const NodeSample& sample) {
   return sample.get_metric("voting") > 0 ? "follower" : "recovering";
 }
 
-Json describe_regions(ClusterView& view) {
-  const Network& network = view.get_network();
+Json describe_regions(const Network& network, const std::vector<NodeSample>& samples,
+                      bool is_partial) {
   Json regions = Json::array();
   for (std::size_t index = 0; index < network.regions.size(); ++index) {
     regions.push_back({{"region", index},
                        {"leader", nullptr},
+                       {"has_leader", nullptr},
+                       {"has_spare_voter", nullptr},
                        {"term", 0},
                        {"user_count", 0},
                        {"replicas", Json::array()}});
   }
-  for (const auto samples = view.get_samples(Role::controller);
-       const NodeSample& sample : *samples) {
+  for (const NodeSample& sample : samples) {
     const ControllerReplica& replica = network.controllers[sample.node.index];
     const std::uint64_t term = get_count(sample, "term");
     Json& region = regions[to_index(replica.region)];
@@ -39,47 +40,53 @@ Json describe_regions(ClusterView& view) {
                                   {"site", network.get_gateway(replica.site).name},
                                   {"state", get_replica_state(sample)},
                                   {"term", term}});
+    if (sample.is_up() || !is_partial)
+      region["has_leader"] = region["has_leader"] == true || sample.get_metric("has_leader") > 0;
     // A deposed leader that is cut off claims to lead in a lower term.
     if (term > region["term"])
-      region.update({{"leader", nullptr}, {"term", term}, {"user_count", 0}});
+      region.update(
+          {{"leader", nullptr}, {"has_spare_voter", nullptr}, {"term", term}, {"user_count", 0}});
     if (term == region["term"] && sample.get_metric("leader") > 0) {
-      region.update({{"leader", replica.name}, {"user_count", get_count(sample, "served_users")}});
+      region.update({{"leader", replica.name},
+                     {"has_spare_voter", sample.get_metric("has_spare_voter") > 0},
+                     {"user_count", get_count(sample, "served_users")}});
     }
   }
   return regions;
 }
 
 Json describe_status(ClusterView& view) {
-  Json status = {{"time_s", view.get_time_s()}};
-  const auto hosts = view.get_samples(Role::terminal_host);
+  const auto samples = view.get_status_samples();
+  const bool is_partial = view.get_deployment().scenario.hosts.size() > 1;
+  Json status = {
+      {"time_s", view.get_time_s()},
+      {"network_version", get_network_version(view.get_network(), view.get_control().get_time())},
+      {"is_partial", is_partial}};
   for (const char* name :
        {"admitted_users", "refused_users", "min_rate_users", "min_rate_users_served"}) {
     std::uint64_t sum = 0;
-    for (const NodeSample& host : *hosts) sum += get_count(host, name);
+    for (const NodeSample& host : samples->at(Role::terminal_host)) sum += get_count(host, name);
     status[name] = sum;
   }
   Json down_nodes = Json::array();
-  for (const Role role : {Role::controller, Role::gateway, Role::terminal_host}) {
-    const auto samples = view.get_samples(role);
-    if (role == Role::gateway) status["gateway_count"] = samples->size();
-    for (const NodeSample& sample : *samples) {
+  status["gateway_count"] = samples->at(Role::gateway).size();
+  for (const auto& [role, role_samples] : *samples) {
+    for (const NodeSample& sample : role_samples) {
       if (!sample.is_up()) down_nodes.push_back(get_node_name(view.get_network(), sample.node));
     }
   }
   status["down_nodes"] = std::move(down_nodes);
-  status["regions"] = describe_regions(view);
+  status["regions"] =
+      describe_regions(view.get_network(), samples->at(Role::controller), is_partial);
   return status;
 }
 
-Json describe_second(std::int64_t end_s, const terminal::ServiceTotals& start,
-                     const terminal::ServiceTotals& end) {
-  auto restore_counts = end.restore_counts;
-  std::ranges::transform(end.restore_counts, start.restore_counts, restore_counts.begin(),
-                         std::minus());
+Json describe_second(std::int64_t end_s, const ServiceSecond& second) {
   return {{"end_s", end_s},
-          {"min_rate_user_epochs", end.min_rate_user_epochs - start.min_rate_user_epochs},
-          {"unserved_user_epochs", end.unserved_user_epochs - start.unserved_user_epochs},
-          {"restore_counts", restore_counts}};
+          {"complete", second.is_complete},
+          {"min_rate_user_epochs", second.increments.min_rate_user_epochs},
+          {"unserved_user_epochs", second.increments.unserved_user_epochs},
+          {"restore_counts", second.increments.restore_counts}};
 }
 
 Json describe_timeline(const ServiceTimeline& timeline) {
@@ -87,11 +94,8 @@ Json describe_timeline(const ServiceTimeline& timeline) {
   for (const Epoch epochs : terminal::restore_bucket_epochs)
     bounds_ms.push_back(epochs * epoch_duration / 1ms);
   Json seconds = Json::array();
-  for (const auto& [end_s, totals] : timeline) {
-    const auto previous = timeline.find(end_s - 1);
-    if (end_s > 0 && previous != timeline.end())
-      seconds.push_back(describe_second(end_s, previous->second, totals));
-  }
+  for (const auto& [end_s, second] : timeline.seconds)
+    seconds.push_back(describe_second(end_s, second));
   return {{"restore_bounds_ms", std::move(bounds_ms)}, {"seconds", std::move(seconds)}};
 }
 

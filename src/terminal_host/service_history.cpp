@@ -10,6 +10,7 @@ void ServiceHistory::sample_meter(const terminal::ServiceMeter& meter, Time now)
     const terminal::ServiceTotals totals = meter.get_totals(get_epoch(now));
     wire::ServiceSample& sample = samples_.emplace_back();
     sample.set_time_s(next_sample_.count());
+    sample.set_start_time_us(start_.count());
     sample.set_min_rate_user_epochs(totals.min_rate_user_epochs);
     sample.set_unserved_user_epochs(totals.unserved_user_epochs);
     sample.set_restore_epochs(totals.restore_epochs);

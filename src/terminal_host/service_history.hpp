@@ -13,13 +13,14 @@ inline constexpr std::size_t max_service_sample_count = 301;
 class ServiceHistory {
  public:
   explicit ServiceHistory(Time start)
-      : next_sample_(std::chrono::ceil<std::chrono::seconds>(start)) {}
+      : start_(start), next_sample_(std::chrono::ceil<std::chrono::seconds>(start)) {}
 
   void sample_meter(const terminal::ServiceMeter& meter, Time now);
   wire::HostAnswer get_samples(std::size_t max_count) const;
 
  private:
   std::deque<wire::ServiceSample> samples_;
+  Time start_;
   std::chrono::seconds next_sample_;
 };
 

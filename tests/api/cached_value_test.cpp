@@ -29,5 +29,15 @@ TEST(CachedValueTest, ComputesAgainAfterExpiryOrAnException) {
   EXPECT_EQ(*cache.get_value(), 3);
 }
 
+TEST(CachedValueTest, TheAgeIncludesTheComputation) {
+  int call_count = 0;
+  CachedValue<int> cache(50ms, [&] {
+    std::this_thread::sleep_for(50ms);
+    return ++call_count;
+  });
+  EXPECT_EQ(*cache.get_value(), 1);
+  EXPECT_EQ(*cache.get_value(), 2);
+}
+
 }  // namespace
 }  // namespace skylease::api

@@ -85,7 +85,7 @@ def test_api_tokens_rotate_and_the_read_only_one_changes_nothing(program, tmp_pa
         cluster.run_command("rotate-token", "--read-only", "--grace-s", 0)
         assert get_statuses(first_read_token) == [401, 401]
         assert get_statuses(read_token_path) == [200, 403]
-        with pytest.raises(ConnectionError):
+        with pytest.raises(skylease.ApiError, match="401: the token of this stream has expired"):
             list(stream)
 
 
