@@ -123,7 +123,7 @@ BAD_REQUESTS = [
     ("POST /v1/terminals", "[]", 400, "expected an object"),
     ("POST /v1/terminals", " " * 1_100_000, 413, "1048576"),
     ("POST /v1/terminals", " " * 20_000_000, 413, "1048576"),
-    ("POST /v1/terminals", [b" " * 20_000] * 60, 400, "exceeds"),  # A list is sent in chunks.
+    ("POST /v1/terminals", [b" " * 20_000] * 60, 413, "exceeds"),  # A list is sent in chunks.
     ("POST /v1/terminals", {"lat_deg": 41}, 400, "lon_deg"),
     ("POST /v1/terminals", {"lat_deg": "41", "lon_deg": -8}, 400, "lat_deg"),
     ("POST /v1/terminals", {"lat_deg": 0, "lon_deg": 100}, 400, "outside the area"),
