@@ -81,7 +81,8 @@ bool has_minimums(const SatelliteLoad& load) { return load.minimum + load.cell_b
 
 void Quota::update_limit(double capacity, double free_capacity) {
   if (free_capacity > 0) overdraft = 0;
-  limit = std::min(capacity, reserved - overdraft + free_capacity);
+  limit = std::clamp(reserved + std::min(free_capacity, std::max(free_capacity, 0.0) - overdraft),
+                     0.0, capacity);
 }
 
 double TileAccount::get_required(Constraint constraint, const SatelliteLoad& load) const {
@@ -120,7 +121,7 @@ void TileAccount::trim_quotas(Epoch epoch) {
   for (const Constraint constraint : all_constraints) {
     Quota& quota = quotas[to_index(constraint)];
     const double required = get_required(constraint, load);
-    const bool keeps_chunk = required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
+    const bool keeps_chunk = quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
     const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
     if (target >= quota.reserved) continue;
     quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
@@ -257,7 +258,7 @@ void TileSurveyor::grow_quotas(TileAccount& account) {
     if (required <= quota.reserved) {
       continue;
     }
-    const double target = get_target_quota(required, quota.limit);
+    const double target = quota.is_verified ? get_target_quota(required, quota.limit) : required;
     for (std::size_t index = 0; index < sample_links_.size(); ++index) {
       Sample& sample = window_.get_samples()[index];
       if (!sample.checks_constraint(constraint)) continue;

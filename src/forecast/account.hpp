@@ -11,7 +11,8 @@ namespace skylease::forecast {
 
 /// Loads are in reference units.
 struct Quota {
-  /// Sets `limit` from the tile's `capacity` on empty beams and the ledgers' `free_capacity`.
+  /// Sets `limit` from the tile's `capacity` on empty beams and the ledgers' `free_capacity`, which
+  /// is negative if the beams are overdrawn.
   void update_limit(double capacity, double free_capacity);
   /// Returns the most that any ledger holds for the tile.
   double get_held_load() const { return reserved + trimmed; }
@@ -25,6 +26,9 @@ struct Quota {
   double limit = 0;
   Epoch survey_epoch = std::numeric_limits<Epoch>::min();
   Efficiency efficiency{};
+  /// `limit` accounts for all competing load and the local samples. Only then can a request use the
+  /// quota without a survey.
+  bool is_verified = false;
   bool may_have_room = false;  ///< Much load has been released since `survey_epoch`.
 };
 
@@ -79,8 +83,8 @@ class TileSurveyor {
   /// Updates the outlook, and the limit of each constraint under which the tile has demand.
   /// Returns the work done, in links.
   std::size_t survey_tile(TileAccount& account, Epoch epoch);
-  /// Raises the quotas of the surveyed tile to its demand, whether or not that fits, plus a chunk
-  /// of the remaining capacity for later requests.
+  /// Raises the quotas of the surveyed tile to its demand, whether or not that fits. A verified
+  /// quota also gets a chunk of the remaining capacity for later requests.
   void grow_quotas(TileAccount& account);
   /// Call when the window's samples have changed.
   void clear_link_cache() { link_cache_.clear(); }

@@ -250,7 +250,7 @@ class CapacityForecast::Implementation {
     const SatelliteLoad load = account.demand.get_satellite_load();
     if (quota.survey_epoch >= window_.get_samples().front().epoch) {
       const double required = account.get_required(constraint, load);
-      if (required <= std::min(quota.reserved, quota.limit)) {
+      if (quota.is_verified && required <= std::min(quota.reserved, quota.limit)) {
         return true;
       }
       if (required > quota.limit && !quota.may_have_room &&
@@ -259,6 +259,7 @@ class CapacityForecast::Implementation {
       }
     }
     const bool uses_scans = may_scan_ && constraint == Constraint::minimums;
+    for (Quota& each : account.quotas) each.is_verified = false;
     do {
       if (request_work_ >= max_request_work) return false;
       surveyor_.survey_tile(account, epoch_);
@@ -274,8 +275,14 @@ class CapacityForecast::Implementation {
       }
     } while (reserve_for_competitors(index, load) ||
              (uses_scans && sample_contended_instants(account)));
+    account.quotas[to_index(Constraint::floors)].is_verified = true;
+    account.quotas[to_index(Constraint::minimums)].is_verified = uses_scans || !needs_scan(account);
     grow_quotas(index);
     return true;
+  }
+
+  bool needs_scan(const TileAccount& account) const {
+    return !has_dense_sky_ && local_sampler_.needs_samples(account);
   }
 
   /// Keeps the quota of a surveyed tile from growing if that needs a scan and none may run.
@@ -288,7 +295,7 @@ class CapacityForecast::Implementation {
 
   /// Works on the local samples that a surveyed tile lacks. Returns false if it lacks none.
   bool sample_contended_instants(const TileAccount& account) {
-    if (has_dense_sky_ || !local_sampler_.needs_samples(account)) return false;
+    if (!needs_scan(account)) return false;
     request_work_ +=
         local_sampler_.continue_sampling(account, epoch_, max_request_work - request_work_);
     is_scan_blocking_ = true;
@@ -316,8 +323,16 @@ class CapacityForecast::Implementation {
   }
 
   std::size_t reserve_unconditionally(std::uint32_t index) {
-    const std::size_t work = surveyor_.survey_tile(accounts_[index], epoch_);
+    TileAccount& account = accounts_[index];
+    const std::size_t work = surveyor_.survey_tile(account, epoch_);
+    // Other tiles can be in the backlog too, so the survey can have overstated the free capacity.
+    for (Quota& quota : account.quotas) quota.is_verified = false;
     grow_quotas(index);
+    if (account.get_quota(Constraint::minimums).overdraft == 0) return work;
+    for (TileAccount& other : accounts_) {
+      if (beam_reach_.can_share_beam(other.centre, account.centre))
+        other.quotas[to_index(Constraint::minimums)].is_verified = false;
+    }
     return work;
   }
 

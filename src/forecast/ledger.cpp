@@ -66,8 +66,11 @@ BeamLedger::BeamLedger(Constraint constraint)
                         (constraint == Constraint::minimums ? 1 - sampling_margin : 1)) {}
 
 double BeamLedger::get_free_capacity(TileLinks links, const Efficiency& efficiency) const {
-  return sum_capacity(links, efficiency, constraint_,
-                      [&](const TileLink& link) { return get_free_units(link); });
+  const double free_capacity = sum_capacity(
+      links, efficiency, constraint_, [&](const TileLink& link) { return get_free_units(link); });
+  if (free_capacity > 0) return free_capacity;
+  return -sum_capacity(links, efficiency, constraint_,
+                       [&](const TileLink& link) { return std::max(-get_balance(link), 0.0F); });
 }
 
 void BeamLedger::reserve_load(TileLinks links, const Efficiency& efficiency, double load,

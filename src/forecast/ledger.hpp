@@ -53,7 +53,8 @@ class BeamLedger {
  public:
   explicit BeamLedger(Constraint constraint);
 
-  /// Returns the reference units that can still be reserved over `links`.
+  /// Returns the reference units that can still be reserved over `links`. If there are none,
+  /// returns the negated load by which their beams are overdrawn.
   double get_free_capacity(TileLinks links, const Efficiency& efficiency) const;
 
   /// Reserves units that carry `load` under the constraint. A load that does not fit overdraws the
