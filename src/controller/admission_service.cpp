@@ -16,11 +16,12 @@ constexpr int users_per_deadline_check = 1024;
 }  // namespace
 
 AdmissionService::AdmissionService(Environment& environment, scheduler::Planner& planner,
-                                   LoadRegistry& loads, ProposalQueue& proposals,
+                                   LoadRegistry& loads, LoadRecovery& recovery, ProposalQueue& proposals,
                                    DownlinkQueue& downlinks, TransferService& transfers)
     : environment_(environment),
       planner_(planner),
       loads_(loads),
+      recovery_(recovery),
       proposals_(proposals),
       downlinks_(downlinks),
       transfers_(transfers),
@@ -41,6 +42,7 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   if (keeps_state && user->tile != entry.tile) locations_.mark_moved(entry.user);
   if (!keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
+  if (entry.is_served()) recovery_.add_inherited_user(entry);
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }
 

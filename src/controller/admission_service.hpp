@@ -7,6 +7,7 @@
 
 #include "controller/change_service.hpp"
 #include "controller/downlink_queue.hpp"
+#include "controller/load_recovery.hpp"
 #include "controller/load_registry.hpp"
 #include "controller/location_recorder.hpp"
 #include "controller/newcomer_queue.hpp"
@@ -23,14 +24,17 @@ struct RequestOrigin {
 
 class AdmissionService {
  public:
-  AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads,
+  AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads, LoadRecovery& recovery,
                    ProposalQueue& proposals, DownlinkQueue& downlinks, TransferService& transfers);
 
   /// Takes over an entry that an earlier leader decided. A later entry of the user replaces it.
   void load_entry(const LedgerEntry& entry);
 
   /// Takes over a served user that the planner had before the term began.
-  void adopt_user(UserId user) { unregistered_users_.push_back(user); }
+  void adopt_user(const LedgerEntry& entry) {
+    unregistered_users_.push_back(entry.user);
+    recovery_.add_inherited_user(entry);
+  }
 
   /// Passes loaded users and then newcomers to the forecast, and applies its verdicts, until
   /// `deadline`. None of that happens in a message handler, where a burst would delay Raft's
@@ -83,7 +87,7 @@ class AdmissionService {
   /// Answers the request `sequence` with the redirect of the committed `entry`.
   void send_redirect(const LedgerEntry& entry, std::uint32_t sequence, AccessNodeId node);
   bool has_unsubmitted_users() const {
-    return !unregistered_users_.empty() || ranks_.has_due_review() || !newcomers_.is_empty();
+    return !unregistered_users_.empty() || ranks_.has_due_review() || (!newcomers_.is_empty() && recovery_.has_all_loads());
   }
   /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
   bool try_submit_next_user();
@@ -102,6 +106,7 @@ class AdmissionService {
   Environment& environment_;
   scheduler::Planner& planner_;
   LoadRegistry& loads_;
+  LoadRecovery& recovery_;
   ProposalQueue& proposals_;
   DownlinkQueue& downlinks_;
   TransferService& transfers_;

@@ -25,47 +25,17 @@ bool is_about_to_serve(const Region& region, Epoch epoch) {
 
 }  // namespace
 
-std::vector<TileLoad> ForeignTileLoads::merge_loads(RegionId source,
-                                                    std::span<const TileLoad> loads, Term term,
-                                                    std::uint64_t revision) {
-  std::vector<TileLoad> merged;
-  for (const TileLoad& load : loads) {
-    Entries& entries = entries_[load.tile];
-    auto entry = std::find_if(entries.begin(), entries.end(),
-                              [&](const Entry& each) { return each.source == source; });
-    if (entry == entries.end()) entry = entries.emplace(entry);
-    if (std::pair(term, revision) < entry->version) continue;
-    *entry = {source, load, {term, revision}};
-    merged.push_back(sum_loads(entries));
-  }
-  return merged;
-}
-
-std::vector<TileLoad> ForeignTileLoads::get_loads() const {
-  std::vector<TileLoad> loads;
-  loads.reserve(entries_.size());
-  for (const auto& [tile, entries] : entries_) loads.push_back(sum_loads(entries));
-  return loads;
-}
-
-TileLoad ForeignTileLoads::sum_loads(const Entries& entries) {
-  TileLoad total{entries.front().load.tile};
-  for (const Entry& entry : entries) {
-    total.min_rate_kbps += entry.load.min_rate_kbps;
-    total.best_effort_kbps += entry.load.best_effort_kbps;
-  }
-  return total;
-}
-
-std::vector<RegionMessage> BorderPublisher::make_messages(Epoch epoch) {
+std::vector<RegionMessage> BorderPublisher::make_messages(
+    Epoch epoch, const std::set<RegionId>& requesting_regions) {
   sent_loads_.resize(network_.regions.size());
   std::vector<RegionMessage> messages;
   ++revision_;
   for (std::size_t index = 0; index < sent_loads_.size(); ++index) {
     const auto region = to_id<RegionId>(index);
-    if (region != region_ && (revision_ + index) % publish_interval_epochs == 0) {
+    const bool is_urgent = revision_ == 1 || requesting_regions.contains(region);
+    if (region != region_ && (is_urgent || (revision_ + index) % publish_interval_epochs == 0)) {
       append_messages(region,
-                      (revision_ + index) % repair_interval_epochs == 0 ||
+                      is_urgent || (revision_ + index) % repair_interval_epochs == 0 ||
                           is_about_to_serve(network_.get_region(region), epoch),
                       messages);
     }
@@ -80,12 +50,23 @@ void BorderPublisher::append_messages(RegionId region, bool complete,
   for (const TileLoad& load : forecast_.get_border_loads(region)) {
     if (std::exchange(sent[load.tile], load) != load || complete) rows.push_back(load);
   }
+  std::ranges::sort(rows, {}, &TileLoad::tile);
 
   wire::Message message;
   wire::BorderLoads& body = *message.mutable_border_loads();
   body.set_term(term_);
   body.set_revision(revision_);
-  split_rows(rows, *body.mutable_tile_loads(), [&] { messages.emplace_back(region, message); });
+  std::size_t sent_count = 0;
+  const auto append_message = [&] {
+    sent_count += body.tile_loads_size() / std::tuple_size_v<RowCodec<TileLoad>::Values>;
+    if (complete) {
+      body.set_first_tile(body.end_tile());
+      body.set_end_tile(sent_count < rows.size() ? to_index(rows[sent_count].tile) : tile_count);
+    }
+    messages.emplace_back(region, message);
+  };
+  split_rows(rows, *body.mutable_tile_loads(), append_message);
+  if (complete && rows.empty()) append_message();
 }
 
 }  // namespace controller

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/border_exchange.hpp"
+#include "controller/foreign_load_table.hpp"
 #include "controller/gateway_monitor.hpp"
 #include "controller/layout_service.hpp"
 #include "controller/leadership.hpp"
@@ -62,6 +62,7 @@ class Controller final : public Node, private raft::Host {
     if (now >= replica_.get_next_timer()) replica_.handle_timer(now);
     update_leadership();
     if (leadership_ && now >= leadership_->get_next_timer()) leadership_->handle_timer();
+    if (leadership_) foreign_loads_.propose_loads(environment_);
     if (needs_warm_planner() && now >= next_preload_time_) {
       warm_planner_.continue_loading(get_epoch(clock_.get_time()) - 1);
       next_preload_time_ = now + preload_interval;
@@ -172,6 +173,8 @@ class Controller final : public Node, private raft::Host {
     batch = layout_.apply_changes(batch);
     if (batch.empty()) return;
     terminal_copies_.apply_batch(batch);
+    const std::vector<TileLoad> foreign_loads = foreign_loads_.apply_batch(batch);
+    if (leadership_) leadership_->set_foreign_loads(foreign_loads);
     const std::vector<LedgerEntry> entries = decode_ledger_batch(batch);
     for (const LedgerEntry& entry : entries) ledger_.prefetch_index(entry.user);
     if (leadership_) leadership_->prefetch_commits(entries);
@@ -190,7 +193,7 @@ class Controller final : public Node, private raft::Host {
   }
 
   std::string save_snapshot() override {
-    return layout_.prepend_changes(terminal_copies_.append_copies(ledger_.finish_snapshot()));
+    return layout_.prepend_changes(foreign_loads_.append_loads(terminal_copies_.append_copies(ledger_.finish_snapshot())));
   }
 
   void load_snapshot(std::string_view snapshot) override {
@@ -198,6 +201,7 @@ class Controller final : public Node, private raft::Host {
     warm_planner_.clear();
     ledger_ = {};
     terminal_copies_ = {};
+    foreign_loads_.clear_committed_loads();
     if (!snapshot.empty()) apply_entry(snapshot);
   }
 
@@ -287,9 +291,10 @@ class Controller final : public Node, private raft::Host {
   bool handle_border_loads(RegionId source, const wire::BorderLoads& message) {
     const auto loads = decode_rows<TileLoad>(message.tile_loads());
     if (!loads) return false;
-    const std::vector<TileLoad> merged =
-        foreign_loads_.merge_loads(source, *loads, message.term(), message.revision());
-    if (leadership_) leadership_->set_foreign_loads(merged);
+    const std::vector<TileLoad> merged = foreign_loads_.merge_loads(source, message, *loads);
+    if (!leadership_) return true;
+    leadership_->set_foreign_loads(merged);
+    leadership_->handle_border_loads(source, message);
     return true;
   }
 
@@ -350,7 +355,7 @@ class Controller final : public Node, private raft::Host {
   GatewayMonitor gateways_;
   Succession succession_;
   OverdueResponder overdue_responder_;
-  ForeignTileLoads foreign_loads_;
+  ForeignLoadTable foreign_loads_;
   WarmPlanner warm_planner_{environment_};
   LayoutService layout_{environment_};
   std::unique_ptr<Leadership> leadership_;

@@ -13,6 +13,8 @@ struct ForecastWorker::Batch {
   std::vector<ForecastCommand> commands;
   bool has_verdicts = false;
   bool is_periodic = false;
+  bool publishes_loads = false;
+  std::set<RegionId> requesting_regions;
   std::vector<RegionMessage> messages;
   std::future<void> completion;
   std::size_t taken_count = 0;  ///< Of `commands`.
@@ -58,7 +60,7 @@ struct ForecastWorker::SharedState {
     }
     if (is_cancelled || !batch.is_periodic) return;
     forecast.advance_epoch(epoch);
-    batch.messages = borders.make_messages(epoch);
+    if (batch.publishes_loads) batch.messages = borders.make_messages(epoch, batch.requesting_regions);
   }
 
   CapacityForecast forecast;
@@ -89,11 +91,13 @@ void ForecastWorker::set_foreign_loads(std::span<const TileLoad> loads) {
   std::ranges::copy(loads, std::back_inserter(open_batch_->foreign_loads));
 }
 
-void ForecastWorker::begin_epoch(Epoch epoch) {
+void ForecastWorker::begin_epoch(Epoch epoch, bool publishes_loads) {
   state_->epoch = epoch;
   finish_batches();
   if (std::exchange(has_periodic_batch_, true)) return;
   open_batch_->is_periodic = true;
+  open_batch_->publishes_loads = publishes_loads;
+  open_batch_->requesting_regions = std::exchange(requesting_regions_, {});
   start_batch();
 }
 

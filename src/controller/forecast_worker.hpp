@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "controller/environment.hpp"
 #include "forecast/capacity_forecast.hpp"
@@ -38,8 +39,11 @@ class ForecastWorker {
 
   void push_command(const ForecastCommand& command);
   void set_foreign_loads(std::span<const TileLoad> loads);
-  /// Starts the forecast's periodic work, whose results are the messages to other regions.
-  void begin_epoch(Epoch epoch);
+  /// Sends all border loads to `region` with the next publication.
+  void request_publication(RegionId region) { requesting_regions_.insert(region); }
+  /// Starts the forecast's periodic work. With `publishes_loads`, its results are the messages to
+  /// other regions.
+  void begin_epoch(Epoch epoch, bool publishes_loads);
   /// Starts the pushed commands, if any has a verdict. Others can wait for the next epoch.
   void flush_commands();
   /// Sends the messages of finished tasks, up to the next verdict. Returns true if there is one.
@@ -63,6 +67,7 @@ class ForecastWorker {
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<Batch> open_batch_;
   std::deque<std::shared_ptr<Batch>> started_batches_;
+  std::set<RegionId> requesting_regions_;
   std::size_t pending_verdict_count_ = 0;
   bool has_periodic_batch_ = false;  ///< One has been started, and is not finished.
 };

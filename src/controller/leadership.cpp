@@ -27,7 +27,7 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       proposals_(environment),
       downlinks_(environment),
       transfers_(environment, proposals_),
-      admissions_(environment, planner_, loads_, proposals_, downlinks_, transfers_),
+      admissions_(environment, planner_, loads_, recovery_, proposals_, downlinks_, transfers_),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
       sessions_(environment, planner_),
       fencer_(environment, loads_, sessions_),
@@ -40,7 +40,7 @@ std::vector<UserId> Leadership::adopt_warm_planner() {
   planner_.restart_at(epoch_);
   std::vector<UserId> departing_users;
   for (const LedgerEntry& entry : environment_.ledger.get_entries()) {
-    if (entry.state == LedgerState::admitted) admissions_.adopt_user(entry.user);
+    if (entry.state == LedgerState::admitted) admissions_.adopt_user(entry);
     if (entry.state == LedgerState::transferring || entry.state == LedgerState::transferred)
       departing_users.push_back(entry.user);
   }
@@ -131,6 +131,11 @@ void Leadership::set_foreign_loads(std::span<const TileLoad> loads) {
   forecast_.set_foreign_loads(loads);
 }
 
+void Leadership::handle_border_loads(RegionId source, const wire::BorderLoads& message) {
+  recovery_.handle_border_loads(source, message);
+  if (message.requests_loads()) forecast_.request_publication(source);
+}
+
 void Leadership::handle_timer() {
   const Time started = environment_.get_time();
   if (started > next_timer_ + leader_stall_threshold) sessions_.handle_stall();
@@ -154,7 +159,9 @@ void Leadership::handle_timer() {
   transfers_.send_redirect_notices();
   flush_downlinks();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
-  if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_);
+  recovery_.update_state(epoch_, can_admit() && environment_.replica.has_applied_earlier_terms() &&
+                                     !admissions_.has_unregistered_users());
+  if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_, recovery_.has_own_loads());
   forecast_.finish_batches();
   if (!is_busy()) last_idle_time_ = started;
   if (users_loaded_ && !periodic) fencer_.handle_timer(epoch_);

@@ -39,6 +39,8 @@ class Leadership {
   std::optional<wire::LedgerAnswer> answer_ledger_query(const wire::LedgerQuery& query,
                                                         const TerminalCopyTable& copies);
   void set_foreign_loads(std::span<const TileLoad> loads);
+  /// Call after `set_foreign_loads` with the loads of `message`.
+  void handle_border_loads(RegionId source, const wire::BorderLoads& message);
 
   void handle_network_change() { planner_.handle_network_change(); }
   void handle_timer();
@@ -79,6 +81,7 @@ class Leadership {
   scheduler::Planner& planner_ = *owned_planner_;
   ForecastWorker forecast_;
   LoadRegistry loads_;
+  LoadRecovery recovery_{environment_, planner_};
   ProposalQueue proposals_;
   DownlinkQueue downlinks_;
   TransferService transfers_;
