@@ -16,8 +16,9 @@ constexpr int users_per_deadline_check = 1024;
 }  // namespace
 
 AdmissionService::AdmissionService(Environment& environment, scheduler::Planner& planner,
-                                   LoadRegistry& loads, LoadRecovery& recovery, ProposalQueue& proposals,
-                                   DownlinkQueue& downlinks, TransferService& transfers)
+                                   LoadRegistry& loads, LoadRecovery& recovery,
+                                   ProposalQueue& proposals, DownlinkQueue& downlinks,
+                                   TransferService& transfers)
     : environment_(environment),
       planner_(planner),
       loads_(loads),

@@ -24,8 +24,9 @@ struct RequestOrigin {
 
 class AdmissionService {
  public:
-  AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads, LoadRecovery& recovery,
-                   ProposalQueue& proposals, DownlinkQueue& downlinks, TransferService& transfers);
+  AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads,
+                   LoadRecovery& recovery, ProposalQueue& proposals, DownlinkQueue& downlinks,
+                   TransferService& transfers);
 
   /// Takes over an entry that an earlier leader decided. A later entry of the user replaces it.
   void load_entry(const LedgerEntry& entry);
@@ -87,7 +88,8 @@ class AdmissionService {
   /// Answers the request `sequence` with the redirect of the committed `entry`.
   void send_redirect(const LedgerEntry& entry, std::uint32_t sequence, AccessNodeId node);
   bool has_unsubmitted_users() const {
-    return !unregistered_users_.empty() || ranks_.has_due_review() || (!newcomers_.is_empty() && recovery_.has_all_loads());
+    return !unregistered_users_.empty() || ranks_.has_due_review() ||
+           (!newcomers_.is_empty() && recovery_.has_all_loads());
   }
   /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
   bool try_submit_next_user();

@@ -193,7 +193,8 @@ class Controller final : public Node, private raft::Host {
   }
 
   std::string save_snapshot() override {
-    return layout_.prepend_changes(foreign_loads_.append_loads(terminal_copies_.append_copies(ledger_.finish_snapshot())));
+    return layout_.prepend_changes(
+        foreign_loads_.append_loads(terminal_copies_.append_copies(ledger_.finish_snapshot())));
   }
 
   void load_snapshot(std::string_view snapshot) override {

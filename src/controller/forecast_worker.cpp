@@ -60,7 +60,8 @@ struct ForecastWorker::SharedState {
     }
     if (is_cancelled || !batch.is_periodic) return;
     forecast.advance_epoch(epoch);
-    if (batch.publishes_loads) batch.messages = borders.make_messages(epoch, batch.requesting_regions);
+    if (batch.publishes_loads)
+      batch.messages = borders.make_messages(epoch, batch.requesting_regions);
   }
 
   CapacityForecast forecast;

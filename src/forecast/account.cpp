@@ -121,7 +121,8 @@ void TileAccount::trim_quotas(Epoch epoch) {
   for (const Constraint constraint : all_constraints) {
     Quota& quota = quotas[to_index(constraint)];
     const double required = get_required(constraint, load);
-    const bool keeps_chunk = quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
+    const bool keeps_chunk =
+        quota.is_verified && required > 0 && epoch < quota.survey_epoch + chunk_lifetime_epochs;
     const double target = keeps_chunk ? get_target_quota(required, quota.limit) : required;
     if (target >= quota.reserved) continue;
     quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
