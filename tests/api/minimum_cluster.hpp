@@ -24,7 +24,8 @@ scheduler = { region_user_count = 20, snapshot_threshold_kib = 4 }
 }
 
 inline std::string make_split_toml(RegionId region, Time time) {
-  return fmt::format("changes = [{{ at_s = {}, action = \"split\", region = {} }}]", to_seconds(time), to_index(region));
+  return fmt::format("changes = [{{ at_s = {}, action = \"split\", region = {} }}]",
+                     to_seconds(time), to_index(region));
 }
 
 inline bool has_units(const wire::UserSnapshot& snapshot) {
