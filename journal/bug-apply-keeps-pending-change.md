@@ -14,3 +14,6 @@ one is pending. A node that the same update added earlier is kept.
 
 **Cost and limits.** On several machines, a cancellation needs an epoch less than 18 s after the retirement's. Otherwise one machine
 could run the command after the retirement, and add a node instead.
+
+A second independent model tester found that the fix compared only a cell's position, so a cell that was added again with another radius kept the old one.
+Only an identical cell now cancels a retirement (`CellWithAnotherRadiusReplacesOneThatIsAboutToRetire`).

@@ -255,9 +255,10 @@ class ScenarioUpdater {
         continue;
       }
       const double distance_km = get_surface_distance_km(cell->position, listed.position);
-      if (distance_km >= min_move_km && cell->lifetime.end_epoch <= epoch_) {
+      const bool differs = distance_km >= min_move_km || cell->radius_km != listed.radius_km;
+      if (differs && cell->lifetime.end_epoch <= epoch_) {
         cells.add_node(listed);
-      } else if (distance_km >= min_move_km || !cancel_retirement(*cell, changes_.added_cells)) {
+      } else if (differs || !cancel_retirement(*cell, changes_.added_cells)) {
         changes_.skipped_records.push_back(
             {update_.cell_file, listed.name, "is already a cell of the running cluster",
              fmt::format("{:.0f} km from its position, with radius_km = {}", distance_km,

@@ -86,6 +86,15 @@ TEST_F(NetworkUpdateTest, AdditionAtALaterEpochCancelsAPendingRetirement) {
   EXPECT_EQ(network.cells, original.cells);
 }
 
+TEST_F(NetworkUpdateTest, CellWithAnotherRadiusReplacesOneThatIsAboutToRetire) {
+  apply_update({.first_epoch = 300, .retired_nodes = {"cell:*"}});
+  apply_update({.first_epoch = 400,
+                .cell_file = directory.write_file(
+                    "resized.csv", "name,lat,lon,radius_km\nporto,41.15,-8.61,30\n")});
+  ASSERT_EQ(network.cells.size(), 2);
+  EXPECT_EQ(network.cells[1].radius_km, 30);
+}
+
 TEST_F(NetworkUpdateTest, AdditionAfterARetirementCreatesANewNode) {
   apply_update({.first_epoch = 300, .retired_nodes = {"cell:*"}});
   update_scenario(scenario, network,
