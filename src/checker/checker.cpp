@@ -29,18 +29,24 @@ struct CheckedRun {
   checker::ReportDigest digest;
 };
 
+void print_text(std::string_view text) {
+  fmt::print("{}", text);
+  std::fflush(stdout);
+}
+
+/// Prints the verdict if `format` is text.
 CheckedRun check_and_print(const checker::RunContext& context, VerdictFormat format) {
   CheckedRun run{analyze_run(context, Threading::all_cores, BoundsMode::computed)};
   run.report = make_report(context, run.findings);
   run.digest = checker::make_digest(run.report);
-  fmt::print("{}", format == VerdictFormat::json ? checker::serialize_report(run.report)
-                                                 : render_text(run.digest));
-  std::fflush(stdout);
+  if (format == VerdictFormat::text) print_text(render_text(run.digest));
   return run;
 }
 
+/// Also prints `report` if `format` is JSON.
 void write_reports(const OutputDirectory& output, const checker::Report& report,
-                   const std::string& html) {
+                   const std::string& html, VerdictFormat format) {
+  if (format == VerdictFormat::json) print_text(checker::serialize_report(report));
   history::write_file(output.get_json_report_path(), checker::serialize_report(report));
   history::write_file(output.get_html_report_path(), html);
 }
@@ -50,7 +56,7 @@ ExitStatus check_run(const checker::RecordedRun& recorded,
   const checker::RunContext context = recorded.make_context();
   const CheckedRun run = check_and_print(context, format);
   write_reports(OutputDirectory(output_directory), run.report,
-                render_html(context, run.findings, run.digest));
+                render_html(context, run.findings, run.digest), format);
   return run.digest.exit_status;
 }
 
@@ -108,10 +114,18 @@ ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
   }
   checker::ReportDigest digest = combine_verdicts(sections);
   digest.title = "Retained history: " + checker::describe_periods(windows, scenario.run.start);
-  if (format == VerdictFormat::text) fmt::print("\n{}\n{}\n", digest.title, digest.conclusion);
+  std::ranges::transform(history::list_recording_gaps(directories, windows),
+                         std::back_inserter(digest.recording_gaps), checker::describe_gap);
+  if (format == VerdictFormat::text) {
+    fmt::print("\n{}\n", digest.title);
+    for (const std::string& gap : digest.recording_gaps) fmt::print("Not checked: {}\n", gap);
+    print_text(digest.conclusion + "\n");
+  }
   checker::Report report = reports.empty() ? checker::Report::object() : reports.back();
+  report["verdict"] = digest.conclusion;
+  report["recording_gaps"] = digest.recording_gaps;
   report["windows"] = std::move(reports);
-  write_reports(output, report, render_windows_html(scenario.name, digest, sections));
+  write_reports(output, report, render_windows_html(scenario.name, digest, sections), format);
   return digest.exit_status;
 }
 

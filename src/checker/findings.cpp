@@ -77,6 +77,7 @@ class RunAnalysis {
   }
 
   void analyze_host(const RecordFile& file) {
+    if (std::ranges::count(context_.history.unrecorded_hosts, file.node.index) > 0) return;
     const UserSpan users = get_issued_users(context_.network, context_.world, file.node.index);
     const HostRecords host(file, context_.network, users);
     run_user_batches(context_, users, threading_,

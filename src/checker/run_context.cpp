@@ -25,6 +25,8 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
       ephemeris(network, epochs),
       transmissions(host_files, epochs),
       active_fades(epochs) {
+  for (const auto& [start, end] : history.unobserved_periods)
+    unobserved_epochs |= get_overlapped_epochs(TimeSpan{start, end});
   for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
     active_fades[epoch] = world.get_active_fades(epoch);
   }
@@ -36,6 +38,10 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     const QuorumHistory quorum = replay_quorum(network, history.summary, connectivity, region);
     no_quorum_times.push_back(quorum.excused_times -
                               find_slow_quorum_times(network, history, region));
+    if (region.parent) {
+      const Time split_time = get_epoch_start(std::min(region.first_epoch, epochs.end + 1));
+      no_quorum_times.back() = no_quorum_times.back() - TimeSpan{Time(0), split_time};
+    }
     controller_paths.push_back(find_controller_paths(
         network, history, connectivity, to_id<RegionId>(controller_paths.size()), quorum));
   }

@@ -30,6 +30,8 @@ void run_export(const ExportOptions& options) {
   if (history::is_state_directory(directories.front())) {
     fmt::print(stderr, "exported {}\n", recording.describe_coverage());
   }
+  for (const std::string& sentence : recording.list_missing_history())
+    fmt::print(stderr, "not exported: {}\n", sentence);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "core/identifiers.hpp"
@@ -24,6 +25,11 @@ struct RecordFile {
 struct RunHistory {
   RunSummary summary;
   std::vector<RecordFile> files;
+  /// The indexes of the terminal hosts whose machine recorded nothing in this window of a state
+  /// directory. Their files have no rows.
+  std::vector<std::uint32_t> unrecorded_hosts;
+  /// The start and end of each period in which their terminals can have held floors.
+  std::vector<std::pair<Time, Time>> unobserved_periods;
 };
 
 }  // namespace skylease

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "core/errors.hpp"
+#include "history/history_writer.hpp"
 
 namespace skylease::history {
 namespace {
@@ -17,6 +20,8 @@ using Segments = std::vector<Segment>;
 // The time that `explain` takes grows with both. A single segment can exceed them.
 constexpr Duration max_window_duration = 10min;
 constexpr std::uint64_t max_window_bytes = 512 << 20;
+// Running machines complete their segments one after another.
+constexpr Duration max_completion_skew = 2s;
 
 Segments read_complete_segments(const fs::path& state_directory) {
   if (!is_state_directory(state_directory)) {
@@ -32,7 +37,7 @@ Segments read_complete_segments(const fs::path& state_directory) {
     // Files cannot be joined across a missing segment, so it ends the session.
     if (std::exchange(previous_number, number) + 1 != number) first_contiguous_number = number;
     summary->session = std::max(summary->session, first_contiguous_number);
-    segments.push_back({directory, std::move(*summary)});
+    segments.push_back({directory, std::move(*summary), number});
   }
   return segments;
 }
@@ -65,22 +70,123 @@ std::vector<Window> join_segments(const Segments& segments, Duration max_duratio
   return windows;
 }
 
-std::vector<Window> intersect_windows(std::span<const Window> windows,
-                                      std::span<const Window> others) {
-  std::vector<Window> overlaps;
-  for (const Window& window : windows) {
-    for (const Window& other : others) {
-      Window overlap{std::max(window.start, other.start), std::min(window.end, other.end)};
-      const bool contains_epoch = overlap.end - overlap.start >= 2 * epoch_duration;
-      if (contains_epoch) overlaps.push_back(std::move(overlap));
+bool overlaps_window(const Segment& segment, const Window& window) {
+  return segment.summary.start < window.end && segment.summary.end > window.start;
+}
+
+/// Returns the element of `windows` that contains `time`, or null.
+const Window* find_window(std::span<const Window> windows, Time time) {
+  const auto next = std::ranges::upper_bound(windows, time, {}, &Window::end);
+  return next != windows.end() && next->start <= time ? &*next : nullptr;
+}
+
+/// Divides the time in which any of `terminal_machines` recorded at each start and end of a session,
+/// and at the limits of a window. `sessions` has those of each machine.
+std::vector<Window> divide_sessions(std::span<const Segments> terminal_machines,
+                                    std::span<const std::vector<Window>> sessions) {
+  std::set<Time> boundaries;
+  for (const Window& session : sessions | std::views::join)
+    boundaries.insert({session.start, session.end});
+  std::vector<std::vector<Window>> limited_windows;
+  for (const Segments& segments : terminal_machines) {
+    limited_windows.push_back(
+        join_segments(segments, max_window_duration, max_window_bytes / terminal_machines.size()));
+  }
+  std::vector<Window> windows;
+  for (auto start = boundaries.begin(); std::next(start) != boundaries.end(); ++start) {
+    const auto machine = std::ranges::find_if(
+        sessions, [&](const auto& each) { return find_window(each, *start) != nullptr; });
+    if (machine == sessions.end()) continue;
+    for (const Window& limited : limited_windows[machine - sessions.begin()]) {
+      Window window{std::max(*start, limited.start), std::min(*std::next(start), limited.end)};
+      const bool contains_epoch = window.end - window.start >= 2 * epoch_duration;
+      if (contains_epoch) windows.push_back(std::move(window));
     }
   }
-  return overlaps;
+  return windows;
+}
+
+/// Removes the windows that exist only because machines start and complete their segments one after
+/// another, unless they have a segment that no other window has.
+void remove_skew_windows(std::span<const Segments> terminal_machines,
+                         std::span<const std::vector<Window>> sessions,
+                         std::vector<Window>& windows) {
+  const auto is_skew_window = [&](const Window& window) {
+    return window.end - window.start <= max_completion_skew &&
+           std::ranges::any_of(
+               sessions, [&](const auto& each) { return !find_window(each, window.start); });
+  };
+  for (auto window = windows.begin(); window != windows.end();) {
+    const auto is_only_in_window = [&](const Segment& segment) {
+      const auto overlaps = [&](const Window& each) { return overlaps_window(segment, each); };
+      return overlaps(*window) && std::ranges::count_if(windows, overlaps) == 1;
+    };
+    const bool is_needed =
+        !is_skew_window(*window) ||
+        std::ranges::any_of(terminal_machines | std::views::join, is_only_in_window);
+    window = is_needed ? std::next(window) : windows.erase(window);
+  }
+}
+
+/// Returns why a machine has no complete segment after number `previous` and before number `next`.
+std::string describe_gap_cause(std::uint64_t previous, std::uint64_t next) {
+  if (previous + 1 == next) return "the machine was stopped, or its service had not resumed";
+  return fmt::format("{} incomplete or deleted",
+                     previous + 2 == next
+                         ? fmt::format("segment {} is", previous + 1)
+                         : fmt::format("segments {} to {} are", previous + 1, next - 1));
+}
+
+void add_recording_gaps(const fs::path& directory, const Window& recorded,
+                        std::vector<RecordingGap>& gaps) {
+  const std::vector<std::uint64_t> numbers = list_segment_numbers(directory);
+  const Segments segments = read_complete_segments(directory);
+  const Segment* previous = nullptr;
+  for (const Segment& segment : segments) {
+    const Time start = segment.summary.start;
+    if (previous && previous->summary.session != segment.summary.session) {
+      gaps.push_back({directory, previous->summary.end, start,
+                      describe_gap_cause(previous->number, segment.number)});
+    } else if (!previous && segment.number != numbers.front()) {
+      gaps.push_back({directory, Time::zero(), start, describe_gap_cause(0, segment.number)});
+    } else if (!previous && recorded.start + max_completion_skew < start) {
+      gaps.push_back({directory, recorded.start, start, describe_gap_cause(0, segment.number)});
+    }
+    previous = &segment;
+  }
+  const Time end = previous ? previous->summary.end : Time::zero();
+  if (const std::uint64_t next = previous ? previous->number + 1 : 1;
+      !numbers.empty() && numbers.back() >= next) {
+    gaps.push_back({directory, end, infinite_time,
+                    fmt::format("segment {} is still open, or was open at a crash", next)});
+  } else if (end + max_completion_skew < recorded.end) {
+    gaps.push_back({directory, end, infinite_time, "the machine was stopped"});
+  }
+}
+
+/// `segments` are those of a machine whose terminal hosts have no history in `window`.
+void add_unobserved_periods(const Segments& segments, Window& window) {
+  constexpr Duration max_silent_floor_duration = 2s;
+  constexpr Duration max_resumption_duration = 10s;
+  const auto next = std::ranges::find_if(
+      segments, [&](const Segment& segment) { return segment.summary.start >= window.end; });
+  const Segment* const previous = next == segments.begin() ? nullptr : &*std::prev(next);
+  // Without an incomplete segment after it, `previous` ended with `down`.
+  const bool was_stopped =
+      previous &&
+      (next != segments.end()
+           ? next->number
+           : list_segment_numbers(previous->directory.get_root().parent_path().parent_path()).back() +
+                 1) == previous->number + 1;
+  window.unobserved_periods.emplace_back(
+      window.start, was_stopped ? previous->summary.end + max_silent_floor_duration : window.end);
+  if (next != segments.end()) {
+    window.unobserved_periods.emplace_back(next->summary.start - max_resumption_duration,
+                                           window.end);
+  }
 }
 
 void add_outages(const Segments& overlapping, const Segment& newest, Window& window) {
-  // Running machines complete their segments one after another.
-  constexpr Duration max_completion_skew = 2s;
   const auto add_outage = [&](Time start, Time end) {
     if (start >= end) return;
     for (const RecordFile& file : newest.directory.list_record_files()) {
@@ -110,9 +216,10 @@ RunSummary join_summaries(const Segments& segments) {
 RunSummary summarize_window(const Window& window) {
   RunSummary summary;
   for (const Segments& segments : window.segments) {
-    if (!segments.empty()) merge_run_summary(join_summaries(segments), summary);
+    if (segments.empty()) continue;
+    merge_run_summary(join_summaries(segments), summary);
+    if (summary.policy.empty()) summary.policy = segments.front().summary.policy;
   }
-  summary.policy = window.segments.front().front().summary.policy;
   summary.start = window.start;
   summary.end = window.end;
   std::ranges::copy(window.outages, std::back_inserter(summary.faults));
@@ -132,6 +239,29 @@ void append_files(const Segments& segments, std::vector<RecordFile>& files) {
       entry->second = files.size();
       files.push_back(std::move(file));
     }
+  }
+  for (const auto& [node, index] : last_indexes) {
+    if (node.role != Role::terminal_host ||
+        files[index].continuation_paths.size() + 1 == segments.size()) {
+      continue;
+    }
+    throw InputError(fmt::format("the record file of {} is missing in a segment from {} to {}",
+                                 get_file_stem(node), segments.front().directory.get_root().string(),
+                                 segments.back().directory.get_root().string()));
+  }
+}
+
+/// Adds an empty file for each terminal host whose machine has no segment in `window`.
+void add_unrecorded_hosts(const Window& window, RunHistory& history) {
+  for (const FaultRecord& outage : window.outages) {
+    const NodeAddress node = outage.node.value();
+    if (node.role != Role::terminal_host ||
+        std::ranges::count(history.files, node, &RecordFile::node) > 0) {
+      continue;
+    }
+    RecordFile& file = history.files.emplace_back(RecordFile{node});
+    HistoryWriter(&file.contents).close();
+    history.unrecorded_hosts.push_back(node.index);
   }
 }
 
@@ -180,23 +310,42 @@ std::vector<Window> list_windows(std::span<const fs::path> state_directories) {
       std::stable_partition(machines.begin(), machines.end(), has_terminal_hosts));
   if (terminal_machines.empty()) return {};
 
-  std::vector<Window> windows = join_segments(machines.front(), max_window_duration,
-                                              max_window_bytes / terminal_machines.size());
-  for (const Segments& segments : terminal_machines) {
-    windows = intersect_windows(windows, join_segments(segments, Duration::max(), UINT64_MAX));
-  }
+  std::vector<std::vector<Window>> sessions;
+  for (const Segments& segments : terminal_machines)
+    sessions.push_back(join_segments(segments, Duration::max(), UINT64_MAX));
+  std::vector<Window> windows = divide_sessions(terminal_machines, sessions);
+  remove_skew_windows(terminal_machines, sessions, windows);
+  // A short window can fall between two segments.
+  std::erase_if(windows, [&](const Window& window) {
+    return std::ranges::none_of(terminal_machines | std::views::join, [&](const Segment& each) {
+      return overlaps_window(each, window);
+    });
+  });
+  const Window* previous = nullptr;
   for (Window& window : windows) {
     for (const Segments& segments : machines) {
-      std::ranges::copy_if(
-          segments, std::back_inserter(window.segments.emplace_back()), [&](const Segment& each) {
-            return each.summary.start < window.end && each.summary.end > window.start;
-          });
+      std::ranges::copy_if(segments, std::back_inserter(window.segments.emplace_back()),
+                           [&](const Segment& each) { return overlaps_window(each, window); });
       if (!segments.empty()) add_outages(window.segments.back(), segments.back(), window);
+      if (window.segments.back().empty() && window.segments.size() <= terminal_machines.size())
+        add_unobserved_periods(segments, window);
     }
+    window.continues_previous = previous && std::ranges::any_of(sessions, [&](const auto& each) {
+                                  const Window* session = find_window(each, window.start);
+                                  return session && session == find_window(each, previous->start);
+                                });
+    previous = &window;
   }
-  // A window of several machines can fall between two segments of the first.
-  std::erase_if(windows, [](const Window& window) { return window.segments.front().empty(); });
   return windows;
+}
+
+std::vector<RecordingGap> list_recording_gaps(std::span<const fs::path> state_directories,
+                                              std::span<const Window> windows) {
+  std::vector<RecordingGap> gaps;
+  for (const fs::path& directory : state_directories)
+    add_recording_gaps(directory, {windows.front().start, windows.back().end}, gaps);
+  std::ranges::stable_sort(gaps, {}, &RecordingGap::start);
+  return gaps;
 }
 
 bool is_retained(const Window& window) {
@@ -208,6 +357,8 @@ bool is_retained(const Window& window) {
 RunHistory load_window(const Window& window) {
   RunHistory history{summarize_window(window)};
   for (const Segments& segments : window.segments) append_files(segments, history.files);
+  add_unrecorded_hosts(window, history);
+  history.unobserved_periods = window.unobserved_periods;
   // A node that was dead or paused at a rotation has no file in the new segment.
   for (const FaultRecord& fault : history.summary.faults) {
     if (fault.node && fault.node->role == Role::access_node) history.files.push_back({*fault.node});
@@ -228,6 +379,8 @@ std::vector<LinkedSegment> link_segments(std::span<const Window> windows) {
           next.continues_previous = previous.summary.session == segment.summary.session;
           previous.is_continued = next.continues_previous;
           previous.precedes_gap = !next.continues_previous;
+          next.gap_start = previous.precedes_gap ? previous.summary.end : previous.gap_start;
+          next.gap_end = previous.precedes_gap ? segment.summary.start : previous.gap_end;
         }
         last_indexes[machine] = linked.size();
         linked.push_back(std::move(next));

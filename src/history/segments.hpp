@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "history/output_directory.hpp"
@@ -25,29 +26,51 @@ std::optional<RunSummary> read_segment_summary(const OutputDirectory& segment);
 struct Segment {
   OutputDirectory directory;
   RunSummary summary;
+  std::uint64_t number = 0;
 };
 
-/// A period in which all terminal hosts recorded, and that is short enough to be checked at once.
+/// A period in which the same terminal hosts recorded, and that is short enough to be checked at
+/// once.
 struct Window {
   Time start{};
   Time end{};
-  /// For each machine, the segments that overlap the period. The first list is not empty.
+  /// For each machine, the segments that overlap the period. At least one list is not empty.
   std::vector<std::vector<Segment>> segments;
   /// A `kill` for each node of a machine, wherever that machine has no history.
   std::vector<FaultRecord> outages;
+  /// Some terminal host recorded from the previous window to this one.
+  bool continues_previous = false;
+  std::vector<std::pair<Time, Time>> unobserved_periods;  ///< As in `RunHistory`.
+};
+
+/// A period in which one machine has no complete segment.
+struct RecordingGap {
+  std::filesystem::path state_directory;
+  Time start{};
+  Time end = infinite_time;
+  std::string cause;
 };
 
 /// Returns the windows of the complete segments in order of time. `state_directories` has one
 /// entry per machine.
 std::vector<Window> list_windows(std::span<const std::filesystem::path> state_directories);
+/// Returns the gaps from the start of the first of `windows` on, or from time 0 if an incomplete
+/// segment precedes that.
+std::vector<RecordingGap> list_recording_gaps(
+    std::span<const std::filesystem::path> state_directories, std::span<const Window> windows);
 /// Returns false once a running cluster has begun to delete one of the segments.
 bool is_retained(const Window& window);
+/// Throws InputError if a terminal host has a file in only some of its machine's segments.
 RunHistory load_window(const Window& window);
 
 struct LinkedSegment : Segment {
   bool continues_previous = false;  ///< Its opening rows repeat the state of the previous segment.
   bool is_continued = false;        ///< The next segment repeats its closing rows.
   bool precedes_gap = false;        ///< The machine has a later segment that does not continue it.
+  /// The end of the machine's last segment before the latest gap. Its closing rows have the links
+  /// and grants that had started by then.
+  std::optional<Time> gap_start;
+  Time gap_end{};
 };
 
 /// Returns each segment of `windows` once, in order of time.

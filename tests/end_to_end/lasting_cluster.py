@@ -144,12 +144,16 @@ class Cluster:
         assert values
         return sum(values)
 
-    def check_safety(self, *other_directories):
-        """Returns the report of each window. A loaded machine can break the other promises."""
+    def read_window_reports(self, *other_directories):
         result = self.run_program("check", "--json", self.directory, *other_directories,
                                   expected_statuses=(0, 1, 3))
-        reports = parse_json_sequence(result.stdout)
+        reports = json.loads(result.stdout)["windows"]
         assert reports, result.stderr
+        return reports
+
+    def check_safety(self, *other_directories):
+        """Returns the report of each window. A loaded machine can break the other promises."""
+        reports = self.read_window_reports(*other_directories)
         for report in reports:
             assert not any(report["violations"][name] for name in SAFETY_COUNTERS), report
         return reports

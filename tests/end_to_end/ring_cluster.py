@@ -3,7 +3,7 @@
 import collections
 import contextlib
 
-from lasting_cluster import Cluster, parse_json_sequence, write_scenario
+from lasting_cluster import Cluster, write_scenario
 
 NO_SPLITS = "scheduler.region_split_factor = 0\n"
 TWO_REGIONS = {
@@ -49,6 +49,5 @@ def read_samples(client, prefix):
 def sum_report_counters(cluster, key):
     """Stops the cluster, and sums the counters under `key` over the reports of all windows."""
     cluster.run_command("down")
-    result = cluster.run_program("check", "--json", cluster.directory, expected_statuses=(0, 1, 3))
-    return sum((collections.Counter(report[key]) for report in parse_json_sequence(result.stdout)),
+    return sum((collections.Counter(report[key]) for report in cluster.read_window_reports()),
                collections.Counter())

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/errors.hpp"
 #include "history/file_io.hpp"
 #include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
@@ -97,6 +98,32 @@ TEST(SegmentsTest, SegmentsAreLinkedAcrossWindowsButNotAcrossRestarts) {
       links,
       ElementsAre(FieldsAre(0min, false, true, false), FieldsAre(1s, false, false, false),
                   FieldsAre(6min, true, false, true), FieldsAre(13min, false, false, false)));
+}
+
+TEST(SegmentsTest, WindowsContinueWhileAnotherTerminalMachineIsDown) {
+  Machine first(terminal_host);
+  Machine second({Role::terminal_host, 1});
+  first.record_segment(0s, 10s);
+  first.restart_launcher();
+  first.record_segment(20s, 30s);
+  second.record_segment(0s, 31s);
+  const std::vector roots = {first.get_root(), second.get_root()};
+  ASSERT_THAT(list_spans(roots),
+              ElementsAre(FieldsAre(0s, 10s), FieldsAre(10s, 20s), FieldsAre(20s, 30s)));
+  const auto windows = history::list_windows(roots);
+  EXPECT_THAT(load_window(windows[1]).unrecorded_hosts, ElementsAre(0));
+  EXPECT_THAT(load_window(windows[2]).unrecorded_hosts, ElementsAre());
+  EXPECT_THAT(history::list_recording_gaps(roots, windows).at(0),
+              FieldsAre(first.get_root(), 10s, 20s, "segment 2 is incomplete or deleted"));
+}
+
+TEST(SegmentsTest, MissingFileOfATerminalHostInOneSegmentIsAnError) {
+  Machine machine(terminal_host);
+  for (const Time start : {0s, 10s, 20s}) machine.record_segment(start, start + 10s);
+  std::filesystem::remove(
+      history::get_segment_directory(machine.get_root(), 2).get_history_path(terminal_host, 0));
+  EXPECT_THROW(load_window(history::list_windows(std::vector{machine.get_root()}).at(0)),
+               InputError);
 }
 
 TEST(SegmentsTest, FaultThatSpansWindowsIsListedOnce) {

@@ -80,7 +80,11 @@ OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& g
 }
 
 EpochSet get_lost_epochs(const UserTimeline& user) {
-  return ((user.has_minimum() ? user.guaranteed : user.active) & user.usable) - user.served;
+  return (user.active & user.usable) - user.served;
+}
+
+EpochSet get_lost_minimum_epochs(const UserTimeline& user) {
+  return get_lost_epochs(user) & user.guaranteed;
 }
 
 Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {
@@ -100,12 +104,12 @@ Outage attribute_outage(const UserTimeline& user, EpochSpan epochs) {
   return outage;
 }
 
-std::vector<Outage> find_outages(const UserTimeline& user) {
+std::vector<Outage> find_outages(const UserTimeline& user, const EpochSet& lost_epochs) {
   std::vector<Outage> outages;
   const auto add_outages = [&](const EpochSet& epochs, OutageCause cause, const Outage& whole) {
     for (const EpochSpan span : epochs) outages.push_back({span, cause, whole.lost_grant});
   };
-  for (const EpochSpan lost : get_lost_epochs(user)) {
+  for (const EpochSpan lost : lost_epochs) {
     const Outage whole = attribute_outage(user, lost);
     const EpochSet without_notice = EpochSet(lost) - user.suspended;
     add_outages(user.suspended & lost, OutageCause::suspended, whole);

@@ -83,12 +83,14 @@ OutageCause find_grant_loss_cause(const UserTimeline& user, const GrantRecord& g
 
 /// Returns the active epochs in which the user had a usable access node and was not served.
 EpochSet get_lost_epochs(const UserTimeline& user);
+/// Returns those of them in which a minimum was owed.
+EpochSet get_lost_minimum_epochs(const UserTimeline& user);
 
 /// Returns the outage of one span of lost `epochs`, named after the event that started it.
 Outage attribute_outage(const UserTimeline& user, EpochSpan epochs);
 
-/// Partitions the lost epochs by cause, in ascending order.
-std::vector<Outage> find_outages(const UserTimeline& user);
+/// Partitions `lost_epochs` by cause, in ascending order.
+std::vector<Outage> find_outages(const UserTimeline& user, const EpochSet& lost_epochs);
 
 /// Returns the cause's description and the lost grant's access node and beam.
 std::string describe_outage(const UserTimeline& user, const Outage& outage);

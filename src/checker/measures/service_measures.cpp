@@ -96,7 +96,7 @@ void measure_availability(const UserTimeline& user, ServiceMeasures& measures) {
     measures.min_rate_users.add_value(epochs, 1);
     count_epochs(epochs.clip_to(measured), &AreaMeasures::min_rate_epochs);
   }
-  for (const Outage& outage : find_outages(user)) {
+  for (const Outage& outage : find_outages(user, get_lost_minimum_epochs(user))) {
     measures.lost_min_rate_users.add_value(outage.epochs, 1);
     const EpochSpan lost = outage.epochs.clip_to(measured);
     if (lost.is_empty()) continue;
@@ -221,6 +221,12 @@ std::optional<Duration> find_recovery_time(const UserTimeline& user, Time start)
   return end_epoch == user.context.epochs.end ? infinite_time : get_epoch_start(end_epoch) - start;
 }
 
+/// A user without a usable access node is late too. So is one that still waits at the end of the run.
+bool is_late_after_failure(const UserTimeline& user, Epoch epoch) {
+  return (user.active - user.working)
+      .contains_span(user.context.epochs.clip_to({epoch, epoch + max_storm_lost_epochs + 1}));
+}
+
 void measure_links(const UserTimeline& user, ServiceMeasures& measures) {
   measures.admitted_epochs += (user.admitted & user.context.measured_epochs).get_length();
   for (const LinkRecord& link : user.records.links) {
@@ -236,11 +242,9 @@ void measure_storms(const UserTimeline& user, const std::vector<LinkDrop>& drops
         !user.context.operating_times[to_index(drop.access_node)].contains(drop.time)) {
       StormMeasures& storm = measures.storms[{false, drop.access_node, drop.time}];
       ++storm.user_count;
-      if (const auto time = find_recovery_time(user, drop.time)) {
+      if (const auto time = find_recovery_time(user, drop.time))
         storm.recovery_times.add_sample(*time);
-        const Time deadline = get_epoch_start(get_epoch(drop.time) + max_storm_lost_epochs);
-        storm.late_user_count += *time > deadline - drop.time;
-      }
+      storm.late_user_count += is_late_after_failure(user, get_epoch(drop.time));
     }
   }
   for (const Setting& setting : find_settings(user)) {

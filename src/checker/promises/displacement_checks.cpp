@@ -191,7 +191,8 @@ class DisplacementCheck {
         return log.add_exemption(Exemption::preemption);
       }
       if (displacement.has_notice &&
-          count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam) {
+          (context_.unobserved_epochs.contains(displacement.epochs.start) ||
+           count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam)) {
         return log.add_exemption(Exemption::unobserved_preemption);
       }
       parts.push_back(fmt::format(
@@ -392,7 +393,9 @@ void check_displacements(const RunContext& context, const NeededUnitStore& neede
                 for (const Displacement& displacement :
                      std::span(displacements).first(end).subspan(start)) {
                   check.check_preemption(displacement, task_log);
-                  check.check_overcommit(displacement, task_log);
+                  // The earlier arrivals of a host without history can have filled the beam.
+                  if (!context.unobserved_epochs.contains(displacement.epochs.start))
+                    check.check_overcommit(displacement, task_log);
                 }
                 const std::scoped_lock lock(mutex);
                 log.merge_log(task_log);

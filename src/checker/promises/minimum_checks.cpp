@@ -114,7 +114,8 @@ class ShortfallCheck {
   EpochSet find_unserved_epochs(const EpochSet& waiting, bool applies_exemptions) {
     EpochSet unserved;
     for (const Wait& wait : shortfall_.waits) {
-      for (const EpochSpan suspended : EpochSet(wait.epochs) & shortfall_.suspended) {
+      for (const EpochSpan suspended :
+ (shortfall_.suspended & wait.epochs) - context_.unobserved_epochs) {
         for (Epoch epoch = suspended.start; epoch < suspended.end;) {
           const EpochSpan epochs = suspended.clip_to(get_window(epoch));
           for (const BestOffers& offers : find_best_offers(wait, epochs, applies_exemptions)) {
@@ -281,7 +282,7 @@ class ShortfallCheck {
 void collect_shortfall(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                        std::vector<Shortfall>& shortfalls) {
   if (!user.has_minimum()) return;
-  const EpochSet lost = get_lost_epochs(user);
+  const EpochSet lost = get_lost_minimum_epochs(user);
   if (lost.is_empty()) return;
   const EpochSet steady = find_steady_epochs(user, drops);
   const EpochSet periods = find_overdue_periods(user.context, lost, steady);

@@ -13,6 +13,7 @@ class AdmissionReplay {
     } else if (row.event == AdmissionEvent::released) {
       if (Exchange* exchange = find_pending_exchange()) exchange->pending.end = row.time;
       end_admission(row.time);
+      terms_.apply_release(row);
       unentitled_since_ = std::min(unentitled_since_, row.time);
       lowest_current_sequence_ = std::max(row.sequence, highest_requested_sequence_ + 1);
     } else if (row.event != AdmissionEvent::voided) {

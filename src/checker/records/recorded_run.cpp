@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checker/records/unrecorded_machines.hpp"
 #include "core/errors.hpp"
 #include "history/history_reader.hpp"
 #include "history/output_directory.hpp"
@@ -11,15 +12,6 @@
 
 namespace skylease::checker {
 namespace {
-
-/// Returns false if a machine's session ends between the two windows.
-bool are_contiguous(const history::Window& previous, const history::Window& next) {
-  return std::ranges::equal(
-      previous.segments, next.segments, [](const auto& earlier, const auto& later) {
-        return earlier.empty() || later.empty() ||
-               earlier.back().summary.session == later.front().summary.session;
-      });
-}
 
 Scenario parse_stored_scenario(const OutputDirectory& directory, std::string_view text) {
   try {
@@ -33,7 +25,30 @@ RecordedRun make_recorded_run(Scenario scenario, RunHistory history) {
   World world = make_world(scenario);
   Network network = make_network(scenario, world);
   add_external_users(history, network, world);
-  return {std::move(scenario), std::move(world), std::move(network), std::move(history)};
+  RecordedRun run{std::move(scenario), std::move(world), std::move(network), std::move(history)};
+  std::ranges::move(describe_missing_machines(run),
+                    std::back_inserter(run.history.summary.invalid_reasons));
+  return run;
+}
+
+/// A segment can outlast `window`, and then has the nodes and regions of later changes. A scenario
+/// keeps its earlier networks, so the newest one describes every segment.
+Scenario load_newest_scenario(const history::Window& window) {
+  std::optional<Scenario> newest;
+  std::string previous_text;
+  const auto get_version = [](const Scenario& scenario) {
+    return std::pair(scenario.revision, scenario.changes.size());
+  };
+  for (const std::vector<history::Segment>& segments : window.segments) {
+    if (segments.empty()) continue;
+    const OutputDirectory& last = segments.back().directory;
+    std::string text = last.read_serialized_scenario();
+    if (newest && text == previous_text) continue;
+    Scenario scenario = parse_stored_scenario(last, text);
+    if (!newest || get_version(scenario) > get_version(*newest)) newest = std::move(scenario);
+    previous_text = std::move(text);
+  }
+  return std::move(newest.value());
 }
 
 const history::Window& find_window(std::span<const history::Window> windows, UtcTime start,
@@ -100,9 +115,9 @@ RecordedRun load_recorded_run(const std::vector<std::filesystem::path>& director
 }
 
 RecordedRun load_recorded_window(const history::Window& window) {
-  const OutputDirectory& last = window.segments.front().back().directory;
-  return make_recorded_run(parse_stored_scenario(last, last.read_serialized_scenario()),
-                           history::load_window(window));
+  RunHistory history = history::load_window(window);
+  narrow_outages(window.outages, history);
+  return make_recorded_run(load_newest_scenario(window), std::move(history));
 }
 
 std::vector<history::Window> list_recorded_windows(
@@ -121,7 +136,7 @@ std::string describe_periods(std::span<const history::Window> windows, UtcTime s
   std::vector<TimeSpan> periods;
   for (std::size_t index = 0; index < windows.size(); ++index) {
     const history::Window& window = windows[index];
-    if (index == 0 || !are_contiguous(windows[index - 1], window)) {
+    if (index == 0 || !window.continues_previous) {
       periods.push_back({window.start, window.end});
     }
     periods.back().end = window.end;
@@ -133,6 +148,19 @@ std::string describe_periods(std::span<const history::Window> windows, UtcTime s
         fmt::format("{:.1f} to {:.1f} s", to_seconds(period.start), to_seconds(period.end)));
   }
   return fmt::format("{} after {}", fmt::join(texts, ", "), format_utc_time(start));
+}
+
+std::string describe_gap(const history::RecordingGap& gap) {
+  return fmt::format("{} has no history from {:.1f} s{}: {}", gap.state_directory.string(),
+                     to_seconds(gap.start),
+                     gap.end == infinite_time ? " on" : fmt::format(" to {:.1f} s", to_seconds(gap.end)),
+                     gap.cause);
+}
+
+std::vector<std::string> Recording::list_missing_history() const {
+  std::vector<std::string> sentences = describe_missing_machines(latest);
+  std::ranges::transform(gaps, std::back_inserter(sentences), describe_gap);
+  return sentences;
 }
 
 void Recording::visit_contexts(const std::function<void(const RunContext&)>& visit) const {
@@ -155,7 +183,8 @@ Recording load_recording(const std::vector<std::filesystem::path>& directories,
   }
   std::vector<history::Window> windows = list_recorded_windows(directories);
   RecordedRun latest = load_recorded_window(windows.back());
-  return {std::move(latest), std::move(windows)};
+  std::vector<history::RecordingGap> gaps = history::list_recording_gaps(directories, windows);
+  return {std::move(latest), std::move(windows), std::move(gaps)};
 }
 
 }  // namespace skylease::checker

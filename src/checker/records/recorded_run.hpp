@@ -38,13 +38,17 @@ std::vector<history::Window> list_recorded_windows(
 /// Returns a text such as "0.0 to 61.2 s, 75.0 to 90.3 s after 2025-01-01T00:00:00Z". Consecutive
 /// windows are one period.
 std::string describe_periods(std::span<const history::Window> windows, UtcTime start);
+std::string describe_gap(const history::RecordingGap& gap);
 
 /// What `export` and `explain` read.
 struct Recording {
   RecordedRun latest;
   /// Empty for an output directory, and if a time has selected one window.
   std::vector<history::Window> windows;
+  std::vector<history::RecordingGap> gaps;  ///< Empty if `windows` is.
 
+  /// Returns one sentence for each missing machine and each of `gaps`.
+  std::vector<std::string> list_missing_history() const;
   /// Calls `visit` for each window in order of time, or once for `latest`.
   void visit_contexts(const std::function<void(const RunContext&)>& visit) const;
   /// As `describe_periods`.

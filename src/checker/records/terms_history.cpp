@@ -29,14 +29,29 @@ bool has_lower_terms(const AdmissionRecord& row, const AdmissionRecord& referenc
 void TermsReplay::apply_request(const AdmissionRecord& row, bool is_admitted) {
   if (find_request(row)) return;
   unacknowledged_requests_.push_back(row);
+  first_request_sequence_ = std::min(first_request_sequence_, row.sequence);
+  if (const std::optional<Release> release = std::exchange(release_, std::nullopt);
+      release && row.sequence == released_sequence_ + 1) {
+    history_.link_limits.set_values(release->epoch,
+                                    std::max<int>(release->link_limit, row.max_links));
+  }
   if (is_admitted) {
     lower_values(history_.owed_rates_bps, get_epoch(row.time) + 1, row.min_rate_bps);
-  } else if (acknowledgement_ || unacknowledged_requests_.size() > 1) {
+  } else if (acknowledgement_ || unacknowledged_requests_.size() > 1 ||
+ history_.link_limits.get_steps().size() > 1) {
     raise_values<int>(history_.link_limits, get_epoch(row.time), row.max_links);
     history_.link_limits.set_values(get_epoch(row.time) + change_delay_epochs, row.max_links);
   } else {
     history_.link_limits = StepFunction<int>(row.max_links);
   }
+}
+
+void TermsReplay::apply_release(const AdmissionRecord& row) {
+  if (row.max_links == 0) return;
+  const Epoch epoch = get_epoch(row.time);
+  released_sequence_ = row.sequence;
+  release_ = {epoch, history_.link_limits.get_value(epoch)};
+  history_.link_limits.set_values(epoch, max_links_per_user);
 }
 
 void TermsReplay::apply_acknowledgement(const AdmissionRecord& row, bool was_admitted) {
@@ -67,15 +82,24 @@ void TermsReplay::apply_acknowledgement(const AdmissionRecord& row, bool was_adm
   history_.owed_rates_bps.set_values(was_admitted ? end_epoch : epoch, owed_bps);
   raise_values(history_.held_rates_bps, epoch, row.min_rate_bps);
   history_.held_rates_bps.set_values(end_epoch, row.min_rate_bps);
+  if (row.sequence < released_sequence_) return;  // The terminal ignores these terms.
   raise_values<int>(history_.link_limits, epoch, row.max_links);
   history_.link_limits.set_values(end_epoch, row.max_links);
 }
 
 bool TermsReplay::is_revocation(const AdmissionRecord& row) const {
   return acknowledgement_ && has_lower_terms(row, *acknowledgement_) &&
+         !may_state_unrecorded_terms(row) &&
          std::ranges::all_of(unacknowledged_requests_, [&](const AdmissionRecord& request) {
            return request.sequence > row.sequence || has_lower_terms(row, request);
          });
+}
+
+bool TermsReplay::may_state_unrecorded_terms(const AdmissionRecord& row) const {
+  const std::uint32_t next_sequence = acknowledgement_.value().sequence + 1;
+  // A refused change leaves the terms of an earlier request in force.
+  return next_sequence < first_request_sequence_ && row.sequence >= next_sequence &&
+         (row.sequence < first_request_sequence_ || row.change_refusal != AdmissionReason::none);
 }
 
 const AdmissionRecord* TermsReplay::find_request(const AdmissionRecord& row) const {

@@ -29,6 +29,9 @@ struct TermsHistory {
 class TermsReplay {
  public:
   void apply_request(const AdmissionRecord& row, bool is_admitted);
+  /// A terminal applies the `max_links` of its next request at once, but records it only when it
+  /// transmits. The limit is therefore unknown from a release until that row.
+  void apply_release(const AdmissionRecord& row);
   void apply_acknowledgement(const AdmissionRecord& row, bool was_admitted);
   /// True if `row` states a lower minimum or priority than the last acknowledgement, and than each
   /// request since.
@@ -39,7 +42,18 @@ class TermsReplay {
   TermsHistory take_history() { return std::move(history_); }
 
  private:
+  struct Release {
+    Epoch epoch = 0;
+    int link_limit = 0;
+  };
+
+  /// True if `row` can have the terms of a request that was undecided when the recording started.
+  bool may_state_unrecorded_terms(const AdmissionRecord& row) const;
+
   TermsHistory history_;
+  std::optional<Release> release_;  ///< Until the next request.
+  std::uint32_t released_sequence_ = 0;
+  std::uint32_t first_request_sequence_ = UINT32_MAX;
   std::optional<AdmissionRecord> acknowledgement_;
   boost::container::small_vector<AdmissionRecord, 1> unacknowledged_requests_;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "checker/measures/outages.hpp"
 #include "checker/records/link_events.hpp"
 #include "core/errors.hpp"
@@ -20,6 +22,16 @@ struct Event {
   TimeSpan times;  ///< `end` equals `start` for an instant.
   std::string_view kind;
   std::string description;
+  std::string_view end_reason;  ///< Of a link. A window can end before it is known.
+
+  /// Equal for the same event in the records of two windows.
+  auto get_key() const { return std::tie(times.start, kind, description); }
+};
+
+/// The rows with which a record file restates the state of a user after a rotation.
+struct OpeningRowCounts {
+  std::size_t admissions = 0;
+  std::size_t demand = 0;
 };
 
 TimeSpan to_time_span(EpochSpan epochs) {
@@ -61,9 +73,9 @@ void add_move_events(const UserTimeline& user, std::vector<Event>& events) {
   }
 }
 
-void add_recorded_events(const UserTimeline& user, std::vector<Event>& events) {
+void add_recorded_events(const UserTimeline& user, OpeningRowCounts skipped, std::vector<Event>& events) {
   add_move_events(user, events);
-  for (const AdmissionRecord& row : user.records.admissions) {
+  for (const AdmissionRecord& row : user.records.admissions.subspan(skipped.admissions)) {
     events.push_back({{row.time, row.time},
                       "admission",
                       fmt::format("{}, sequence {}{}", get_name(row.event), row.sequence,
@@ -77,14 +89,13 @@ void add_recorded_events(const UserTimeline& user, std::vector<Event>& events) {
     if (row.change_refusal != AdmissionReason::none)
       description += ", change refused" + format_reason(get_name(row.change_refusal));
   }
-  for (const DemandRecord& row : user.records.demand) {
+  for (const DemandRecord& row : user.records.demand.subspan(skipped.demand)) {
     events.push_back({{row.time, row.time}, "demand", format_rate(row.demand_bps)});
   }
   for (const LinkRecord& link : user.records.links) {
     events.push_back({{link.start, link.end},
                       "link",
-                      user.context.describe_access_node(link.access_node) +
-                          format_reason(get_name(link.end_reason))});
+                      user.context.describe_access_node(link.access_node), get_name(link.end_reason)});
   }
   for (const GrantRecord& grant : user.records.grants) {
     events.push_back({to_time_span({grant.start_epoch, grant.end_epoch}), "grant",
@@ -116,7 +127,7 @@ void add_derived_events(const UserTimeline& user, std::vector<Event>& events) {
                       user.context.describe_access_node(drop.access_node) +
                           (drop.planned ? " set" : " stopped being usable")});
   }
-  std::vector<Outage> outages = find_outages(user);
+  std::vector<Outage> outages = find_outages(user, get_lost_epochs(user));
   for (const EpochSpan epochs : user.active - user.usable) {
     const bool blocked = user.channel.get_path().get_segment(epochs.start).fade.blocked;
     outages.push_back(
@@ -176,7 +187,7 @@ Json describe_event(const Event& event) {
   return {{"start_s", to_seconds(start)},
           {"end_s", end == infinite_time ? Json() : Json(to_seconds(end))},
           {"kind", event.kind},
-          {"description", event.description}};
+          {"description", event.description + format_reason(event.end_reason)}};
 }
 
 std::string render_event(const Json& event) {
@@ -201,41 +212,57 @@ Time parse_run_time(const RunContext& context, std::string_view text) {
                   to_seconds(run_start), to_seconds(run_end)));
 }
 
-Json explain_window(const RunContext& context, UserId id, std::optional<Time> at) {
+/// Returns zeros unless `file` continues one of an earlier window, which has the original rows.
+OpeningRowCounts count_repeated_rows(const RecordFile& file, const HistoryReader& reader, UserId id,
+                                     std::span<const history::LinkedSegment> segments) {
+  const auto is_continuation = [&](const history::LinkedSegment& segment) {
+    return segment.continues_previous &&
+           segment.directory.get_root() == file.path.parent_path().parent_path();
+  };
+  OpeningRowCounts counts;
+  if (std::ranges::none_of(segments, is_continuation)) return counts;
+  const std::size_t end_block = reader.find_block(history::BlockType::opening_marker);
+  reader.visit_rows<AdmissionRecord>(
+      0, end_block, [&](const AdmissionRecord& row) { counts.admissions += row.user == id; });
+  reader.visit_rows<DemandRecord>(
+      0, end_block, [&](const DemandRecord& row) { counts.demand += row.user == id; });
+  return counts;
+}
+
+/// Returns the description of the user, and fills `events`.
+Json explain_window(const RunContext& context, UserId id, std::optional<Time> at,
+                    std::span<const history::LinkedSegment> segments, std::vector<Event>& events) {
   const Network& network = context.network;
-  const HostRecords host(*context.host_files[to_index(network.get_terminal_host(id))], network,
-                         {to_index(id), to_index(id) + 1});
+  const RecordFile& file = *context.host_files[to_index(network.get_terminal_host(id))];
+  const HostRecords host(file, network, {to_index(id), to_index(id) + 1});
   UserCursor cursor(host);
   Visibility visibility(context);
   const UserTimeline user(context, visibility, id, cursor.read_user_records(id));
-  std::vector<Event> events;
-  add_recorded_events(user, events);
+  add_recorded_events(user, count_repeated_rows(file, host.get_reader(), id, segments), events);
   add_derived_events(user, events);
-  std::ranges::stable_sort(events, {}, [](const Event& event) { return event.times.start; });
 
   Json explanation = describe_user(user, at ? get_epoch(*at) : context.epochs.start);
-  if (at) explanation["at"] = describe_state(user, events, *at);
-  explanation["events"] = Json::array();
-  for (const Event& event : events) {
-    if (at && (event.times.end < *at - context_window || event.times.start > *at + context_window))
-      continue;
-    explanation["events"].push_back(describe_event(event));
-  }
+  if (!at) return explanation;
+  explanation["at"] = describe_state(user, events, *at);
+  std::erase_if(events, [&](const Event& event) {
+    return event.times.end < *at - context_window || event.times.start > *at + context_window;
+  });
   return explanation;
 }
 
-/// Appends the events of one of several windows. An event that spans windows is cut at their
-/// boundaries, because each of them lists it.
-void append_window_events(const RunSummary& window, Json window_events, TimeSpan limits,
-                          Json& events) {
-  events.push_back(describe_event({{window.start, window.end}, "window", "recorded period"}));
-  for (Json& event : window_events) {
-    event["start_s"] = std::max(event["start_s"].get<double>(), to_seconds(limits.start));
-    if (event["end_s"].is_null() && limits.end != infinite_time)
-      event["end_s"] = to_seconds(limits.end);
-    if (!event["end_s"].is_null()) event["end_s"] = std::max(event["start_s"], event["end_s"]);
-    events.push_back(std::move(event));
+/// Ends the open `events` at `time`.
+void close_events(Time time, std::vector<Event>& events) {
+  for (Event& event : events) {
+    if (event.times.end == infinite_time) event.times.end = std::max(event.times.start, time);
   }
+}
+
+/// A segment or an event can span windows. The later window then has the event's latest state.
+void append_window_events(std::vector<Event> window_events, std::vector<Event>& events) {
+  std::set<decltype(events.front().get_key())> keys;
+  for (const Event& event : window_events) keys.insert(event.get_key());
+  std::erase_if(events, [&](const Event& event) { return keys.contains(event.get_key()); });
+  std::ranges::move(window_events, std::back_inserter(events));
 }
 
 }  // namespace
@@ -246,28 +273,36 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
     throw InputError(
         fmt::format("--user {}: expected a user from 0 to {}", to_index(id), user_count - 1));
   }
+  const std::uint32_t host_index = to_index(recording.latest.network.get_terminal_host(id));
+  const std::vector<history::LinkedSegment> segments = link_segments(recording.windows);
   Json explanation;
-  Json events = Json::array();
-  Time previous_end = Time::min();
+  std::vector<Event> events;
   recording.visit_contexts([&](const RunContext& context) {
-    if (!context.world.has_terminal(id)) return;
-    explanation = explain_window(context, id,
-                                 at ? std::optional(parse_run_time(context, *at)) : std::nullopt);
-    if (recording.windows.size() < 2) return;
     const RunSummary& window = context.history.summary;
-    const bool is_last = window.end == recording.windows.back().end;
-    append_window_events(window, std::move(explanation["events"]),
-                         {previous_end, is_last ? infinite_time : window.end}, events);
-    previous_end = window.end;
+    if (std::ranges::count(context.history.unrecorded_hosts, host_index) > 0) {
+      if (!at) return;
+      throw InputError(fmt::format("--at {}: terminal host {} of user {} has no history then", *at,
+                                   host_index, to_index(id)));
+    }
+    if (!context.world.has_terminal(id)) return;
+    std::vector<Event> window_events;
+    if (recording.windows.size() > 1)
+      window_events.push_back({{window.start, window.end}, "window", "recorded period"});
+    explanation =
+        explain_window(context, id, at ? std::optional(parse_run_time(context, *at)) : std::nullopt,
+                       segments, window_events);
+    if (window.end < recording.latest.history.summary.end) close_events(window.end, window_events);
+    append_window_events(std::move(window_events), events);
   });
   if (explanation.is_null()) {
     throw InputError(
         fmt::format("--user {}: no such terminal existed in the history, which covers {}",
                     to_index(id), recording.describe_coverage()));
   }
-  std::ranges::stable_sort(events.get_ref<Json::array_t&>(), {},
-                           [](const Json& event) { return event["start_s"].get<double>(); });
-  if (!events.empty()) explanation["events"] = std::move(events);
+  std::ranges::stable_sort(events, {}, [](const Event& event) { return event.times.start; });
+  explanation["events"] = Json::array();
+  for (const Event& event : events) explanation["events"].push_back(describe_event(event));
+  explanation["missing_history"] = recording.list_missing_history();
   explanation["period"] = recording.describe_coverage();
   return explanation;
 }
@@ -285,6 +320,8 @@ std::string render_explanation(const Json& explanation) {
       explanation["lat_deg"].get<double>(), explanation["lon_deg"].get<double>(),
       explanation["tile"].dump(), explanation["region"].dump());
   text += fmt::format("History read: {}\n", explanation["period"].get<std::string>());
+  for (const std::string sentence : explanation["missing_history"])
+    text += fmt::format("Not read: {}\n", sentence);
   if (explanation.contains("at")) {
     const Json& state = explanation["at"];
     text +=

@@ -152,6 +152,8 @@ std::string render_html(const RunContext& context, const Findings& findings,
 std::string render_windows_html(std::string_view scenario_name, const ReportDigest& digest,
                                 std::span<const WindowSection> sections) {
   std::string html = render_conclusion(digest);
+  if (!digest.recording_gaps.empty())
+    html += "<p>Not checked:</p>" + render_list(digest.recording_gaps);
   for (const WindowSection& section : sections) {
     html += fmt::format(
         "<details{}><summary>{:.1f} to {:.1f} s: <span "

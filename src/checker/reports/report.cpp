@@ -82,6 +82,7 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
   }
   report.update(Report{{"valid", invalid_reasons.empty()},
                        {"invalid_reasons", invalid_reasons},
+                       {"unrecorded_terminal_hosts", context.history.unrecorded_hosts},
                        {"scenario", context.scenario.name},
                        {"seed", run.seed},
                        {"policy", summary.policy},
@@ -286,7 +287,8 @@ void add_control_plane(const RunContext& context, const ControlPlaneMeasures& me
   report["stale_plans_rejected"] = measures.stale_plans_rejected;
   Report no_quorum = Report::array();
   for (std::size_t region = 0; region < context.no_quorum_times.size(); ++region) {
-    for (const auto [start, end] : context.no_quorum_times[region]) {
+    for (const auto [start, end] :
+         context.no_quorum_times[region] - TimeSpan{Time(0), context.history.summary.start}) {
       no_quorum.push_back({{"region", region},
                            {"start_ms", to_milliseconds(start)},
                            {"end_ms", to_milliseconds(end)}});

@@ -292,6 +292,12 @@ ReportDigest make_digest(const Report& report) {
   if (const std::string gap = format_dominant_coverage_gap(report); !gap.empty()) {
     digest.conclusion += "; " + gap;
   }
+  if (const auto hosts = report.value("unrecorded_terminal_hosts", std::vector<std::uint32_t>());
+      !hosts.empty()) {
+    digest.conclusion += fmt::format(
+        "; not checked: the users of terminal hosts {}, which have no history",
+        fmt::join(hosts, ", "));
+  }
   return digest;
 }
 

@@ -22,6 +22,7 @@ struct ReportDigest {
   std::string title;
   std::string conclusion;
   std::vector<std::string> invalid_reasons;
+  std::vector<std::string> recording_gaps;  ///< Only in the verdict on all windows.
   std::vector<PromiseVerdict> promises;
   std::vector<std::pair<std::string, std::string>> figures;  ///< Labels and values.
 };

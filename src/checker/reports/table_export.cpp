@@ -4,6 +4,7 @@
 #include <tbb/parallel_pipeline.h>
 
 #include <charconv>
+#include <set>
 
 #include "checker/measures/outages.hpp"
 #include "checker/parallel.hpp"
@@ -120,6 +121,24 @@ template <typename Record>
 constexpr bool is_per_user =
     requires(Record row) { row.user; } && !std::is_same_v<Record, FloorRecord>;
 
+// A terminal host that outlives a gap keeps the start of its links and grants, whose earlier part
+// the closing rows before the gap have. These return false if nothing of `row` remains.
+bool try_remove_exported_part(const history::LinkedSegment& segment, LinkRecord& row) {
+  if (row.start >= segment.gap_start.value_or(Time::min())) return true;
+  row.start = segment.gap_end;
+  return row.start < row.end;
+}
+
+bool try_remove_exported_part(const history::LinkedSegment& segment, GrantRecord& row) {
+  if (!row.adopted || row.received >= segment.gap_start.value_or(Time::min())) return true;
+  row.start_epoch = std::max(row.start_epoch, get_epoch(segment.gap_end));
+  return row.start_epoch < row.end_epoch;
+}
+
+bool try_remove_exported_part(const history::LinkedSegment& /*segment*/, auto& /*row*/) {
+  return true;
+}
+
 /// `segment` is null unless `files` belong to one of several exported segments.
 template <typename Record>
 void export_files(const ExportJob& job, std::span<const RecordFile* const> files,
@@ -143,7 +162,7 @@ void export_files(const ExportJob& job, std::span<const RecordFile* const> files
   job.write_parts(parts.size(), [&](std::size_t index, CsvBuffer& csv) {
     const auto [reader, blocks] = parts[index];
     reader->visit_rows<Record>(blocks.start, blocks.end, [&](Record row) {
-      if constexpr (is_per_user<Record>) {
+      if constexpr (requires { row.user; }) {
         if (!job.users.contains(to_index(row.user))) return;
       }
       if constexpr (std::is_same_v<Record, LinkRecord>) {
@@ -151,6 +170,7 @@ void export_files(const ExportJob& job, std::span<const RecordFile* const> files
           row.end = std::max(row.start, segment->summary.end);
         }
       }
+      if (segment && !try_remove_exported_part(*segment, row)) return;
       format_row(row, csv);
     });
   });
@@ -170,8 +190,17 @@ void export_selected_files(const ExportJob& job, std::span<const RecordFile> fil
   export_files<Record>(job, batch, segment);
 }
 
+/// Throws InputError if a file of a terminal host is missing.
+void require_host_files(const Recording& recording) {
+  const RecordedRun& latest = recording.latest;
+  find_host_files(latest.history, latest.network);
+  for (const history::Window& window : recording.windows)
+    find_host_files(load_window(window), latest.network);
+}
+
 template <typename Record>
 void export_records(const ExportJob& job) {
+  if constexpr (is_per_user<Record>) require_host_files(job.recording);
   if (job.recording.windows.empty()) {
     export_selected_files<Record>(job, job.recording.latest.history.files, nullptr);
   }
@@ -192,6 +221,9 @@ void export_windows(const ExportJob& job) {
 
 void export_users(const ExportJob& job) {
   const RecordedRun& latest = job.recording.latest;
+  const auto is_external = [](const Population& population) { return population.spec.external; };
+  if (std::ranges::any_of(latest.world.get_populations(), is_external))
+    require_host_files(job.recording);
   World world = job.recording.windows.empty() ? latest.world : make_world(latest.scenario);
   for (const history::Window& window : job.recording.windows) {
     add_external_users(load_window(window), latest.network, world);
@@ -218,7 +250,7 @@ void export_access_nodes(const ExportJob& job) {
 
 void export_faults(const ExportJob& job) {
   CsvBuffer csv;
-  const auto& [latest, windows] = job.recording;
+  const auto& [latest, windows, gaps] = job.recording;
   for (const FaultRecord& fault :
        windows.empty() ? latest.history.summary.faults : join_faults(windows)) {
     std::vector<std::string> peer_names(fault.peers.size());
@@ -259,15 +291,24 @@ void export_coverage(const ExportJob& job, const RunContext& context) {
 
 void export_tiles(const ExportJob& job, const RunContext& context) {
   write_channels(job, context, [&](UserId user, const UserChannel& channel, CsvBuffer& csv) {
+    const Network& network = context.network;
     for (const auto& [epochs, tile] : channel.get_path().tile_spans) {
-      csv.add_row(user, tile, context.network.get_tile_region(tile, epochs.start),
-                  get_epoch_start(epochs.start), get_epoch_start(epochs.end));
+      // Each split of the tile's region during the stay starts another row.
+      std::set<Epoch> boundaries = {epochs.start, epochs.end};
+      for (const Region* region = &network.get_region(network.get_tile_region(tile));
+           region->parent; region = &network.get_region(*region->parent)) {
+        if (epochs.contains(region->first_epoch)) boundaries.insert(region->first_epoch);
+      }
+      for (auto start = boundaries.begin(); *start < epochs.end; ++start) {
+        csv.add_row(user, tile, network.get_tile_region(tile, *start), get_epoch_start(*start),
+                    get_epoch_start(*std::next(start)));
+      }
     }
   });
 }
 
 void format_outages(const UserTimeline& user, CsvBuffer& csv) {
-  for (const Outage& outage : find_outages(user)) {
+  for (const Outage& outage : find_outages(user, get_lost_minimum_epochs(user))) {
     const EpochSpan epochs = outage.epochs.clip_to(user.context.measured_epochs);
     if (epochs.is_empty()) continue;
     csv.add_row(user.id, get_epoch_start(epochs.start), get_epoch_start(epochs.end),

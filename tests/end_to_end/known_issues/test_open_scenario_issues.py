@@ -55,36 +55,6 @@ def run_scenario(runner, settings, population, command="simulate", offset_deg=0,
     return run_file(runner, command, path)
 
 
-@mark_known_issue("export omits the users of a missing record file and exits with 0", strict=True)
-def test_export_rejects_missing_terminal_host_file(runner):
-    run_scenario(runner, "run = { duration_s = 5, users_per_host = 10 }", "count = 30")
-    (runner.directory / "history/terminal-host-1.0.records").unlink()
-    result = runner.run_program("export", runner.directory, "admissions", expected_statuses=(0, 2))
-    assert_promise(result.returncode == 2, f"{result.returncode = }")
-
-
-@mark_known_issue("explain omits a best-effort outage of a user with a later minimum", strict=True)
-def test_explain_does_not_report_served_without_rate(runner):
-    run_scenario(runner, """run.duration_s = 12
-faults = [{ at_s = 5, action = "kill", target = "busiest:users" }]
-service_changes = [{ population = "users", at_s = 10, min_rate_kbps = 512 }]""",
-                 'count = 4\nactivity = "always"')
-    states = [json.loads(runner.run_program("explain", runner.directory, "--user", user, "--at",
-                                            5.05, "--json").stdout)["at"] for user in range(4)]
-    statuses = [state["status"] for state in states if state["working_rate_bps"] == 0]
-    assert statuses
-    assert_promise("served" not in statuses, statuses)
-
-
-@mark_known_issue("report.html counts users without a usable node as served again", strict=True)
-def test_report_does_not_call_long_outage_restored(runner):
-    run_scenario(runner, """run.duration_s = 30
-faults = [{ at_s = 5, action = "kill", target = "gateway:*", duration_s = 20 }]""",
-                 'count = 30\nmin_rate_kbps = 128\nactivity = "always"')
-    text = "all served again within 2 epochs"
-    assert_promise(text not in (runner.directory / "report.html").read_text(), text)
-
-
 @mark_known_issue("check compares the ledgers with the answers only in simulations")
 def test_check_audits_ledgers_of_real_processes(runner):
     report = run_scenario(runner, "run.duration_s = 10", "count = 10", "run")
