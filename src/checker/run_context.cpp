@@ -24,6 +24,7 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
       connectivity(network, history.summary),
       ephemeris(network, epochs),
       transmissions(host_files, epochs),
+      node_lags(history),
       active_fades(epochs) {
   for (const auto& [start, end] : history.unobserved_periods)
     unobserved_epochs |= get_overlapped_epochs(TimeSpan{start, end});

@@ -7,6 +7,7 @@
 #include "checker/ground_truth/connectivity.hpp"
 #include "checker/ground_truth/controller_paths.hpp"
 #include "checker/ground_truth/ephemeris.hpp"
+#include "checker/ground_truth/node_lags.hpp"
 #include "checker/ground_truth/transmissions.hpp"
 #include "history/run_history.hpp"
 #include "scenario/scenario.hpp"
@@ -47,6 +48,7 @@ struct RunContext {
   Connectivity connectivity;
   Ephemeris ephemeris;
   Transmissions transmissions;
+  NodeLags node_lags;
   EpochVector<std::vector<ActiveFade>> active_fades;
   std::vector<TimeSet> operating_times;  ///< By access node: when it runs and reaches a gateway.
   std::vector<EpochSet> operating_epochs;

@@ -11,6 +11,8 @@
 #include "deployment/time_window.hpp"
 #include "terminal_host/terminal_host.hpp"
 
+#include "history/timer_lag.hpp"
+
 namespace skylease::simulator {
 namespace {
 
@@ -86,6 +88,8 @@ void VirtualProcess::run_until(Time end) {
     } else if (state_ == State::starting) {
       start_node();
     } else {
+      if (address_.role == Role::access_node)
+        history::record_timer_lag(now_, start - time, history_.get_sink());
       fire_timer();
     }
     if (!environment_.get_processing_time) continue;

@@ -83,6 +83,7 @@ TEST_F(DisplacementTest, OnlyAFaultOfTheServingNodeExcusesAMissedMap) {
 }
 
 TEST_F(DisplacementTest, LateMapIsReportedApartOnlyWhereComputingTakesTime) {
+  generator_lags.push_back({9950ms, 60ms});
   summary.models_cpu_time = true;
   EXPECT_EQ(count_exemptions(), (Counts{{"cpu_late_map", 1}}));
   summary.models_cpu_time = false;
@@ -90,6 +91,20 @@ TEST_F(DisplacementTest, LateMapIsReportedApartOnlyWhereComputingTakesTime) {
   summary.simulated = false;
   EXPECT_EQ(count_violations(), Counts{});
   EXPECT_THAT(check_run().text, testing::ContainsRegex("Exemptions used +cpu_late_map 1\n"));
+}
+
+TEST_F(DisplacementTest, LateMapNeedsARecordedLagThatLinksSurvive) {
+  summary.simulated = false;
+  EXPECT_EQ(count_violations(), one_displacement);
+  for (const auto& [time, lag, is_excused] : {std::tuple(9950ms, 9ms, false),
+                                              {9950ms, 10ms, true},
+                                              {8990ms, 10ms, false},
+                                              {10'000ms, 60ms, false},
+                                              {9950ms, 1200ms, true},
+                                              {9950ms, 1201ms, false}}) {
+    generator_lags = {{time, lag}};
+    EXPECT_EQ(count_violations(), is_excused ? Counts{} : one_displacement) << lag.count();
+  }
 }
 
 TEST_F(DisplacementTest, FalseAnnouncementOfNoGatewayIsNoExcuse) {

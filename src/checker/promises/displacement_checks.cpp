@@ -90,6 +90,18 @@ bool has_map_fault(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
          });
 }
 
+/// Whether `node` or the user's host recorded a lag that can have delayed the maps for `epoch`.
+bool has_recorded_lag(const UserTimeline& user, AccessNodeId node, Epoch epoch) {
+  const RunSummary& summary = user.context.history.summary;
+  if (summary.simulated && !summary.models_cpu_time) return false;
+  const NodeLags& lags = user.context.node_lags;
+  const NodeAddress host = to_address(user.context.network.get_terminal_host(user.id));
+  const TimeSpan recent = {get_epoch_start(epoch - fault_effect_epochs), get_epoch_start(epoch)};
+  const TimeSpan renewal = {get_epoch_start(epoch - 1), recent.end};
+  return (lags.was_late(to_address(node), recent) || lags.was_late(host, recent)) &&
+         !lags.was_stopped(to_address(node), renewal) && !lags.was_stopped(host, renewal);
+}
+
 /// Whether `grant` could not work in `epoch` for a reason that the network cannot predict.
 bool has_failed_unplanned(const UserTimeline& user, const GrantRecord& grant, Epoch epoch) {
   const std::optional<OutageCause> cause = find_physical_cause(user, get_beam(grant), epoch);
@@ -154,14 +166,13 @@ std::optional<Exemption> find_exemption(const UserTimeline& user,
                                         const Displacement& displacement) {
   const Epoch epoch = displacement.epochs.start;
   if (!user.exemptions.token_epochs.contains(epoch)) return Exemption::no_valid_token;
-  const RunSummary& summary = user.context.history.summary;
   for (const LostBeam& lost : displacement.lost_beams) {
     const bool is_map_late = lost.cause == OutageCause::missed_grant_map;
     if (is_map_late && has_map_fault(user, lost.beam.node, epoch)) return Exemption::delayed_map;
     // A node that has just lost its gateways sends `no_gateway` instead of a renewal.
     if (lost.cause == OutageCause::gateway_loss) return Exemption::delayed_map;
     if (has_replacement_failed(user, lost, epoch)) return Exemption::failed_replacement;
-    if (is_map_late && (!summary.simulated || summary.models_cpu_time))
+    if (is_map_late && has_recorded_lag(user, lost.beam.node, epoch))
       return Exemption::cpu_late_map;
   }
   return std::nullopt;

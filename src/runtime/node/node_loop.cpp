@@ -11,6 +11,7 @@
 #include "access_node/access_node.hpp"
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
+#include "history/timer_lag.hpp"
 #include "runtime/node/timer_gate.hpp"
 #include "runtime/system/child_process.hpp"
 #include "terminal_host/terminal_host.hpp"
@@ -82,6 +83,7 @@ void NodeLoop::run_node(Node& node) {
   TimerGate timer_gate(get_record_time(), resources_.role == Role::terminal_host
                                               ? host_timer_deferral
                                               : TimerGate::max_deferral);
+  Time previous_timer_end = get_record_time();
   node.set_draining(is_draining_);
   while (!is_stopping_) {
     flush_output(node);
@@ -106,7 +108,15 @@ void NodeLoop::run_node(Node& node) {
     if (timer_gate.should_fire_timer(now, timer <= now + clock_offset_, oldest_arrival)) {
       if (now > 0s && timer < now + clock_offset_ - late_timer_threshold) ++late_timer_count_;
       node.handle_timer();
-      if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
+      if (resources_.role == Role::access_node) {
+        flush_output(node);
+        const Time end = get_record_time();
+        // A timer that was set to the past was not due before the previous one fired.
+        const Time due_time =
+            std::max(timer, std::exchange(previous_timer_end, end) + clock_offset_) - clock_offset_;
+        history::record_timer_lag(end, end - due_time, resources_.history.get_writer());
+        trim_heap_if_due(node, now);
+      }
     }
   }
   stop_node(node);

@@ -1,0 +1,32 @@
+"""`check` excuses a missed renewal on real processes only with a recorded lag."""
+
+import os
+import signal
+import time
+
+from lasting_cluster import Cluster, write_scenario
+from process_cluster import find_node_processes
+
+
+def stop_access_nodes(program, directory, duration_s):
+    """Returns the report of a cluster whose access nodes stop without a recorded fault."""
+    with Cluster(program, directory / "state", write_scenario(directory)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
+        pids = [pid for name, pid in find_node_processes(cluster.directory).items()
+                if name.startswith("access-node")]
+        for signal_number, delay_s in (signal.SIGSTOP, duration_s), (signal.SIGCONT, 1.5):
+            for pid in pids:
+                os.kill(pid, signal_number)
+            time.sleep(delay_s)
+        (report,) = cluster.read_window_reports()
+        return report
+
+
+def test_stopped_access_nodes_are_not_excused_as_cpu_shortage(program, tmp_path):
+    assert stop_access_nodes(program, tmp_path, 1.5)["violations"]["displaced_minimum"] > 0
+
+
+def test_short_lag_of_access_nodes_is_recorded(program, tmp_path):
+    assert stop_access_nodes(program, tmp_path, 0.4)["excused"]["cpu_late_map"] > 0
