@@ -9,9 +9,11 @@
 #include "checker/promises/displacement_checks.hpp"
 #include "checker/promises/double_grants.hpp"
 #include "checker/promises/grant_checks.hpp"
+#include "checker/promises/granted_terms.hpp"
 #include "checker/promises/lease_checks.hpp"
 #include "checker/promises/ledger_audit.hpp"
 #include "checker/promises/minimum_checks.hpp"
+#include "checker/promises/rank_checks.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -54,6 +56,7 @@ class RunAnalysis {
   Findings take_findings() {
     analyze_hosts();
     compare_holdings();
+    granted_terms_.check_terms(control_plane_.terms, findings_.violations);
     findings_.service.unserved_users_at_end += check_shortfalls(
         context_, needed_units_, std::move(shortfalls_), threading_, findings_.violations);
     check_displacements(context_, needed_units_, held_units_, observation_gaps_,
@@ -100,6 +103,7 @@ class RunAnalysis {
     ObservationGapStore::Writer observation_gaps(observation_gaps_);
     ServiceMeasures service(context_);
     ViolationLog violations;
+    GrantedTerms granted_terms;
     std::vector<Shortfall> shortfalls;
     std::vector<Displacement> displacements;
     for (const auto& [tile, id] : sorted_users) {
@@ -108,6 +112,8 @@ class RunAnalysis {
       check_grants(user, control_plane_.terms, violations);
       check_deadlines(user, drops, violations);
       check_leases(user, violations);
+      check_ranks(user, violations);
+      granted_terms.add_grants(user.records.grants);
       ledgers_.check_user(user, violations);
       collect_shortfall(user, drops, shortfalls);
       collect_displacements(user, displacements, violations);
@@ -124,6 +130,7 @@ class RunAnalysis {
     const std::scoped_lock lock(mutex_);
     findings_.violations.merge_log(violations);
     findings_.service.merge_measures(service);
+    granted_terms_.merge_terms(granted_terms);
     std::ranges::move(shortfalls, std::back_inserter(shortfalls_));
     std::ranges::move(displacements, std::back_inserter(displacements_));
   }
@@ -158,7 +165,8 @@ class RunAnalysis {
   NeededUnitStore needed_units_;
   HeldUnitStore held_units_;
   ObservationGapStore observation_gaps_;
-  std::mutex mutex_;  ///< Guards `shortfalls_`, `displacements_` and `findings_`.
+  std::mutex mutex_;  ///< Guards the next four members.
+  GrantedTerms granted_terms_;
   std::vector<Shortfall> shortfalls_;
   std::vector<Displacement> displacements_;
   Findings findings_;

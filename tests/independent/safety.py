@@ -193,6 +193,12 @@ def find_overcommits(history):
     decided = refusals[~refusals.reason.isin(["commit_timeout"])]
     last_refusal = decided.groupby("user").sequence.max()
     pending_users = last_request.index[last_request.sub(last_refusal, fill_value=0) > 0]
+    # A release leaves its request undecided, whatever the answer to a later one.
+    rows = pd.concat([select_events(history, "request", "released"), decided])
+    rows = rows.sort_values("time_ms", kind="stable")
+    follows_request = rows.groupby("user").event.shift() == "request"
+    pending_users = pending_users.union(
+        rows.user[(rows.event == "released") & follows_request].unique())
     entitled_users = pending_users.union(select_events(history, "admitted").user.unique())
     return grants[(grants.unit_count > 0) & ~(exists & grants.user.isin(entitled_users))]
 

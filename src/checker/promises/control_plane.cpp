@@ -207,6 +207,7 @@ class ControlPlaneScan {
 
 Term AcceptedTerms::add_accepted_plan(const PlanRecord& plan) {
   const Term highest_term = get_highest_term(plan.access_node, plan.region, infinite_time);
+  last_plan_times_[{plan.access_node, plan.region, plan.term}] = plan.time;
   if (plan.term > highest_term) first_plans_[to_index(plan.access_node)].push_back(plan);
   return highest_term;
 }

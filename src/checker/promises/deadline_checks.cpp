@@ -43,6 +43,20 @@ void check_answers(const UserTimeline& user, ViolationLog& log) {
   }
 }
 
+/// A `commit_timeout` decides nothing, so a working quorum still owes a committed answer.
+void check_decisions(const UserTimeline& user, ViolationLog& log) {
+  constexpr Duration decision_timeout = 20s;
+  if (user.admission.timed_out_times.is_empty()) return;
+  for (const TimeSpan undecided :
+       user.admission.timed_out_times & to_times(user.enforced & user.connected)) {
+    if (undecided.get_length() <= user.context.scale_deadline(decision_timeout)) continue;
+    log.add_violation(ViolationKind::unanswered_request,
+                      {undecided.start, user.id, std::nullopt,
+                       fmt::format("got only commit_timeout for {:.3f} s with a path to the quorum",
+                                   to_seconds(undecided.get_length()))});
+  }
+}
+
 void check_admission_kept(const UserTimeline& user, ViolationLog& log) {
   const AdmissionHistory& admission = user.admission;
   for (const AdmissionRecord& answer : admission.revoking_answers) {
@@ -148,15 +162,33 @@ bool is_restore_overdue(const UserTimeline& user, const LinkDrop& drop, EpochSpa
          user.channel.find_unusable_epochs(clock, get_excluded_epochs).is_empty();
 }
 
-/// The restore after `drop` is overdue at the end of `clock`, which started with the drop.
+/// Returns the first time from `drop` on from which another access node is usable for 2 s, unless a
+/// working grant or a release precedes the end of those.
+std::optional<Time> find_overdue_clock_start(const UserTimeline& user, const LinkDrop& drop) {
+  const EpochSpan first_clock = get_restore_clock(user.context, drop.time);
+  if (is_restore_overdue(user, drop, first_clock, /*applies_exemptions=*/false)) return drop.time;
+  const std::optional<EpochSpan> wait =
+      (user.admitted - user.working).find_span(get_epoch(drop.time));
+  if (!wait || wait->end <= first_clock.end) return std::nullopt;
+  const EpochSpan epochs = {first_clock.start, wait->end};
+  const EpochSet without_alternative = user.channel.find_unusable_epochs(
+      epochs,
+      [&](AccessNodeId node) { return node == drop.access_node ? EpochSet(epochs) : EpochSet(); });
+  const std::optional<Epoch> start =
+      (EpochSet(epochs) - without_alternative)
+          .find_run(epochs.start, get_restore_clock(user.context, Time(0)).get_length());
+  return start ? std::optional(get_epoch_start(*start)) : std::nullopt;
+}
+
+/// The restore after `drop` is overdue at the end of `clock`, which started at `clock_start`.
 std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const LinkDrop& drop,
-                                                EpochSpan clock) {
+                                                Time clock_start, EpochSpan clock) {
   const std::optional<Time> start = user.exemptions.quorum_times.find_run(
-      drop.time, user.context.scale_deadline(restore_timeout));
+      clock_start, user.context.scale_deadline(restore_timeout));
   if (!start) return Exemption::no_quorum;
   if (!is_restore_overdue(user, drop, get_restore_clock(user.context, *start),
                           /*applies_exemptions=*/true)) {
-    return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
+    return *start > clock_start ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
   if ((user.active & clock).find_run(clock.start, new_demand_epochs + 1) ||
@@ -186,9 +218,10 @@ std::string describe_alternatives(const UserTimeline& user, const LinkDrop& drop
 }
 
 void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog& log) {
-  const EpochSpan clock = get_restore_clock(user.context, drop.time);
-  if (!is_restore_overdue(user, drop, clock, /*applies_exemptions=*/false)) return;
-  if (const auto exemption = find_restore_exemption(user, drop, clock))
+  const std::optional<Time> clock_start = find_overdue_clock_start(user, drop);
+  if (!clock_start) return;
+  const EpochSpan clock = get_restore_clock(user.context, *clock_start);
+  if (const auto exemption = find_restore_exemption(user, drop, *clock_start, clock))
     return log.add_exemption(*exemption);
   const std::optional<EpochSpan> next = user.working.find_next_span(clock.end);
   log.add_violation(
@@ -213,6 +246,7 @@ void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog&
 void check_deadlines(const UserTimeline& user, const std::vector<LinkDrop>& drops,
                      ViolationLog& log) {
   check_answers(user, log);
+  check_decisions(user, log);
   check_admission_kept(user, log);
   for (const LinkDrop& drop : drops) check_restore(user, drop, log);
 }

@@ -124,19 +124,24 @@ void check_versions(const UserTimeline& user, const AcceptedTerms& terms, Violat
 }
 
 /// A grant can overtake an acknowledgement, and the recording can end between the two. A
-/// `commit_timeout` leaves its request undecided.
+/// `commit_timeout` leaves its request undecided, and so does a release.
 bool may_be_admitted(const UserTimeline& user, Time time) {
-  const AdmissionHistory& admission = user.admission;
-  const auto is_undecided = [&](const Exchange& exchange) {
-    return std::ranges::none_of(user.records.admissions, [&](const AdmissionRecord& row) {
-      return row.event == AdmissionEvent::refused &&
-             row.reason != AdmissionReason::commit_timeout && row.sequence >= exchange.sequence;
-    });
-  };
-  return admission.acknowledgement || admission.starts_with_release ||
-         std::ranges::any_of(admission.exchanges, [&](const Exchange& exchange) {
-           return exchange.pending.start <= time && (!exchange.answered || is_undecided(exchange));
-         });
+  if (user.admission.acknowledgement || user.admission.starts_with_release) return true;
+  std::uint32_t sequence = 0;
+  bool is_undecided = false;
+  for (const AdmissionRecord& row : user.records.admissions) {
+    if (row.event == AdmissionEvent::request && row.time <= time) {
+      sequence = row.sequence;
+      is_undecided = true;
+    } else if (row.event == AdmissionEvent::released && is_undecided) {
+      return true;
+    } else if (row.event == AdmissionEvent::refused &&
+               row.reason != AdmissionReason::commit_timeout &&
+               row.sequence >= sequence) {
+      is_undecided = false;
+    }
+  }
+  return is_undecided;
 }
 
 void check_entitlement(const UserTimeline& user, const GrantRecord& grant, ViolationLog& log) {

@@ -4,6 +4,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "checker/ground_truth/tile_owners.hpp"
 #include "core/errors.hpp"
 #include "history/enum_names.hpp"
 
@@ -56,6 +57,37 @@ void check_leaks(const UserTimeline& user, TimeSpan unentitled, ViolationLog& lo
   }
 }
 
+/// Finds a region that keeps planning for a user in the tiles of another region.
+void check_transfers(const UserTimeline& user, ViolationLog& log) {
+  constexpr Epoch transfer_epochs = 10s / epoch_duration;
+  const RunContext& context = user.context;
+  if (context.network.regions.size() == 1) return;
+  boost::container::flat_map<RegionId, EpochSet> owned_epochs;
+  for (const TileSpan& span : user.channel.get_path().tile_spans) {
+    for (const auto& [region, epochs] : list_tile_owners(context, span.tile, span.epochs))
+      owned_epochs[region].add_span(epochs);
+  }
+  for (const GrantRecord& grant : user.records.grants) {
+    const EpochSpan granted = context.epochs.clip_to({grant.start_epoch, grant.end_epoch});
+    if (grant.origin == GrantOrigin::restore || grant.units.unit_count == 0 || !grant.adopted ||
+        granted.is_empty() || owned_epochs[grant.region].contains_span(granted)) {
+      continue;
+    }
+    const EpochSet foreign = (get_leader_path_epochs(context, grant) & user.admitted &
+                              user.enforced & user.connected) -
+                             owned_epochs[grant.region];
+    const std::optional<Epoch> start =
+        foreign.find_run(granted.start - transfer_epochs, transfer_epochs + 1);
+    if (!start || *start + transfer_epochs >= granted.end) continue;
+    return log.add_violation(
+        ViolationKind::leaked_lease,
+        {get_epoch_start(*start + transfer_epochs), user.id, grant.access_node,
+         fmt::format("version {} is planned by region {}, whose tiles the user has not been in "
+                     "since epoch {}",
+                     grant.version, to_index(grant.region), *start)});
+  }
+}
+
 bool is_claim(const GrantRecord& grant) {
   return grant.origin == GrantOrigin::restore && grant.units.unit_count > 0;
 }
@@ -94,6 +126,7 @@ void check_claims(const UserTimeline& user, ViolationLog& log) {
 void check_leases(const UserTimeline& user, ViolationLog& log) {
   for (const TimeSpan unentitled : user.admission.unentitled_times)
     check_leaks(user, unentitled, log);
+  check_transfers(user, log);
   check_claims(user, log);
 }
 

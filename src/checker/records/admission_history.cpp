@@ -13,6 +13,7 @@ class AdmissionReplay {
     } else if (row.event == AdmissionEvent::released) {
       if (Exchange* exchange = find_pending_exchange()) exchange->pending.end = row.time;
       end_admission(row.time);
+      end_timeouts(row.time);
       terms_.apply_release(row);
       unentitled_since_ = std::min(unentitled_since_, row.time);
       lowest_current_sequence_ = std::max(row.sequence, highest_requested_sequence_ + 1);
@@ -23,6 +24,7 @@ class AdmissionReplay {
 
   AdmissionHistory take_history() {
     end_admission(infinite_time);
+    end_timeouts(infinite_time);
     start_entitlement(infinite_time);
     history_.terms = terms_.take_history();
     return std::move(history_);
@@ -57,6 +59,7 @@ class AdmissionReplay {
       update_rank(row);
     }
     if (row.sequence < lowest_current_sequence_) return;
+    track_timeouts(row);
     if (Exchange* exchange = find_pending_exchange();
         exchange != nullptr && row.sequence >= exchange->sequence) {
       exchange->pending.end = row.time;
@@ -64,6 +67,7 @@ class AdmissionReplay {
     }
     if (row.event == AdmissionEvent::admitted) {
       check_acknowledged_terms(row);
+      check_admission_epoch(row);
       terms_.apply_acknowledgement(row, is_admitted());
       update_rank(row);
       start_entitlement(row.time);
@@ -90,6 +94,31 @@ class AdmissionReplay {
     // A host that restarts from an old disk can repeat terms that the user has replaced since.
     if (!is_admitted() || request->min_rate_bps > terms_.get_highest_min_rate_bps())
       history_.partial_answers.emplace_back(row, *request);
+  }
+
+  void check_admission_epoch(const AdmissionRecord& row) {
+    // An increase can commit and be replaced by another change before its answer arrives.
+    const bool may_be_raised = terms_.may_have_raised_minimum(row);
+    if (!is_admitted() || (may_be_raised && row.admission_epoch == 0)) admission_epoch_ = 0;
+    if (admission_epoch_ != 0 && row.admission_epoch > admission_epoch_ && row.min_rate_bps > 0 &&
+        !may_be_raised) {
+      history_.demotions.emplace_back(admission_epoch_, row);
+    }
+    admission_epoch_ = std::max(admission_epoch_, row.admission_epoch);
+  }
+
+  void track_timeouts(const AdmissionRecord& row) {
+    if (row.reason == AdmissionReason::commit_timeout) {
+      if (!first_timeout_) first_timeout_ = row;
+    } else if ((row.event == AdmissionEvent::admitted || row.event == AdmissionEvent::refused) &&
+               first_timeout_ && row.sequence >= first_timeout_->sequence) {
+      end_timeouts(row.time);
+    }
+  }
+
+  void end_timeouts(Time time) {
+    if (first_timeout_) history_.timed_out_times.add_span({first_timeout_->time, time});
+    first_timeout_.reset();
   }
 
   /// A rank applies from the epoch of its row, and a lowered one `rank_delay_epochs` later. The
@@ -129,6 +158,8 @@ class AdmissionReplay {
 
   AdmissionHistory history_;
   TermsReplay terms_;
+  Epoch admission_epoch_ = 0;  ///< The latest of this admission; 0 if no answer has stated it.
+  std::optional<AdmissionRecord> first_timeout_;
   Time admitted_since_ = infinite_time;
   Time suspended_since_ = infinite_time;
   Time unentitled_since_ = infinite_time;

@@ -41,6 +41,11 @@ struct AdmissionHistory {
   std::vector<AdmissionRecord> revoking_answers;
   /// Other acknowledgements of lower terms than requested, each with its request.
   std::vector<std::pair<AdmissionRecord, AdmissionRecord>> partial_answers;
+  /// Acknowledgements of a later admission epoch for a minimum that was not raised, each after the
+  /// previous epoch.
+  std::vector<std::pair<Epoch, AdmissionRecord>> demotions;
+  /// From each first `commit_timeout` to the next committed answer or release.
+  TimeSet timed_out_times;
   /// `voided` rows other than a `commit_timeout` that a committed answer has overtaken.
   std::vector<AdmissionRecord> unjustified_voids;
 };

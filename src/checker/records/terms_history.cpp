@@ -95,6 +95,21 @@ bool TermsReplay::is_revocation(const AdmissionRecord& row) const {
          });
 }
 
+bool TermsReplay::may_have_raised_minimum(const AdmissionRecord& row) const {
+  if (!acknowledgement_) return true;
+  if (row.sequence > acknowledgement_->sequence &&
+      acknowledgement_->sequence + 1 < first_request_sequence_) {
+    return true;
+  }
+  std::uint32_t lowest_bps = acknowledgement_->min_rate_bps;
+  for (const AdmissionRecord& request : unacknowledged_requests_) {
+    if (request.sequence >= row.sequence) continue;
+    if (request.min_rate_bps > lowest_bps) return true;
+    lowest_bps = request.min_rate_bps;
+  }
+  return row.min_rate_bps > lowest_bps;
+}
+
 bool TermsReplay::may_state_unrecorded_terms(const AdmissionRecord& row) const {
   const std::uint32_t next_sequence = acknowledgement_.value().sequence + 1;
   // A refused change leaves the terms of an earlier request in force.

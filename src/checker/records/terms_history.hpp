@@ -36,6 +36,8 @@ class TermsReplay {
   /// True if `row` states a lower minimum or priority than the last acknowledgement, and than each
   /// request since.
   bool is_revocation(const AdmissionRecord& row) const;
+  /// True if a request from the last acknowledgement to that of `row` can have raised the minimum.
+  bool may_have_raised_minimum(const AdmissionRecord& row) const;
   /// Returns the request that `row` acknowledges for the first time, or null.
   const AdmissionRecord* find_request(const AdmissionRecord& row) const;
   std::uint32_t get_highest_min_rate_bps() const { return history_.highest_min_rate_bps; }

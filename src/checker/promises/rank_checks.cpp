@@ -1,0 +1,58 @@
+#include "checker/promises/rank_checks.hpp"
+
+#include <fmt/format.h>
+
+namespace skylease::checker {
+namespace {
+
+/// A vehicle ranks by a move this long before it.
+constexpr Epoch move_lead_epochs = 2 * epochs_per_second;
+/// A leader reviews a move within this time with a path to it.
+constexpr Epoch review_epochs = answer_timeout / epoch_duration;
+
+/// Returns the epochs in which the user entered a tile or a cell, or can have done so unobserved.
+std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
+  const RunContext& context = user.context;
+  std::vector<Epoch> epochs;
+  if (context.epochs.start > 0) epochs.push_back(context.epochs.start);
+  const VehiclePath& path = user.channel.get_path();
+  if (path.is_fixed()) return epochs;
+  epochs.push_back(context.epochs.end);
+  for (const TileSpan& span : std::span(path.tile_spans).subspan(1))
+    epochs.push_back(span.epochs.start);
+  for (const AccessNodeId node : user.channel.find_candidates()) {
+    if (context.network.is_satellite(node)) continue;
+    for (const EpochSpan covered : user.channel.get_supported_epochs({node, 0}, 0, context.epochs))
+      epochs.push_back(covered.start);
+  }
+  // A restarted host does not know when its vehicles entered their tiles.
+  const NodeAddress host = to_address(context.network.get_terminal_host(user.id));
+  for (const TimeSpan dead : context.connectivity.get_fault_times(host, "kill"))
+    epochs.push_back(get_epoch(dead.end));
+  return epochs;
+}
+
+bool is_epoch_of_move(const UserTimeline& user, Epoch admission_epoch) {
+  const EpochSet reviewable = user.enforced & user.connected;
+  return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
+    const std::optional<Epoch> review_start = reviewable.find_run(move_epoch, review_epochs);
+    return admission_epoch >= move_epoch - move_lead_epochs &&
+           (!review_start || admission_epoch <= *review_start + review_epochs + move_lead_epochs);
+  });
+}
+
+}  // namespace
+
+void check_ranks(const UserTimeline& user, ViolationLog& log) {
+  for (const auto& [previous_epoch, row] : user.admission.demotions) {
+    if (is_epoch_of_move(user, row.admission_epoch)) continue;
+    log.add_violation(
+        ViolationKind::lost_admission,
+        {row.time, user.id, std::nullopt,
+         fmt::format("the rank fell from admission epoch {} to {} with the answer to request {}, "
+                     "without a higher minimum or a move at that epoch",
+                     previous_epoch, row.admission_epoch, row.sequence)});
+  }
+}
+
+}  // namespace skylease::checker

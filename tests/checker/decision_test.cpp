@@ -1,0 +1,87 @@
+// Plants undecided requests, lowered ranks, and terms that only grants show.
+#include "checker/planted_history.hpp"
+
+namespace skylease::checker {
+namespace {
+
+using enum AdmissionEvent;
+
+class DecisionTest : public PlantedHistoryTest {
+ protected:
+  void add_timeout(Time time, std::uint32_t sequence = 1) {
+    add_event(0, time, refused, sequence, 0);
+    admissions.back().reason = AdmissionReason::commit_timeout;
+  }
+};
+
+TEST_F(DecisionTest, WorkingQuorumOwesACommittedAnswerAfterTimeouts) {
+  for (Time time = 1s; time < 22s; time += 2s) {
+    add_event(0, time, request, 1, 0);
+    add_timeout(time + 1s);
+  }
+  add_event(0, 22s, refused, 1, 0);
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.back().time += 1ms;
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+  for (const int replica : {0, 1}) add_fault("kill", Role::controller, replica, 10s);
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(DecisionTest, RefusalOfAnEarlierRequestLeavesALaterOneUndecided) {
+  add_event(0, 28s, request, 2, 0);
+  add_event(0, 28'100ms, request, 3, 0);
+  add_event(0, 28'200ms, refused, 2, 0);
+  add_grant(0, cell_a, {290, end_epoch});
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions.back().sequence = 3;
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+}
+
+TEST_F(DecisionTest, RefusalAfterAReleaseDoesNotDecideTheReleasedRequest) {
+  add_event(0, 1s, request, 1, 0);
+  add_timeout(3s);
+  add_grant(0, cell_a, {35, 40});
+  add_event(0, 4s, released, 2, 0);
+  add_event(0, 5s, request, 3, 0);
+  add_event(0, 6s, refused, 3, 0);
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions[1].reason = AdmissionReason::no_capacity;
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+}
+
+TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
+  admit_user(0, min_rate_bps / 2);
+  admissions.back().admission_epoch = 9;
+  add_grant(0, cell_a, {10, end_epoch});
+  add_event(0, 9800ms, request, 2);
+  add_event(0, 10s, admitted, 2);
+  admissions.back().admission_epoch = 99;
+  EXPECT_EQ(count_violations(), Counts{});
+  for (AdmissionRecord& row : admissions) row.min_rate_bps = min_rate_bps;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+}
+
+TEST_F(DecisionTest, GrantProvesThatItsTermWasAccepted) {
+  for (const int user : {0, 2}) admit_user(user, 0);
+  add_grant(0, cell_a, {10, end_epoch}).term = 2;
+  EXPECT_EQ(count_violations(), Counts{});
+  GrantRecord& later_grant = add_grant(2, cell_a, {20, end_epoch}, min_rate_units);
+  EXPECT_EQ(count_violations(), (Counts{{"stale_term", 1}}));
+  later_grant.term = 2;
+  add_plan(500ms, 1);
+  EXPECT_EQ(count_violations(), Counts{});
+  add_plan(5s, 1);
+  EXPECT_EQ(count_violations(), (Counts{{"stale_term", 1}}));
+}
+
+TEST_F(DecisionTest, RestoreIsOwedOnceAnotherAccessNodeIsUsable) {
+  plant_cell_kill(0, 140);
+  for (const int cell : {cell_b, cell_c}) add_fault("pause", Role::access_node, cell, 10s, 12s);
+  links.back().start = 12s;
+  EXPECT_EQ(count_violations(), Counts{});
+  ++grants.back().start_epoch;
+  EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
+}
+
+}  // namespace
+}  // namespace skylease::checker
