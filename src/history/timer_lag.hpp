@@ -8,7 +8,7 @@ namespace skylease::history {
 /// host has a lag of at least this.
 inline constexpr Duration min_significant_lag = 10ms;
 
-/// Records that an access node's output for a timer left `lag` late, at the record time `now`.
+/// Records that an access node finished due work `lag` late, at the record time `now`.
 inline void record_timer_lag(Time now, Duration lag, RecordSink& history) {
   if (lag >= min_significant_lag) history.add_record(GeneratorLagRecord{now - lag, lag});
 }

@@ -78,6 +78,8 @@ void VirtualProcess::run_until(Time end) {
   for (Time start = get_next_event_time(); start < end; start = get_next_event_time()) {
     const Time time = get_next_due_time();
     const std::size_t sent_count = outbox_.size();
+    if (address_.role == Role::access_node && state_ == State::running && start > now_)
+      history::record_timer_lag(start, start - time, history_.get_sink());
     now_ = std::max(now_, start);  // Events are overdue after a pause.
     oldest_arrival_ = get_next_arrival();
     if (time == oldest_arrival_) {
@@ -88,8 +90,6 @@ void VirtualProcess::run_until(Time end) {
     } else if (state_ == State::starting) {
       start_node();
     } else {
-      if (address_.role == Role::access_node)
-        history::record_timer_lag(now_, start - time, history_.get_sink());
       fire_timer();
     }
     if (!environment_.get_processing_time) continue;

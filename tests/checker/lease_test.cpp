@@ -95,19 +95,37 @@ class TransferTest : public PlantedHistoryTest {
     throw std::logic_error("no ship has change_count changes of region");
   }
 
+  /// Returns the violations that the final ledgers add to those of the grants.
+  int count_ledger_leaks() {
+    const int total_count = count_violations()["leaked_lease"];
+    const std::vector<RegionId> regions = std::exchange(summary.audited_regions, {});
+    const int grant_count = count_violations()["leaked_lease"];
+    summary.audited_regions = regions;
+    return total_count - grant_count;
+  }
+
   static constexpr int ship_count = 200;
 };
 
 TEST_F(TransferTest, TwoRegionsMayListAUserForFiveSecondsAfterTheFirstGrantOfTheNewOne) {
   GrantRecord& grant = plant_transfer(1);
-  EXPECT_EQ(count_violations()["leaked_lease"], 0);
+  EXPECT_EQ(count_ledger_leaks(), 0);
   --grant.start_epoch;
-  EXPECT_EQ(count_violations()["leaked_lease"], 1);
+  EXPECT_EQ(count_ledger_leaks(), 1);
 }
 
 TEST_F(TransferTest, GrantsOfTwoRegionsAreNoTransferWithoutAMove) {
   plant_transfer(0);
-  EXPECT_EQ(count_violations()["leaked_lease"], 1);
+  EXPECT_EQ(count_ledger_leaks(), 1);
+}
+
+TEST_F(TransferTest, RegionMayPlanForAUserInOtherTilesForTenSeconds) {
+  plant_transfer(0);
+  summary.audited_regions.clear();
+  grants.front().end_epoch = 110;
+  EXPECT_EQ(count_violations(), Counts{});
+  ++grants.front().end_epoch;
+  EXPECT_EQ(count_violations(), (Counts{{"leaked_lease", 1}}));
 }
 
 TEST_F(LeaseTest, ClaimMustBeAdoptedWithinTwoSecondsAcrossItsVersions) {

@@ -135,10 +135,10 @@ TEST_F(SafetyTest, OnlyATimeoutOfTheAcknowledgedRequestCanBeVoided) {
 }
 
 TEST_F(SafetyTest, TimeoutJustifiesNoVoidedAnswer) {
-  add_event(3, 5s, request);
-  add_event(3, 6s, refused);
+  add_event(3, 15s, request);
+  add_event(3, 16s, refused);
   admissions.back().reason = AdmissionReason::commit_timeout;
-  add_event(3, 7s, voided);
+  add_event(3, 17s, voided);
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
   admissions.back().reason = AdmissionReason::commit_timeout;
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));

@@ -156,6 +156,10 @@ class Cluster:
         reports = self.read_window_reports(*other_directories)
         for report in reports:
             assert not any(report["violations"][name] for name in SAFETY_COUNTERS), report
+            # No deadline is involved in an answer that takes back or lowers an admission.
+            assert not [example for example in report["violation_examples"]
+                        if example["kind"] == "lost_admission"
+                        and re.search("was (acknowledged|voided)", example["explanation"])]
         return reports
 
 

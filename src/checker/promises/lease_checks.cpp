@@ -82,7 +82,7 @@ void check_transfers(const UserTimeline& user, ViolationLog& log) {
     return log.add_violation(
         ViolationKind::leaked_lease,
         {get_epoch_start(*start + transfer_epochs), user.id, grant.access_node,
-         fmt::format("version {} is planned by region {}, whose tiles the user has not been in "
+         fmt::format("version {} is planned by region {}, although the user's transfer from it has been due "
                      "since epoch {}",
                      grant.version, to_index(grant.region), *start)});
   }

@@ -83,10 +83,21 @@ void NodeLoop::run_node(Node& node) {
   TimerGate timer_gate(get_record_time(), resources_.role == Role::terminal_host
                                               ? host_timer_deferral
                                               : TimerGate::max_deferral);
-  Time previous_timer_end = get_record_time();
+  Time due_time = infinite_time;  // Of the timer, by the node's clock.
+  bool has_fired_timer = false;
   node.set_draining(is_draining_);
   while (!is_stopping_) {
     flush_output(node);
+    if (resources_.role == Role::access_node) {
+      const Time node_time = get_record_time() + clock_offset_;
+      const Time next_timer = node.get_next_timer();
+      const bool is_deferred = due_time <= node_time && next_timer <= node_time;
+      if (std::exchange(has_fired_timer, false) || !is_deferred) {
+        history::record_timer_lag(node_time - clock_offset_, node_time - std::min(due_time, node_time),
+                                  resources_.history.get_writer());
+        due_time = std::max(next_timer, node_time);
+      }
+    }
     const Readiness ready = wait_for_events(node);
     if (ready.signal) handle_signal();
     if (ready.launcher) handle_commands(node);
@@ -108,15 +119,8 @@ void NodeLoop::run_node(Node& node) {
     if (timer_gate.should_fire_timer(now, timer <= now + clock_offset_, oldest_arrival)) {
       if (now > 0s && timer < now + clock_offset_ - late_timer_threshold) ++late_timer_count_;
       node.handle_timer();
-      if (resources_.role == Role::access_node) {
-        flush_output(node);
-        const Time end = get_record_time();
-        // A timer that was set to the past was not due before the previous one fired.
-        const Time due_time =
-            std::max(timer, std::exchange(previous_timer_end, end) + clock_offset_) - clock_offset_;
-        history::record_timer_lag(end, end - due_time, resources_.history.get_writer());
-        trim_heap_if_due(node, now);
-      }
+      has_fired_timer = true;
+      if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
     }
   }
   stop_node(node);
