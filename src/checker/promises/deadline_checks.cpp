@@ -162,8 +162,14 @@ bool is_restore_overdue(const UserTimeline& user, const LinkDrop& drop, EpochSpa
          user.channel.find_unusable_epochs(clock, get_excluded_epochs).is_empty();
 }
 
+bool needs_grant(const UserTimeline& user, EpochSpan clock) {
+  return (user.active & clock).find_run(clock.start, new_demand_epochs + 1) ||
+         user.guaranteed.overlaps_span(clock);
+}
+
 /// Returns the first time from `drop` on from which another access node is usable for 2 s, unless a
-/// working grant or a release precedes the end of those.
+/// working grant or a release precedes the end of those. An idle user that had no such node at the
+/// drop is owed nothing.
 std::optional<Time> find_overdue_clock_start(const UserTimeline& user, const LinkDrop& drop) {
   const EpochSpan first_clock = get_restore_clock(user.context, drop.time);
   if (is_restore_overdue(user, drop, first_clock, /*applies_exemptions=*/false)) return drop.time;
@@ -177,7 +183,9 @@ std::optional<Time> find_overdue_clock_start(const UserTimeline& user, const Lin
   const std::optional<Epoch> start =
       (EpochSet(epochs) - without_alternative)
           .find_run(epochs.start, get_restore_clock(user.context, Time(0)).get_length());
-  return start ? std::optional(get_epoch_start(*start)) : std::nullopt;
+  if (!start || !needs_grant(user, get_restore_clock(user.context, get_epoch_start(*start))))
+    return std::nullopt;
+  return get_epoch_start(*start);
 }
 
 /// The restore after `drop` is overdue at the end of `clock`, which started at `clock_start`.
@@ -191,9 +199,7 @@ std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const 
     return *start > clock_start ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
-  if ((user.active & clock).find_run(clock.start, new_demand_epochs + 1) ||
-      user.guaranteed.overlaps_span(clock))
-    return std::nullopt;
+  if (needs_grant(user, clock)) return std::nullopt;
   if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
   if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
   return std::nullopt;
