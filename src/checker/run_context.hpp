@@ -40,9 +40,9 @@ struct RunContext {
   const World& world;
   const RunHistory& history;
   int deadline_percent;
-  EpochSpan epochs;           ///< All whole epochs of the run.
-  EpochSpan measured_epochs;  ///< Those after the warm-up.
-  EpochSpan final_epochs;     ///< Those of the last second.
+  EpochSpan epochs;            ///< All whole epochs of the run.
+  EpochSpan measured_epochs;   ///< Those after the warm-up.
+  EpochSpan final_epochs;      ///< Those of the last second.
   EpochSet unobserved_epochs;  ///< When terminals without history can have held any unit.
   std::vector<const RecordFile*> host_files;
   Connectivity connectivity;

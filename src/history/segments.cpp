@@ -80,8 +80,8 @@ const Window* find_window(std::span<const Window> windows, Time time) {
   return next != windows.end() && next->start <= time ? &*next : nullptr;
 }
 
-/// Divides the time in which any of `terminal_machines` recorded at each start and end of a session,
-/// and at the limits of a window. `sessions` has those of each machine.
+/// Divides the time in which any of `terminal_machines` recorded at each start and end of a
+/// session, and at the limits of a window. `sessions` has those of each machine.
 std::vector<Window> divide_sessions(std::span<const Segments> terminal_machines,
                                     std::span<const std::vector<Window>> sessions) {
   std::set<Time> boundaries;
@@ -113,8 +113,8 @@ void remove_skew_windows(std::span<const Segments> terminal_machines,
                          std::vector<Window>& windows) {
   const auto is_skew_window = [&](const Window& window) {
     return window.end - window.start <= max_completion_skew &&
-           std::ranges::any_of(
-               sessions, [&](const auto& each) { return !find_window(each, window.start); });
+           std::ranges::any_of(sessions,
+                               [&](const auto& each) { return !find_window(each, window.start); });
   };
   for (auto window = windows.begin(); window != windows.end();) {
     const auto is_only_in_window = [&](const Segment& segment) {
@@ -176,7 +176,8 @@ void add_unobserved_periods(const Segments& segments, Window& window) {
       previous &&
       (next != segments.end()
            ? next->number
-           : list_segment_numbers(previous->directory.get_root().parent_path().parent_path()).back() +
+           : list_segment_numbers(previous->directory.get_root().parent_path().parent_path())
+                     .back() +
                  1) == previous->number + 1;
   window.unobserved_periods.emplace_back(
       window.start, was_stopped ? previous->summary.end + max_silent_floor_duration : window.end);
@@ -246,7 +247,8 @@ void append_files(const Segments& segments, std::vector<RecordFile>& files) {
       continue;
     }
     throw InputError(fmt::format("the record file of {} is missing in a segment from {} to {}",
-                                 get_file_stem(node), segments.front().directory.get_root().string(),
+                                 get_file_stem(node),
+                                 segments.front().directory.get_root().string(),
                                  segments.back().directory.get_root().string()));
   }
 }
@@ -317,9 +319,8 @@ std::vector<Window> list_windows(std::span<const fs::path> state_directories) {
   remove_skew_windows(terminal_machines, sessions, windows);
   // A short window can fall between two segments.
   std::erase_if(windows, [&](const Window& window) {
-    return std::ranges::none_of(terminal_machines | std::views::join, [&](const Segment& each) {
-      return overlaps_window(each, window);
-    });
+    return std::ranges::none_of(terminal_machines | std::views::join,
+                                [&](const Segment& each) { return overlaps_window(each, window); });
   });
   const Window* previous = nullptr;
   for (Window& window : windows) {

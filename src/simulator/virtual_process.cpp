@@ -9,9 +9,8 @@
 
 #include "deployment/nodes.hpp"
 #include "deployment/time_window.hpp"
-#include "terminal_host/terminal_host.hpp"
-
 #include "history/timer_lag.hpp"
+#include "terminal_host/terminal_host.hpp"
 
 namespace skylease::simulator {
 namespace {

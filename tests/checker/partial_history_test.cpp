@@ -13,7 +13,8 @@ using testing::HasSubstr;
 
 const Counts one_lost_admission = {{"lost_admission", 1}};
 
-/// The history starts with an admission under sequence 1, and a repeated request with sequence 1030.
+/// The history starts with an admission under sequence 1, and a repeated request with sequence
+/// 1030.
 class RestartedHostTest : public PlantedHistoryTest {
  protected:
   RestartedHostTest() {
@@ -106,7 +107,8 @@ class PartialHistoryTest : public PlantedHistoryTest {
   /// The machine of cell A has no history from 2 s on.
   Verdict check_after_crash() {
     RecordedRun run = record_run();
-    const FaultRecord outage{2s, infinite_time, "kill", "a", NodeAddress{Role::access_node, cell_a}};
+    const FaultRecord outage{2s, infinite_time, "kill", "a",
+                             NodeAddress{Role::access_node, cell_a}};
     run.history.summary.faults = {outage};
     narrow_outages({&outage, 1}, run.history);
     return check_recorded_run(run);

@@ -9,8 +9,8 @@
 
 namespace skylease::checker {
 
-/// When access nodes and terminal hosts ran late, by their own records. The history is read on first
-/// use, which most runs never reach. Thread-safe.
+/// When access nodes and terminal hosts ran late, by their own records. The history is read on
+/// first use, which most runs never reach. Thread-safe.
 class NodeLags {
  public:
   /// `history` must outlive the object.

@@ -221,7 +221,8 @@ std::optional<Duration> find_recovery_time(const UserTimeline& user, Time start)
   return end_epoch == user.context.epochs.end ? infinite_time : get_epoch_start(end_epoch) - start;
 }
 
-/// A user without a usable access node is late too. So is one that still waits at the end of the run.
+/// A user without a usable access node is late too. So is one that still waits at the end of the
+/// run.
 bool is_late_after_failure(const UserTimeline& user, Epoch epoch) {
   return (user.active - user.working)
       .contains_span(user.context.epochs.clip_to({epoch, epoch + max_storm_lost_epochs + 1}));

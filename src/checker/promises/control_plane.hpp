@@ -24,7 +24,9 @@ class AcceptedTerms {
   /// Returns the highest term of `region` that `node` accepted before `time`, or 0.
   Term get_highest_term(AccessNodeId node, RegionId region, Time time) const;
   /// Returns when each node last accepted each term of each region.
-  const std::map<std::tuple<AccessNodeId, RegionId, Term>, Time>& get_last_plan_times() const { return last_plan_times_; }
+  const std::map<std::tuple<AccessNodeId, RegionId, Term>, Time>& get_last_plan_times() const {
+    return last_plan_times_;
+  }
 
  private:
   std::vector<std::vector<PlanRecord>> first_plans_;

@@ -48,7 +48,7 @@ void check_decisions(const UserTimeline& user, ViolationLog& log) {
   constexpr Duration decision_timeout = 20s;
   if (user.admission.timed_out_times.is_empty()) return;
   for (const TimeSpan undecided :
-       user.admission.timed_out_times & to_times(user.enforced & user.connected)) {
+       user.admission.timed_out_times& to_times(user.enforced & user.connected)) {
     if (undecided.get_length() <= user.context.scale_deadline(decision_timeout)) continue;
     log.add_violation(ViolationKind::unanswered_request,
                       {undecided.start, user.id, std::nullopt,

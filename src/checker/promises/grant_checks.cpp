@@ -136,8 +136,7 @@ bool may_be_admitted(const UserTimeline& user, Time time) {
     } else if (row.event == AdmissionEvent::released && is_undecided) {
       return true;
     } else if (row.event == AdmissionEvent::refused &&
-               row.reason != AdmissionReason::commit_timeout &&
-               row.sequence >= sequence) {
+               row.reason != AdmissionReason::commit_timeout && row.sequence >= sequence) {
       is_undecided = false;
     }
   }

@@ -28,16 +28,16 @@ void GrantedTerms::check_terms(const AcceptedTerms& accepted, ViolationLog& log)
     const auto [node, region, term] = key;
     if (accepted.get_highest_term(node, region, time) > term) continue;
     const auto end = sent_times_.upper_bound({node, region, std::numeric_limits<Term>::max()});
-    const auto higher = std::find_if(sent_times_.upper_bound(key), end, [time = time](const auto& entry) {
-      return entry.second.start < time;
-    });
+    const auto higher =
+        std::find_if(sent_times_.upper_bound(key), end,
+                     [time = time](const auto& entry) { return entry.second.start < time; });
     if (higher == end) continue;
     log.add_violation(
         ViolationKind::stale_term,
         {time, std::nullopt, node,
-         fmt::format("used term {} of region {} after it had sent a grant under term {} at {:.3f} s",
-                     term, to_index(region), std::get<Term>(higher->first),
-                     to_seconds(higher->second.start))});
+         fmt::format(
+             "used term {} of region {} after it had sent a grant under term {} at {:.3f} s", term,
+             to_index(region), std::get<Term>(higher->first), to_seconds(higher->second.start))});
   }
 }
 

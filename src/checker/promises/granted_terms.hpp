@@ -1,5 +1,5 @@
-// The `stale_term` check against the terms of grants. A kill can lose the row of the plan with which
-// an access node accepted a term, but a grant under that term proves it too.
+// The `stale_term` check against the terms of grants. A kill can lose the row of the plan with
+// which an access node accepted a term, but a grant under that term proves it too.
 #pragma once
 
 #include <map>

@@ -73,18 +73,18 @@ void check_transfers(const UserTimeline& user, ViolationLog& log) {
         granted.is_empty() || owned_epochs[grant.region].contains_span(granted)) {
       continue;
     }
-    const EpochSet foreign = (get_leader_path_epochs(context, grant) & user.admitted &
-                              user.enforced & user.connected) -
-                             owned_epochs[grant.region];
+    const EpochSet foreign =
+        (get_leader_path_epochs(context, grant) & user.admitted & user.enforced & user.connected) -
+        owned_epochs[grant.region];
     const std::optional<Epoch> start =
         foreign.find_run(granted.start - transfer_epochs, transfer_epochs + 1);
     if (!start || *start + transfer_epochs >= granted.end) continue;
-    return log.add_violation(
-        ViolationKind::leaked_lease,
-        {get_epoch_start(*start + transfer_epochs), user.id, grant.access_node,
-         fmt::format("version {} is planned by region {}, although the user's transfer from it has been due "
-                     "since epoch {}",
-                     grant.version, to_index(grant.region), *start)});
+    return log.add_violation(ViolationKind::leaked_lease,
+                             {get_epoch_start(*start + transfer_epochs), user.id, grant.access_node,
+                              fmt::format("version {} is planned by region {}, although the user's "
+                                          "transfer from it has been due "
+                                          "since epoch {}",
+                                          grant.version, to_index(grant.region), *start)});
   }
 }
 

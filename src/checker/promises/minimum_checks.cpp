@@ -115,7 +115,7 @@ class ShortfallCheck {
     EpochSet unserved;
     for (const Wait& wait : shortfall_.waits) {
       for (const EpochSpan suspended :
- (shortfall_.suspended & wait.epochs) - context_.unobserved_epochs) {
+           (shortfall_.suspended & wait.epochs) - context_.unobserved_epochs) {
         for (Epoch epoch = suspended.start; epoch < suspended.end;) {
           const EpochSpan epochs = suspended.clip_to(get_window(epoch));
           for (const BestOffers& offers : find_best_offers(wait, epochs, applies_exemptions)) {

@@ -151,10 +151,10 @@ std::string describe_periods(std::span<const history::Window> windows, UtcTime s
 }
 
 std::string describe_gap(const history::RecordingGap& gap) {
-  return fmt::format("{} has no history from {:.1f} s{}: {}", gap.state_directory.string(),
-                     to_seconds(gap.start),
-                     gap.end == infinite_time ? " on" : fmt::format(" to {:.1f} s", to_seconds(gap.end)),
-                     gap.cause);
+  return fmt::format(
+      "{} has no history from {:.1f} s{}: {}", gap.state_directory.string(), to_seconds(gap.start),
+      gap.end == infinite_time ? " on" : fmt::format(" to {:.1f} s", to_seconds(gap.end)),
+      gap.cause);
 }
 
 std::vector<std::string> Recording::list_missing_history() const {

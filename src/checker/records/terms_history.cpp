@@ -38,7 +38,7 @@ void TermsReplay::apply_request(const AdmissionRecord& row, bool is_admitted) {
   if (is_admitted) {
     lower_values(history_.owed_rates_bps, get_epoch(row.time) + 1, row.min_rate_bps);
   } else if (acknowledgement_ || unacknowledged_requests_.size() > 1 ||
- history_.link_limits.get_steps().size() > 1) {
+             history_.link_limits.get_steps().size() > 1) {
     raise_values<int>(history_.link_limits, get_epoch(row.time), row.max_links);
     history_.link_limits.set_values(get_epoch(row.time) + change_delay_epochs, row.max_links);
   } else {

@@ -30,9 +30,11 @@ struct LinkEvidence {
     for (const TimeSpan linked : linked_times) {
       // A failure ends all links to the node. Otherwise the last one can have units for its epoch.
       const std::optional<TimeSpan> silence =
-          (silent_times & TimeSpan{linked.end - map_timeout, linked.end}).find_next_span(Time::min());
-      const Time end = silence ? silent_times.find_span(silence->start)->start
-                               : std::min(linked.end, infinite_time - epoch_duration) + epoch_duration;
+          (silent_times & TimeSpan{linked.end - map_timeout, linked.end})
+              .find_next_span(Time::min());
+      const Time end = silence
+                           ? silent_times.find_span(silence->start)->start
+                           : std::min(linked.end, infinite_time - epoch_duration) + epoch_duration;
       times.add_span({linked.start, end});
     }
     return times;

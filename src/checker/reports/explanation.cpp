@@ -73,7 +73,8 @@ void add_move_events(const UserTimeline& user, std::vector<Event>& events) {
   }
 }
 
-void add_recorded_events(const UserTimeline& user, OpeningRowCounts skipped, std::vector<Event>& events) {
+void add_recorded_events(const UserTimeline& user, OpeningRowCounts skipped,
+                         std::vector<Event>& events) {
   add_move_events(user, events);
   for (const AdmissionRecord& row : user.records.admissions.subspan(skipped.admissions)) {
     events.push_back({{row.time, row.time},
@@ -95,7 +96,8 @@ void add_recorded_events(const UserTimeline& user, OpeningRowCounts skipped, std
   for (const LinkRecord& link : user.records.links) {
     events.push_back({{link.start, link.end},
                       "link",
-                      user.context.describe_access_node(link.access_node), get_name(link.end_reason)});
+                      user.context.describe_access_node(link.access_node),
+                      get_name(link.end_reason)});
   }
   for (const GrantRecord& grant : user.records.grants) {
     events.push_back({to_time_span({grant.start_epoch, grant.end_epoch}), "grant",

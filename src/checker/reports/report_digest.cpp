@@ -294,9 +294,9 @@ ReportDigest make_digest(const Report& report) {
   }
   if (const auto hosts = report.value("unrecorded_terminal_hosts", std::vector<std::uint32_t>());
       !hosts.empty()) {
-    digest.conclusion += fmt::format(
-        "; not checked: the users of terminal hosts {}, which have no history",
-        fmt::join(hosts, ", "));
+    digest.conclusion +=
+        fmt::format("; not checked: the users of terminal hosts {}, which have no history",
+                    fmt::join(hosts, ", "));
   }
   return digest;
 }

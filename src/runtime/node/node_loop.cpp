@@ -93,7 +93,8 @@ void NodeLoop::run_node(Node& node) {
       const Time next_timer = node.get_next_timer();
       const bool is_deferred = due_time <= node_time && next_timer <= node_time;
       if (std::exchange(has_fired_timer, false) || !is_deferred) {
-        history::record_timer_lag(node_time - clock_offset_, node_time - std::min(due_time, node_time),
+        history::record_timer_lag(node_time - clock_offset_,
+                                  node_time - std::min(due_time, node_time),
                                   resources_.history.get_writer());
         due_time = std::max(next_timer, node_time);
       }
