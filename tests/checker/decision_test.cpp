@@ -59,6 +59,8 @@ TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
   EXPECT_EQ(count_violations(), Counts{});
   for (AdmissionRecord& row : admissions) row.min_rate_bps = min_rate_bps;
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  summary.start = 15s;
+  EXPECT_EQ(count_violations(), Counts{});
 }
 
 TEST_F(DecisionTest, GrantProvesThatItsTermWasAccepted) {
