@@ -10,10 +10,17 @@
 | A series of `commit_timeout` ends within 20 s beside a quorum | `unanswered_request` | `DecisionTest.WorkingQuorumOwesACommittedAnswerAfterTimeouts` |
 | A region stops planning for a user in other tiles | `leaked_lease` | `TransferTest.RegionMayPlanForAUserInOtherTilesForTenSeconds` |
 | A grant proves that its term was accepted | `stale_term` | `DecisionTest.GrantProvesThatItsTermWasAccepted` |
-| The 2 s start when another node becomes usable | `slow_restore` | `DecisionTest.RestoreIsOwedOnceAnotherAccessNodeIsUsable` |
 | A refusal decides neither a later request nor a released one | No false `overcommit` | Both `DecisionTest.Refusal` tests |
 
-**Failed attempt.** Starting the 2 s later for idle users too, as `tests/independent` did, gave 18,502 and 662 `slow_restore` in two stored scenarios. The examples
-were users whose own host had crashed. The brief requires another visible link at the drop, so both checkers now apply the later start only to a user with a minimum or demand.
+**Failed attempt.** `tests/independent` also starts the 2 s of `slow_restore` when coverage returns. The examples below are users whose own host had crashed.
+
+| That rule in `src/checker` | `slow_restore` in stored scenarios |
+|---|---|
+| For every user | 18,502 in `host_crash_loses_a_binding_during_a_split`, 662 in `host-crash-in-election`: idle users |
+| Only with a minimum or demand | 886 to 1,031 in three seeds of `vehicles_after_a_host_restart`: minimums that return to full beams |
+| Also only without a suspension notice | 35 to 56 there: best-effort users that get no unit for over 3 s |
+
+The brief requires another visible link at the drop, and lets best effort be delayed, so `src/checker` keeps its rule. `tests/independent` was not eased, and
+the two still disagree on such runs.
 
 **Not fixed.** The checker does not repeat admission control, so it misses a user that bypasses it.

@@ -76,17 +76,5 @@ TEST_F(DecisionTest, GrantProvesThatItsTermWasAccepted) {
   EXPECT_EQ(count_violations(), (Counts{{"stale_term", 1}}));
 }
 
-TEST_F(DecisionTest, RestoreIsOwedOnceAnotherAccessNodeIsUsable) {
-  plant_cell_kill(0, 140);
-  for (const int cell : {cell_b, cell_c}) add_fault("pause", Role::access_node, cell, 10s, 12s);
-  links.back().start = 12s;
-  demand.push_back({1s, UserId{0}, 1000});
-  EXPECT_EQ(count_violations(), Counts{});
-  ++grants.back().start_epoch;
-  EXPECT_EQ(count_violations(), (Counts{{"slow_restore", 1}}));
-  demand.clear();
-  EXPECT_EQ(count_violations(), Counts{});
-}
-
 }  // namespace
 }  // namespace skylease::checker

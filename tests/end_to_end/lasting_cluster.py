@@ -59,15 +59,6 @@ def write_scenario(directory, prefix="", suffix=""):
     return path
 
 
-def parse_json_sequence(text):
-    values = []
-    while text := text.lstrip():
-        value, end = json.JSONDecoder().raw_decode(text)
-        values.append(value)
-        text = text[end:]
-    return values
-
-
 class Cluster:
     """Runs commands on one state directory."""
 

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from .exemptions import apply_clock_exemptions, find_idle_exemption, needs_grant
+from .exemptions import apply_clock_exemptions, find_idle_exemption
 from .tables import (
     ANSWER_EPOCHS,
     EPOCH_MS,
@@ -47,12 +47,7 @@ def find_slow_restore(node, drop_epoch, timeline, is_clock_running):
     is_waiting = timeline.admitted & is_clock_running & has_alternative
     is_waiting[:drop_epoch] = False
     is_waiting[drop_epoch:] &= np.cumsum(timeline.rate_bps[drop_epoch:]) == 0
-    waits = find_long_runs(is_waiting, RESTORE_EPOCHS)[:1]
-    # An idle user that had no other access node at the drop is owed nothing.
-    if has_alternative[drop_epoch + 1:drop_epoch + RESTORE_EPOCHS + 1].all():
-        return waits
-    return [(start, end) for start, end in waits
-            if needs_grant(timeline, slice(start, start + RESTORE_EPOCHS + 1))]
+    return find_long_runs(is_waiting, RESTORE_EPOCHS)[:1]
 
 
 class DeadlineChecker:

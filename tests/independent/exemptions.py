@@ -48,14 +48,10 @@ def apply_clock_exemptions(find_intervals, timeline, network):
         yield start, end, None
 
 
-def needs_grant(timeline, epochs):
-    has_demand = find_long_runs(timeline.get_demand_epochs()[epochs], NEW_DEMAND_EPOCHS)
-    return timeline.min_rate_bps[epochs].any() or bool(has_demand)
-
-
 def find_idle_exemption(timeline, network, link, drop_ms):
     epochs = slice(get_next_epoch(drop_ms), get_epoch(drop_ms) + RESTORE_EPOCHS + 1)
-    if needs_grant(timeline, epochs):
+    has_demand = find_long_runs(timeline.get_demand_epochs()[epochs], NEW_DEMAND_EPOCHS)
+    if timeline.min_rate_bps[epochs].any() or has_demand:
         return None
     faults = network.list_faults(link.access_node, drop_ms, drop_ms + EPOCH_MS)
     if faults and all(

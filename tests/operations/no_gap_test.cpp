@@ -156,6 +156,7 @@ TEST(NoGapTest, AddedGatewayTakesOverFromAllOthers) {
   expect_no_gap(scenario);
 }
 
+// Terminals claim 13 to 19 links in these seeds, and lose no epoch.
 TEST(NoGapTest, AddedShellReplacesEverySatelliteAndCell) {
   const TemporaryDirectory directory;
   const Outcome outcome = expect_no_gap(
@@ -165,7 +166,7 @@ TEST(NoGapTest, AddedShellReplacesEverySatelliteAndCell) {
           .shell_file = directory.write_file(
               "shell.toml", "shells = [{ name = 'new', satellites = 484, raan_offset_deg = 5 }]"),
           .retired_nodes = {"satellite:main.*", "cell:porto"}},
-      /*claim_count=*/testing::_);
+      /*claim_count=*/testing::Le(25));
   ASSERT_TRUE(outcome.granted_epochs.contains("cell:porto"));
   for (const auto& [name, epochs] : outcome.granted_epochs) {
     if (name.starts_with("satellite:new")) {

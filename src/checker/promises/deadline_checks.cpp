@@ -162,44 +162,20 @@ bool is_restore_overdue(const UserTimeline& user, const LinkDrop& drop, EpochSpa
          user.channel.find_unusable_epochs(clock, get_excluded_epochs).is_empty();
 }
 
-bool needs_grant(const UserTimeline& user, EpochSpan clock) {
-  return (user.active & clock).find_run(clock.start, new_demand_epochs + 1) ||
-         user.guaranteed.overlaps_span(clock);
-}
-
-/// Returns the first time from `drop` on from which another access node is usable for 2 s, unless a
-/// working grant or a release precedes the end of those. An idle user that had no such node at the
-/// drop is owed nothing.
-std::optional<Time> find_overdue_clock_start(const UserTimeline& user, const LinkDrop& drop) {
-  const EpochSpan first_clock = get_restore_clock(user.context, drop.time);
-  if (is_restore_overdue(user, drop, first_clock, /*applies_exemptions=*/false)) return drop.time;
-  const std::optional<EpochSpan> wait =
-      (user.admitted - user.working).find_span(get_epoch(drop.time));
-  if (!wait || wait->end <= first_clock.end) return std::nullopt;
-  const EpochSpan epochs = {first_clock.start, wait->end};
-  const EpochSet without_alternative = user.channel.find_unusable_epochs(
-      epochs,
-      [&](AccessNodeId node) { return node == drop.access_node ? EpochSet(epochs) : EpochSet(); });
-  const std::optional<Epoch> start =
-      (EpochSet(epochs) - without_alternative)
-          .find_run(epochs.start, get_restore_clock(user.context, Time(0)).get_length());
-  if (!start || !needs_grant(user, get_restore_clock(user.context, get_epoch_start(*start))))
-    return std::nullopt;
-  return get_epoch_start(*start);
-}
-
-/// The restore after `drop` is overdue at the end of `clock`, which started at `clock_start`.
+/// The restore after `drop` is overdue at the end of `clock`, which started with the drop.
 std::optional<Exemption> find_restore_exemption(const UserTimeline& user, const LinkDrop& drop,
-                                                Time clock_start, EpochSpan clock) {
+                                                EpochSpan clock) {
   const std::optional<Time> start = user.exemptions.quorum_times.find_run(
-      clock_start, user.context.scale_deadline(restore_timeout));
+      drop.time, user.context.scale_deadline(restore_timeout));
   if (!start) return Exemption::no_quorum;
   if (!is_restore_overdue(user, drop, get_restore_clock(user.context, *start),
                           /*applies_exemptions=*/true)) {
-    return *start > clock_start ? Exemption::no_quorum : user.exemptions.find_reason(clock);
+    return *start > drop.time ? Exemption::no_quorum : user.exemptions.find_reason(clock);
   }
   // Without demand, only a detected drop can prompt a grant.
-  if (needs_grant(user, clock)) return std::nullopt;
+  if ((user.active & clock).find_run(clock.start, new_demand_epochs + 1) ||
+      user.guaranteed.overlaps_span(clock))
+    return std::nullopt;
   if (is_undetectable(user, drop)) return Exemption::idle_short_interruption;
   if (is_removed_before_detection(user, drop)) return Exemption::idle_link_removed;
   return std::nullopt;
@@ -224,10 +200,9 @@ std::string describe_alternatives(const UserTimeline& user, const LinkDrop& drop
 }
 
 void check_restore(const UserTimeline& user, const LinkDrop& drop, ViolationLog& log) {
-  const std::optional<Time> clock_start = find_overdue_clock_start(user, drop);
-  if (!clock_start) return;
-  const EpochSpan clock = get_restore_clock(user.context, *clock_start);
-  if (const auto exemption = find_restore_exemption(user, drop, *clock_start, clock))
+  const EpochSpan clock = get_restore_clock(user.context, drop.time);
+  if (!is_restore_overdue(user, drop, clock, /*applies_exemptions=*/false)) return;
+  if (const auto exemption = find_restore_exemption(user, drop, clock))
     return log.add_exemption(*exemption);
   const std::optional<EpochSpan> next = user.working.find_next_span(clock.end);
   log.add_violation(
