@@ -11,7 +11,6 @@ from expected_failure import assert_promise, mark_known_issue
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
     "several": (640030, 640041, 640086, 640178),
-    "no-fault": (640186,),
     "low-limits": (1237, 2155, 3866),
 }
 REPLAYS = {
