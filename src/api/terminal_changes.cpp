@@ -52,6 +52,17 @@ std::map<std::string, std::size_t> index_names(const std::vector<wire::TerminalC
 }
 
 ChangeResult to_result(const wire::TerminalChange& change, const wire::HostAnswer& answer) {
+  if (answer.is_throttled()) {
+    return HttpError(HttpStatus::too_many_requests,
+                     fmt::format("the terminal's host throttled the change for {} s; the "
+                                 "terminal is unchanged, so send it again",
+                                 retry_timeout / 1s));
+  }
+  if (answer.awaits_recovery()) {
+    return HttpError(HttpStatus::unavailable,
+                     "the terminal's host has restarted, and must read a region that has no leader "
+                     "for a newer state; the terminal is unchanged, so send the change again");
+  }
   if (answer.conflict().empty() && !change.commands().empty()) return answer.snapshots(0);
   if (const auto error = find_missing_terminal_error(answer.snapshots(0))) return *error;
   if (!answer.conflict().empty()) return HttpError(HttpStatus::conflict, answer.conflict());
@@ -73,36 +84,37 @@ struct ChangeSender {
     }
   }
 
-  /// Leaves those in `pending` that the host throttled.
+  /// Leaves those in `pending` that the host did not accept yet, with their errors in `results`.
   void update_terminals(Indexes& pending) {
     const wire::HostAnswer answer =
         view.query_host(make_query(changes[pending.front()].user(), pending));
     auto result = answer.results().begin();
     for (const std::size_t index : std::exchange(pending, {})) {
-      if (result->is_throttled()) {
-        pending.push_back(index);
-      } else {
-        results[index] = to_result(changes[index], *result);
-      }
+      if (result->is_throttled() || result->awaits_recovery()) pending.push_back(index);
+      results[index] = to_result(changes[index], *result);
       ++result;
     }
   }
 
-  /// One caller retries at a time, so the load on a host does not grow with the waiting changes.
+  /// One caller at a time retries a host's throttled changes, so that its load does not grow with
+  /// the waiting changes. Those that wait for the recovery must not delay them.
   void retry_updates(Indexes& pending) {
     using Clock = std::chrono::steady_clock;
     const auto deadline = Clock::now() + retry_timeout;
-    const std::scoped_lock lock(retry_mutex);
-    for (auto retry_time = Clock::now(); !pending.empty() && Clock::now() < deadline;) {
+    const auto is_throttled = [&](std::size_t index) {
+      return std::get<HttpError>(results[index]).get_status() == HttpStatus::too_many_requests;
+    };
+    const TerminalHostId host =
+        view.get_network().get_terminal_host(to_id<UserId>(changes[pending.front()].user()));
+    std::unique_lock lock(retry_mutexes.get_mutex(host), std::defer_lock);
+    for (auto retry_time = Clock::now(); !pending.empty();) {
+      if (std::ranges::any_of(pending, is_throttled) != lock.owns_lock())
+        lock.owns_lock() ? lock.unlock() : lock.lock();
+      if (Clock::now() >= deadline) return;
       std::this_thread::sleep_until(retry_time);
       retry_time = Clock::now() + retry_interval;
       update_terminals(pending);
     }
-    fail_changes(pending,
-                 HttpError(HttpStatus::too_many_requests,
-                           fmt::format("the terminal's host throttled the change for {} s; the "
-                                       "terminal is unchanged, so send it again",
-                                       retry_timeout / 1s)));
   }
 
   void fail_changes(const Indexes& indexes, const HttpError& error) {
@@ -184,7 +196,7 @@ struct ChangeSender {
 
   ClusterView& view;
   IssuedUsers& issued_users;
-  std::mutex& retry_mutex;
+  HostMutexes& retry_mutexes;
   const std::vector<wire::TerminalChange>& changes;
   std::vector<ChangeResult> results = std::vector<ChangeResult>(changes.size());
 };
@@ -208,7 +220,7 @@ std::vector<wire::UserSnapshot> find_named_terminals(ClusterView& view,
 
 std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& registry,
                                         const std::vector<wire::TerminalChange>& changes) {
-  ChangeSender sender{view, registry.issued_users, registry.retry_mutex, changes};
+  ChangeSender sender{view, registry.issued_users, registry.retry_mutexes, changes};
   const std::map<std::string, std::size_t> name_indexes = index_names(changes);
   std::vector<std::string> names;
   names.reserve(name_indexes.size());

@@ -54,6 +54,19 @@ class NameLocks {
   std::set<std::string> names_;
 };
 
+/// One mutex for each terminal host. Thread-safe.
+class HostMutexes {
+ public:
+  std::mutex& get_mutex(TerminalHostId host) {
+    const std::lock_guard lock(mutex_);
+    return mutexes_[host];
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<TerminalHostId, std::mutex> mutexes_;
+};
+
 /// The state that concurrent changes of terminals share. It outlives changes of the deployment.
 struct TerminalRegistry {
   explicit TerminalRegistry(const std::filesystem::path& cluster_directory)
@@ -61,7 +74,7 @@ struct TerminalRegistry {
 
   IssuedUsers issued_users;
   NameLocks name_locks;
-  std::mutex retry_mutex;  ///< Held while throttled changes are sent again.
+  HostMutexes retry_mutexes;  ///< Held while throttled changes are sent again.
 };
 
 }  // namespace skylease::api

@@ -52,6 +52,20 @@ class TerminalGroup : public Node {
   void delay_requests(UserId user, Epoch first_epoch) {
     begin_update(user).admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);
   }
+  /// Defers the request or release that `user` is about to repeat after a restart, until
+  /// `resume_request`. Its reports and claims continue.
+  void defer_request(UserId user) {
+    Time& next_transmission = terminals_.get_terminal(user).admission.next_transmission;
+    if (next_transmission != infinite_time) next_transmission = deferred_time;
+  }
+  bool is_request_deferred(UserId user) const {
+    return get_terminal(user).admission.next_transmission == deferred_time;
+  }
+  void resume_request(UserId user) {
+    if (!is_request_deferred(user)) return;
+    Terminal& terminal = begin_update(user);
+    terminal.admission.next_transmission = clock_.get_time();
+  }
   /// Requests the terms in force of the admitted `user` as a change, because its ledger lost them.
   void restate_terms(UserId user) { admissions_.restate_terms(begin_update(user)); }
   /// Applies an answer of `region` to a release, which took another path than the radio.
@@ -106,6 +120,9 @@ class TerminalGroup : public Node {
   Metrics get_metrics() const override;
 
  private:
+  /// Beyond any run. Unlike `infinite_time`, it keeps an `unknown` answer from causing a request.
+  static constexpr Time deferred_time = get_epoch_start(Lifetime::unbounded);
+
   bool has_backlog() const { return reviews_.has_backlog() || floor_searcher_.is_searching(); }
   void read_clock();
   bool dispatch_message(const Envelope& envelope, std::string_view payload);

@@ -84,18 +84,24 @@ void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
     terminal.mutable_position()->set_lon_deg(position.lon_deg);
     add_terminal(terminal);
   }
-  if (terminals_.get_terminal(entry.user).admission.phase != terminal::Phase::inactive) return;
+  const bool is_admitted =
+      entry.kind == AnswerKind::admitted || entry.kind == AnswerKind::redirected;
+  // The stored admission has a token, and leads to the same entry.
+  const terminal::Terminal& state = terminals_.get_terminal(entry.user);
+  if (is_admitted && state.is_admitted() && state.admission.region == region &&
+      state.admission.sequence > entry.sequence) {
+    return;
+  }
   wire::ExternalTerminal& terminal = settings_[entry.user];
   if (!terminal.has_terms()) *terminal.mutable_terms() = to_wire_terms(entry.terms);
   record_terminal(terminal);
-  const bool is_admitted =
-      entry.kind == AnswerKind::admitted || entry.kind == AnswerKind::redirected;
   terminals_.recover_admission(
       entry.user, {.terms = entry.terms,
                    .sequence = entry.sequence,
                    .region = region,
                    .phase = is_admitted ? terminal::Phase::admitted : terminal::Phase::released,
                    .is_bound = is_admitted});
+  if (terminal.is_deleted()) terminals_.release_admission(entry.user);
   apply_demand(terminal);
 }
 
@@ -133,6 +139,9 @@ wire::TerminalCopy ExternalTerminals::make_copy(UserId user) const {
   copy.set_revision(terminal.revision());
   terminal.clear_user();
   terminal.clear_revision();
+  if (terminal.has_refused_change())
+    *terminal.mutable_terms() = to_wire_terms(terminals_.get_terminal(user).admission.terms);
+  terminal.clear_has_refused_change();
   terminal.set_requests_admission(requests_admission(user));
   copy.set_settings(terminal.SerializeAsString());
   return copy;
@@ -183,16 +192,34 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
     terminal.set_demand_bps(command.set_demand_bps());
   } else if (command.has_request_admission()) {
     *terminal.mutable_terms() = command.request_admission();
+    terminal.clear_has_refused_change();
     if (!requests_admission(user)) terminal.set_is_stationary(true);
     record_terminal(terminal);
     request_admission(terminal);
   } else {
     terminals_.release_admission(user);
   }
-  terminal.set_revision(std::max(terminal.revision() + 1, context_.get_time().count()));
   apply_demand(terminal);
-  terminals_.get_change_tracker().mark_changed(user);
+  advance_revision(terminal);
   return std::nullopt;
+}
+
+void ExternalTerminals::advance_revision(wire::ExternalTerminal& terminal) {
+  terminal.set_revision(std::max(terminal.revision() + 1, context_.get_time().count()));
+  terminals_.get_change_tracker().mark_changed(to_id<UserId>(terminal.user()));
+}
+
+bool ExternalTerminals::try_record_refused_change(const terminal::Terminal& state) {
+  // A restored refusal counts only after an answer, because the terminal can be outdated.
+  if (state.admission.change_refusal == AdmissionReason::none || !state.is_admitted() ||
+      state.admission.is_changing || state.admission.next_transmission != infinite_time) {
+    return false;
+  }
+  const auto found = settings_.find(state.user);
+  if (found == settings_.end() || found->second.has_refused_change()) return false;
+  found->second.set_has_refused_change(true);
+  advance_revision(found->second);
+  return true;
 }
 
 void ExternalTerminals::restore_terminals(
@@ -238,10 +265,23 @@ void ExternalTerminals::move_terminal(wire::ExternalTerminal& terminal,
   if (to_lat_lon(position) == to_lat_lon(terminal.position())) return;
   const auto user = to_id<UserId>(terminal.user());
   *terminal.mutable_position() = position;
-  // No region has the position of an unbound terminal, and its next request has the new one.
-  terminal.set_is_stationary(!terminals_.get_terminal(user).admission.is_bound);
+  // No region keeps the position of an unbound or released terminal, and its next request has the
+  // new one.
+  const terminal::Terminal& state = terminals_.get_terminal(user);
+  terminal.set_is_stationary(!state.admission.is_bound || !state.is_active());
   if (terminal.is_stationary()) terminals_.delay_requests(user, get_epoch(context_.get_time()) + 1);
   record_terminal(terminal);
+}
+
+void ExternalTerminals::handle_review(const terminal::Terminal& state) {
+  if (state.admission.is_bound || !state.is_active()) return;
+  const auto found = settings_.find(state.user);
+  if (found == settings_.end() || found->second.is_stationary()) return;
+  found->second.set_is_stationary(true);
+  const Epoch move_epoch = world_.get_external_users().find_last_record(state.user)->epoch;
+  radio_.schedule_move(state.user, std::max(move_epoch, get_epoch(context_.get_time())),
+                       /*has_moved=*/false);
+  terminals_.get_change_tracker().mark_changed(state.user);
 }
 
 /// The request waits for the last move, so that it is decided at the new position.

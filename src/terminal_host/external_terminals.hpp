@@ -28,8 +28,8 @@ class ExternalTerminals {
                     terminal::TerminalGroup& terminals, NodeContext& context)
       : world_(world), radio_(radio), users_(users), terminals_(terminals), context_(context) {}
 
-  /// Gives a terminal that is absent or has never requested the `entry` of the ledger of `region`.
-  /// An absent one is created at `position`.
+  /// Gives a terminal that is absent, outdated or has never requested the `entry` of the ledger of
+  /// `region`. An absent one is created at `position`.
   void recover_entry(RegionId region, const Answer& entry, const LatLon& position);
   /// Creates or changes the terminal of `copy`, unless it has the same or a later revision.
   /// Returns false in that case. `recover_admission` is called before a request or release.
@@ -48,6 +48,11 @@ class ExternalTerminals {
   bool try_accept_change(const wire::TerminalChange& change);
   /// Applies a command that changes or deletes one terminal. Returns why it is rejected, if it is.
   std::optional<std::string> apply_command(const wire::HostQuery& command);
+  /// Call after each review. A refusal makes a terminal stationary again, like a release.
+  void handle_review(const terminal::Terminal& state);
+  /// Call after each review. Returns true once for each refused change, whose terms the terminal's
+  /// copy must then lose, so that no recovery repeats it.
+  bool try_record_refused_change(const terminal::Terminal& state);
 
   /// Returns null unless a terminal was created for `user`.
   const wire::ExternalTerminal* find_settings(UserId user) const {
@@ -67,6 +72,7 @@ class ExternalTerminals {
 
  private:
   void add_terminal(const wire::ExternalTerminal& terminal);
+  void advance_revision(wire::ExternalTerminal& terminal);
   void set_name(wire::ExternalTerminal& terminal, const std::string& name);
   /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.
   bool is_recorded(const wire::ExternalTerminal& terminal) const;

@@ -26,7 +26,7 @@ LedgerReconciler::LedgerReconciler(const Network& network, terminal::UserRange u
       external_terminals_(external_terminals),
       lister_(lister),
       writer_(network, terminals, external_terminals),
-      recovery_(network, external_terminals, recovery_ranges),
+      recovery_(network, terminals, external_terminals, recovery_ranges),
       next_scan_time_(now) {
   for (const terminal::Terminal& terminal : terminals.get_terminals())
     writer_.queue_release(terminal, now);

@@ -17,6 +17,7 @@ class LedgerReconciler {
                    Time now);
 
   LedgerWriter& get_writer() { return writer_; }
+  const TerminalRecovery& get_recovery() const { return recovery_; }
   /// Applies the `answers` to earlier queries, and returns the next queries.
   wire::LedgerExchange exchange_queries(const wire::LedgerAnswers& answers, Time now);
 

@@ -73,7 +73,7 @@ void LedgerWriter::append_write(Write write, Time now, wire::LedgerQuery& query)
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
   if (kind == WriteKind::copy) {
     *query.add_copies() = external_terminals_.make_copy(user);
-  } else if (has_uncommitted_release(terminal) &&
+  } else if (has_uncommitted_release(terminal) && !terminals_.is_request_deferred(user) &&
              !terminals_.get_change_tracker().is_request_blocked(user)) {
     wire::LedgerRelease& release = *query.add_releases();
     release.set_user(to_index(user));

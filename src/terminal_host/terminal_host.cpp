@@ -35,6 +35,9 @@ struct TerminalHost::Components {
         is_first_start(options.first_start) {
     terminals.set_review_observer([this](const terminal::Terminal& terminal) {
       lister.detect_changes(terminal.user);
+      external_terminals.handle_review(terminal);
+      if (external_terminals.try_record_refused_change(terminal) && reconciler)
+        reconciler->get_writer().queue_copy(terminal.user);
       if (reconciler && !terminal.is_active())
         reconciler->get_writer().queue_release(terminal, this->context.get_time());
     });
@@ -185,9 +188,14 @@ wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
 wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) {
   Components& host = *components_;
   wire::HostAnswer answer;
+  auto user = to_id<UserId>(change.user());
+  // The launcher admits creations, because it knows whether the host has read every region.
+  const bool is_update = !change.commands().empty() && !change.commands(0).has_create_terminal();
+  answer.set_awaits_recovery(is_update && host.reconciler && host.world.is_external(user) &&
+                             !host.reconciler->get_recovery().can_apply_change(change));
+  if (answer.awaits_recovery()) return answer;
   answer.set_is_throttled(!host.external_terminals.try_accept_change(change));
   if (answer.is_throttled()) return answer;
-  auto user = to_id<UserId>(change.user());
   for (wire::HostQuery command : change.commands()) {
     command.set_user(to_index(user));
     if (command.has_create_terminal()) {
@@ -206,20 +214,24 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
   return answer;
 }
 
-wire::HostAnswer TerminalHost::exchange_ledger_queries(const wire::LedgerAnswers& answers) {
+void TerminalHost::start_reconciliation() {
   Components& host = *components_;
-  const Time now = host.context.get_time();
-  if (!host.reconciler) {
-    std::vector<terminal::UserRange> recovery_ranges;
-    for (const Population& population : host.world.get_populations()) {
-      if (population.spec.external && !host.is_first_start)
-        recovery_ranges.push_back(terminal_host::get_population_users(population, host.users));
-    }
-    host.reconciler.emplace(host.network, host.users, host.radio, host.terminals,
-                            host.external_terminals, host.lister, recovery_ranges, now);
+  if (host.reconciler) return;
+  std::vector<terminal::UserRange> recovery_ranges;
+  for (const Population& population : host.world.get_populations()) {
+    if (population.spec.external && !host.is_first_start)
+      recovery_ranges.push_back(terminal_host::get_population_users(population, host.users));
   }
+  host.reconciler.emplace(host.network, host.users, host.radio, host.terminals,
+                          host.external_terminals, host.lister, recovery_ranges,
+                          host.context.get_time());
+}
+
+wire::HostAnswer TerminalHost::exchange_ledger_queries(const wire::LedgerAnswers& answers) {
+  start_reconciliation();
   wire::HostAnswer answer;
-  *answer.mutable_ledger_exchange() = host.reconciler->exchange_queries(answers, now);
+  *answer.mutable_ledger_exchange() =
+      components_->reconciler->exchange_queries(answers, components_->context.get_time());
   return answer;
 }
 

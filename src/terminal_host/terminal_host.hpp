@@ -33,6 +33,10 @@ class TerminalHost : public Node {
   /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`.
   Metrics get_metrics() const override;
 
+  /// Call before the first timer of a restarted host whose launcher relays ledger queries. Its
+  /// external terminals then wait for the regions' copies. The first relayed query also calls it.
+  void start_reconciliation();
+
   /// These surround a rotation of the history. See `TerminalGroup`.
   void record_closing_rows();
   void record_opening_rows();

@@ -16,11 +16,16 @@ constexpr std::size_t max_rebuilds_per_exchange = 256;
 
 }  // namespace
 
-TerminalRecovery::TerminalRecovery(const Network& network, ExternalTerminals& external_terminals,
+TerminalRecovery::TerminalRecovery(const Network& network, terminal::TerminalGroup& terminals,
+                                   ExternalTerminals& external_terminals,
                                    const std::vector<terminal::UserRange>& ranges)
-    : network_(network), external_terminals_(external_terminals) {
+    : network_(network), terminals_(terminals), external_terminals_(external_terminals) {
   for (const auto& [first_user, user_count] : ranges) {
     const std::uint32_t end_user = first_user + user_count;
+    for (const auto& settings : external_terminals.list_settings(first_user, end_user)) {
+      unverified_users_.insert(to_id<UserId>(settings.user()));
+      terminals.defer_request(to_id<UserId>(settings.user()));
+    }
     std::uint32_t unused_user = first_user;
     while (unused_user < end_user && external_terminals.find_settings(to_id<UserId>(unused_user)))
       ++unused_user;
@@ -81,7 +86,43 @@ bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
     finding.region = region;
     finding.position = {answer.lat_deg(index), answer.lon_deg(index)};
   }
+  compare_copies(answer);
+  if (!has_scans()) {
+    for (auto& [scanned_region, region_scans] : scans_) region_scans = entry_scans_;
+    entry_scans_.clear();
+  }
   return true;
+}
+
+void TerminalRecovery::compare_copies(const wire::LedgerAnswer& answer) {
+  std::optional<std::uint32_t> first_outdated_user;
+  for (const wire::ExternalTerminal& settings :
+       external_terminals_.list_settings(answer.scan().first_user(), answer.next_user())) {
+    if (to_index(get_copy_region(network_, settings.user())) != answer.region()) continue;
+    const auto user = to_id<UserId>(settings.user());
+    const auto finding = findings_.find(user);
+    if (finding == findings_.end() || !finding->second.copy ||
+        finding->second.copy->revision() <= settings.revision()) {
+      verify_terminal(user);
+    } else if (!answer.scan().includes_entries()) {
+      first_outdated_user = first_outdated_user.value_or(settings.user());
+      entry_scans_[*first_outdated_user] = {settings.user() + 1, true};
+    }
+  }
+}
+
+void TerminalRecovery::verify_terminal(UserId user) {
+  if (unverified_users_.erase(user) > 0) terminals_.resume_request(user);
+}
+
+bool TerminalRecovery::can_apply_change(const wire::TerminalChange& change) const {
+  if (has_completed_) return true;
+  // A terminal that is not rebuilt yet can have this identifier, or the new name.
+  const auto user = to_id<UserId>(change.user());
+  return external_terminals_.find_settings(user) != nullptr && !unverified_users_.contains(user) &&
+         std::ranges::all_of(change.commands(), [](const wire::HostQuery& command) {
+           return command.set_name().empty();
+         });
 }
 
 std::vector<UserId> TerminalRecovery::rebuild_terminals() {
@@ -94,12 +135,16 @@ std::vector<UserId> TerminalRecovery::rebuild_terminals() {
       if (finding.entry)
         external_terminals_.recover_entry(finding.region, *finding.entry, finding.position);
     };
-    if (!finding.copy || !external_terminals_.recover_copy(*finding.copy, recover_admission)) {
+    const bool is_rebuilt =
+        finding.copy && external_terminals_.recover_copy(*finding.copy, recover_admission);
+    verify_terminal(node.key());
+    if (!is_rebuilt) {
       if (!finding.entry || external_terminals_.find_settings(node.key())) continue;
       recover_admission();
     }
     users.push_back(node.key());
   }
+  has_completed_ |= findings_.empty();
   return users;
 }
 

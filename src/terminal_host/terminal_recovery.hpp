@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <optional>
 
@@ -8,11 +9,14 @@
 namespace skylease::terminal_host {
 
 /// Nothing on a host's disk shows that it is empty by loss, or an older copy. A restarted host
-/// therefore scans every region for the terminals, settings and admissions that it lacks.
+/// therefore scans every region for the terminals, settings and admissions that it lacks. Until a
+/// stored terminal's copy is known to be no newer, or has replaced it, the terminal is
+/// *unverified*: it sends no request or release, because that would override the ledgers.
 class TerminalRecovery {
  public:
   /// `ranges` are the identifiers that can have external terminals.
-  TerminalRecovery(const Network& network, ExternalTerminals& external_terminals,
+  TerminalRecovery(const Network& network, terminal::TerminalGroup& terminals,
+                   ExternalTerminals& external_terminals,
                    const std::vector<terminal::UserRange>& ranges);
 
   /// Returns the scans that must be sent or repeated, without their digests.
@@ -25,6 +29,8 @@ class TerminalRecovery {
   std::uint32_t count_recovered_regions() const {
     return has_scans() || !findings_.empty() ? 0 : scans_.size();
   }
+  /// Whether `change` cannot conflict with anything that the regions have and this host lacks.
+  bool can_apply_change(const wire::TerminalChange& change) const;
 
  private:
   struct Scan {
@@ -44,10 +50,18 @@ class TerminalRecovery {
   };
 
   bool has_scans() const;
+  /// Verifies the terminals whose copies `answer` covers, unless a copy is newer.
+  void compare_copies(const wire::LedgerAnswer& answer);
+  void verify_terminal(UserId user);
 
   const Network& network_;
+  terminal::TerminalGroup& terminals_;
   ExternalTerminals& external_terminals_;
   Scans initial_scans_;
+  /// For the admissions of outdated terminals. They follow all other scans.
+  Scans entry_scans_;
+  boost::unordered_flat_set<UserId> unverified_users_;
+  bool has_completed_ = false;  ///< Stays true while a region that is added later is scanned.
   std::map<RegionId, Scans> scans_;
   std::map<UserId, Finding> findings_;
 };

@@ -20,6 +20,7 @@
 #include "runtime/node/node_loop.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/system/output_lock.hpp"
+#include "terminal_host/terminal_host.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -168,6 +169,8 @@ void run_node_process(const NodeProcessOptions& options) {
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
   load_token_keys(std::exchange(credential, {}), *node);
   if (min_term > 0) raise_replica_term(*node, min_term);
+  if (address.role == Role::terminal_host && options.supervised && !options.first_start)
+    dynamic_cast<TerminalHost&>(*node).start_reconciliation();
   // Returns the memory that parsing used, which would otherwise stay resident in every process.
   ::malloc_trim(0);
   const std::jthread heap_reserver = reserve_heap(reserve_bytes);

@@ -1,0 +1,28 @@
+// A cell without satellites admits only stationary terminals.
+#include "api/customer_cluster.hpp"
+
+namespace skylease {
+namespace {
+
+using StationaryTerminalTest = CustomerClusterTest;
+
+TEST_F(StationaryTerminalTest, AMoveDuringAReleaseLeavesTheNextRequestStationary) {
+  const std::uint32_t user = admit_terminal(west);
+  change_terminal(user, {make_release(), make_request(), make_move(cell)});
+  run_for(3s);
+  EXPECT_EQ(get_terminal(user).state(), "admitted");
+}
+
+TEST_F(StationaryTerminalTest, ARefusalEndsTheEffectOfAMoveDuringItsRequest) {
+  const std::uint32_t user = create_terminal(west, {make_request(3'000'000'000)});
+  cluster.run_until(cluster.get_time() + 120ms);
+  ASSERT_EQ(change_terminal(user, {make_move(cell)}).state(), "requesting");
+  run_for(10s);
+  ASSERT_EQ(get_terminal(user).state(), "refused");
+  change_terminal(user, {make_request()});
+  run_for(3s);
+  EXPECT_EQ(get_terminal(user).state(), "admitted");
+}
+
+}  // namespace
+}  // namespace skylease
