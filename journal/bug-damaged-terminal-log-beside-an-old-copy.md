@@ -13,6 +13,8 @@ or has zeros in place of its end or of a sector.
 
 The first version refused a torn append whose *first* sector was lost, and garbage after the last record, even beside an intact copy. A second tester found
 that on real processes. Both now count as interrupted appends (`AppendThatLostItsFirstSectorOrLeftGarbageIsIgnored`).
+A third tester then lost 4 of 20 terminals with such garbage in the only copy, so it is ignored only if the other copy reaches the last valid record
+(`OverwrittenLastRecordIsDamageUnlessTheOtherCopyReachesIt`).
 
 **What no reader can know.** A copy that is truncated, or whose last records are overwritten without a trace, looks like an old or a missing one. If the other copy is old too, both are lost.
 

@@ -14,3 +14,5 @@ The flag is not stored, so no format changes.
 **Cost.** The request still waits for the old region's quorum, also if the terminal has moved to a healthy region.
 
 **Test.** `CustomerRequestTest.ChangesAndRequestsAfterAReleaseTimeOutWithoutAQuorum`.
+
+Another model tester found that `wait_for_answers` still waited for such a change (`test_client_calls_return_the_timeout_of_a_change`).

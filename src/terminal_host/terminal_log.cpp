@@ -95,8 +95,8 @@ bool has_record_structure(std::string_view file) {
 
 /// Whether the tail of `copy` can be a confirmed record that is newer than all of `other`.
 bool may_have_newer_tail(const LogCopy& copy, const LogCopy& other) {
-  // Bytes without any trace of a record are as good as missing.
-  if (!has_record_structure(copy.tail)) return false;
+  // Bytes without any trace of a record are as good as missing, unless only this copy can tell.
+  if (!has_record_structure(copy.tail) && other.last_revision >= copy.last_revision) return false;
   const bool is_longer = copy.head.size() + copy.tail.size() > other.head.size();
   if (!copy.head.empty()) {
     if (storage::is_interrupted_append(copy.tail, copy.head.size())) return false;

@@ -221,6 +221,17 @@ TEST_F(TerminalStoreTest, AppendThatLostItsFirstSectorOrLeftGarbageIsIgnored) {
   }
 }
 
+TEST_F(TerminalStoreTest, OverwrittenLastRecordIsDamageUnlessTheOtherCopyReachesIt) {
+  create_terminal();
+  const std::string older = disk.at(log_file_names[0]);
+  create_terminal();
+  const std::string overwritten = disk.at(log_file_names[0]) + std::string(100, '\xFF');
+  DiskImage image{{log_file_names[0], overwritten}};
+  EXPECT_THROW(read_terminal_log(image, {0, user_count}), InputError);
+  image[log_file_names[1]] = older;
+  EXPECT_THROW(read_terminal_log(image, {0, user_count}), InputError);
+}
+
 TEST_F(TerminalStoreTest, SnapshotsBoundTheLog) {
   wire::HostQuery query;
   query.set_user(create_terminal());

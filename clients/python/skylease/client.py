@@ -164,7 +164,7 @@ class Client:
         return send_batches(self.transport, "delete", ({"user": user} for user in users))
 
     def list_terminals(
-        self, fleet: str | None = None, admission: Admission | None = None
+        self, fleet: str | None = None, admission: Admission | Literal["changing"] | None = None
     ) -> Iterator[TerminalState]:
         """Yields the terminals that the API has created and not deleted, by ascending user."""
         first_user: int | None = 0
@@ -188,6 +188,9 @@ class Client:
                 fleet=fleet, admission=admission, first_user=user, limit=1
             )["terminals"]:
                 user = states[0]["user"]
+                if not parse_terminal_state(states[0]).awaits_answer:
+                    user += 1
+                    continue
                 if time.monotonic() > deadline_s:
                     raise TimeoutError(f"user {user} has no answer after timeout_s = {timeout_s}")
                 time.sleep(POLL_INTERVAL_S)
