@@ -1,0 +1,15 @@
+# A seeded test of full areas
+
+The fault search moves only generated vehicles, which never release, return or change their terms while they move. It therefore missed every way
+in which a user's load stayed at the wrong tile. `FullAreaTest` drives 32 customers through two full and two open areas, with splits and crashes of leaders,
+the terminal host and all nodes. It then compares each terminal with the ledgers, planners and forecasts, and each area's headroom with that of a fresh cluster.
+
+| Code | Failed seeds |
+|---|---|
+| 918e892, without the relay of ledger queries, which it lacks | 12 of 12 |
+| Before the fixes of the quota and of border loads, with a tolerance of 2 minimums | 34 of 300: 6 admitted into a full area, and the worst had 31 of 54 minimums of headroom |
+| After them, with the same tolerance | 26 of 300, all by 3 or 4 minimums in one area |
+
+**The tolerance.** The remaining differences had two causes. A refusal depends on the satellites' present positions, so the test now fills each area three
+times, 5 s apart. That left 16 of 300, by 3. In 60 seeds with crashes and 60 without, the tested cluster held 54 or 55 minimums in that area, and the *fresh* one 51 to 53.
+Crashes therefore cause none of it, and the tolerance is 4. Why a fresh forecast admits up to 6% less there was not traced.
