@@ -9,6 +9,7 @@
 | A later admission epoch needs a higher minimum, or a move at that epoch | `lost_admission` | `DecisionTest.OnlyAHigherMinimumLowersTheRankOfAFixedUser` |
 | A series of `commit_timeout` ends within 20 s beside a quorum | `unanswered_request` | `DecisionTest.WorkingQuorumOwesACommittedAnswerAfterTimeouts` |
 | A region stops planning for a user in other tiles | `leaked_lease` | `TransferTest.RegionMayPlanForAUserInOtherTilesForTenSeconds` |
+| A leader that is stopped records its users, as in a simulation | `leaked_lease` | `DecisionTest.LedgerOfAProcessCountsIfItLedAtTheEnd`, `test_check_audits_ledgers_after_down` |
 | A grant proves that its term was accepted | `stale_term` | `DecisionTest.GrantProvesThatItsTermWasAccepted` |
 | A refusal decides neither a later request nor a released one | No false `overcommit` | Both `DecisionTest.Refusal` tests |
 

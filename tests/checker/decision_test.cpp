@@ -63,6 +63,19 @@ TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+TEST_F(DecisionTest, LedgerOfAProcessCountsIfItLedAtTheEnd) {
+  summary.simulated = false;
+  ledger.push_back({.user = UserId{0}, .in_ledger = true});
+  planning_passes.push_back({.epoch = end_epoch, .term = 1});
+  EXPECT_EQ(count_violations(), (Counts{{"leaked_lease", 1}}));
+  planning_passes.back().epoch = 200;
+  EXPECT_EQ(count_violations(), Counts{});
+  planning_passes.back().epoch = end_epoch;
+  add_event(0, 1s, released, 1, 0);
+  add_event(0, 30'010ms, request, 2, 0);
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
 TEST_F(DecisionTest, GrantProvesThatItsTermWasAccepted) {
   for (const int user : {0, 2}) admit_user(user, 0);
   add_grant(0, cell_a, {10, end_epoch}).term = 2;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <ranges>
 
 #include "checker/ground_truth/tile_owners.hpp"
@@ -40,30 +41,81 @@ std::string describe_rows(std::span<const LedgerRecord> rows) {
   return fmt::to_string(fmt::join(parts, "; "));
 }
 
+/// Whether the terminal hosts stopped at the end of the history, instead of rotating their files.
+bool have_hosts_stopped(const RunContext& context) {
+  return std::ranges::all_of(context.host_files, [](const RecordFile* file) {
+    const HistoryReader reader(*file);
+    return reader.find_block(history::BlockType::closing_marker) == reader.get_block_count();
+  });
+}
+
+/// A process records its users if it leads when it is stopped. Returns those of each region's latest
+/// leader, if it stopped together with the terminal hosts.
+std::vector<LedgerRecord> read_stopped_leaders(const RunContext& context) {
+  std::map<RegionId, std::pair<EpochRecord, const RecordFile*>> last_passes;
+  for (const RecordFile& file : context.history.files) {
+    if (file.node.role != Role::controller) continue;
+    HistoryReader(file).visit_rows<EpochRecord>([&](const EpochRecord& pass) {
+      auto& [last, leader_file] = last_passes[pass.region];
+      if (leader_file != nullptr && std::tie(pass.term, pass.epoch) < std::tie(last.term, last.epoch))
+        return;
+      last = pass;
+      leader_file = &file;
+    });
+  }
+  std::vector<LedgerRecord> rows;
+  for (const auto& [region, entry] : last_passes) {
+    if (std::abs(entry.first.epoch - context.epochs.end) > restore_timeout_epochs) continue;
+    HistoryReader(*entry.second).visit_rows<LedgerRecord>(
+        [&](const LedgerRecord& row) { rows.push_back(row); });
+  }
+  if (!rows.empty() && !have_hosts_stopped(context)) rows.clear();
+  return rows;
+}
+
+std::vector<LedgerRecord> read_simulated_leaders(const RunContext& context) {
+  std::vector<LedgerRecord> rows;
+  for (const RecordFile& file : context.history.files) {
+    if (file.node.role != Role::controller) continue;
+    HistoryReader(file).visit_rows<LedgerRecord>(
+        [&](const LedgerRecord& row) { rows.push_back(row); });
+  }
+  return rows;
+}
+
 }  // namespace
 
 LedgerAudit::LedgerAudit(const RunContext& context)
     : final_epochs_{context.epochs.end - answer_timeout / epoch_duration, context.epochs.end} {
+  const RunSummary& summary = context.history.summary;
+  if (final_epochs_.start < context.epochs.start) return;
+  rows_ = summary.simulated ? read_simulated_leaders(context) : read_stopped_leaders(context);
   for (std::size_t index = 0; index < context.controller_paths.size(); ++index) {
     const auto region = to_id<RegionId>(index);
-    if (std::ranges::count(context.history.summary.audited_regions, region) > 0 &&
-        context.controller_paths[index].quorum_epochs.contains_span(final_epochs_)) {
+    const bool is_recorded = summary.simulated
+                                 ? std::ranges::count(summary.audited_regions, region) > 0
+                                 : std::ranges::find(rows_, region, &LedgerRecord::region) != rows_.end();
+    if (is_recorded && context.controller_paths[index].quorum_epochs.contains_span(final_epochs_))
       regions_.push_back(region);
-    }
   }
-  if (regions_.empty()) return;
-  for (const RecordFile& file : context.history.files) {
-    if (file.node.role != Role::controller) continue;
-    HistoryReader(file).visit_rows<LedgerRecord>([&](const LedgerRecord& row) {
-      if (std::ranges::binary_search(regions_, row.region)) rows_.push_back(row);
-    });
-  }
+  std::erase_if(rows_, [&](const LedgerRecord& row) {
+    return !std::ranges::binary_search(regions_, row.region);
+  });
   std::ranges::sort(rows_, {},
                     [](const LedgerRecord& row) { return std::pair(row.user, row.region); });
 }
 
 void LedgerAudit::check_user(const UserTimeline& user, ViolationLog& log) const {
   if (regions_.empty() || !user.connected.contains_span(final_epochs_)) return;
+  // Real processes stop some time after the last epoch, in which the user can request or release.
+  const auto is_later_change = [&](const AdmissionRecord& row) {
+    return row.time >= get_epoch_start(final_epochs_.end) &&
+           (row.event == AdmissionEvent::request || row.event == AdmissionEvent::released);
+  };
+  if (!user.context.history.summary.simulated &&
+      std::ranges::any_of(user.records.admissions, is_later_change)) {
+    return;
+  }
   const std::span<const LedgerRecord> rows =
       std::ranges::equal_range(rows_, user.id, {}, &LedgerRecord::user);
   const bool is_admitted = user.admitted.contains_span(final_epochs_);

@@ -1,4 +1,4 @@
-// Compares the ledgers and reservations at the end of a simulation with the terminals' admissions.
+// Compares the ledgers and reservations at the end of a run with the terminals' admissions.
 #pragma once
 
 #include <vector>

@@ -334,6 +334,9 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
 void NodeLoop::stop_node(Node& node) {
   wire::NodeEvent event;
   *event.mutable_final_metrics() = answer_query(node, {});
+  if (const auto audit = resources_.role == Role::controller ? audit_leader(node) : std::nullopt) {
+    for (const LedgerRecord& row : audit->rows) resources_.history.get_writer().add_record(row);
+  }
   node.handle_stop();
   resources_.history.close_file();
 

@@ -55,12 +55,6 @@ def run_scenario(runner, settings, population, command="simulate", offset_deg=0,
     return run_file(runner, command, path)
 
 
-@mark_known_issue("check compares the ledgers with the answers only in simulations")
-def test_check_audits_ledgers_of_real_processes(runner):
-    report = run_scenario(runner, "run.duration_s = 10", "count = 10", "run")
-    assert_promise(report["audited_region_count"] == 1, f"{report['audited_region_count'] = }")
-
-
 @mark_known_issue("a split minimum is released before its replacement is adopted")
 def test_split_minimum_is_held_until_replacement(runner):
     report = run_scenario(runner, """run = { duration_s = 14, seed = 3165 }
