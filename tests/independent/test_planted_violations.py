@@ -268,3 +268,14 @@ def test_user_ranges_include_every_customer_host():
     assert list_user_ranges(users) == [range(3), range(1_000_002, 1_000_004)]
     assert list_user_ranges(users, [range(1, 10)]) == [range(1, 3)]
     assert list_user_ranges(users, [range(5, 10)]) == []
+
+
+@pytest.mark.parametrize("reason", ["commit_timeout", "no_capacity"])
+def test_refusal_after_a_release_decides_no_earlier_request(run, reason):
+    run.add_event(NEW_USER, 1000, "request")
+    run.add_event(NEW_USER, 3000, "refused", reason=reason)
+    run.add_grant(NEW_USER, 35, first_unit=9000, end_epoch=40, adopted=0)
+    run.add_event(NEW_USER, 4000, "released", sequence=2)
+    run.add_event(NEW_USER, 5000, "request", sequence=3)
+    run.add_event(NEW_USER, 6000, "refused", sequence=3, reason="no_capacity")
+    run.assert_counters("overcommit", is_broken=reason == "no_capacity")
