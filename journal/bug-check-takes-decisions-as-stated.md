@@ -24,4 +24,6 @@
 The brief requires another visible link at the drop, and lets best effort be delayed, so `src/checker` keeps its rule. `tests/independent` was not eased, and
 the two still disagree on such runs.
 
+**Cost.** A leader looks up every user identifier once when it stops.
+
 **Not fixed.** The checker does not repeat admission control, so it misses a user that bypasses it.

@@ -29,4 +29,4 @@ def test_stopped_access_nodes_are_not_excused_as_cpu_shortage(program, tmp_path)
 
 
 def test_short_lag_of_access_nodes_is_recorded(program, tmp_path):
-    assert stop_access_nodes(program, tmp_path, 0.4)["excused"]["cpu_late_map"] > 0
+    assert stop_access_nodes(program, tmp_path, 0.3)["excused"]["cpu_late_map"] > 0

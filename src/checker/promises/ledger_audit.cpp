@@ -49,6 +49,14 @@ bool have_hosts_stopped(const RunContext& context) {
   });
 }
 
+/// Whether one launcher stopped the writer of `file` and all terminal hosts, however long that took.
+bool is_beside_all_hosts(const RunContext& context, const RecordFile& file) {
+  return std::ranges::all_of(context.host_files, [&](const RecordFile* host) {
+    const auto& paths = host->continuation_paths;
+    return (paths.empty() ? host->path : paths.back()).parent_path() == file.path.parent_path();
+  });
+}
+
 /// A process records its users if it leads when it is stopped. Returns those of each region's latest
 /// leader, if it stopped together with the terminal hosts.
 std::vector<LedgerRecord> read_stopped_leaders(const RunContext& context) {
@@ -65,7 +73,11 @@ std::vector<LedgerRecord> read_stopped_leaders(const RunContext& context) {
   }
   std::vector<LedgerRecord> rows;
   for (const auto& [region, entry] : last_passes) {
-    if (std::abs(entry.first.epoch - context.epochs.end) > restore_timeout_epochs) continue;
+    const Epoch delay = entry.first.epoch - context.epochs.end;
+    if (delay < -restore_timeout_epochs ||
+        (delay > restore_timeout_epochs && !is_beside_all_hosts(context, *entry.second))) {
+      continue;
+    }
     HistoryReader(*entry.second).visit_rows<LedgerRecord>(
         [&](const LedgerRecord& row) { rows.push_back(row); });
   }
