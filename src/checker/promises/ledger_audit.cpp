@@ -49,7 +49,8 @@ bool have_hosts_stopped(const RunContext& context) {
   });
 }
 
-/// Whether one launcher stopped the writer of `file` and all terminal hosts, however long that took.
+/// Whether one launcher stopped the writer of `file` and all terminal hosts, however long that
+/// took.
 bool is_beside_all_hosts(const RunContext& context, const RecordFile& file) {
   return std::ranges::all_of(context.host_files, [&](const RecordFile* host) {
     const auto& paths = host->continuation_paths;
@@ -57,15 +58,16 @@ bool is_beside_all_hosts(const RunContext& context, const RecordFile& file) {
   });
 }
 
-/// A process records its users if it leads when it is stopped. Returns those of each region's latest
-/// leader, if it stopped together with the terminal hosts.
+/// A process records its users if it leads when it is stopped. Returns those of each region's
+/// latest leader, if it stopped together with the terminal hosts.
 std::vector<LedgerRecord> read_stopped_leaders(const RunContext& context) {
   std::map<RegionId, std::pair<EpochRecord, const RecordFile*>> last_passes;
   for (const RecordFile& file : context.history.files) {
     if (file.node.role != Role::controller) continue;
     HistoryReader(file).visit_rows<EpochRecord>([&](const EpochRecord& pass) {
       auto& [last, leader_file] = last_passes[pass.region];
-      if (leader_file != nullptr && std::tie(pass.term, pass.epoch) < std::tie(last.term, last.epoch))
+      if (leader_file != nullptr &&
+          std::tie(pass.term, pass.epoch) < std::tie(last.term, last.epoch))
         return;
       last = pass;
       leader_file = &file;
@@ -78,8 +80,9 @@ std::vector<LedgerRecord> read_stopped_leaders(const RunContext& context) {
         (delay > restore_timeout_epochs && !is_beside_all_hosts(context, *entry.second))) {
       continue;
     }
-    HistoryReader(*entry.second).visit_rows<LedgerRecord>(
-        [&](const LedgerRecord& row) { rows.push_back(row); });
+    HistoryReader(*entry.second).visit_rows<LedgerRecord>([&](const LedgerRecord& row) {
+      rows.push_back(row);
+    });
   }
   if (!rows.empty() && !have_hosts_stopped(context)) rows.clear();
   return rows;
@@ -104,9 +107,9 @@ LedgerAudit::LedgerAudit(const RunContext& context)
   rows_ = summary.simulated ? read_simulated_leaders(context) : read_stopped_leaders(context);
   for (std::size_t index = 0; index < context.controller_paths.size(); ++index) {
     const auto region = to_id<RegionId>(index);
-    const bool is_recorded = summary.simulated
-                                 ? std::ranges::count(summary.audited_regions, region) > 0
-                                 : std::ranges::find(rows_, region, &LedgerRecord::region) != rows_.end();
+    const bool is_recorded =
+        summary.simulated ? std::ranges::count(summary.audited_regions, region) > 0
+                          : std::ranges::find(rows_, region, &LedgerRecord::region) != rows_.end();
     if (is_recorded && context.controller_paths[index].quorum_epochs.contains_span(final_epochs_))
       regions_.push_back(region);
   }
