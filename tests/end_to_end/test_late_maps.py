@@ -8,7 +8,7 @@ from lasting_cluster import Cluster, write_scenario
 from process_cluster import find_node_processes
 
 
-def stop_access_nodes(program, directory, duration_s):
+def stop_access_nodes(program, directory, duration_s, stop_count=1):
     """Returns the report of a cluster whose access nodes stop without a recorded fault."""
     with Cluster(program, directory / "state", write_scenario(directory)) as cluster:
         cluster.start_cluster()
@@ -16,7 +16,8 @@ def stop_access_nodes(program, directory, duration_s):
         cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
         pids = [pid for name, pid in find_node_processes(cluster.directory).items()
                 if name.startswith("access-node")]
-        for signal_number, delay_s in (signal.SIGSTOP, duration_s), (signal.SIGCONT, 1.5):
+        for signal_number, delay_s in stop_count * [(signal.SIGSTOP, duration_s),
+                                                    (signal.SIGCONT, 1.5)]:
             for pid in pids:
                 os.kill(pid, signal_number)
             time.sleep(delay_s)
@@ -29,4 +30,6 @@ def test_stopped_access_nodes_are_not_excused_as_cpu_shortage(program, tmp_path)
 
 
 def test_short_lag_of_access_nodes_is_recorded(program, tmp_path):
-    assert stop_access_nodes(program, tmp_path, 0.3)["excused"]["cpu_late_map"] > 0
+    # A minimum's renewal outlasts a stop of 0.3 s. A loaded machine can extend one beyond 1.2 s.
+    report = stop_access_nodes(program, tmp_path, 0.7, stop_count=3)
+    assert report["excused"]["cpu_late_map"] > 0
