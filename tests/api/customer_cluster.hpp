@@ -129,7 +129,12 @@ run = { duration_s = 100 }
     wire::TerminalChange& change = *query.mutable_change_terminals()->add_changes();
     change.set_user(user);
     change.mutable_commands()->Add(commands.begin(), commands.end());
-    return send_query(query).results(0).snapshots(0);
+    // Like the API, this repeats the change for 5 s while the host recovers.
+    for (int attempt = 0; attempt < 100; ++attempt, run_for(50ms)) {
+      const wire::HostAnswer result = send_query(query).results(0);
+      if (!result.awaits_recovery()) return result.snapshots(0);
+    }
+    throw std::runtime_error("user " + std::to_string(user) + " awaits its recovery after 5 s");
   }
 
   wire::UserSnapshot get_terminal(std::uint32_t user) { return change_terminal(user, {}); }
