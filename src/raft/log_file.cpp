@@ -31,12 +31,17 @@ bool apply_update(PersistentState& state, const wire::LogUpdate& update) {
   return true;
 }
 
-FileCondition read_updates(RecordReader& reader, PersistentState& state) {
+FileCondition read_updates(RecordReader& reader, std::size_t file_bytes, PersistentState& state) {
   // The first update is part of an atomic replacement, so it cannot be torn.
   bool appended = false;
   do {
+    const std::string_view tail = reader.get_remainder();
     const auto update = reader.parse_record<wire::LogUpdate>();
-    if (!update && appended && reader.is_remainder_zero()) return FileCondition::torn;
+    if (!update && appended &&
+        (reader.is_remainder_zero() ||
+         storage::is_interrupted_append(tail, file_bytes - tail.size()))) {
+      return FileCondition::torn;
+    }
     if (!update || !apply_update(state, *update)) return FileCondition::corrupt;
     appended = true;
   } while (!reader.is_at_end());
@@ -99,7 +104,7 @@ DecodedFile decode_file(std::string_view file) {
   state.term = std::max(state.term, position.term);
   state.commit_index = position.index;
   state.log = Log(position);
-  decoded.condition = read_updates(reader, state);
+  decoded.condition = read_updates(reader, file.size(), state);
   return decoded;
 }
 

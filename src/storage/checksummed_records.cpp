@@ -23,6 +23,26 @@ struct RecordHeader {
 };
 static_assert(sizeof(RecordHeader) == record_header_bytes);
 
+bool is_zero(std::string_view bytes) {
+  return bytes.find_first_not_of('\0') == std::string_view::npos;
+}
+
+/// Returns the header at the start of `bytes`, if it is complete and its length is valid.
+std::optional<RecordHeader> parse_header(std::string_view bytes) {
+  RecordHeader header{};
+  if (bytes.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  if (header.length_checksum != header.compute_length_checksum()) return std::nullopt;
+  return header;
+}
+
+bool contains_header(std::string_view bytes) {
+  for (; !bytes.empty(); bytes.remove_prefix(1)) {
+    if (parse_header(bytes)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void append_record(std::string& file, std::string_view payload) {
@@ -39,24 +59,26 @@ bool is_interrupted_append(std::string_view tail, std::size_t offset) {
   constexpr std::size_t sector_bytes = 512;
   const std::string_view written = tail.substr(0, tail.find_last_not_of('\0') + 1);
   if (written.size() < sizeof(RecordHeader)) return true;
-  if (written.find_first_not_of('\0') >= sector_bytes - offset % sector_bytes) return true;
-  RecordHeader header{};
-  std::memcpy(&header, written.data(), sizeof(header));
-  if (header.length_checksum != header.compute_length_checksum()) return false;
-  const std::size_t record_bytes = sizeof(header) + header.length;
+  const std::optional<RecordHeader> header = parse_header(written);
+  if (!header) {
+    const std::size_t boundary = sector_bytes - offset % sector_bytes;
+    const bool is_header_in_lost_sector =
+        is_zero(written.substr(0, boundary)) ||
+        (boundary < sizeof(RecordHeader) && is_zero(written.substr(boundary, sector_bytes)));
+    // An append starts only after the previous one is synced.
+    return is_header_in_lost_sector && !contains_header(tail);
+  }
+  const std::size_t record_bytes = sizeof(RecordHeader) + header->length;
   return written.size() < record_bytes ||
          (written.size() == record_bytes &&
           written.find(std::string(sector_bytes, '\0')) != std::string_view::npos);
 }
 
 std::optional<std::string_view> RecordReader::read_record() {
-  RecordHeader header{};
-  const std::string_view header_bytes = read_bytes(sizeof(header));
-  if (header_bytes.size() < sizeof(header)) return std::nullopt;
-  std::memcpy(&header, header_bytes.data(), sizeof(header));
-  if (header.length_checksum != header.compute_length_checksum()) return std::nullopt;
-  const std::string_view payload = read_bytes(header.length);
-  if (header.payload_checksum != XXH3_64bits(payload.data(), payload.size())) return std::nullopt;
+  const std::optional<RecordHeader> header = parse_header(read_bytes(sizeof(RecordHeader)));
+  if (!header) return std::nullopt;
+  const std::string_view payload = read_bytes(header->length);
+  if (header->payload_checksum != XXH3_64bits(payload.data(), payload.size())) return std::nullopt;
   return payload;
 }
 

@@ -56,6 +56,37 @@ TEST_F(LogFileTest, IncompleteLastRecordIsTorn) {
   }
 }
 
+/// The disk loses one sector of a large append, which starts at each offset of a sector.
+class LostSectorTest : public testing::TestWithParam<bool> {};
+
+TEST_P(LostSectorTest, IsTornUnlessALaterAppendProvesTheSync) {
+  constexpr std::size_t sector_bytes = 512;
+  const bool has_later_append = GetParam();
+  for (std::size_t snapshot_bytes = 0; snapshot_bytes < sector_bytes + 8; ++snapshot_bytes) {
+    PersistentState state{
+        .term = 3,
+        .snapshot = std::make_shared<Snapshot>(Snapshot{{}, std::string(snapshot_bytes, 's')})};
+    state.log.append_entry({3, "synced"});
+    const std::string head = encode_file(state);
+    for (int index = 0; index < 3; ++index) state.log.append_entry({3, std::string(600, 'e')});
+    std::string file = head + encode_update(state, 2);
+    // The later append is itself torn, after its header.
+    if (has_later_append) file += encode_update(state, 4).substr(0, 20);
+    for (std::size_t sector = 0; sector < 3; ++sector) {
+      const std::size_t end = (head.size() / sector_bytes + sector + 1) * sector_bytes;
+      std::string damaged = file;
+      std::fill(damaged.begin() + std::max(end - sector_bytes, head.size()), damaged.begin() + end,
+                '\0');
+      const DecodedFile decoded = decode_file(damaged);
+      ASSERT_EQ(decoded.condition, has_later_append ? FileCondition::corrupt : FileCondition::torn)
+          << "offset " << head.size() << ", sector " << sector;
+      ASSERT_EQ(decoded.state.log.get_last_index(), 1);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(LogFile, LostSectorTest, testing::Bool());
+
 TEST_F(LogFileTest, TruncatedReplacementIsCorrupt) {
   for (std::size_t size = 0; size < replaced_size; ++size) {
     EXPECT_EQ(decode_file(file.substr(0, size)).condition, FileCondition::corrupt) << size;
