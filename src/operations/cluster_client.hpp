@@ -27,6 +27,7 @@ struct NodeState {
   std::size_t member_index = 0;
   std::size_t slot = 0;
   bool is_region_active = true;
+  bool is_scheduled = false;  ///< The move that makes it a member is not due yet.
 
   NodeAddress get_address() const;
   /// Returns 0 if the node has not answered.

@@ -64,7 +64,8 @@ void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, Re
   client.restart_nodes(replicas, disk);
   client.wait_for([&]() -> std::optional<std::string> {
     for (const NodeState& replica : client.refresh_nodes(replicas)) {
-      if (!replica.has_flag("voting"))
+      if (!replica.has_answered) return replica.name + " does not answer yet";
+      if (!replica.is_scheduled && !replica.has_flag("voting"))
         return replica.name + " does not vote yet: " + replica.status;
     }
     return std::nullopt;

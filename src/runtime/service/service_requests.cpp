@@ -14,7 +14,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-Json describe_membership(const Network& network, NodeAddress node) {
+Json describe_membership(const Network& network, NodeAddress node, Time now) {
   const bool is_controller = node.role == Role::controller;
   const RegionId id = is_controller ? network.controllers[node.index].region : RegionId{};
   const Region& region = network.get_region(id);
@@ -22,7 +22,10 @@ Json describe_membership(const Network& network, NodeAddress node) {
       is_controller ? std::ranges::find(region.replicas, to_id<ControllerId>(node.index)) -
                           region.replicas.begin()
                     : 0;
+  const std::optional<ReplicaAddition>& addition =
+      network.get_controller(region.replicas[member_index]).addition;
   return {{"region", id},
+          {"is_scheduled", addition && addition->first_epoch > get_epoch(now)},
           {"member_index", member_index},
           {"slot", network.get_slot(region, member_index)},
           {"is_region_active", region.first_epoch != Region::inactive}};
@@ -107,7 +110,7 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
       const auto metric = answer.metrics().find(name.get<std::string>());
       if (metric != answer.metrics().end()) entry["metrics"][metric->first] = metric->second;
     }
-    entry.update(describe_membership(network, node));
+    entry.update(describe_membership(network, node, clock_.get_time()));
   }
   const Time now = clock_.get_time();
   return {{"scenario", deployment_.scenario.name},
