@@ -60,6 +60,7 @@ class HostChannel {
 
   /// Returns nothing if the host never answered.
   std::optional<ClockEstimate> get_clock_estimate(std::size_t host_index) const;
+  bool has_bundling() const { return bundling_ != nullptr; }
   /// Returns 0 if the datagrams to that host are not bundled.
   std::size_t get_bundle_bytes(std::size_t host_index) const;
 

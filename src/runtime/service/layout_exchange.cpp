@@ -92,10 +92,33 @@ void LayoutExchange::confirm_changes() {
 std::optional<std::string> LayoutExchange::find_silent_host() const {
   const Scenario& scenario = deployment_.scenario;
   for (std::size_t index = 0; hosts_ && index < scenario.hosts.size(); ++index) {
-    if (accepts_replicas(scenario.hosts[index], scenario.changes) && !is_answering(index))
+    if (!is_answering(index) && (accepts_replicas(scenario.hosts[index], scenario.changes) ||
+                                 may_serve_without_launcher(index)))
       return scenario.hosts[index].name;
   }
   return std::nullopt;
+}
+
+std::optional<std::string> LayoutExchange::find_unconfirmed_host() const {
+  const Scenario& scenario = deployment_.scenario;
+  for (std::size_t index = 0; hosts_ && index < scenario.hosts.size(); ++index) {
+    const auto contact = contacts_.find(index);
+    if (index == hosts_->get_own_index() ||
+        (contact != contacts_.end() && contact->second.gossip.applied_count() >= applied_count_))
+      continue;
+    if (is_answering(index) || may_serve_without_launcher(index)) return scenario.hosts[index].name;
+  }
+  return std::nullopt;
+}
+
+/// With bundles, a paused launcher cuts its machine off. Without them, its silence says nothing
+/// about its nodes, so only a retirement declares that machine lost.
+bool LayoutExchange::may_serve_without_launcher(std::size_t host_index) const {
+  const Scenario& scenario = deployment_.scenario;
+  const auto contact = contacts_.find(host_index);
+  const bool has_bundling =
+      contact == contacts_.end() ? hosts_->has_bundling() : contact->second.gossip.has_bundling();
+  return !has_bundling && !is_retired(scenario.hosts[host_index], scenario.changes);
 }
 
 std::set<std::size_t> LayoutExchange::list_peer_hosts() const {
@@ -161,6 +184,7 @@ wire::LayoutGossip LayoutExchange::make_gossip() {
   gossip.mutable_query()->set_change_count(get_change_count());
   gossip.set_applied_count(applied_count_);
   gossip.set_network_revision(scenario.revision);
+  gossip.set_has_bundling(hosts_ && hosts_->has_bundling());
   gossip.set_customer_host_count(get_customer_host_count(scenario));
   return gossip;
 }
@@ -187,9 +211,7 @@ void LayoutExchange::propose_automatic_change(Time now) {
     if (unsplittable_regions_.contains(deployment_.network.get_controller(id).region))
       answer.clear_bisection();
   }
-  const bool may_activate = std::ranges::none_of(contacts_, [this](const auto& entry) {
-    return is_recent(entry.second) && entry.second.gossip.applied_count() < applied_count_;
-  });
+  const bool may_activate = !find_unconfirmed_host();
   const bool may_split =
       std::ranges::any_of(answers,
                           [](const auto& entry) { return entry.second.has_bisection(); }) &&

@@ -30,8 +30,12 @@ class LayoutExchange {
   /// Call when all local nodes have loaded the changes in the deployment.
   void confirm_changes();
 
-  /// Returns the name of a host that takes controllers and does not answer.
+  /// Returns the name of a host that does not answer, and takes controllers or may have nodes that
+  /// still serve.
   std::optional<std::string> find_silent_host() const;
+  /// Returns the name of a host whose nodes may serve, but may lack a change. No region is
+  /// activated meanwhile, because those nodes could not reach it.
+  std::optional<std::string> find_unconfirmed_host() const;
   /// Returns the indexes of the other hosts that have a node, take controllers, or answer.
   std::set<std::size_t> list_peer_hosts() const;
   /// Returns the name of a running host whose nodes lack a change, and would not reach a new
@@ -53,6 +57,7 @@ class LayoutExchange {
   void handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip);
   void learn_change(const wire::NumberedChange& change);
   bool is_answering(std::size_t host_index) const;
+  bool may_serve_without_launcher(std::size_t host_index) const;
   bool is_recent(const Contact& contact) const;
 
   const RunClock& clock_;

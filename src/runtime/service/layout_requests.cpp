@@ -98,7 +98,12 @@ nlohmann::json Service::describe_unfinished_change(const Json& /*request*/) {
   const Time query_time = clock_.get_time();
   const auto change = find_unfinished_change(deployment_.network, query_layout({}), query_time);
   const std::optional<std::string> host = layout_.find_outdated_host();
-  if (!change || !host) return change.value_or("");
+  if (!change) return "";
+  if (!host) {
+    const std::optional<std::string> unconfirmed = layout_.find_unconfirmed_host();
+    return *change +
+           (unconfirmed ? fmt::format("; host {} has not confirmed the layout", *unconfirmed) : "");
+  }
   return fmt::format(
       "{}, because host {} has not applied the layout; if this lasts, see its logs/launcher.log, "
       "or stop it",

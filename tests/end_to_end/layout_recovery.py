@@ -1,0 +1,37 @@
+"""Recovers region 0 on machines that have lost their state directories."""
+
+import shutil
+
+from process_cluster import wait_until
+
+
+def run_without_waiting(host, name, *arguments):
+    host.run_program(name, "--state", host.directory, *arguments, "--timeout-s", 0,
+                     expected_statuses=(0, 2, 3))
+
+
+def list_replica_names(host):
+    return [replica["name"] for replica in host.get_region()["replicas"]]
+
+
+def recover_empty_machines(hosts, names):
+    """Stops all `hosts`, and starts `edge` and, with empty directories, those in `names`."""
+    for host in hosts.values():
+        host.run_program("down", "--state", host.directory, expected_statuses=(0, 2))
+    for name in names:
+        shutil.rmtree(hosts[name].directory)
+    # Only a terminal host can confirm the clocks of restarted machines.
+    for name in [*names, "edge"]:
+        run_without_waiting(hosts[name], "up", *hosts[name].up_arguments)
+
+    def is_ready(name):
+        status = hosts[name].get_status()
+        replicas = status["regions"][0]["replicas"]
+        return (list_replica_names(hosts[name]) == list_replica_names(hosts["edge"])
+                and sum(each["name"] not in status["nodes_down"] for each in replicas) == len(names)
+                and not status["nodes_with_unconfirmed_clock"])
+
+    wait_until(lambda: all(map(is_ready, names)))
+    for name in names:
+        run_without_waiting(hosts[name], "recover", "--region", 0, "--accept-data-loss")
+    wait_until(lambda: hosts["a"].get_region()["leader"])
