@@ -13,8 +13,9 @@
 
 namespace skylease::operations {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, is_local, is_running, has_answered, faults,
-                                   metrics, region, status, member_index, slot, is_region_active, is_scheduled)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, is_local, is_running,
+                                                has_answered, faults, metrics, region, status,
+                                                member_index, slot, is_region_active, is_scheduled)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, scenario, time_s, time, is_resuming,
                                                 is_rotating_keys, hosts_without_new_key,
                                                 host_differences, launcher_pid, nodes)
