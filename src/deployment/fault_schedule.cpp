@@ -329,7 +329,9 @@ void FaultSchedule::end_effect(const Fault& fault, NodeAddress node) {
   const auto effect = std::find_if(effects_.lower_bound(node), effects_.upper_bound(node),
                                    [&](const auto& entry) { return entry.second.fault == &fault; });
   if (effect == effects_.upper_bound(node)) return;  // `end_faults` has ended it.
-  records_[effect->second.record_index].end = now_;
+  FaultRecord& record = records_[effect->second.record_index];
+  // An immediate restart still loses the node's state, which an empty interval would hide.
+  record.end = fault.spec.action == FaultAction::kill ? std::max(now_, record.start + 1us) : now_;
   effects_.erase(effect);
 
   if (fault.spec.action == FaultAction::kill) {
