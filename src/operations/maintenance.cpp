@@ -28,19 +28,20 @@ std::optional<std::string> find_gateway_user(const ClusterClient& client, const 
                      describe_nodes(users));
 }
 
-std::optional<std::string> find_group_dependency(const ClusterClient& client,
-                                                 const Nodes& replicas) {
+std::optional<std::string> find_group_dependency(const ClusterClient& client, const Nodes& replicas,
+                                                 DrainedVoters drained_voters) {
   if (replicas.empty()) return std::nullopt;
   const std::map<RegionId, Group> groups = group_by_region(client.select_nodes({"controller:*"}));
   for (const NodeState& replica : replicas) {
     const NodeState* const leader = groups.at(replica.region).find_leader();
     if (!leader || leader->key == replica.key) return "no replica leads instead of " + replica.name;
   }
-  return find_quorum_risk(client, replicas, RestartDisk::kept);
+  return find_quorum_risk(client, replicas, RestartDisk::kept, drained_voters);
 }
 
 /// Returns what still depends on those of `nodes` that run.
-std::optional<std::string> find_dependency(const ClusterClient& client, const Nodes& nodes) {
+std::optional<std::string> find_dependency(const ClusterClient& client, const Nodes& nodes,
+                                           DrainedVoters drained_voters) {
   const Nodes running = filter_nodes(client.refresh_nodes(nodes), &NodeState::is_running);
   for (const NodeState& node : filter_nodes(running, Role::access_node)) {
     if (!node.has_answered) return node.name + " does not answer";
@@ -48,7 +49,8 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
       return fmt::format("{} still has {} links", node.name, node.get_metric("links"));
     }
   }
-  if (auto dependency = find_group_dependency(client, filter_nodes(running, Role::controller)))
+  if (auto dependency =
+          find_group_dependency(client, filter_nodes(running, Role::controller), drained_voters))
     return dependency;
   return find_gateway_user(client, filter_nodes(running, Role::gateway));
 }
@@ -83,25 +85,29 @@ void restart_batch(const ClusterClient& client, const Nodes& batch, const std::s
   });
 }
 
-}  // namespace
-
-void drain_nodes(const ClusterClient& client, const Nodes& nodes) {
+void drain_and_wait(const ClusterClient& client, const Nodes& nodes, DrainedVoters drained_voters) {
   const Nodes undrained = list_undrained_nodes(nodes);
   client.set_draining(undrained, true);
   undo_drains_on_error(client, undrained, [&] {
     client.wait_for([&] {
-      if (auto dependency = find_dependency(client, nodes)) return dependency;
+      if (auto dependency = find_dependency(client, nodes, drained_voters)) return dependency;
       std::this_thread::sleep_for(settling_time);
-      return find_dependency(client, nodes);
+      return find_dependency(client, nodes, drained_voters);
     });
   });
+}
+
+}  // namespace
+
+void drain_nodes(const ClusterClient& client, const Nodes& nodes) {
+  drain_and_wait(client, nodes, DrainedVoters::excluded);
 }
 
 void run_while_drained(const ClusterClient& client, const Nodes& nodes,
                        const std::function<void()>& action) {
   // A node that does not answer cannot hand over its users.
   const Nodes answering = filter_nodes(client.refresh_nodes(nodes), &NodeState::has_answered);
-  drain_nodes(client, answering);
+  drain_and_wait(client, answering, DrainedVoters::counted);
   const Nodes undrained = list_undrained_nodes(answering);
   undo_drains_on_error(client, undrained, action);
   client.set_draining(undrained, false);

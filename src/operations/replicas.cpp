@@ -34,18 +34,22 @@ bool counts_toward_quorum(const NodeState& replica) {
 }
 
 std::optional<std::string> find_restart_risk(const Group& group, const NodeState& target,
-                                             RestartDisk disk) {
+                                             RestartDisk disk, DrainedVoters drained_voters) {
   std::size_t voter_count = 0;
   std::size_t intact_log_count = 0;
   for (const NodeState& replica : group.list_members()) {
     if (replica.slot == target.slot) continue;
-    voter_count += counts_toward_quorum(replica);
+    const bool is_excluded = drained_voters == DrainedVoters::excluded &&
+                             std::ranges::count(replica.faults, "drain") > 0;
+    voter_count += counts_toward_quorum(replica) && !is_excluded;
     intact_log_count += replica.has_answered && !replica.has_flag("data_lost");
   }
-  if (target.is_running && voter_count < group.get_majority_count()) {
+  if (target.has_answered && voter_count < group.get_majority_count()) {
     return fmt::format(
-        "region {} would lose its quorum without {}: {} other replicas vote, {} are needed",
-        to_index(target.region), target.name, voter_count, group.get_majority_count());
+        "region {} would lose its quorum without {}: {} other replicas vote{}, {} are needed",
+        to_index(target.region), target.name, voter_count,
+        drained_voters == DrainedVoters::excluded ? " and are not drained" : "",
+        group.get_majority_count());
   }
   if (disk == RestartDisk::empty && intact_log_count < group.get_majority_count()) {
     return fmt::format(
@@ -151,16 +155,19 @@ std::map<RegionId, Group> group_by_region(const Nodes& nodes) {
 }
 
 std::optional<std::string> find_quorum_risk(const ClusterClient& client, const Nodes& replicas,
-                                            RestartDisk disk) {
+                                            RestartDisk disk, DrainedVoters drained_voters) {
   const std::map<RegionId, Group> groups = query_groups(client);
   for (const NodeState& replica : replicas) {
-    if (auto risk = find_restart_risk(groups.at(replica.region), replica, disk)) return risk;
+    if (auto risk = find_restart_risk(groups.at(replica.region), replica, disk, drained_voters))
+      return risk;
   }
   return std::nullopt;
 }
 
 void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
-  const auto find_risk = [&] { return find_quorum_risk(client, replicas, disk); };
+  const auto find_risk = [&] {
+    return find_quorum_risk(client, replicas, disk, DrainedVoters::counted);
+  };
   if (!find_risk()) return;
   std::this_thread::sleep_for(leaderless_confirmation_time);
   if (const std::optional<std::string> risk = find_risk()) throw InputError("refused: " + *risk);

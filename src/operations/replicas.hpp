@@ -23,10 +23,13 @@ struct Group {
 /// Ignores the `nodes` that are not controllers.
 std::map<RegionId, Group> group_by_region(const Nodes& nodes);
 
+/// `drain` permits stopping a replica at any later time, so it cannot rely on other drained ones.
+enum class DrainedVoters : std::uint8_t { counted, excluded };
+
 /// Describes why restarting one of `replicas` now would cost its group the quorum or, with an empty
 /// `disk`, could lose committed entries.
 std::optional<std::string> find_quorum_risk(const ClusterClient& client, const Nodes& replicas,
-                                            RestartDisk disk);
+                                            RestartDisk disk, DrainedVoters drained_voters);
 /// Throws InputError if that risk outlasts an election.
 void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk);
 

@@ -1,6 +1,11 @@
 """`drain` returns only when the cluster can do without the node."""
 
+import contextlib
+import os
+import signal
+
 from lasting_cluster import REPLICAS, Cluster, write_scenario
+from process_cluster import find_node_processes
 
 
 def test_drain_waits_while_the_quorum_needs_the_replica(program, tmp_path):
@@ -16,3 +21,33 @@ def test_drain_waits_while_the_quorum_needs_the_replica(program, tmp_path):
         cluster.run_command("fault", "heal", stopped)
         cluster.run_command("drain", remaining)
         assert cluster.get_region()["voting_count"] == len(REPLICAS)
+
+
+def test_drain_does_not_rely_on_drained_replicas(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        leader = cluster.get_region()["leader"]
+        first, second = (name for name in REPLICAS if name != leader)
+        cluster.read_error("drain", first, second, "--timeout-s", 3, expected_status=3)
+        assert cluster.get_status()["nodes_draining"] == []
+        cluster.run_command("drain", first)
+        cluster.read_error("drain", second, "--timeout-s", 3, expected_status=3)
+        assert cluster.get_status()["nodes_draining"] == [first]
+        # A restart ends before the command does, so the drained replica's vote is enough.
+        cluster.run_command("restart", second)
+
+
+def test_restart_starts_a_hung_replica_while_another_is_down(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        hung_pid = find_node_processes(cluster.directory)["controller-0"]
+        cluster.run_command("fault", "kill", "controller:0.1")
+        os.kill(hung_pid, signal.SIGSTOP)
+        try:
+            cluster.run_command("restart", "controller:*")
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(hung_pid, signal.SIGCONT)
+        cluster.wait_until_healthy()
