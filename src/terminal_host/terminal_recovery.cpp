@@ -23,8 +23,10 @@ TerminalRecovery::TerminalRecovery(const Network& network, terminal::TerminalGro
   for (const auto& [first_user, user_count] : ranges) {
     const std::uint32_t end_user = first_user + user_count;
     for (const auto& settings : external_terminals.list_settings(first_user, end_user)) {
-      unverified_users_.insert(to_id<UserId>(settings.user()));
-      terminals.defer_request(to_id<UserId>(settings.user()));
+      const auto user = to_id<UserId>(settings.user());
+      unverified_users_.insert(user);
+      // Reports wait for the repeat of a request that is in flight, so it must keep its time.
+      if (!terminals.get_terminal(user).admission.awaits_answer) terminals.defer_request(user);
     }
     std::uint32_t unused_user = first_user;
     while (unused_user < end_user && external_terminals.find_settings(to_id<UserId>(unused_user)))
