@@ -43,6 +43,38 @@ RecordFile parse_record_file_name(const fs::path& path) {
       fmt::format("{}: expected the name ROLE-INDEX.INCARNATION.records", path.string()));
 }
 
+bool is_backup_or_state(const fs::path& path) { return fs::exists(path / "cluster/state.bin"); }
+
+/// A backup and a segment of a state directory also have a scenario, as an earlier run does.
+void reject_enclosing_state(const fs::path& root, bool holds_earlier_run) {
+  constexpr std::array<std::string_view, 4> owned_names = {"cluster", "segments", data_name,
+                                                           logs_name};
+  std::string child_name;
+  for (fs::path path = fs::weakly_canonical(fs::absolute(root)); path.has_relative_path();
+       child_name = path.filename(), path = path.parent_path()) {
+    if ((holds_earlier_run || std::ranges::count(owned_names, child_name) > 0) &&
+        is_backup_or_state(path)) {
+      throw InputError(
+          fmt::format("output directory {} belongs to the backup or state directory {}; choose "
+                      "another directory",
+                      root.string(), path.string()));
+    }
+  }
+}
+
+/// Throws `InputError` if removing the entry `name` of `root` would remove a backup or a state
+/// directory.
+void reject_nested_state(const fs::path& root, std::string_view name) {
+  if (!fs::is_directory(fs::symlink_status(root / name))) return;
+  for (const fs::path& path : fs::recursive_directory_iterator(root / name)) {
+    if (path.filename() != "cluster" || !is_backup_or_state(path.parent_path())) continue;
+    throw InputError(
+        fmt::format("output directory {} contains the backup or state directory {}; choose "
+                    "another directory",
+                    root.string(), path.parent_path().string()));
+  }
+}
+
 }  // namespace
 
 std::string get_file_stem(NodeAddress node) {
@@ -58,17 +90,13 @@ void OutputDirectory::create(std::string_view serialized_scenario) const {
                       root_.string()));
     }
     const bool holds_earlier_run = fs::exists(get_scenario_path());
-    // A backup and a segment of a state directory also have a scenario.
-    for (fs::path path = fs::weakly_canonical(fs::absolute(root_)); path.has_relative_path();
-         path = path.parent_path()) {
-      if (!holds_earlier_run || !fs::exists(path / "cluster/state.bin")) continue;
-      throw InputError(
-          fmt::format("output directory {} belongs to the backup or state directory {}; choose "
-                      "another directory",
-                      root_.string(), path.string()));
+    const std::array names = {summary_name, json_report_name, html_report_name, history_name,
+                              logs_name,    data_name,        hosts_name};
+    reject_enclosing_state(root_, holds_earlier_run);
+    for (const std::string_view name : names) {
+      if (holds_earlier_run) reject_nested_state(root_, name);
     }
-    for (const std::string_view name : {summary_name, json_report_name, html_report_name,
-                                        history_name, logs_name, data_name, hosts_name}) {
+    for (const std::string_view name : names) {
       if (holds_earlier_run) {
         fs::remove_all(root_ / name);
       } else if (fs::exists(root_ / name)) {

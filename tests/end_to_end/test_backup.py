@@ -91,3 +91,19 @@ def test_backup_and_restore_replace_nothing_and_reject_damage(cluster, tmp_path)
     (backup / "backup.json").unlink()
     assert "backup.json" in restored.read_error("restore", backup)
     assert not restored.directory.exists()
+
+
+def test_simulate_leaves_backups_and_state_directories_alone(cluster, tmp_path):
+    def simulate_into(output_directory, expected_status):
+        return cluster.run_program("simulate", tmp_path / "ring.toml", "--output", output_directory,
+                                   expected_statuses=(expected_status,)).stderr
+
+    assert "belongs to" in simulate_into(cluster.directory / "data/gateway-0", 2)
+    assert not list((cluster.directory / "data/gateway-0").iterdir())
+    for name in ("data", "hosts"):
+        output_directory = tmp_path / f"run-{name}"
+        simulate_into(output_directory, 0)
+        cluster.run_command("backup", "--output", output_directory / name / "backups/monday")
+        paths = set(output_directory.rglob("*"))
+        assert "contains the backup" in simulate_into(output_directory, 2)
+        assert set(output_directory.rglob("*")) == paths
