@@ -96,5 +96,21 @@ TEST_F(HostBundlingTest, LauncherAcceptsSeveralMessagesInOneBundle) {
   EXPECT_TRUE(run_until(io, 60s, [&] { return observation_count == 2; }));
 }
 
+TEST_F(HostBundlingTest, LauncherKeepsReceivingAfterAHandlerThrows) {
+  asio::io_context io;
+  const RunClock clock = RunClock::from_current_time(0s);
+  UdpSocket remote_launcher(bind_udp_socket(launchers_[1]));
+  HostChannel channel(io, clock, bind_udp_socket(launchers_[0]), {launchers_[0], launchers_[1]}, 0,
+                      generate_key(), nullptr);
+  channel.set_observation_handler(
+      [](std::size_t, const auto&) { throw std::runtime_error("handler failed"); });
+  channel.send_observation(1, {});
+  const std::string message = receive_packet(remote_launcher);
+  for (int count = 0; count < 2; ++count) {
+    send_packet({launchers_[0], message});
+    EXPECT_THROW(run_until(io, 60s, [] { return false; }), std::runtime_error) << count;
+  }
+}
+
 }  // namespace
 }  // namespace skylease::runtime

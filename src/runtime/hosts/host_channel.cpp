@@ -112,9 +112,14 @@ void HostChannel::receive_messages() {
   socket_.async_receive(asio::buffer(receive_buffer_),
                         [this](std::error_code error, std::size_t size) {
                           if (error == asio::error::operation_aborted) return;
-                          // The forwarder bundles probes that arrive together.
-                          visit_datagrams({receive_buffer_.data(), size},
-                                          std::bind_front(&HostChannel::handle_datagram, this));
+                          try {
+                            // The forwarder bundles probes that arrive together.
+                            visit_datagrams({receive_buffer_.data(), size},
+                                            std::bind_front(&HostChannel::handle_datagram, this));
+                          } catch (const std::exception&) {
+                            receive_messages();  // The launcher of `up` logs it, and continues.
+                            throw;
+                          }
                           receive_messages();
                         });
 }

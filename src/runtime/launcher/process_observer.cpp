@@ -172,6 +172,10 @@ void ProcessObserver::handle_observation(std::size_t host_index,
   const std::optional<NodeAddress> node = parse_node_key(observation.node_key());
   // Requests concern local nodes, and answers remote ones.
   if (!node || supervisor_.is_local(*node) == observation.has_answer()) return;
+  // The other machine can have a population of customers that this one lacks.
+  if (observation.query().has_population_index() &&
+      observation.query().population_index() >= deployment_.scenario.populations.size())
+    return;
   if (observation.query_id() > 0) {
     if (observation.has_answer()) return finish_query(observation.query_id(), observation.answer());
     return supervisor_.query_node(

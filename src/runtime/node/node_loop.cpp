@@ -57,6 +57,12 @@ wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam
   return ranges;
 }
 
+/// A query can come from another machine.
+bool can_answer_query(Role role, const wire::NodeQuery& query) {
+  return (role == Role::controller || !(query.has_layout() || query.has_ledger())) &&
+         (role == Role::terminal_host || !(query.has_host() || query.has_population_index()));
+}
+
 }  // namespace
 
 NodeLoop::NodeLoop(const Resources& resources, const wire::NodeConditions& conditions)
@@ -277,6 +283,10 @@ void NodeLoop::set_conditions(const wire::NodeConditions& conditions) {
 void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint64_t query_id) {
   wire::NodeEvent event;
   event.set_query_id(query_id);
+  if (!can_answer_query(resources_.role, query)) {
+    event.mutable_answer();
+    return resources_.launcher->send_message(event);
+  }
   if (!query.has_host()) {
     *event.mutable_answer() = answer_query(node, query);
     return resources_.launcher->send_message(event);
