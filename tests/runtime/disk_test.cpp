@@ -128,6 +128,22 @@ TEST_F(DiskTest, ConsistentFilesIncludeADirectoryThatAppearsMeanwhile) {
   EXPECT_EQ(image, (DiskImage{{"layout", "new"}, {"raft.log", "added"}}));
 }
 
+TEST_F(DiskTest, ConsistentFilesOmitADirectoryThatVanishesAfterItIsListed) {
+  history::write_file(data_path / "raft.log", "kept");
+  fs::create_directory(copy_path);
+  history::write_file(copy_path / "removed.log", "removed");
+  const auto list_directories = [&] {
+    std::vector<fs::path> paths(fs::directory_iterator(directory.get_path()), {});
+    fs::remove_all(copy_path);
+    return paths;
+  };
+  DiskImage image;
+  visit_consistent_files(
+      list_directories, [](const fs::path&) { return true; }, 60s,
+      [&](const fs::path& path, std::string_view contents) { image[path.filename()] = contents; });
+  EXPECT_EQ(image, (DiskImage{{"raft.log", "kept"}}));
+}
+
 TEST_F(DiskTest, LauncherJournalContinuesAfterATornRecord) {
   const auto record_step = [&](Time time) {
     LauncherJournal journal(data_path, read_launcher_journal(data_path), "identity");

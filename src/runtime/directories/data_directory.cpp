@@ -108,6 +108,23 @@ void revert_data_directory(const fs::path& directory, const fs::path& copy) {
 
 void erase_data_directory(const fs::path& directory) { recreate_directory(directory); }
 
+void archive_data_directory(const fs::path& directory, const fs::path& archive) {
+  // A symbolic link or a mount point stays, because it selects the node's disk.
+  std::error_code error = std::make_error_code(std::errc::device_or_resource_busy);
+  if (!fs::is_symlink(directory)) fs::rename(directory, archive, error);
+  if (error == std::errc::device_or_resource_busy) {
+    fs::create_directory(archive);
+    sync_path(archive.parent_path());
+    for (const auto& [name, contents] : read_data_directory(directory))
+      store_private_file(archive / name, contents);
+    erase_data_directory(directory);
+    sync_path(directory);
+  } else if (error) {
+    throw fs::filesystem_error("cannot rename", directory, archive, error);
+  }
+  sync_path(archive.parent_path());
+}
+
 // An open inode is not reused and only grows, so two equal listings held at every instant between
 // them.
 void visit_consistent_files(const std::function<std::vector<fs::path>()>& list_directories,
@@ -117,8 +134,13 @@ void visit_consistent_files(const std::function<std::vector<fs::path>()>& list_d
   const auto list_versions = [&] {
     FileVersions versions;
     for (const fs::path& directory : list_directories()) {
-      for (const auto& [name, version] : list_files(directory)) {
-        if (is_included(directory / name)) versions[directory / name] = version;
+      try {
+        for (const auto& [name, version] : list_files(directory)) {
+          if (is_included(directory / name)) versions[directory / name] = version;
+        }
+      } catch (const fs::filesystem_error& error) {
+        // `recover` and the operator remove the directories of stopped replicas.
+        if (error.code() != std::errc::no_such_file_or_directory) throw;
       }
     }
     return versions;

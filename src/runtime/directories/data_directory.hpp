@@ -37,6 +37,9 @@ void copy_data_directory(const std::filesystem::path& directory, const std::file
 void revert_data_directory(const std::filesystem::path& directory,
                            const std::filesystem::path& copy);
 void erase_data_directory(const std::filesystem::path& directory);
+/// Moves the files of a stopped node from `directory` to the new directory `archive`.
+void archive_data_directory(const std::filesystem::path& directory,
+                            const std::filesystem::path& archive);
 
 /// Calls `visit(path, contents)` for the files in `list_directories()` that `is_included` accepts,
 /// as they all were at one instant, even while `DiskWriter`s change them. Throws

@@ -5,6 +5,7 @@
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
+#include "runtime/directories/data_directory.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/selector_checker.hpp"
 #include "scenario/utc_time.hpp"
@@ -210,8 +211,7 @@ Json Service::retire_replicas(const Json& request) {
     supervisor_.wait_for_killed_node(node);
     const std::filesystem::path path = directory_.get_data_path(node);
     if (!std::filesystem::exists(path)) continue;
-    std::filesystem::rename(path, fmt::format("{}.before-epoch-{}", path.string(), get_epoch(now)));
-    sync_path(path.parent_path());
+    archive_data_directory(path, fmt::format("{}.before-epoch-{}", path.string(), get_epoch(now)));
   }
   return list_names(replicas);
 }
