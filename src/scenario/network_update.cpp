@@ -61,14 +61,28 @@ class NodeList {
         revision_(revision) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       if (nodes[index].lifetime.end_epoch <= current_epoch) continue;
-      (matches.contains(index) ? matched_indexes_ : indexes_)[nodes[index].name] = index;
+      if (matches.contains(index)) {
+        matched_indexes_[nodes[index].name] = index;
+      } else {
+        indexes_[nodes[index].name].push_back(index);
+      }
     }
   }
 
-  /// Returns null if the name is unknown, is retired already, or this update retires it.
+  /// Returns the newest first, without those that are retired already or that this update retires.
+  /// A name has several nodes while a replacement is pending.
+  std::vector<Node*> list_nodes(const std::string& name) const {
+    std::vector<Node*> nodes;
+    if (const auto found = indexes_.find(name); found != indexes_.end()) {
+      for (const std::size_t index : found->second) nodes.insert(nodes.begin(), &nodes_[index]);
+    }
+    return nodes;
+  }
+
+  /// Returns the first of `list_nodes`, or null.
   Node* find_node(const std::string& name) const {
-    const auto found = indexes_.find(name);
-    return found == indexes_.end() ? nullptr : &nodes_[found->second];
+    const std::vector<Node*> nodes = list_nodes(name);
+    return nodes.empty() ? nullptr : nodes.front();
   }
 
   /// Returns false if this update repeats the one that added `node`, which is then not retired.
@@ -95,7 +109,7 @@ class NodeList {
   const RetirementMatches& matches_;
   Epoch epoch_;
   std::uint32_t revision_;
-  std::map<std::string, std::size_t> indexes_;
+  std::map<std::string, std::vector<std::size_t>> indexes_;
   std::map<std::string, std::size_t> matched_indexes_;
 };
 
@@ -143,19 +157,21 @@ class ScenarioUpdater {
     }
   }
 
-  /// Returns false if no retirement of `node` is pending.
-  bool cancel_retirement(auto& node, std::vector<std::string>& added_names) const {
+  /// Makes `node` serve from `epoch_` on: advances its pending addition, and cancels its pending
+  /// retirement. Returns false if it has neither.
+  bool extend_lifetime(auto& node, std::vector<std::string>& added_names) const {
     const Epoch end_epoch = node.lifetime.end_epoch;
-    if (end_epoch == Lifetime::unbounded) return false;
+    const bool is_retiring = end_epoch != Lifetime::unbounded;
+    if (!is_retiring && node.lifetime.first_epoch <= epoch_) return false;
     // Otherwise, a machine could accept this update after the retirement, and add a new node.
     const Epoch max_epoch = end_epoch + get_epoch(min_update_lead) - 1;
-    if (scenario_.hosts.size() > 1 && epoch_ > max_epoch) {
+    if (is_retiring && scenario_.hosts.size() > 1 && epoch_ > max_epoch) {
       throw InputError(
           fmt::format("epoch {}: {} retires at epoch {}; to cancel that on several machines, use "
                       "an --epoch up to {}",
                       epoch_, node.name, end_epoch, max_epoch));
     }
-    node.lifetime.end_epoch = Lifetime::unbounded;
+    node.lifetime = {.first_epoch = std::min(node.lifetime.first_epoch, epoch_)};
     added_names.push_back(node.name);
     return true;
   }
@@ -211,7 +227,7 @@ class ScenarioUpdater {
       if (satellites.add_node(listed)) return std::nullopt;
       return "is already in use";
     }
-    const bool is_kept = may_add && cancel_retirement(*satellite, changes_.added_satellites);
+    const bool is_kept = may_add && extend_lifetime(*satellite, changes_.added_satellites);
     const bool has_later_update =
         !satellite->updates.empty() && satellite->updates.back().first_epoch > epoch_;
     if (!has_later_update && satellite->get_orbit(time_) == listed.orbit) {
@@ -247,23 +263,36 @@ class ScenarioUpdater {
     const Scenario sites = read_site_file("--cells", "ground_cells", update_.cell_file, "cell",
                                           input::read_ground_cells);
     std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
-    for (const GroundCell& listed : sites.ground_cells) {
-      GroundCell* const cell = cells.find_node(listed.name);
-      if (cell == nullptr) {
-        if (!cells.add_node(listed))
-          changes_.skipped_records.push_back({update_.cell_file, listed.name, "is already in use"});
-        continue;
+    for (const GroundCell& listed : sites.ground_cells) add_cell(cells, listed);
+  }
+
+  void add_cell(NodeList<GroundCell>& cells, const GroundCell& listed) {
+    const std::vector<GroundCell*> known = cells.list_nodes(listed.name);
+    const auto get_distance_km = [&](const GroundCell* cell) {
+      return get_surface_distance_km(cell->position, listed.position);
+    };
+    const auto match = std::ranges::find_if(known, [&](const GroundCell* cell) {
+      return get_distance_km(cell) < min_move_km && cell->radius_km == listed.radius_km;
+    });
+    const auto is_retired = [&](const GroundCell* cell) {
+      return cell->lifetime.end_epoch <= epoch_;
+    };
+    if (match == known.end() && std::ranges::all_of(known, is_retired)) {
+      if (!cells.add_node(listed))
+        changes_.skipped_records.push_back({update_.cell_file, listed.name, "is already in use"});
+    } else if (match != known.end() && extend_lifetime(**match, changes_.added_cells)) {
+      // This withdraws a pending move.
+      for (GroundCell* const cell : known) {
+        if (cell == *match || cell->lifetime.end_epoch != Lifetime::unbounded) continue;
+        cell->lifetime.end_epoch = epoch_;
+        changes_.retired_cells.push_back(cell->name);
       }
-      const double distance_km = get_surface_distance_km(cell->position, listed.position);
-      const bool differs = distance_km >= min_move_km || cell->radius_km != listed.radius_km;
-      if (differs && cell->lifetime.end_epoch <= epoch_) {
-        cells.add_node(listed);
-      } else if (differs || !cancel_retirement(*cell, changes_.added_cells)) {
-        changes_.skipped_records.push_back(
-            {update_.cell_file, listed.name, "is already a cell of the running cluster",
-             fmt::format("{:.0f} km from its position, with radius_km = {}", distance_km,
-                         cell->radius_km)});
-      }
+    } else {
+      const GroundCell* const cell = match == known.end() ? known.front() : *match;
+      changes_.skipped_records.push_back(
+          {update_.cell_file, listed.name, "is already a cell of the running cluster",
+           fmt::format("{:.0f} km from its position, with radius_km = {}", get_distance_km(cell),
+                       cell->radius_km)});
     }
   }
 
@@ -311,12 +340,21 @@ class ScenarioUpdater {
     };
     if (!listed.zone.empty() && listed.zone != get_zone_name(id))
       return skip_record("would change the zone of a gateway");
-    std::vector<GatewayMove>& moves = scenario_.gateways[to_index(id)].moves;
+    GatewayInput& gateway = scenario_.gateways[to_index(id)];
+    std::vector<GatewayMove>& moves = gateway.moves;
     const bool has_later_move = !moves.empty() && moves.back().first_epoch > epoch_;
     const double distance_km =
         get_surface_distance_km(network_.get_gateway(id).get_position(time_), listed.position);
-    if (!has_name || (distance_km < min_move_km && !has_later_move))
-      return skip_record("is already a gateway of the running cluster");
+    const bool is_advanced =
+        gateway.first_epoch > epoch_ && (has_name || distance_km < min_move_km);
+    if (is_advanced) {
+      gateway.first_epoch = epoch_;
+      changes_.added_gateways.push_back(listed.name);
+    }
+    if (!has_name || (distance_km < min_move_km && !has_later_move)) {
+      if (!is_advanced) skip_record("is already a gateway of the running cluster");
+      return;
+    }
     std::erase_if(moves, [&](const GatewayMove& move) { return move.first_epoch >= epoch_; });
     moves.push_back({epoch_, listed.position});
     changes_.moved_gateways.push_back(listed.name);
@@ -356,6 +394,39 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   if (scenario == original) return {.skipped_records = std::move(changes.skipped_records)};
   ++scenario.revision;
   return changes;
+}
+
+void postpone_update(Scenario& scenario, const Scenario& previous, Epoch epoch_count) {
+  // An event that the update has advanced is postponed at most to its previous epoch.
+  const auto postpone_epoch = [&](Epoch& epoch, Epoch previous_epoch) {
+    if (epoch == previous_epoch || epoch == Lifetime::unbounded) return;
+    epoch = std::min(epoch + epoch_count,
+                     epoch < previous_epoch ? previous_epoch : Lifetime::unbounded);
+  };
+  const auto postpone_last_entry = [&](auto& entries, const auto& previous_entries) {
+    if (entries != previous_entries) entries.back().first_epoch += epoch_count;
+  };
+  const auto postpone_lifetimes = [&](auto& nodes, const auto& previous_nodes) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const Lifetime lifetime = index < previous_nodes.size()
+                                    ? previous_nodes[index].lifetime
+                                    : Lifetime{.first_epoch = Lifetime::unbounded};
+      postpone_epoch(nodes[index].lifetime.first_epoch, lifetime.first_epoch);
+      postpone_epoch(nodes[index].lifetime.end_epoch, lifetime.end_epoch);
+    }
+  };
+  postpone_lifetimes(scenario.satellites, previous.satellites);
+  postpone_lifetimes(scenario.ground_cells, previous.ground_cells);
+  for (std::size_t index = 0; index < previous.satellites.size(); ++index)
+    postpone_last_entry(scenario.satellites[index].updates, previous.satellites[index].updates);
+  for (std::size_t index = 0; index < scenario.gateways.size(); ++index) {
+    GatewayInput& gateway = scenario.gateways[index];
+    const bool is_added = index >= previous.gateways.size();
+    postpone_epoch(gateway.first_epoch,
+                   is_added ? Lifetime::unbounded : previous.gateways[index].first_epoch);
+    if (!is_added) postpone_last_entry(gateway.moves, previous.gateways[index].moves);
+  }
+  ++scenario.revision;
 }
 
 }  // namespace skylease

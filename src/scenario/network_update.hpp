@@ -53,6 +53,10 @@ void check_update_epoch(Epoch first_epoch, Time now);
 NetworkChanges update_scenario(Scenario& scenario, const Network& network,
                                const NetworkUpdate& update, Time now);
 
+/// Delays everything by which one update has changed `previous` into `scenario` by `epoch_count`,
+/// and increments `scenario.revision`.
+void postpone_update(Scenario& scenario, const Scenario& previous, Epoch epoch_count);
+
 /// As `load_scenario`, but reads no element file: it takes the element sets from `element_source`,
 /// and `run.start` too if that depends on them.
 Scenario load_scenario_with_elements(const std::filesystem::path& path,

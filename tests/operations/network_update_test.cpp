@@ -141,6 +141,56 @@ TEST_F(NetworkUpdateTest, RepeatedReplacementChangesNothing) {
   EXPECT_EQ(changes.skipped_records.size(), 2);
 }
 
+TEST_F(NetworkUpdateTest, RepetitionWithAnEarlierEpochAdvancesTheAdditions) {
+  NetworkUpdate update{.first_epoch = 6000,
+                       .shell_file = write_shell("a"),
+                       .cell_file = write_sites("b,1,1,"),
+                       .gateway_file = write_sites("b,1,1,"),
+                       .retired_nodes = {"cell:porto", "satellite:main.*"}};
+  apply_update(update);
+  update.first_epoch = 300;
+  EXPECT_THAT(apply_update(update).skipped_records, IsEmpty());
+  EXPECT_EQ(network.satellites.back().lifetime, Lifetime{.first_epoch = 300});
+  EXPECT_EQ(network.cells.back().lifetime, Lifetime{.first_epoch = 300});
+  EXPECT_EQ(network.gateways.back().first_epoch, 300);
+  EXPECT_EQ(network.satellites[0].lifetime.end_epoch, 300 + replacement_overlap_epochs);
+  EXPECT_EQ(network.cells[0].lifetime.end_epoch, 300 + replacement_overlap_epochs);
+}
+
+TEST_F(NetworkUpdateTest, AddingACellAgainWithdrawsItsPendingMove) {
+  apply_update({.first_epoch = 300,
+                .cell_file = write_sites("porto,41.15,8.61,"),
+                .retired_nodes = {"cell:porto"}});
+  const NetworkUpdate update{.first_epoch = 300, .cell_file = write_sites("porto,41.15,-8.61,")};
+  EXPECT_THAT(apply_update(update).skipped_records, IsEmpty());
+  ASSERT_EQ(network.cells.size(), 2);
+  EXPECT_EQ(network.cells[0].lifetime, Lifetime{});
+  EXPECT_LE(network.cells[1].lifetime.end_epoch, 300 + replacement_overlap_epochs);
+  apply_update(update);
+  EXPECT_EQ(network.revision, 2);
+}
+
+TEST_F(NetworkUpdateTest, PostponedUpdateEqualsOneWithALaterEpoch) {
+  apply_update({.first_epoch = 200, .shell_file = write_shell("a")});
+  apply_update({.first_epoch = 300, .retired_nodes = {"satellite:main.0.*"}});
+  const Scenario previous = scenario;
+  NetworkUpdate update{
+      .first_epoch = 400,
+      .shell_file = directory.write_file("changed.toml",
+                                         "shells = [{ name = 'a', satellites = 1, altitude_km = "
+                                         "900 }, { name = 'b', satellites = 1 }]"),
+      .cell_file = directory.write_file("cells.csv", "name,lat,lon\nc,1,1\n"),
+      .gateway_file = write_sites("g0,5,5,\nd,1,1,z0\n"),
+      .retired_nodes = {"cell:porto", "satellite:main.1.*"}};
+  update_scenario(scenario, network, update, 0s);
+  postpone_update(scenario, previous, 500);
+  Scenario expected = previous;
+  update.first_epoch += 500;
+  update_scenario(expected, network, update, 0s);
+  ++expected.revision;
+  EXPECT_TRUE(scenario == expected);
+}
+
 TEST_F(NetworkUpdateTest, RejectsBadRetirements) {
   for (const char* selector : {"gateway:g0", "porto", "*", "cell:lisbon", "satellite:*"}) {
     EXPECT_THROW(apply_update({.first_epoch = 300, .retired_nodes = {selector}}), InputError)
