@@ -9,6 +9,7 @@
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/service/layout_exchange.hpp"
+#include "runtime/service/restored_logs.hpp"
 #include "runtime/system/daemon.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/host_placement.hpp"
@@ -47,6 +48,14 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
       get_customer_host_count(updated) == get_customer_host_count(scenario))
     return;
   try {
+    const Deployment next(updated);
+    std::vector<NodeAddress> nodes = next.nodes;
+    std::erase_if(nodes, [&](NodeAddress node) {
+      return next.get_host_index(node) != find_named_host(updated, options.host->name);
+    });
+    runtime::create_restored_logs(*options.state,
+                                  runtime::ClusterDirectory(options.output_directory),
+                                  Deployment(scenario).network, next.network, nodes);
     options.state->store_scenario(updated);
   } catch (const std::runtime_error& error) {
     if (!find_named_host(scenario, options.host->name)) throw;

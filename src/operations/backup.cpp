@@ -143,6 +143,7 @@ BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& s
     if (!is_new_host) check_host_name(backup_directory, *host_name);
     state.set_host_name(*host_name);
     state.clear_drained_node_keys();
+    state.clear_min_term();  // The logs of this machine are lost, and not restored.
   }
   create_empty_directory("--state", state_directory);
   for (const char* name : {"data", "logs"}) fs::create_directory(state_directory / name);

@@ -104,6 +104,24 @@ def test_apply_continues_after_a_failed_write(cluster, tmp_path):
     cluster.wait_until_healthy()
 
 
+def test_apply_that_fails_past_its_epoch_is_postponed(cluster, tmp_path):
+    blocking_path = cluster.directory / "cluster/config.bin.new"
+    blocking_path.mkdir()
+    epoch = cluster.get_status()["epoch"] + 280
+    error = cluster.read_error(
+        "apply", "--epoch", epoch, "--retire", "satellite:40", "--add-satellites", "--elements",
+        write_ring(tmp_path / "launch.csv", satellite_count=SATELLITE_COUNT + 1), expected_status=3)
+    assert "stored but not in force" in error
+    cluster.wait_until_time(epoch / 10 + 11)
+    blocking_path.rmdir()
+    release_time_s = cluster.get_status()["time_s"]
+    wait_until(lambda: "access-node-39" not in find_node_processes(cluster.directory))
+    assert f"access-node-{SATELLITE_COUNT + 1}" in find_node_processes(cluster.directory)
+    # The nodes need 13 s of lead, and the replacement serves for 5 s before the retirement.
+    assert cluster.get_status()["time_s"] >= release_time_s + 18
+    cluster.wait_until_healthy()
+
+
 def test_failing_terminal_host_delays_no_other_host(cluster):
     cluster.run_command("down")
     path = cluster.directory / "data/terminal-host-2"
@@ -145,6 +163,22 @@ def test_replace_keeps_a_linked_data_directory(cluster, tmp_path):
     cluster.wait_until_healthy()
     cluster.run_command("replace", "controller:0.1")
     assert path.is_symlink()
+
+
+def test_recover_keeps_a_linked_data_directory(cluster, tmp_path):
+    cluster.run_command("down")
+    path = cluster.directory / "data/controller-2"
+    path.symlink_to(path.rename(tmp_path / "disk"))
+    cluster.start_cluster()
+    cluster.wait_until_healthy()
+    cluster.run_command("fault", "kill", "controller:0.2")
+    cluster.run_command("fault", "kill", "controller:0.1", "disk=empty", "duration_s=0")
+    wait_until(lambda: "waiting for member" in (cluster.get_region()["waiting_for"] or ""))
+    log = (path / "raft.log").read_bytes()
+    cluster.run_command("recover", "--region", 0, "--accept-data-loss")
+    assert path.is_symlink() and not list(path.iterdir())
+    (archived_log,) = cluster.directory.glob("data/controller-2.before-epoch-*/raft.log")
+    assert archived_log.read_bytes() == log
 
 
 def test_up_recreates_deleted_directories(cluster):

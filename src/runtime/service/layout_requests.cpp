@@ -12,10 +12,7 @@ namespace skylease::runtime {
 /// After an error, such as a full disk, the next tick tries again.
 void Service::apply_layout_changes() try {
   if (layout_.get_change_count() == deployment_.scenario.changes.size()) return;
-  Scenario updated = state_.read_scenario();
-  // A failed attempt can have stored changes that the deployment lacks.
-  updated.changes = deployment_.scenario.changes;
-  updated.hosts = deployment_.scenario.hosts;
+  Scenario updated = read_deployed_scenario();
   Network network = deployment_.network;
   for (const std::string& text :
        std::span(layout_.get_unapplied_changes())

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/errors.hpp"
+#include "runtime/service/restored_logs.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/network_update.hpp"
 
@@ -12,6 +13,16 @@ namespace {
 
 /// By then, leaders have closed their sessions with a retired access node.
 constexpr Duration retirement_stop_delay = 5s;
+constexpr Duration postponed_update_lead = min_update_lead + 5s;
+
+void copy_changeable_parts(const Scenario& source, Scenario& target) {
+  target.revision = source.revision;
+  target.satellites = source.satellites;
+  target.ground_cells = source.ground_cells;
+  target.gateways = source.gateways;
+  target.changes = source.changes;
+  target.hosts = source.hosts;
+}
 
 }  // namespace
 
@@ -23,7 +34,10 @@ void Service::update_network(const Json& request, const Responder& respond) {
   // The layout can have changed since the client read the scenario.
   updated.changes = deployment_.scenario.changes;
   updated.hosts = deployment_.scenario.hosts;
+  UnloadedUpdate update{deployment_.scenario, epoch};
   deploy_scenario(updated);
+  // Other machines keep the epoch, so this one must too.
+  if (rollout_ && deployment_.scenario.hosts.size() <= 1) rollout_->update = std::move(update);
   await_rollout(request, [=, this](const std::function<Json()>& get_result) {
     respond([&] {
       Json result = get_result();
@@ -52,6 +66,7 @@ void Service::deploy_scenario(const Scenario& updated) {
   std::vector<NodeAddress> added;
   for (const auto& [node, socket] : sockets) added.push_back(node);
   try {
+    create_restored_logs(state_, directory_, deployment_.network, next.network, added);
     state_.store_scenario(updated);
   } catch (const std::runtime_error&) {
     // The sockets close, so the next attempt must bind them again.
@@ -60,12 +75,7 @@ void Service::deploy_scenario(const Scenario& updated) {
     throw;
   }
 
-  scenario.revision = updated.revision;
-  scenario.satellites = updated.satellites;
-  scenario.ground_cells = updated.ground_cells;
-  scenario.gateways = updated.gateways;
-  scenario.changes = updated.changes;
-  scenario.hosts = updated.hosts;
+  copy_changeable_parts(updated, scenario);
   if (host_channel_) host_channel_->add_hosts(setup_.host->launcher_endpoints);
   current_deployment_.network = std::move(next.network);
   const bool adds_nodes = std::exchange(current_deployment_.nodes, next.nodes) != next.nodes;
@@ -75,6 +85,26 @@ void Service::deploy_scenario(const Scenario& updated) {
   rollout.changes_peers |= adds_nodes;
   rollout.added_nodes.insert(added.begin(), added.end());
   control_->publish_deployment(deployment_);
+}
+
+/// Nodes that load an update without its lead cannot hand their users over.
+void Service::postpone_late_update(UnloadedUpdate& update) {
+  const Time now = clock_.get_time();
+  if (!update.is_delayed || update.first_epoch >= get_epoch(now + min_update_lead)) return;
+  const Epoch first_epoch = get_epoch(now + postponed_update_lead);
+  Scenario updated = read_deployed_scenario();
+  postpone_update(updated, update.previous_scenario, first_epoch - update.first_epoch);
+  deploy_scenario(updated);
+  progress_.print_timed_line(fmt::format("postponed the update of epoch {} to epoch {}",
+                                         std::exchange(update.first_epoch, first_epoch),
+                                         first_epoch));
+}
+
+Scenario Service::read_deployed_scenario() const {
+  Scenario scenario = state_.read_scenario();
+  // A failed attempt can have stored changes that the deployment lacks.
+  copy_changeable_parts(deployment_.scenario, scenario);
+  return scenario;
 }
 
 /// Machines that apply updates in different orders would give one identifier to different nodes.
@@ -91,13 +121,42 @@ void Service::check_remote_revisions() {
   }
 }
 
+/// After a restore, a running group can have elected a leader with a replica that another machine's
+/// layout has removed.
+bool Service::may_be_member(NodeAddress node) const {
+  const bool has_started_nodes = control_ != nullptr;
+  return node.role == Role::controller && has_started_nodes && state_.get_min_term() > 0 &&
+         !replaced_replicas_.contains(node);
+}
+
+void Service::confirm_replacements() {
+  const Network& network = deployment_.network;
+  for (const NodeAddress node : deployment_.nodes) {
+    if (!may_be_member(node) || !network.controllers[node.index].is_removed) continue;
+    const Region& region = network.get_region(network.controllers[node.index].region);
+    const std::size_t member_index =
+        std::ranges::find(region.replicas, to_id<ControllerId>(node.index)) -
+        region.replicas.begin();
+    std::vector<NodeAddress> successors;
+    for (std::size_t index = member_index + 1; index < region.replicas.size(); ++index) {
+      if (network.get_slot(region, index) == network.get_slot(region, member_index))
+        successors.push_back(to_address(region.replicas[index]));
+    }
+    query_nodes(successors, [this, node](const Answers& answers) {
+      for (const auto& [successor, answer] : answers) {
+        if (get_metric(answer, "voting") > 0) replaced_replicas_.insert(node);
+      }
+    });
+  }
+}
+
 void Service::remove_retired_nodes(Time now) {
   // The nodes still use the previous network, so no user has left a retired node.
   if (rollout_ && rollout_->changes_network) return;
   NodeSet retired;
   std::erase_if(current_deployment_.nodes, [&](NodeAddress node) {
     return get_end_epoch(deployment_.network, node) <= get_epoch(now - retirement_stop_delay) &&
-           retired.insert(node).second;
+           !may_be_member(node) && retired.insert(node).second;
   });
   if (retired.empty()) return;
   current_deployment_.retired_nodes.insert(retired.begin(), retired.end());

@@ -73,17 +73,20 @@ void Service::advance_rollout() {
 }
 
 void Service::write_rollout_files(Rollout& rollout) try {
+  if (rollout.update) postpone_late_update(*rollout.update);
   const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
   if (rollout.changes_network) directory_.write_network(deployment_.network);
   if (rollout.changes_peers || !are_keys_published_)
     write_peer_files(deployment_, options_, setup_, nodes);
   rollout.are_files_written = true;
+  rollout.update.reset();
   rollout.outdated_nodes = {nodes.begin(), nodes.end()};
 } catch (const std::exception& error) {
   rollout.has_failed = true;
+  if (rollout.update) rollout.update->is_delayed = true;
   const std::string message = fmt::format(
-      "a change is stored but not in force yet, and the launcher retries it every second: {}",
-      error.what());
+      "a change is stored but not in force yet, and the launcher retries it every second{}: {}",
+      rollout.update ? ", with a later epoch if necessary" : "", error.what());
   for (const Responder& respond : std::exchange(rollout.responders, {}))
     respond([&]() -> Json { throw std::runtime_error(message); });
   throw;

@@ -144,6 +144,7 @@ void Service::handle_tick() {
   const Time now = clock_.get_time();
   next_tick_ = now + (segment_start_ ? tick_interval : starting_tick_interval);
   state_.record_time(now);
+  run_step("query the successors of removed replicas", [this] { confirm_replacements(); });
   run_step("remove retired nodes", [&] { remove_retired_nodes(now); });
   run_step("change the layout", [this] { apply_layout_changes(); });
   observer_.discard_observations(now - observation_lifetime);

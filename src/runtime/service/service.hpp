@@ -35,13 +35,21 @@ class Service : private LauncherBase {
     Duration delay{};
   };
 
+  /// An `apply` that is stored, and that no node has been told to load.
+  struct UnloadedUpdate {
+    Scenario previous_scenario;
+    Epoch first_epoch = 0;
+    bool is_delayed = false;  ///< By a failed write.
+  };
+
   /// The remaining steps until the local nodes use `deployment_` and `setup_.keys`.
   struct Rollout {
     bool changes_network = false;  ///< Until the running nodes have reloaded it.
     bool changes_peers = false;
     bool are_files_written = false;
-    bool has_failed = false;  ///< Until the next tick.
-    bool is_waiting = false;  ///< For the answers of a batch.
+    bool has_failed = false;               ///< Until the next tick.
+    bool is_waiting = false;               ///< For the answers of a batch.
+    std::optional<UnloadedUpdate> update;  ///< Only on one machine.
     NodeSet outdated_nodes;
     NodeSet added_nodes;
     std::vector<NodeAddress> silent_nodes;
@@ -128,7 +136,13 @@ class Service : private LauncherBase {
   void update_network(const Json& request, const Responder& respond);
   /// Stores `updated` and starts its rollout. Has no effect if it throws.
   void deploy_scenario(const Scenario& updated);
+  void postpone_late_update(UnloadedUpdate& update);
+  /// Returns the stored scenario, with the network and layout of `deployment_`.
+  Scenario read_deployed_scenario() const;
   void check_remote_revisions();
+  bool may_be_member(NodeAddress node) const;
+  /// Adds the removed replicas whose successor votes to `replaced_replicas_`.
+  void confirm_replacements();
   void remove_retired_nodes(Time now);
 
   // These are in layout_requests.cpp.
@@ -153,6 +167,7 @@ class Service : private LauncherBase {
   std::optional<Rotation> rotation_;
   std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
   NodeSet recovered_hosts_;                  ///< Those that have every terminal of the ledgers.
+  NodeSet replaced_replicas_;
   std::uint64_t host_failure_count_ = 0;
   bool is_polling_service_ = false;
   bool is_segment_intact_ = true;   ///< False after an I/O error in the current segment.

@@ -1,0 +1,21 @@
+# Backups of several machines around a move or split restored no service
+
+**Found by** an independent model tester, who ran `backup` on each machine in turn, with a split or move before the last one. After a split, the new region waited
+"for disks to be restored". After a move, the region waited for the removed replica, or stayed at two voters.
+
+**Cause.** Every machine adopts the newest layout, while the restored logs can precede it.
+
+**Missing invariant.** Logs of any age lead to a working group under the newest layout.
+
+**Fix.**
+
+- A restored machine gives an empty log to each replica of a region that was split off after its backup (`create_restored_logs`). The region continues from its newest log,
+  and its parent transfers the users again. `restore --replace-host` does not, because its logs are lost.
+- A replica that is not voting replaces a removed member of its log's membership by the successor (`replace_removed_members`). It wins only with the votes of all members.
+- A leader repeats the replacement of a removed member without its launcher's approval.
+- A restored machine that learns of a removal while its nodes run keeps that replica until the successor votes, because the group can be electing a leader with it.
+
+**Cost and limits.** If a majority of a region's replicas moved between the backups, the region waits for `recover`, because only removed replicas may have its last entries.
+In a restored cluster, a moved replica stops about 1 s later.
+
+**Test.** `tests/end_to_end/test_host_backups.py`.

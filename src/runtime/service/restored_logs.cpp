@@ -1,0 +1,29 @@
+#include "runtime/service/restored_logs.hpp"
+
+#include "raft/log_file.hpp"
+
+namespace skylease::runtime {
+
+void create_restored_logs(const StateDirectory& state, const ClusterDirectory& directory,
+                          const Network& previous, const Network& next,
+                          std::span<const NodeAddress> nodes) {
+  if (state.get_min_term() == 0) return;
+  const Epoch restore_epoch = get_epoch(Time(state.get_min_term()));  // See `get_term_bound`.
+  for (const NodeAddress node : nodes) {
+    if (node.role != Role::controller) continue;
+    const RegionId region = next.controllers[node.index].region;
+    const Epoch first_epoch = next.get_region(region).first_epoch;
+    const bool was_active = to_index(region) < previous.regions.size() &&
+                            previous.get_region(region).first_epoch != Region::inactive;
+    const bool predates_restore =
+        first_epoch == Region::inactive ? state.is_restored() : first_epoch <= restore_epoch;
+    const std::filesystem::path path = directory.get_data_path(node);
+    if (was_active || !predates_restore || std::filesystem::exists(path / raft::log_file_name))
+      continue;
+    std::filesystem::create_directory(path);
+    sync_path(path.parent_path());
+    store_private_file(path / raft::log_file_name, raft::encode_file({}));
+  }
+}
+
+}  // namespace skylease::runtime

@@ -1,0 +1,60 @@
+"""The machines' backups are taken in turn, and the layout changes before the last one."""
+
+import concurrent.futures
+import shutil
+import time
+
+import pytest
+
+from lasting_cluster import USER_COUNT, start_hosts
+from process_cluster import wait_until
+
+
+def create_backups(hosts, names):
+    for name in names:
+        hosts[name].run_command("backup", "--output", hosts[name].directory.with_suffix(".backup"))
+
+
+def restore_backups(hosts):
+    for host in hosts.values():
+        host.run_command("down")
+        shutil.rmtree(host.directory)
+        host.run_command("restore", host.directory.with_suffix(".backup"))
+
+
+def start_in_order(hosts, first_names):
+    """The other hosts start once the launchers of `first_names` answer."""
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        futures = [executor.submit(hosts[name].start_cluster) for name in first_names]
+        for name in first_names:
+            wait_until(lambda: hosts[name].run_program(
+                "status", "--state", hosts[name].directory, expected_statuses=(0, 1, 2, 3)).stdout)
+        futures += [executor.submit(host.start_cluster) for name, host in hosts.items()
+                    if name not in first_names]
+    for future in futures:
+        future.result()
+
+
+# A machine learns the change before its nodes start, or while they run.
+@pytest.mark.parametrize("first_names", [["edge"], ["a", "b", "c"]], ids=["before", "while"])
+@pytest.mark.parametrize("change", [("split", "--region", 0),
+                                    ("move", "controller:0.2", "--to", "c")], ids=["split", "move"])
+def test_restore_serves_if_only_one_backup_has_a_layout_change(make_hosts, change, first_names):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    create_backups(hosts, "abc")
+    edge.run_command(*change)
+    region_count = len(edge.get_status()["regions"])
+    create_backups(hosts, ["edge"])
+    restore_backups(hosts)
+    start_in_order(hosts, first_names)
+    edge.wait_until_healthy()
+
+    def has_all_regions():
+        regions = edge.get_status()["regions"]
+        return (len(regions) == region_count
+                and all(each["voting_count"] == 3 and each["user_count"] for each in regions)
+                and sum(each["user_count"] for each in regions) == USER_COUNT)
+
+    wait_until(has_all_regions)
