@@ -24,6 +24,9 @@
 The brief requires another visible link at the drop, and lets best effort be delayed, so `src/checker` keeps its rule. `tests/independent` was not eased, and
 the two still disagree on such runs.
 
+`tests/independent` also counted a request as unanswered if a restart had replaced it by one that was answered: 12 false violations in `several` 910010.
+`test_answer_to_a_later_request_ends_the_wait_of_a_replaced_one` has both sides of the limit.
+
 **Cost.** A leader looks up every user identifier once when it stops.
 
 **Not fixed.** The checker does not repeat admission control, so it misses a user that bypasses it.

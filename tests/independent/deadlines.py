@@ -32,7 +32,10 @@ def find_unanswered_requests(timeline, is_clock_running):
         if row.event == "request":
             request_epochs.setdefault(row.sequence, get_next_epoch(row.time_ms))
         elif row.event in ("admitted", "refused", "postponed") and row.sequence in request_epochs:
-            waits.append((request_epochs.pop(row.sequence), get_next_epoch(row.time_ms)))
+            # A change or a restart replaces a request, so the answer is also that to earlier ones.
+            answered = [sequence for sequence in request_epochs if sequence <= row.sequence]
+            waits += [(request_epochs.pop(sequence), get_next_epoch(row.time_ms))
+                      for sequence in answered]
         elif row.event == "released":
             waits += [(start, get_next_epoch(row.time_ms)) for start in request_epochs.values()]
             request_epochs.clear()

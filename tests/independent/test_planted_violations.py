@@ -279,3 +279,10 @@ def test_refusal_after_a_release_decides_no_earlier_request(run, reason):
     run.add_event(NEW_USER, 5000, "request", sequence=3)
     run.add_event(NEW_USER, 6000, "refused", sequence=3, reason="no_capacity")
     run.assert_counters("overcommit", is_broken=reason == "no_capacity")
+
+
+def test_answer_to_a_later_request_ends_the_wait_of_a_replaced_one(run, excess):
+    run.add_event(NEW_USER, 1000, "request")
+    run.add_exchange(NEW_USER, 2000, 6000 + 100 * excess, "refused", sequence=1030,
+                     reason="no_capacity")
+    run.assert_counters("unanswered_request", is_broken=excess)
