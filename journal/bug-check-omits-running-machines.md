@@ -11,9 +11,11 @@ directory alone passed without naming the others.
 machine invalidates the window.
 
 **Failed attempt.** Unrecorded users can hold any unit, so the first version judged no suspension in such a window. Terminals suspend themselves
-when all nodes are silent, so it passed the same outage (1,140 lost user-epochs). That rule now applies only while the absent terminals can have run.
+when all nodes are silent, so it passed the same outage (1,140 lost user-epochs). The second version still judged none after a machine's crash, as an independent model reviewer showed. The rule now
+ends 12.3 s after the machine's last written row, and a window that needs it is invalid. A machine that runs on with a full disk can therefore cause a false violation in a shortage.
 
 **Not fixed.** A crashed segment and the time until service resumes are listed, but not checked: a killed host has not written its open grants.
+Such a history exits with 3 once the machine records again; `test_check_finds_outage_before_launcher_crash` is an expected failure.
 
 **Tests.** `test_outage_is_found_while_another_terminal_machine_is_down`, `test_check_names_the_machines_that_it_was_not_given`,
 `SegmentsTest.WindowsContinueWhileAnotherTerminalMachineIsDown`.

@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "checker/check_directories.hpp"
 #include "checker/records/recorded_run.hpp"
 #include "checker/reports/html_report.hpp"
@@ -100,6 +102,35 @@ checker::ReportDigest combine_verdicts(std::span<const checker::WindowSection> s
   return {.conclusion = "PASSED: all 5 promises kept in every retained window"};
 }
 
+/// Returns the last of `reports` with the violations, exemptions and invalid reasons of all.
+checker::Report combine_reports(const checker::Report& reports) {
+  if (reports.empty()) return checker::Report::object();
+  checker::Report total = reports.back();
+  checker::Report examples = checker::Report::array();
+  checker::Report reasons = checker::Report::array();
+  std::map<std::string, std::size_t> example_counts;
+  for (const checker::Report& report : reports) {
+    for (const checker::Report& example : report["violation_examples"]) {
+      if (++example_counts[example["kind"]] <= checker::ViolationLog::max_example_count)
+        examples.push_back(example);
+    }
+    reasons.insert(reasons.end(), report["invalid_reasons"].begin(),
+                   report["invalid_reasons"].end());
+  }
+  for (const char* key : {"violations", "excused"}) {
+    for (const auto& counter : total[key].items()) {
+      std::uint64_t sum = 0;
+      for (const checker::Report& report : reports)
+        sum += report[key][counter.key()].get<std::uint64_t>();
+      counter.value() = sum;
+    }
+  }
+  total["valid"] = reasons.empty();
+  total["invalid_reasons"] = std::move(reasons);
+  total["violation_examples"] = std::move(examples);
+  return total;
+}
+
 ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
                          VerdictFormat format) {
   const OutputDirectory output(directories.front());
@@ -114,14 +145,24 @@ ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
   }
   checker::ReportDigest digest = combine_verdicts(sections);
   digest.title = "Retained history: " + checker::describe_periods(windows, scenario.run.start);
-  std::ranges::transform(history::list_recording_gaps(directories, windows),
-                         std::back_inserter(digest.recording_gaps), checker::describe_gap);
+  for (const history::RecordingGap& gap : history::list_recording_gaps(directories, windows)) {
+    digest.recording_gaps.push_back(checker::describe_gap(gap));
+    if (!gap.has_lost_segment || digest.exit_status != ExitStatus::promises_kept) continue;
+    digest.exit_status = ExitStatus::invalid_run;
+    digest.conclusion =
+        "INCOMPLETE: no promise was broken in a retained window, but a segment was lost";
+  }
   if (format == VerdictFormat::text) {
     fmt::print("\n{}\n", digest.title);
     for (const std::string& gap : digest.recording_gaps) fmt::print("Not checked: {}\n", gap);
     print_text(digest.conclusion + "\n");
   }
-  checker::Report report = reports.empty() ? checker::Report::object() : reports.back();
+  checker::Report report = combine_reports(reports);
+  if (digest.exit_status == ExitStatus::invalid_run ||
+      digest.exit_status == ExitStatus::bad_input) {
+    report["valid"] = false;
+    report["invalid_reasons"].push_back(digest.conclusion);
+  }
   report["verdict"] = digest.conclusion;
   report["recording_gaps"] = digest.recording_gaps;
   report["windows"] = std::move(reports);

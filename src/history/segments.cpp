@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/errors.hpp"
+#include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
 
 namespace skylease::history {
@@ -146,9 +147,10 @@ void add_recording_gaps(const fs::path& directory, const Window& recorded,
     const Time start = segment.summary.start;
     if (previous && previous->summary.session != segment.summary.session) {
       gaps.push_back({directory, previous->summary.end, start,
-                      describe_gap_cause(previous->number, segment.number)});
+                      describe_gap_cause(previous->number, segment.number),
+                      previous->number + 1 != segment.number});
     } else if (!previous && segment.number != numbers.front()) {
-      gaps.push_back({directory, Time::zero(), start, describe_gap_cause(0, segment.number)});
+      gaps.push_back({directory, Time::zero(), start, describe_gap_cause(0, segment.number), true});
     } else if (!previous && recorded.start + max_completion_skew < start) {
       gaps.push_back({directory, recorded.start, start, describe_gap_cause(0, segment.number)});
     }
@@ -164,6 +166,25 @@ void add_recording_gaps(const fs::path& directory, const Window& recorded,
   }
 }
 
+/// Returns until when the terminal hosts of the incomplete `segment` can have run, if they ran at
+/// `start`. A host records its lag every 10 ms, and writes those rows in full blocks.
+Time find_recording_end(const OutputDirectory& segment, Time start) {
+  constexpr Duration block_duration = max_block_rows * 10ms;
+  Time last_row_time = start;
+  try {
+    for (RecordFile& file : segment.list_record_files()) {
+      if (file.node.role != Role::terminal_host) continue;
+      file.node.role = Role::gateway;  // The file of any other role needs no end marker.
+      HistoryReader(file).visit_rows<GeneratorLagRecord>([&](const GeneratorLagRecord& row) {
+        last_row_time = std::max(last_row_time, row.time);
+      });
+    }
+  } catch (const InputError&) {
+    return infinite_time;
+  }
+  return last_row_time + block_duration;
+}
+
 /// `segments` are those of a machine whose terminal hosts have no history in `window`.
 void add_unobserved_periods(const Segments& segments, Window& window) {
   constexpr Duration max_silent_floor_duration = 2s;
@@ -171,16 +192,17 @@ void add_unobserved_periods(const Segments& segments, Window& window) {
   const auto next = std::ranges::find_if(
       segments, [&](const Segment& segment) { return segment.summary.start >= window.end; });
   const Segment* const previous = next == segments.begin() ? nullptr : &*std::prev(next);
+  const fs::path root = segments.front().directory.get_root().parent_path().parent_path();
+  const std::uint64_t end_number =
+      next != segments.end() ? next->number : list_segment_numbers(root).back() + 1;
   // Without an incomplete segment after it, `previous` ended with `down`.
-  const bool was_stopped =
-      previous &&
-      (next != segments.end()
-           ? next->number
-           : list_segment_numbers(previous->directory.get_root().parent_path().parent_path())
-                     .back() +
-                 1) == previous->number + 1;
+  Time stop_time = previous ? previous->summary.end : Time::zero();
+  for (std::uint64_t number = previous ? previous->number + 1 : 1;
+       number < end_number && stop_time < window.end; ++number) {
+    stop_time = find_recording_end(get_segment_directory(root, number), stop_time);
+  }
   window.unobserved_periods.emplace_back(
-      window.start, was_stopped ? previous->summary.end + max_silent_floor_duration : window.end);
+      window.start, std::min(stop_time, window.end) + max_silent_floor_duration);
   if (next != segments.end()) {
     window.unobserved_periods.emplace_back(next->summary.start - max_resumption_duration,
                                            window.end);

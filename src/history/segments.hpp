@@ -49,6 +49,7 @@ struct RecordingGap {
   Time start{};
   Time end = infinite_time;
   std::string cause;
+  bool has_lost_segment = false;  ///< A complete segment follows an incomplete one.
 };
 
 /// Returns the windows of the complete segments in order of time. `state_directories` has one

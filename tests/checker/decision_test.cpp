@@ -59,6 +59,9 @@ TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
   EXPECT_EQ(count_violations(), Counts{});
   for (AdmissionRecord& row : admissions) row.min_rate_bps = min_rate_bps;
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  summary.end = 10'500ms;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  summary.end = 30s;
   summary.start = 15s;
   EXPECT_EQ(count_violations(), Counts{});
 }

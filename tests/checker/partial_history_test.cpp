@@ -144,6 +144,8 @@ TEST_F(PartialHistoryTest, BesideAHostWithoutHistoryOnlyANoticeExcusesAnOutage) 
   EXPECT_EQ(check_run().violation_count, 2);
   EXPECT_EQ(check_without_host().violation_count, 0);
   EXPECT_THAT(check_without_host().text, HasSubstr("not checked: the users of terminal hosts 1"));
+  EXPECT_EQ(check_without_host().exit_status, ExitStatus::invalid_run);
+  EXPECT_THAT(check_without_host().text, HasSubstr("unrecorded_users 2"));
   unobserved_end = 2s;
   EXPECT_EQ(check_without_host().violation_count, 2);
 }

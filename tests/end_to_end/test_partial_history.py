@@ -64,6 +64,10 @@ def test_outage_is_found_while_another_terminal_machine_is_down(machines):
     (partial,) = (report for report in first.read_window_reports(*directories[1:])
                   if report["unrecorded_terminal_hosts"] and report["duration_s"] > 4)
     assert partial["violations"]["unserved_minimum"] > 0
+    total = json.loads((first.directory / "report.json").read_text())
+    assert total["violations"]["unserved_minimum"] == sum(
+        report["violations"]["unserved_minimum"] for report in total["windows"])
+    assert "unserved_minimum" in {example["kind"] for example in total["violation_examples"]}
     verdict = first.run_program("check", *directories, expected_statuses=(1,)).stdout
     assert f"Not checked: {second.directory} has no history from" in verdict
     result = first.run_program("export", *directories, "admissions", "--users", created.user)
@@ -102,6 +106,7 @@ def test_access_nodes_of_a_crashed_machine_count_until_the_crash(machines):
     assert sum((1 - report["uncovered_share"]) * report["duration_s"] for report in reports) > 6
     report = json.loads((first.directory / "report.json").read_text())
     assert any("segment 1 is incomplete" in gap for gap in report["recording_gaps"])
+    assert not report["verdict"].startswith("PASSED")
 
 
 def test_check_names_the_machines_that_it_was_not_given(make_hosts):

@@ -114,7 +114,20 @@ TEST(SegmentsTest, WindowsContinueWhileAnotherTerminalMachineIsDown) {
   EXPECT_THAT(load_window(windows[1]).unrecorded_hosts, ElementsAre(0));
   EXPECT_THAT(load_window(windows[2]).unrecorded_hosts, ElementsAre());
   EXPECT_THAT(history::list_recording_gaps(roots, windows).at(0),
-              FieldsAre(first.get_root(), 10s, 20s, "segment 2 is incomplete or deleted"));
+              FieldsAre(first.get_root(), 10s, 20s, "segment 2 is incomplete or deleted", true));
+}
+
+TEST(SegmentsTest, TerminalsOfACrashedMachineHoldFloorsOnlyUntilSoonAfterItsLastRows) {
+  Machine crashed(terminal_host);
+  Machine running({Role::terminal_host, 1});
+  crashed.record_segment(0s, 10s);
+  running.record_segment(0s, 100s);
+  HistoryWriter writer(
+      history::get_segment_directory(crashed.get_root(), 2).get_history_path(terminal_host, 0));
+  writer.add_record(GeneratorLagRecord{30s});
+  writer.flush();
+  const auto windows = history::list_windows(std::vector{crashed.get_root(), running.get_root()});
+  EXPECT_THAT(windows.at(1).unobserved_periods, ElementsAre(FieldsAre(10s, 42'240ms)));
 }
 
 TEST(SegmentsTest, MissingFileOfATerminalHostInOneSegmentIsAnError) {

@@ -202,8 +202,7 @@ class DisplacementCheck {
         return log.add_exemption(Exemption::preemption);
       }
       if (displacement.has_notice &&
-          (context_.unobserved_epochs.contains(displacement.epochs.start) ||
-           count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam)) {
+          count_announced_units(displacement, lost.beam) + lost.unit_count > units_per_beam) {
         return log.add_exemption(Exemption::unobserved_preemption);
       }
       parts.push_back(fmt::format(
@@ -212,6 +211,8 @@ class DisplacementCheck {
           describe_cause(context_, lost.cause, lost.beam), lost.unit_count, lost.version,
           history::get_name(lost.origin), occupancy.unit_count, units_per_beam, occupancy.epoch));
     }
+    if (displacement.has_notice && context_.unobserved_epochs.contains(displacement.epochs.start))
+      return log.add_exemption(Exemption::unrecorded_users);
     log.add_violation(
         ViolationKind::displaced_minimum,
         make_violation(
@@ -228,6 +229,9 @@ class DisplacementCheck {
     for (const LostBeam& lost : displacement.lost_beams) {
       const std::optional<NeededUnits> successor = find_later_arrival(displacement, lost);
       if (!successor) continue;
+      // The earlier arrivals of a host without history can have filled the beam.
+      if (context_.unobserved_epochs.contains(displacement.epochs.start))
+        return log.add_exemption(Exemption::unrecorded_users);
       const bool has_moved_in = successor->arrival_epoch > successor->rank.admission_epoch;
       return log.add_violation(
           ViolationKind::overcommit,
@@ -404,9 +408,7 @@ void check_displacements(const RunContext& context, const NeededUnitStore& neede
                 for (const Displacement& displacement :
                      std::span(displacements).first(end).subspan(start)) {
                   check.check_preemption(displacement, task_log);
-                  // The earlier arrivals of a host without history can have filled the beam.
-                  if (!context.unobserved_epochs.contains(displacement.epochs.start))
-                    check.check_overcommit(displacement, task_log);
+                  check.check_overcommit(displacement, task_log);
                 }
                 const std::scoped_lock lock(mutex);
                 log.merge_log(task_log);

@@ -91,14 +91,21 @@ class ShortfallCheck {
   bool check_waits(ViolationLog& log) {
     EpochSet waiting;
     for (const Wait& wait : shortfall_.waits) waiting.add_span(wait.epochs);
-    const EpochSet unserved =
+    const EpochSet apparently_unserved =
         find_unserved_epochs(waiting, /*applies_exemptions=*/true) & shortfall_.enforced;
+    const EpochSet unobserved = shortfall_.suspended & context_.unobserved_epochs;
+    const EpochSet unserved = apparently_unserved - unobserved;
     const EpochSet periods = find_overdue_periods(context_, unserved, shortfall_.steady);
     for (const EpochSpan period : periods) {
       log.add_violation(ViolationKind::unserved_minimum, describe_period(unserved & period));
     }
+    for (const EpochSpan period :
+         find_overdue_periods(context_, apparently_unserved, shortfall_.steady)) {
+      if (!periods.overlaps_span(period)) log.add_exemption(Exemption::unrecorded_users);
+    }
     if (context_.has_isolations() || !(waiting - shortfall_.enforced).is_empty()) {
-      const EpochSet all_unserved = find_unserved_epochs(waiting, /*applies_exemptions=*/false);
+      const EpochSet all_unserved =
+          find_unserved_epochs(waiting, /*applies_exemptions=*/false) - unobserved;
       for (const EpochSpan period :
            find_overdue_periods(context_, all_unserved, shortfall_.steady)) {
         if (!periods.overlaps_span(period))
@@ -114,8 +121,7 @@ class ShortfallCheck {
   EpochSet find_unserved_epochs(const EpochSet& waiting, bool applies_exemptions) {
     EpochSet unserved;
     for (const Wait& wait : shortfall_.waits) {
-      for (const EpochSpan suspended :
-           (shortfall_.suspended & wait.epochs) - context_.unobserved_epochs) {
+      for (const EpochSpan suspended : shortfall_.suspended& wait.epochs) {
         for (Epoch epoch = suspended.start; epoch < suspended.end;) {
           const EpochSpan epochs = suspended.clip_to(get_window(epoch));
           for (const BestOffers& offers : find_best_offers(wait, epochs, applies_exemptions)) {

@@ -13,10 +13,11 @@ constexpr Epoch review_epochs = answer_timeout / epoch_duration;
 /// Returns the epochs in which the user entered a tile or a cell, or can have done so unobserved.
 std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
   const RunContext& context = user.context;
-  std::vector<Epoch> epochs = {context.epochs.end};
+  std::vector<Epoch> epochs;
   if (context.epochs.start > 0) epochs.push_back(context.epochs.start);
   const VehiclePath& path = user.channel.get_path();
   if (path.is_fixed()) return epochs;
+  epochs.push_back(context.epochs.end);
   for (const TileSpan& span : std::span(path.tile_spans).subspan(1))
     epochs.push_back(span.epochs.start);
   for (const AccessNodeId node : user.channel.find_candidates()) {
@@ -32,7 +33,8 @@ std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
 }
 
 bool is_epoch_of_move(const UserTimeline& user, Epoch admission_epoch) {
-  if (admission_epoch < user.context.epochs.start) return true;  // An earlier window has the cause.
+  // The positions outside a window are unknown, so such a rank is not judged.
+  if (!user.context.epochs.contains(admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
   return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
     const std::optional<Epoch> review_start = reviewable.find_run(move_epoch, review_epochs);

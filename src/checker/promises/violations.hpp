@@ -45,10 +45,11 @@ enum class Exemption : std::uint8_t {
   preemption,
   unobserved_preemption,
   cpu_late_map,
+  unrecorded_users,
 };
 
 /// Indexed by `Exemption`.
-inline constexpr std::array<std::string_view, 10> exemption_names = {"no_quorum",
+inline constexpr std::array<std::string_view, 11> exemption_names = {"no_quorum",
                                                                      "no_term",
                                                                      "no_valid_token",
                                                                      "idle_short_interruption",
@@ -57,7 +58,8 @@ inline constexpr std::array<std::string_view, 10> exemption_names = {"no_quorum"
                                                                      "failed_replacement",
                                                                      "preemption",
                                                                      "unobserved_preemption",
-                                                                     "cpu_late_map"};
+                                                                     "cpu_late_map",
+                                                                     "unrecorded_users"};
 
 struct Violation {
   Time time{};

@@ -80,6 +80,11 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
         fmt::format("{} and {} other access nodes granted units but have no record file",
                     context.describe_access_node(nodes.front()), nodes.size() - 1));
   }
+  if (const std::uint64_t count = findings.violations.get_count(Exemption::unrecorded_users)) {
+    invalid_reasons.push_back(fmt::format(
+        "{} losses of a minimum are violations unless users without history held the units",
+        count));
+  }
   report.update(Report{{"valid", invalid_reasons.empty()},
                        {"invalid_reasons", invalid_reasons},
                        {"unrecorded_terminal_hosts", context.history.unrecorded_hosts},

@@ -10,6 +10,7 @@ from expected_failure import assert_promise, mark_known_issue
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
+    "no-fault": (640186,),
     "several": (640030, 640041, 640086, 640178),
     "low-limits": (1237, 2155, 3866),
 }
