@@ -11,6 +11,9 @@ Swapped axes in one column passed. Beside `41,15; -8,61`, or JSON strings with d
 **Fix.** `find_angle_texts` yields the two angles of any record, and tables and JSON share `infer_decimal_comma`. JSON numbers keep their value in such a file.
 `41 8,61` is reported as ambiguous.
 
+**Regression of the first fix**, found by an independent model tester. The JSON name `10.125` became `10.1250`, because a zero was appended to keep the point from
+separating thousands. The record now lists such fields in `decimal_point_keys`, and their text is unchanged.
+
 **Cost.** None.
 
 **Tests.** `UserFileTest`, `InputAmbiguityTest.RejectionNamesTheAmbiguity`.

@@ -11,6 +11,9 @@ ambiguous `DECAY_DATE` counted as none.
 **Fix.** `SetSelector` applies each entry's filter also to the nearest set of all files. Removing duplicates first would break two entries that filter one file
 differently, and change the order of satellites.
 
+**Regression of the first fix**, found by an independent model tester. A `DECAY_DATE` of `-1` or `1900-01-00` made its set malformed. Both mean no date again:
+`InputAmbiguityTest.PlaceholderIsNoDecayDate`.
+
 **Cost.** None.
 
 **Tests.** `InputAmbiguityTest.SatelliteIsJudgedByItsNearestSet`.

@@ -8,11 +8,20 @@ was read shifted. `x` and `y` outranked `Latitude (°N)` and `position`.
 
 **Missing invariant.** A value is read under the heading that its author wrote it under, or its row is reported.
 
-**Fix.** A comment is the header only if no other row is. Each header starts a section. `x` and `y` are fallback names, and a file in which they contradict
-`position` is rejected. A short row is skipped if its last value has the type of a later column.
+**Fix.** A comment is the header only if no other header precedes its first record. Each header starts a section. `x` and `y` are fallback names, and a file in which they contradict
+`position` is rejected. `ShortRowDetector` skips a short row whose values fit later columns of the widest rows better than their own.
 
 **Failed attempt.** Typing a value by its first characters took a date for a number, and skipped the valid rows of an existing test's element file.
 
-**Cost.** A row that omits a last number which other rows have is now skipped with a message, although its author can have meant it so.
+**Regressions of the first fix**, found by an independent model tester:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A row of labels below the header replaced it, and minimums became 0 | Any row with names of both axes started a section | Directly after a header, a row does so only if it moves or only adds columns. A later header that lacks a column is reported |
+| One optional last field made all rows without it unusable | A row was skipped if its last value had the type of a later column | An omitted last field is the default, and a shift needs evidence from the values |
+| Below `# name,lat,lon`, the value `location` became the header | Any other row outranked a comment | A record of the comment's table is no header |
+
+**Cost.** A row that lacks an inner field is read shifted if only one number moves, or if most rows are short. The file does not distinguish it from a row
+that omits its last field.
 
 **Tests.** `Tables/UserFileTest`, `InputAmbiguityTest.RejectionNamesTheAmbiguity`.

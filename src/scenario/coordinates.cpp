@@ -169,7 +169,7 @@ std::optional<bool> infer_decimal_comma(std::span<const Column> columns,
   std::ptrdiff_t comma_majority = 0;
   for (const Column& column : columns) {
     for (const Record& record : records) {
-      const std::string_view text = record.get_text(column.key);
+      const std::string_view text = record.get_unchecked_text(column.key);
       if (column.is_small_number) {
         comma_majority += count_comma_majority(text);
       } else if (column.is_position) {

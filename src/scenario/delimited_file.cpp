@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "scenario/coordinates.hpp"
+#include "scenario/short_row_detector.hpp"
 
 namespace skylease::input {
 namespace {
@@ -51,6 +52,11 @@ class RowParser {
       if (row.has_open_quote || !std::ranges::all_of(row.fields, &std::string::empty)) return row;
     }
     return std::nullopt;
+  }
+
+  Row read_row_at(std::size_t line) {
+    next_line_ = line;
+    return parse_row();
   }
 
  private:
@@ -182,23 +188,35 @@ std::optional<Layout> find_indexed_layout(RowParser& parser, char delimiter,
   return std::nullopt;
 }
 
-std::optional<Layout> find_layout(const TextFile& file, char quote,
-                                  std::span<const ColumnSet> column_sets) {
-  // NumPy writes the header as a comment.
-  for (const bool accepts_comment : {false, true}) {
-    for (const ColumnSet& columns : column_sets) {
-      // The comma is last because it also occurs as a decimal mark.
-      for (const char delimiter : {'\t', ';', '|', ','}) {
-        RowParser parser(file, delimiter, quote, max_preamble_lines);
-        std::optional<Layout> layout =
-            requires_header(columns)
-                ? find_named_layout(parser, delimiter, columns, accepts_comment)
-                : find_indexed_layout(parser, delimiter, columns);
-        if (layout) return layout;
-      }
+std::optional<Layout> find_first_layout(const TextFile& file, char quote,
+                                        std::span<const ColumnSet> column_sets,
+                                        bool accepts_comment) {
+  for (const ColumnSet& columns : column_sets) {
+    // The comma is last because it also occurs as a decimal mark.
+    for (const char delimiter : {'\t', ';', '|', ','}) {
+      RowParser parser(file, delimiter, quote, max_preamble_lines);
+      std::optional<Layout> layout =
+          requires_header(columns) ? find_named_layout(parser, delimiter, columns, accepts_comment)
+                                   : find_indexed_layout(parser, delimiter, columns);
+      if (layout) return layout;
     }
   }
   return std::nullopt;
+}
+
+/// NumPy writes the header as a comment. Another header outranks it only before its first record.
+std::optional<Layout> find_layout(const TextFile& file, char quote,
+                                  std::span<const ColumnSet> column_sets) {
+  std::optional<Layout> layout = find_first_layout(file, quote, column_sets, false);
+  std::optional<Layout> comment_layout = find_first_layout(file, quote, column_sets, true);
+  if (!layout || !comment_layout) return comment_layout;
+  RowParser parser(file, comment_layout->delimiter, quote, layout->first_row.line);
+  while (const std::optional<Row> row = parser.read_row()) {
+    if (row->line > comment_layout->first_row.line && !row->is_comment() &&
+        has_coordinate(*row, *comment_layout))
+      return comment_layout;
+  }
+  return layout;
 }
 
 bool has_digit(std::string_view field) {
@@ -238,35 +256,30 @@ const char* find_annotation_reason(const Row& row, bool is_last_row, const Layou
   return nullptr;
 }
 
-/// Decides whether a short row lacks its last fields, or can lack an earlier one. In the second
-/// case its last field belongs to a later column, and is of the same type as the values there.
-class ShortRowDetector {
- public:
-  enum FieldType : std::uint8_t { number = 1, text = 2, any = number | text };
-
-  static FieldType get_type(std::string_view field) {
-    if (field.empty()) return any;
-    const bool has_number_form =
-        has_digit(field) && field.find_first_not_of("0123456789.,' ", 1) == std::string_view::npos;
-    return has_number_form || parse_number(field) ? number : text;
+/// Returns the keys of the columns that `layout` has and `other` lacks.
+std::vector<std::string_view> list_missing_keys(const Layout& layout, const Layout& other) {
+  std::vector<std::string_view> keys;
+  for (std::size_t index = 0; index < layout.columns.size(); ++index) {
+    if (layout.field_indexes[index] && !other.field_indexes[index])
+      keys.push_back(layout.columns[index].key);
   }
+  return keys;
+}
 
-  void add_row(const Row& row) {
-    column_types_.resize(std::max(column_types_.size(), row.fields.size()));
-    for (std::size_t index = 0; index < row.fields.size(); ++index) {
-      if (!row.fields[index].empty()) column_types_[index] |= get_type(row.fields[index]);
-    }
+/// Returns true if `next`, which directly follows the header of `layout`, only describes its
+/// columns.
+bool is_label_row(const Layout& next, const Layout& layout) {
+  for (std::size_t column = 0; column < layout.columns.size(); ++column) {
+    const std::optional<std::size_t> index = layout.field_indexes[column];
+    const std::optional<std::size_t> next_index = next.field_indexes[column];
+    if (!index || !next_index || index == next_index) continue;
+    if (layout.columns[column].is_required ||
+        next.first_row.get_field(next_index) == layout.first_row.get_field(index))
+      return false;
   }
-
-  /// Call after all rows have been added.
-  bool is_ambiguous(std::size_t field_count, FieldType last_type) const {
-    return std::ranges::any_of(std::span(column_types_).subspan(field_count),
-                               [&](std::uint8_t types) { return (types & last_type) != 0; });
-  }
-
- private:
-  std::vector<std::uint8_t> column_types_;
-};
+  // The labels can also precede the header.
+  return !list_missing_keys(layout, next).empty() || list_missing_keys(next, layout).empty();
+}
 
 /// Reads the rows that one header applies to.
 class SectionReader {
@@ -298,13 +311,30 @@ class SectionReader {
       // In a table with `lat` and `lon`, a record can have a word such as `location` as a value.
       if (columns.data() != layout_.columns.data() && count_named_columns(row, columns) < 2)
         continue;
-      if (auto layout = match_layout(row, layout_.delimiter, columns, true)) return layout;
+      if (auto layout = match_layout(row, layout_.delimiter, columns, true))
+        return follows_header_ && is_label_row(*layout, layout_) ? std::nullopt : layout;
     }
     return std::nullopt;
   }
 
+  /// Reports the columns, other than coordinates, that end at the header of `next`.
+  void report_missing_columns(const Layout& next) const {
+    std::vector<std::string_view> keys = list_missing_keys(layout_, next);
+    std::erase_if(keys, [&](std::string_view key) {
+      const Column& column = *std::ranges::find(layout_.columns, key, &Column::key);
+      return column.is_small_number || column.is_position;
+    });
+    if (keys.empty()) return;
+    records_.skip_annotation(
+        next.first_row.line,
+        fmt::format("is a header without {} for the rows after it", fmt::join(keys, ", ")));
+  }
+
   void read_row(const Row& row, bool is_last_row) {
-    if (is_header(row)) return;
+    if (is_header(row)) {
+      follows_header_ = true;
+      return;
+    }
     if (const char* reason = find_annotation_reason(row, is_last_row, layout_))
       return records_.skip_annotation(row.line, reason);
     if (row.has_open_quote)
@@ -313,10 +343,12 @@ class SectionReader {
       return records_.skip_line(
           row.line, "has more fields than the first row; quote fields that contain the delimiter");
     }
-    detector_.add_row(row);
-    if (row.fields.size() < layout_.first_row.fields.size() && has_coordinate(row, layout_)) {
-      short_rows_.push_back({records_.get_records().size(), row.line, row.fields.size(),
-                             ShortRowDetector::get_type(row.fields.back())});
+    const std::size_t field_count = layout_.first_row.fields.size();
+    if (has_coordinate(row, layout_)) {
+      follows_header_ = false;
+      detector_.add_row(std::span(row.fields).first(std::min(row.fields.size(), field_count)));
+      if (row.fields.size() < field_count)
+        short_rows_.push_back({records_.get_records().size(), row.line});
     }
     Record record = records_.select_fields(
         file_.format_location(row.line), layout_.columns, layout_.field_indexes,
@@ -326,14 +358,17 @@ class SectionReader {
   }
 
   /// Call after the last row.
-  void remove_ambiguous_rows() {
+  void remove_ambiguous_rows(char quote) {
     if (short_rows_.empty()) return;
     std::vector<Record>& records = records_.get_records();
+    RowParser parser(file_, layout_.delimiter, quote, file_.get_line_count());
+    const std::size_t used_field_count = std::ranges::max(layout_.field_indexes).value_or(0) + 1;
     for (const ShortRow& row : short_rows_) {
-      if (!detector_.is_ambiguous(row.field_count, row.last_type)) continue;
-      records_.skip_line(row.line,
-                         "has fewer fields than other rows, so its columns are ambiguous; write a "
-                         "delimiter for each empty field");
+      if (!detector_.is_shifted(parser.read_row_at(row.line).fields, used_field_count)) continue;
+      records_.skip_line(
+          row.line,
+          "has fewer fields than other rows, and its values fit later columns; write "
+          "a delimiter for each empty field");
       records[row.record_index].fields.clear();
     }
     const auto section = std::ranges::subrange(
@@ -349,8 +384,6 @@ class SectionReader {
   struct ShortRow {
     std::size_t record_index = 0;
     std::size_t line = 0;
-    std::size_t field_count = 0;
-    ShortRowDetector::FieldType last_type{};
   };
 
   bool is_header(const Row& row) const {
@@ -361,6 +394,7 @@ class SectionReader {
   Layout layout_;
   RecordList& records_;
   bool has_uncertain_axes_ = false;
+  bool follows_header_ = true;  ///< No record has been read since the header or its repetition.
   ShortRowDetector detector_;
   std::vector<ShortRow> short_rows_;
 };
@@ -377,12 +411,13 @@ bool read_delimited_records(const TextFile& file, std::span<const ColumnSet> col
     const Row row = std::move(*next_row);
     next_row = parser.read_row();
     if (std::optional<Layout> next_layout = section->match_header(row, column_sets)) {
-      section->remove_ambiguous_rows();
+      section->remove_ambiguous_rows(quote);
+      section->report_missing_columns(*next_layout);
       section.emplace(file, std::move(*next_layout), records);
     }
     section->read_row(row, !next_row);
   }
-  section->remove_ambiguous_rows();
+  section->remove_ambiguous_rows(quote);
   std::optional<bool> has_decimal_comma =
       infer_decimal_comma(layout->columns, records.get_records());
   if (layout->delimiter == ',') has_decimal_comma = has_decimal_comma.value_or(false);

@@ -62,8 +62,10 @@ UtcTime parse_epoch(const Record& record, DateOrder date_order) {
 std::optional<UtcTime> parse_decay_time(const Record& record, DateOrder date_order) {
   const std::string_view text = record.get_text("DECAY_DATE");
   const std::optional<UtcTime> time = parse_utc_time(text, date_order);
-  // Exports write an absent date as `None`, `NaT` or `0000-00-00`.
-  if (!time && text.find_first_of("123456789") != std::string_view::npos)
+  // Exports write an absent date as `None`, `NaT`, `0000-00-00`, `-1` or day 0 of January 1900.
+  static const boost::regex placeholder(
+      R"([^1-9]*|-1|(1900\D0?1\D00?|(0?1\D00?|00?\D0?1)\D1900)(\D[^1-9]*)?)");
+  if (!time && !boost::regex_match(text.begin(), text.end(), placeholder))
     record.reject_field("DECAY_DATE", "expected an unambiguous date such as 2024-11-18");
   return time;
 }

@@ -240,11 +240,14 @@ class DocumentReader {
           });
       return are_lists_in_records && member_count > 1 ? Form::keyed : Form::list;
     }
+    const bool has_only_objects =
+        !root.empty() && std::ranges::all_of(root, &json::is_object) && !root.contains("geometry");
+    const bool has_several_records = member_count > 1 && !is_line;
+    // The key of a record can be a name of `position`.
+    if (has_only_objects && has_several_records) return Form::keyed;
     if (evidence >= RecordEvidence::mixed_fields) return Form::single;
     if (member_count == 0 && outline.has_elements) return Form::list;
-    if (member_count > 1 && !is_line) return Form::keyed;
-    const bool has_only_objects = !root.empty() && std::ranges::all_of(root, &json::is_object);
-    return has_only_objects && !root.contains("geometry") ? Form::keyed : Form::single;
+    return has_only_objects || has_several_records ? Form::keyed : Form::single;
   }
 
   void skip_enclosing_records(const json& root, std::size_t line) {

@@ -13,7 +13,11 @@ using nlohmann::json;
 Record JsonRecordFactory::make_record(const std::string& location, const json& object) {
   load_members(object);
   std::vector<std::optional<std::size_t>> indexes(columns_.size());
-  bool has_uncertain_axes = false;
+  for (std::size_t column = 0; column < columns_.size(); ++column) {
+    if (!matches_[column].indexes.empty()) indexes[column] = matches_[column].indexes.front();
+  }
+  Record record = records_.select_fields(location, columns_, indexes, member_names_,
+                                         [&](std::size_t index) { return format_value(index); });
   for (std::size_t column = 0; column < columns_.size(); ++column) {
     const Match& match = matches_[column];
     if (match.indexes.empty()) continue;
@@ -21,19 +25,19 @@ Record JsonRecordFactory::make_record(const std::string& location, const json& o
     const std::size_t index = match.indexes.front();
     for (const std::size_t other_index : std::span(match.indexes).subspan(1)) {
       if (*member_values_[other_index] == *member_values_[index]) continue;
-      reject_input(
-          location,
-          fmt::format("{0} is ambiguous between {1} and {2}; set columns.{0} = \"{1}\", or "
-                      "the other. If they are separate records, put them in an array",
-                      key, format_path(index), format_path(other_index)));
+      record.ambiguities.emplace(
+          key, fmt::format("{0} is ambiguous between {1} and {2}; set columns.{0} = \"{1}\", or "
+                           "the other. If they are separate records, put them in an array",
+                           key, format_path(index), format_path(other_index)));
+      break;
     }
-    indexes[column] = index;
+    // In a file with decimal commas, a point before exactly three digits would separate thousands.
+    const std::string_view text = record.get_unchecked_text(key);
+    if (member_values_[index]->is_number_float() && text.size() > 4 && text[text.size() - 4] == '.')
+      record.decimal_point_keys.insert(key);
     found_keys_.insert(key);
-    has_uncertain_axes |= columns_[column].is_small_number && !match.is_certain;
+    record.has_uncertain_axes |= columns_[column].is_small_number && !match.is_certain;
   }
-  Record record = records_.select_fields(location, columns_, indexes, member_names_,
-                                         [&](std::size_t index) { return format_value(index); });
-  record.has_uncertain_axes = has_uncertain_axes;
   return record;
 }
 
@@ -88,17 +92,20 @@ void JsonRecordFactory::load_members(const json& object) {
 }
 
 JsonRecordFactory::Match JsonRecordFactory::match_column(const Column& column) const {
+  // `x` and `y` yield to any other name of an axis.
+  const bool has_own_fallback = !column.is_small_number && !groups_.empty() &&
+                                find_member(column.fallback_names, column, groups_.front());
   for (const auto* names : {&column.names, &column.fallback_names}) {
     Match nested{.is_certain = column.is_required};
     for (const MemberGroup& group : groups_) {
-      const std::optional<std::size_t> offset =
-          find_heading(*names, column.qualifiers,
-                       std::span(member_names_).subspan(group.first_index, group.size));
-      if (!offset) continue;
-      const std::size_t index = group.first_index + *offset;
+      const std::optional<std::size_t> member_index = find_member(*names, column, group);
+      if (!member_index) continue;
+      const std::size_t index = *member_index;
       if (&group == groups_.data() || (column.is_small_number && is_position_group(group)))
         return {{index}, true, names == &column.names};
-      nested.indexes.push_back(index);
+      // `customer.name` outranks an own `city`, but `country.name` does not.
+      if (!has_own_fallback || find_heading(column.names, column.qualifiers, {&group.key, 1}))
+        nested.indexes.push_back(index);
     }
     if (!nested.indexes.empty()) return nested;
   }
@@ -106,6 +113,14 @@ JsonRecordFactory::Match JsonRecordFactory::match_column(const Column& column) c
     if (std::ranges::count(column.names, format_path(index)) > 0) return {{index}, true, true};
   }
   return {};
+}
+
+std::optional<std::size_t> JsonRecordFactory::find_member(std::span<const std::string> names,
+                                                          const Column& column,
+                                                          const MemberGroup& group) const {
+  const std::optional<std::size_t> offset = find_heading(
+      names, column.qualifiers, std::span(member_names_).subspan(group.first_index, group.size));
+  return offset ? std::optional(group.first_index + *offset) : std::nullopt;
 }
 
 bool JsonRecordFactory::is_position_group(const MemberGroup& group) const {
@@ -123,10 +138,7 @@ std::string JsonRecordFactory::format_value(std::size_t index) const {
   const json& value = *member_values_[index];
   if (value.is_null()) return {};
   if (value.is_string()) return std::string(trim_text(value.get_ref<const std::string&>()));
-  std::string text = value.dump();
-  // In a file with decimal commas, a point before exactly three digits would separate thousands.
-  if (value.is_number_float() && text.size() > 4 && text[text.size() - 4] == '.') text += '0';
-  return text;
+  return value.dump();
 }
 
 }  // namespace skylease::input

@@ -18,7 +18,7 @@ class JsonRecordFactory {
       : columns_(columns), records_(records), matches_(columns.size()) {}
 
   /// Returns the members of `object`, or else of the objects directly in it, that the columns name.
-  /// A null member is an empty field. Throws `InputError` if nested objects disagree on a field.
+  /// A null member is an empty field. A field on which nested objects disagree is ambiguous.
   Record make_record(const std::string& location, const nlohmann::json& object);
   RecordEvidence classify_object(const nlohmann::json& object);
   /// Returns true if any record had the field `key`.
@@ -45,6 +45,8 @@ class JsonRecordFactory {
 
   void load_members(const nlohmann::json& object);
   Match match_column(const Column& column) const;
+  std::optional<std::size_t> find_member(std::span<const std::string> names, const Column& column,
+                                         const MemberGroup& group) const;
   bool is_position_group(const MemberGroup& group) const;
   std::string format_path(std::size_t index) const;
   std::string format_value(std::size_t index) const;

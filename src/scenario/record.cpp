@@ -66,7 +66,8 @@ void reject_record_value(std::string_view key, std::string_view value, std::stri
 
 DateOrder infer_date_order(std::span<const Record> records, std::string_view key) {
   std::set<DateOrder> orders;
-  for (const Record& record : records) orders.insert(find_date_order(record.get_text(key)));
+  for (const Record& record : records)
+    orders.insert(find_date_order(record.get_unchecked_text(key)));
   orders.erase(DateOrder::unknown);
   return orders.size() == 1 ? *orders.begin() : DateOrder::unknown;
 }
@@ -95,12 +96,19 @@ std::optional<double> parse_formatted_number(std::string_view text, bool has_dec
 }
 
 std::string_view Record::get_text(std::string_view key) const {
+  if (const auto entry = ambiguities.find(key); entry != ambiguities.end())
+    reject_input(location, entry->second);
+  return get_unchecked_text(key);
+}
+
+std::string_view Record::get_unchecked_text(std::string_view key) const {
   const auto field = fields.find(key);
   return field == fields.end() ? std::string_view() : trim_text(field->second);
 }
 
 std::optional<double> Record::find_number(std::string_view key) const {
   const std::string_view text = get_text(key);
+  if (decimal_point_keys.contains(key)) return parse_number(text);
   if (has_decimal_comma) return parse_formatted_number(text, *has_decimal_comma);
   const std::optional<double> with_point = parse_formatted_number(text, false);
   const std::optional<double> with_comma = parse_formatted_number(text, true);
@@ -128,7 +136,8 @@ void Record::reject_field(std::string_view key, std::string_view problem) const 
 SkippedRecord Record::make_skipped(std::string reason, std::string detail) const {
   std::vector<std::string> names;
   for (const char* key : {"route", "name", "NORAD_CAT_ID", "OBJECT_NAME"}) {
-    if (!get_text(key).empty()) names.push_back(abbreviate_text(get_text(key)));
+    const std::string_view text = get_unchecked_text(key);
+    if (!text.empty()) names.push_back(abbreviate_text(text));
   }
   return {location, fmt::format("{}", fmt::join(names, " ")), std::move(reason), std::move(detail)};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <optional>
 #include <span>
 #include <string>
@@ -62,9 +63,16 @@ struct Record {
   /// True if `lat` or `lon` has a fallback name or is in a nested object, and can therefore mean
   /// something other than the record's position.
   bool has_uncertain_axes = false;
+  /// The error message for each field that has several values. `fields` has the first value.
+  boost::container::flat_map<std::string, std::string, std::less<>> ambiguities;
+  /// Fields whose point is a decimal mark regardless of `has_decimal_comma`.
+  boost::container::flat_set<std::string, std::less<>> decimal_point_keys;
 
-  /// Returns the trimmed field, which is empty if `key` is absent.
+  /// Returns the trimmed field, which is empty if `key` is absent. Throws `InputError`, for the
+  /// whole file, if `key` is in `ambiguities`.
   std::string_view get_text(std::string_view key) const;
+  /// As `get_text`, but returns the first value of an ambiguous field.
+  std::string_view get_unchecked_text(std::string_view key) const;
   /// Returns nothing unless the field is a number. Throws `InputError`, for the whole file, if its
   /// value depends on an unknown decimal mark.
   std::optional<double> find_number(std::string_view key) const;

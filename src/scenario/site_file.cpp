@@ -205,8 +205,9 @@ SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
 }
 
 bool has_field(std::span<const Feature> features, std::string_view key) {
-  return std::ranges::any_of(
-      features, [&](const Feature& feature) { return !feature.record->get_text(key).empty(); });
+  return std::ranges::any_of(features, [&](const Feature& feature) {
+    return feature.record->ambiguities.contains(key) || !feature.record->get_text(key).empty();
+  });
 }
 
 void parse_weights(std::vector<Feature>& features, std::vector<SkippedRecord>& skipped,

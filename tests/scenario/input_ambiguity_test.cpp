@@ -82,6 +82,42 @@ const UserFile tables[] = {
      "has fewer fields"},
     {"omitted_last_field", "name,lat,lon,note\nA,41.1,-8.2\nB,42.1,-8.3,on the roof", "",
      two_users},
+    {"omitted_last_number",
+     "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,5\nB,42.1,-8.3,7,2000", "",
+     two_minimums},
+    {"omitted_number_like_the_last",
+     "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,7\nB,42.1,-8.3,5,7",
+     "",
+     {"A 41.1 -8.2 7", "B 42.1 -8.3 5"}},
+    {"omitted_unused_text", "lat\tlon\tname\tnote\n41.1\t-8.2\tA\n42.1\t-8.3\tB\troof", "",
+     two_users},
+    {"most_rows_omit_the_last_field",
+     "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,1,100,900\nB,2,110,800\nC,3,-8,100,900",
+     "",
+     {"A 1 100 900", "B 2 110 800", "C 3 -8 100"}},
+    {"omitted_inner_text",
+     "name,lat,lon,note,min_rate_kbps\nA,41.1,-8.2,roof,5\nB,42.1,-8.3,7",
+     "",
+     {"A 41.1 -8.2 5"},
+     "has fewer fields"},
+    {"labels_below_header",
+     "name,lat,lon,min_rate_kbps\nNome,Latitude,Longitude,Taxa\nA,41.1,-8.2,5\nB,42.1,-8.3,7", "",
+     two_minimums, "follows the header"},
+    {"units_below_each_header",
+     "name,x,y,min_rate_kbps\n,longitude,latitude,kbps\nA,-8.2,41.1,5\n"
+     "name,x,y,min_rate_kbps\n,longitude,latitude,kbps\nB,-8.3,42.1,7",
+     "", two_minimums, "follows the header"},
+    {"labels_above_header",
+     "Nome,Latitude,Longitude,Taxa\nname,lat,lon,min_rate_kbps\nA,41.1,-8.2,5\nB,42.1,-8.3,7", "",
+     two_minimums},
+    {"second_header_after_empty_table", "name,lat,lon\nname,lon,lat\nA,-8.2,41.1", "", one_user},
+    {"second_header_without_a_column",
+     "name,lat,lon,min_rate_kbps\nA,41.1,-8.2,5\nname,lat,lon,phone\nB,42.1,-8.3,7",
+     "",
+     {"A 41.1 -8.2 5", "B 42.1 -8.3 0"},
+     "is a header without min_rate_kbps"},
+    {"comment_header_and_value_like_a_heading",
+     "# name,lat,lon,source\nA,41.1,-8.2,location\nB,42.1,-8.3,gps", "", two_users},
     {"second_header", "name,lat,lon\nA,41.1,-8.2\nlon,name,lat\n-8.3,B,42.1", "", two_users},
     {"values_that_are_column_names", "name,lat,lon,a,b\nA,41.1,-8.2,x,y\nB,42.1,-8.3,,", "",
      two_users},
@@ -106,6 +142,26 @@ const UserFile json_files[] = {
     {"keyed_with_scalar",
      R"({"updated": 1, "A": {"lat": 41.1, "lon": -8.2}, "B": {"lat": 42.1, "lon": -8.3}})", "",
      two_users, "updated"},
+    {"keyed_with_position_name",
+     R"({"A": {"lat": 41.1, "lon": -8.2}, "location": {"lat": 42.1, "lon": -8.3}})",
+     "",
+     {"A 41.1 -8.2 0", "location 42.1 -8.3 0"}},
+    {"unused_nested_fields_disagree",
+     R"([{"name": "A", "lat": 41.1, "lon": -8.2, "a": {"time": 1, "zone": "x", "location": "x"},
+          "b": {"time": 2, "zone": "y", "location": "y"}}])",
+     "", one_user},
+    {"geojson_with_nested_positions",
+     R"({"type": "Feature", "geometry": {"type": "Point", "coordinates": [-8.2, 41.1]},
+         "properties": {"name": "A", "a": {"lat": 1, "lon": 2}, "b": {"lat": 3, "lon": 4}}})",
+     "", one_user},
+    {"number_as_name",
+     R"([{"name": 10.125, "lat": 41.1, "lon": -8.2}])",
+     "",
+     {"10.125 41.1 -8.2 0"}},
+    {"own_city_outranks_nested_name",
+     R"([{"city": "A", "lat": 41.1, "lon": -8.2, "country": {"name": "PT"}}])", "", one_user},
+    {"name_of_customer_outranks_own_city",
+     R"([{"city": "Porto", "lat": 41.1, "lon": -8.2, "customer": {"name": "A"}}])", "", one_user},
     {"keyed_with_array",
      R"({"A": {"lat": 41.1, "lon": -8.2, "dishes": [{}]}, "B": {"lat": 42.1, "lon": -8.3}})", "",
      two_users},
@@ -156,6 +212,29 @@ TEST_F(InputAmbiguityTest, RejectionNamesTheAmbiguity) {
   EXPECT_THAT(
       get_error(make_text("route,lat,lon,time\na,1,1,07/09/2019\na,1,2,08/09/2019", "count = 9")),
       HasSubstr("the order of day and month is ambiguous"));
+}
+
+TEST_F(InputAmbiguityTest, NestedNamesAreAmbiguousOnlyForUsers) {
+  const std::string content =
+      R"([{"lat": 1, "lon": 2, "state": {"name": "a"}, "country": {"name": "b"}},
+          {"lat": "n/a", "lon": 2, "state": {"name": "a"}, "country": {"name": "b"}}])";
+  EXPECT_EQ(load_text(make_text(content, "count = 9")).populations[0].places.size(), 1);
+  EXPECT_THAT(get_error(make_text(content)),
+              HasSubstr("name is ambiguous between country.name and state.name"));
+}
+
+TEST_F(InputAmbiguityTest, PlaceholderIsNoDecayDate) {
+  for (const char* placeholder : {"-1", "1900-01-00", "1/0/1900", "00.01.1900"}) {
+    directory_.write_file(
+        "sets", fmt::format("NORAD_CAT_ID,EPOCH,DECAY_DATE,MEAN_MOTION,ECCENTRICITY,INCLINATION,"
+                            "RA_OF_ASC_NODE,ARG_OF_PERICENTER,MEAN_ANOMALY,BSTAR\n"
+                            "1,2025-07-09T00:00:00,{},15.06,0.0002,53,10,90,270,0.0001\n",
+                            placeholder));
+    const Scenario scenario =
+        load_text("run.start = 2025-07-10T00:00:00Z\nelement_files = [{path = 'sets'}]" +
+                  gateway_toml + population_toml);
+    EXPECT_EQ(scenario.satellites.size(), 1) << placeholder;
+  }
 }
 
 TEST_F(InputAmbiguityTest, WarnsAboutUnusedFieldsOfRoutes) {

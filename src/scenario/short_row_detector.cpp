@@ -1,0 +1,79 @@
+#include "scenario/short_row_detector.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "scenario/text_file.hpp"
+
+namespace skylease::input {
+namespace {
+
+/// One unusual number has a score of 1, and is no evidence of a shift.
+constexpr int min_shift_score = 2;
+/// A number fits one column better if it is this many times as far from the values of the other.
+constexpr double min_distance_ratio = 2;
+
+std::optional<double> parse_field_number(std::string field) {
+  std::ranges::replace(field, ',', '.');
+  return parse_number(field);
+}
+
+}  // namespace
+
+std::optional<double> ShortRowDetector::ColumnProfile::compute_distance(
+    const std::string& field) const {
+  if (field.empty() || (!has_text && min_value > max_value)) return std::nullopt;
+  if (const std::optional<double> value = parse_field_number(field))
+    return std::max({0.0, min_value - *value, *value - max_value});
+  return has_text ? 0 : std::numeric_limits<double>::infinity();
+}
+
+void ShortRowDetector::add_row(std::span<const std::string> fields) {
+  ++row_count_;
+  if (fields.size() < profiles_.size()) return;
+  if (fields.size() > profiles_.size()) {
+    profiles_.assign(fields.size(), {});
+    widest_row_count_ = 0;
+  }
+  ++widest_row_count_;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    ColumnProfile& profile = profiles_[index];
+    if (const std::optional<double> value = parse_field_number(fields[index])) {
+      profile.min_value = std::min(profile.min_value, *value);
+      profile.max_value = std::max(profile.max_value, *value);
+    } else {
+      profile.has_text |= !fields[index].empty();
+    }
+  }
+}
+
+bool ShortRowDetector::is_shifted(std::span<const std::string> fields,
+                                  std::size_t used_field_count) const {
+  // If most rows are short, the others are no sample of the columns' values.
+  if (fields.size() >= profiles_.size() || 2 * widest_row_count_ < row_count_) return false;
+  for (const std::size_t shift : {std::size_t{1}, profiles_.size() - fields.size()}) {
+    int positive_score = 0;
+    int total_score = 0;
+    for (std::size_t index = fields.size(); index-- > 0;) {
+      const int score = compute_shift_score(fields[index], index, shift);
+      positive_score += std::max(score, 0);
+      total_score += score;
+      if (index < used_field_count && positive_score >= min_shift_score && total_score > 0)
+        return true;
+    }
+  }
+  return false;
+}
+
+int ShortRowDetector::compute_shift_score(const std::string& field, std::size_t index,
+                                          std::size_t shift) const {
+  const std::optional<double> own = profiles_[index].compute_distance(field);
+  const std::optional<double> shifted = profiles_[index + shift].compute_distance(field);
+  if (!own || !shifted) return 0;
+  if (std::isinf(*own) != std::isinf(*shifted))
+    return std::isinf(*own) ? min_shift_score : -min_shift_score;
+  if (*own > min_distance_ratio * *shifted) return 1;
+  return *shifted > min_distance_ratio * *own ? -1 : 0;
+}
+
+}  // namespace skylease::input
