@@ -14,6 +14,10 @@ now answers 1,922. `validate` uses the peak. Both optima count uncovered users.
 **Accuracy.** A report of an error of 4.2% did not repeat: 42 simulated runs without service changes were within 1.7%. Ten with changes were within 2.9%.
 In two more, changes overloaded the area and left room for 39 and 98 users by the estimate, and for 34 and 15 in the runs.
 
-**Cost.** None.
+**Defects of the first fix**, found by an independent model tester. A late increase of 1 kbit/s turned 1,605 admitted users into 2,400, because only the state
+after the last request was evaluated, and another population had released capacity by then. A change that lowered the minimum and added protection was dropped as a
+reduction, which gave 2,597 instead of 1,388. `is_increase` alone now selects the changes, and the population is evaluated before each peak ends too.
+
+**Cost.** One more replay for each such peak, at most 8.
 
 **Tests.** `test_planning_answers.py`, `InputAmbiguityTest.GatewaysCarryThePeakOfChangedMinimums`.

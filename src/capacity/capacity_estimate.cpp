@@ -20,6 +20,8 @@ namespace {
 constexpr Epoch retry_delay_epochs = 200;
 /// Limits the rounds of repeated requests between the service changes of a long scenario.
 constexpr int max_retry_round_count = 16;
+/// Each peak costs a replay of the requests before it.
+constexpr std::size_t max_peak_count = 8;
 constexpr std::size_t max_class_count = 200;
 /// Several beam diameters.
 constexpr double max_influence_km = 3000;
@@ -44,6 +46,7 @@ struct Request {
   AdmissionVerdict verdict{false, AdmissionReason::no_capacity};
   std::vector<TimedTerms> changes;
   std::optional<ServiceTerms> admitted_terms;
+  std::uint32_t peak_rate_bps = 0;  ///< The greatest minimum that the user requests.
 
   bool lacks_capacity() const { return verdict.reason == AdmissionReason::no_capacity; }
   /// A terminal does not repeat a refused change.
@@ -89,13 +92,12 @@ std::size_t find_population(const World& world, std::string_view name) {
       fmt::format("unknown population \"{}\"; expected one of {}", name, fmt::join(names, ", ")));
 }
 
-/// Removes the changes after `time` that lower the minimum or need nothing more.
+/// Removes the changes after `time` that need nothing more.
 void remove_reductions(Request& request, Time time) {
   std::vector<TimedTerms> changes = std::exchange(request.changes, {});
   for (const TimedTerms& change : changes) {
     const ServiceTerms& current = request.get_last_terms();
-    if (change.time <= time || (controller::is_increase(current, change.terms) &&
-                                change.terms.min_rate_bps >= current.min_rate_bps))
+    if (change.time <= time || controller::is_increase(current, change.terms))
       request.changes.push_back(change);
   }
 }
@@ -134,6 +136,9 @@ std::vector<Request> list_requests(const World& world, const Network& network,
          .user = user,
          .load = profile.is_moving ? load : cells.assign_cell(load, to_lat_lon(position)),
          .changes = {schedule.begin() + 1, schedule.end()}});
+    for (const TimedTerms& entry : schedule)
+      requests.back().peak_rate_bps =
+          std::max(requests.back().peak_rate_bps, entry.terms.min_rate_bps);
   }
   // Identifiers are in spatial order, so ties are broken at random.
   std::ranges::sort(requests, {}, [](const Request& request) {
@@ -163,6 +168,45 @@ void remove_distant_requests(const Population& population, std::vector<Request>&
   std::erase_if(requests, [&](const Request& request) {
     return !is_near[get_tile_group(request.load.tile)];
   });
+}
+
+/// Returns the times after `start` at which the demand can have a local maximum: those of the
+/// changes that release capacity, if a request has needed more since the previous such time.
+std::vector<Time> list_peak_times(std::span<const Request> requests, Time start) {
+  std::set<Time> increase_times;
+  std::set<Time> reduction_times;
+  for (const Request& request : requests) {
+    increase_times.insert(request.arrival);
+    ServiceTerms previous = request.load.terms;
+    for (const auto& [time, terms] : request.changes) {
+      if (controller::is_increase(previous, terms)) increase_times.insert(time);
+      if (time > start && controller::is_increase(terms, previous)) reduction_times.insert(time);
+      previous = terms;
+    }
+  }
+  std::vector<Time> times;
+  for (const Time time : reduction_times) {
+    if (times.empty() ||
+        (time >= times.back() + get_epoch_start(retry_delay_epochs) &&
+         increase_times.lower_bound(times.back()) != increase_times.lower_bound(time)))
+      times.push_back(time);
+  }
+  if (times.size() <= max_peak_count) return times;
+  std::vector<Time> sample;
+  for (std::size_t index = 0; index < max_peak_count; ++index)
+    sample.push_back(times[index * (times.size() - 1) / (max_peak_count - 1)]);
+  return sample;
+}
+
+/// Removes the arrivals and changes at or after `end`, and then the users without a minimum.
+std::vector<Request> truncate_requests(std::vector<Request> requests, Time end) {
+  for (Request& request : requests)
+    std::erase_if(request.changes, [&](const TimedTerms& change) { return change.time >= end; });
+  std::erase_if(requests, [&](const Request& request) {
+    return request.arrival >= end ||
+           (request.load.terms.min_rate_bps == 0 && !requests_minimum(request.changes));
+  });
+  return requests;
 }
 
 class AdmissionReplay {
@@ -317,6 +361,44 @@ void measure_headroom(std::span<const AdmissionLoad> loads, AdmissionReplay& rep
   }
 }
 
+/// Replays `requests`, and evaluates the final state for the population `population_index`. Adds
+/// its users that lack capacity to `refused_users`. Those already in it count as refused.
+CapacityEstimate evaluate_requests(const World& world, std::size_t population_index,
+                                   AdmissionReplay& replay, std::vector<Request> requests,
+                                   std::set<UserId>& refused_users) {
+  replay.submit_requests(requests);
+  CapacityEstimate estimate;
+  std::vector<AdmissionLoad> admitted_loads;
+  std::map<TileId, std::uint64_t> refusals_by_tile;
+  for (Request& request : requests) {
+    if (world.get_population_index(request.user) != population_index) continue;
+    ++estimate.requested_count;
+    estimate.requested_rate_bps += request.peak_rate_bps;
+    estimate.has_equal_minimums &=
+        estimate.requested_rate_bps == request.peak_rate_bps * estimate.requested_count;
+    if (refused_users.contains(request.user))
+      request.verdict = {false, AdmissionReason::no_capacity};
+    if (request.verdict.admitted) {
+      admitted_loads.push_back(request.load);
+      estimate.unprotected_count += request.verdict.reason == AdmissionReason::unprotected;
+      continue;
+    }
+    ++estimate.refused_counts[request.verdict.reason];
+    if (!request.lacks_capacity()) continue;
+    ++refusals_by_tile[request.load.tile];
+    refused_users.insert(request.user);
+  }
+  estimate.admitted_count = admitted_loads.size();
+  if (!refusals_by_tile.empty()) {
+    const auto get_count = [](const auto& entry) { return entry.second; };
+    estimate.bottleneck =
+        replay.make_bottleneck(std::ranges::max_element(refusals_by_tile, {}, get_count)->first);
+  } else if (!admitted_loads.empty()) {
+    measure_headroom(admitted_loads, replay, estimate);
+  }
+  return estimate;
+}
+
 }  // namespace
 
 CapacityStudy::CapacityStudy(Scenario scenario, std::string_view population_name)
@@ -333,34 +415,27 @@ double CapacityStudy::compute_uncovered_share() const {
 CapacityEstimate CapacityStudy::estimate_capacity() const {
   std::vector<Request> requests = list_requests(world_, network_, population_index_);
   remove_distant_requests(world_.get_populations()[population_index_], requests);
-  AdmissionReplay replay(network_, scenario_.tunables);
-  replay.submit_requests(requests);
-
-  CapacityEstimate estimate;
-  std::vector<AdmissionLoad> admitted_loads;
-  std::map<TileId, std::uint64_t> refusals_by_tile;
-  for (const Request& request : requests) {
-    if (world_.get_population_index(request.user) != population_index_) continue;
-    ++estimate.requested_count;
-    const std::uint64_t rate_bps = request.load.terms.min_rate_bps;
-    estimate.requested_rate_bps += rate_bps;
-    estimate.has_equal_minimums &=
-        estimate.requested_rate_bps == rate_bps * estimate.requested_count;
-    if (request.verdict.admitted) {
-      admitted_loads.push_back(request.load);
-      estimate.unprotected_count += request.verdict.reason == AdmissionReason::unprotected;
-    } else {
-      ++estimate.refused_counts[request.verdict.reason];
-      if (request.lacks_capacity()) ++refusals_by_tile[request.load.tile];
-    }
-  }
-  estimate.admitted_count = admitted_loads.size();
-  if (!refusals_by_tile.empty()) {
-    const auto get_count = [](const auto& entry) { return entry.second; };
-    estimate.bottleneck =
-        replay.make_bottleneck(std::ranges::max_element(refusals_by_tile, {}, get_count)->first);
-  } else if (!admitted_loads.empty()) {
-    measure_headroom(admitted_loads, replay, estimate);
+  std::set<UserId> refused_users;
+  const auto evaluate_until = [&](Time end) {
+    AdmissionReplay replay(network_, scenario_.tunables);
+    return evaluate_requests(world_, population_index_, replay, truncate_requests(requests, end),
+                             refused_users);
+  };
+  const auto first_request = std::ranges::find_if(requests, [&](const Request& request) {
+    return world_.get_population_index(request.user) == population_index_;
+  });
+  std::vector<CapacityEstimate> peaks;
+  for (const Time time : list_peak_times(requests, first_request->arrival))
+    peaks.push_back(evaluate_until(time));
+  CapacityEstimate estimate = evaluate_until(infinite_time);
+  for (const CapacityEstimate& peak : peaks) {
+    if (peak.admitted_count == 0) continue;
+    // Only a part of a larger population would have arrived by that peak.
+    const std::uint64_t headroom_count =
+        peak.headroom_count * estimate.admitted_count / peak.admitted_count;
+    if (headroom_count >= estimate.headroom_count) continue;
+    estimate.headroom_count = headroom_count;
+    estimate.bottleneck = peak.bottleneck;
   }
   return estimate;
 }
@@ -372,7 +447,7 @@ bounds::MinimumBound CapacityStudy::compute_optimum() const {
     if (world_.get_population_index(request.user) != population_index_) continue;
     classes.push_back({world_.get_position(request.user, get_epoch(request.arrival)),
                        request.load.loss_db + scenario_.tunables.fade_margin_db,
-                       request.get_last_terms().min_rate_bps});
+                       request.peak_rate_bps});
     if (classes.size() == max_class_count) break;
   }
   return bounds::compute_minimum_bound(network_, classes);

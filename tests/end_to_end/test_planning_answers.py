@@ -57,6 +57,38 @@ def test_capacity_includes_service_changes(query_scenario, initial_kbps, changes
         get_capacity(equivalent_kbps), rel=0.03)
 
 
+SMALL_AREA = "lat_deg = 45, lon_deg = -30, radius_km = 20"
+
+
+@pytest.mark.parametrize("count", [1000, 2400], ids=["with_headroom", "overloaded"])
+def test_capacity_is_limited_by_an_earlier_peak(query_scenario, count):
+    scenario = (SHELL + GATEWAYS
+                + format_population("existing", 1000, "min_rate_kbps = 2000\narrival_s = [0, 2]",
+                                    SMALL_AREA)
+                + format_population("new", count, "min_rate_kbps = 2000\narrival_s = [10, 12]",
+                                    SMALL_AREA)
+                + format_change("existing", 100, 100))
+    expected, actual = (
+        query_scenario("capacity", scenario + changes, "--population", "new")["capacity"]
+        for changes in ("", format_change("new", 110, 2001)))
+    assert actual == pytest.approx(expected, rel=0.03)
+
+
+@pytest.mark.parametrize(
+    "changed_kbps, peak_keys",
+    [(1999, 'min_rate_kbps = 1999\nprotection = "dedicated"'), (100, "min_rate_kbps = 2000")],
+    ids=["peak_after", "peak_before"],
+)
+def test_capacity_with_a_lower_minimum_and_more_protection(query_scenario, changed_kbps, peak_keys):
+    def get_capacity(keys, changes=""):
+        scenario = SHELL + GATEWAYS + format_population("new", 300, keys, SMALL_AREA) + changes
+        return query_scenario("capacity", scenario, "--population", "new")["capacity"]
+
+    change = format_change("new", 20, changed_kbps) + 'protection = "dedicated"\n'
+    assert get_capacity("min_rate_kbps = 2000", change) == pytest.approx(
+        get_capacity(peak_keys), rel=0.03)
+
+
 def test_capacity_counts_minimums_that_a_change_adds(query_scenario):
     scenario = (SHELL + GATEWAYS + format_population("town", 50)
                 + format_change("town", 20, 2000) + format_change("town", 40, 0))
