@@ -12,6 +12,7 @@ was read shifted. `x` and `y` outranked `Latitude (°N)` and `position`.
 `position` is rejected. `ShortRowDetector` skips a short row whose values fit later columns of the widest rows better than their own.
 
 **Failed attempt.** Typing a value by its first characters took a date for a number, and skipped the valid rows of an existing test's element file.
+Counting unused trailing fields as evidence of a shift skipped 15 of 90 valid short rows in OMM files of two or four sets.
 
 **Regressions of the first fix**, found by an independent model tester:
 

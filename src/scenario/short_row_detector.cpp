@@ -55,11 +55,11 @@ bool ShortRowDetector::is_shifted(std::span<const std::string> fields,
     int positive_score = 0;
     int total_score = 0;
     for (std::size_t index = fields.size(); index-- > 0;) {
-      const int score = compute_shift_score(fields[index], index, shift);
+      int score = compute_shift_score(fields[index], index, shift);
+      if (index >= used_field_count) score = std::min(score, 0);
       positive_score += std::max(score, 0);
       total_score += score;
-      if (index < used_field_count && positive_score >= min_shift_score && total_score > 0)
-        return true;
+      if (positive_score >= min_shift_score && total_score > 0) return true;
     }
   }
   return false;

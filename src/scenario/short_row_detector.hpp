@@ -14,8 +14,8 @@ namespace skylease::input {
 class ShortRowDetector {
  public:
   void add_row(std::span<const std::string> fields);
-  /// Returns true if the last of `fields` fit later columns better than their own. Ignores a shift
-  /// that starts at or after `used_field_count`. Call after all rows have been added.
+  /// Returns true if the last of `fields` fit later columns better than their own. Only the first
+  /// `used_field_count` fields can show a shift. Call after all rows have been added.
   bool is_shifted(std::span<const std::string> fields, std::size_t used_field_count) const;
 
  private:

@@ -95,6 +95,8 @@ const UserFile tables[] = {
      "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,1,100,900\nB,2,110,800\nC,3,-8,100,900",
      "",
      {"A 1 100 900", "B 2 110 800", "C 3 -8 100"}},
+    {"unused_field_of_another_type",
+     "name,lat,lon,postcode,note\nA,41.1,-8.2,SW1\nB,42.1,-8.3,4000,roof", "", two_users},
     {"omitted_inner_text",
      "name,lat,lon,note,min_rate_kbps\nA,41.1,-8.2,roof,5\nB,42.1,-8.3,7",
      "",
@@ -224,16 +226,15 @@ TEST_F(InputAmbiguityTest, NestedNamesAreAmbiguousOnlyForUsers) {
 }
 
 TEST_F(InputAmbiguityTest, PlaceholderIsNoDecayDate) {
+  const std::string text = "run.start = 2025-07-10T00:00:00Z\nelement_files = [{path = 'sets'}]" +
+                           gateway_toml + population_toml;
   for (const char* placeholder : {"-1", "1900-01-00", "1/0/1900", "00.01.1900"}) {
     directory_.write_file(
         "sets", fmt::format("NORAD_CAT_ID,EPOCH,DECAY_DATE,MEAN_MOTION,ECCENTRICITY,INCLINATION,"
                             "RA_OF_ASC_NODE,ARG_OF_PERICENTER,MEAN_ANOMALY,BSTAR\n"
                             "1,2025-07-09T00:00:00,{},15.06,0.0002,53,10,90,270,0.0001\n",
                             placeholder));
-    const Scenario scenario =
-        load_text("run.start = 2025-07-10T00:00:00Z\nelement_files = [{path = 'sets'}]" +
-                  gateway_toml + population_toml);
-    EXPECT_EQ(scenario.satellites.size(), 1) << placeholder;
+    EXPECT_EQ(load_text(text).satellites.size(), 1) << placeholder;
   }
 }
 
