@@ -6,3 +6,5 @@
 - **Fix.** `Quota::is_verified` marks such quota. Recovered, transferred and foreign loads get no chunk. An overdraft ends the mark of the tiles in reach, and lowers their limits.
 - **Cost.** One more survey for the first request after such a load. Its time was not measured.
 - **Test.** `SuccessorTest`, with and without the margin. Before the fix, 12 terms raised 868 minimums to 1,111 within 60 km, and 1,544 to 3,126 within 300 km. It now allows 1%.
+- **Admissions without faults,** simulated before and after: `zanthe` is unchanged over 25 s. `convoy` fell from 1,602 to about 1,330, because its moving ships got such chunks. The 883 ships admitted before exceed the optimum of 868 at their start.
+- **Failed attempt.** Lowering a limit for every overdrawn beam cost `zone-flood` 2% of its admissions, because a rebuild can pack the same quotas less well. Only tiles in reach of an overdrawn quota are lowered now.

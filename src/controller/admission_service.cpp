@@ -12,6 +12,16 @@ using scheduler::UserPhase;
 
 constexpr std::size_t prefetch_distance = 8;
 constexpr int users_per_deadline_check = 1024;
+/// Two regions both grant a departing user its rate limit. Such a user therefore keeps its old
+/// leases only until the redirect has arrived and the new region's first plan is in force.
+constexpr Epoch rate_limited_departure_epochs =
+    (max_round_trip + max_plan_latency) / epoch_duration + 1;
+
+bool has_floor(const scheduler::UserState* user) {
+  return user && std::ranges::any_of(user->links, [](const scheduler::PlannedLink& link) {
+           return link.carries_minimum() && !link.lease.tentative;
+         });
+}
 
 }  // namespace
 
@@ -94,7 +104,7 @@ bool AdmissionService::try_apply_next_verdict() {
     loads_.prefetch_index(*later);
   }
   if (result->kind == ForecastCommand::Kind::review) {
-    send_token(ranks_.finish_review(result->verdict.admitted, epoch_));
+    send_token(ranks_.finish_review(result->verdict, epoch_));
   } else {
     decide_admission(proposals_.get_proposal(result->user), result->verdict);
   }
@@ -136,8 +146,24 @@ bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
       committed->state == LedgerState::transferred) {
     return false;
   }
-  if (!delayed_users_.contains(user)) downlinks_.add_answer(origin.node, make_answer(*committed));
+  send_committed_answer(*committed, origin.node, request.keeps_terms);
   return true;
+}
+
+bool AdmissionService::awaits_first_grant(UserId user) const {
+  const LedgerEntry* entry = environment_.ledger.find_entry(user);
+  return entry && entry->is_served() && entry->terms.min_rate_bps > 0 &&
+         (delayed_users_.contains(user) || !has_floor(planner_.find_user(user)));
+}
+
+void AdmissionService::send_committed_answer(const LedgerEntry& entry, AccessNodeId node,
+                                             bool is_acknowledged) {
+  if (delayed_users_.contains(entry.user)) return;
+  if (is_acknowledged || !awaits_first_grant(entry.user))
+    return downlinks_.add_answer(node, make_answer(entry));
+  delayed_users_.insert(entry.user);
+  delayed_answers_.push_back({epoch_ + min_rate_answer_delay_epochs, node, make_answer(entry),
+                              epoch_ + inherited_state_timeout_epochs});
 }
 
 void AdmissionService::handle_request(const AdmissionRequest& request,
@@ -240,6 +266,7 @@ void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
 
 void AdmissionService::decide_admission(Proposal& proposal, const AdmissionVerdict& verdict) {
   LedgerEntry& entry = proposal.entry;
+  if (verdict.reason == AdmissionReason::commit_timeout) return postpone_proposal(proposal);
   if (proposal.is_change) return changes_.decide_increase(proposal, verdict, epoch_);
   entry.state = verdict.admitted ? LedgerState::admitted : LedgerState::refused;
   entry.reason = verdict.reason;
@@ -250,6 +277,21 @@ void AdmissionService::decide_admission(Proposal& proposal, const AdmissionVerdi
     planner_.add_user(proposal.report, proposal.report_version, *proposal.uplink_node, entry.terms,
                       UserPhase::reserving);
   }
+}
+
+void AdmissionService::postpone_proposal(const Proposal& proposal) {
+  const UserId user = proposal.entry.user;
+  if (proposal.is_change) {
+    changes_.apply_terms(*environment_.ledger.find_entry(user));
+    update_load(user);
+  } else {
+    stop_serving(user);
+  }
+  ++environment_.counters.timeout_refusals;
+  downlinks_.add_answer(*proposal.uplink_node,
+                        make_timeout_refusal(user, proposal.entry.sequence, random_));
+  proposals_.take_proposal(user);
+  ranks_.handle_commit(user);
 }
 
 const LedgerEntry* AdmissionService::find_unapplied_entry(UserId user) {
@@ -274,7 +316,7 @@ void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t 
                                     AccessNodeId node) {
   const scheduler::UserState& user = *planner_.find_user(report.user);
   if (version <= user.report_version) return;
-  if (user.has_minimum()) ranks_.handle_report(report);
+  if (user.has_minimum()) ranks_.handle_report(report, epoch_);
   if (report.tile != user.tile || report.moving != user.moving) locations_.mark_moved(user.id);
   const bool changes_load =
       report.tile != user.tile || report.satellite_loss_db != user.satellite_loss_db;
@@ -320,6 +362,7 @@ void AdmissionService::send_token(UserId id) {
 void AdmissionService::handle_planner_event(const UserEvent& event) {
   Proposal& proposal = proposals_.get_proposal(environment_.network.get_reserving_user(event.user));
   LedgerEntry& entry = proposal.entry;
+  if (event.kind == UserEvent::Kind::reservation_expired) return postpone_proposal(proposal);
   if (event.kind == UserEvent::Kind::reservation_failed) {
     if (proposal.is_change) return changes_.refuse_increase(proposal, AdmissionReason::no_capacity);
     stop_serving(entry.user);
@@ -341,10 +384,9 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   if (proposal.is_change || proposal.is_location_update) loads_.update_cell(entry);
   ranks_.handle_commit(entry.user);
   if (proposal.is_location_update) return;
-  // The entry is a transfer or a lowered rank. A review that changes nothing sends the token.
-  if (entry.state == LedgerState::admitted && !proposal.uplink_node &&
-      entry.terms.min_rate_bps > 0 && !ranks_.contains(entry.user))
-    ranks_.handle_arrival(epoch_, proposal.report);
+  const bool is_review =
+      entry.state == LedgerState::admitted && !proposal.uplink_node && !proposal.is_arrival;
+  if (is_review) return send_token(entry.user);
   if (proposal.redirected_sequence > 0)
     return send_redirect(entry, proposal.redirected_sequence, *proposal.uplink_node);
   if (proposal.is_released) {
@@ -387,9 +429,7 @@ void AdmissionService::begin_epoch(Epoch epoch) {
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
     DelayedAnswer delayed = delayed_answers_.front();
-    // The plan with the first floor can have been lost once.
-    if (planner_.awaits_floor_confirmation(delayed.answer.user) &&
-        !std::exchange(delayed.is_extended, true)) {
+    if (!is_answer_due(delayed)) {
       delayed.due_epoch = epoch + min_rate_answer_delay_epochs;
       delayed_answers_.push_back(delayed);
       continue;
@@ -401,12 +441,24 @@ void AdmissionService::begin_epoch(Epoch epoch) {
                 [&](const Departure& departure) { return try_end_departure(departure); });
 }
 
+bool AdmissionService::is_answer_due(DelayedAnswer& delayed) {
+  const UserId user = delayed.answer.user;
+  if (delayed.floor_deadline_epoch && epoch_ < *delayed.floor_deadline_epoch) {
+    if (has_floor(planner_.find_user(user))) delayed.floor_deadline_epoch.reset();
+    return false;
+  }
+  // The plan with the first floor can have been lost once.
+  return !planner_.awaits_floor_confirmation(user) || std::exchange(delayed.is_extended, true);
+}
+
 bool AdmissionService::try_end_departure(const Departure& departure) {
   const LedgerEntry& entry = *environment_.ledger.find_entry(departure.user);
   if (entry.state != LedgerState::transferred || entry.transfer_count != departure.transfer_count) {
     return true;
   }
-  if (epoch_ < departure.start_epoch + departure_epochs) return false;
+  const Epoch epoch_count =
+      entry.terms.max_rate_bps > 0 ? rate_limited_departure_epochs : departure_epochs;
+  if (epoch_ < departure.start_epoch + epoch_count) return false;
   stop_serving(departure.user);
   return true;
 }

@@ -52,12 +52,16 @@ class AdmissionService {
   /// `entry` is one that this leader proposed.
   void handle_commit(const LedgerEntry& entry);
   void begin_epoch(Epoch epoch);
+  /// True if the committed minimum of `user` may have had no grant yet.
+  bool awaits_first_grant(UserId user) const;
 
  private:
   struct DelayedAnswer {
     Epoch due_epoch = 0;
     AccessNodeId node{};
     Answer answer;
+    /// Until then, it waits for a floor that the planner has not planned yet.
+    std::optional<Epoch> floor_deadline_epoch;
     bool is_extended = false;
   };
 
@@ -97,6 +101,12 @@ class AdmissionService {
   bool try_apply_next_verdict();
   void register_load(UserId id);
   void decide_admission(Proposal& proposal, const AdmissionVerdict& verdict);
+  /// Ends the held `proposal` without a decision. The terminal repeats its request.
+  void postpone_proposal(const Proposal& proposal);
+  /// Sends the committed answer. That of a minimum waits for the user's first floor.
+  void send_committed_answer(const LedgerEntry& entry, AccessNodeId node, bool is_acknowledged);
+  /// Returns false if `delayed` must wait for another `min_rate_answer_delay_epochs`.
+  bool is_answer_due(DelayedAnswer& delayed);
   /// Removes the leases of a transferred user when they are due. Returns false until then.
   bool try_end_departure(const Departure& departure);
   /// Repeats the acknowledgement of a served user, unless its entry is about to change.

@@ -22,8 +22,8 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
   if (!verdict.admitted) return refuse_increase(proposal, verdict.reason);
   LedgerEntry& entry = proposal.entry;
   const std::uint32_t current_bps = environment_.ledger.find_entry(entry.user)->terms.min_rate_bps;
-  if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
   entry.reason = verdict.reason;
+  if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
   // With its old rank, the added rate would preempt minimums that were admitted before it.
   entry.set_admission(std::max<Epoch>(epoch, entry.admission_epoch), entry.tile);
   ServiceTerms added_terms = entry.terms;

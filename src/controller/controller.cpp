@@ -227,8 +227,8 @@ class Controller final : public Node, private raft::Host {
       environment_.incarnations.add_incarnation(node, message.hello().incarnation(),
                                                 replica_.get_term());
     }
-    if (message.has_uplink() &&
-        !overdue_responder_.handle_uplink(node, *envelope.gateway, message.uplink())) {
+    if (message.has_uplink() && !overdue_responder_.handle_uplink(
+                                    node, *envelope.gateway, message.uplink(), leadership_.get())) {
       return false;
     }
     if (leadership_) return leadership_->handle_node_message(node, *envelope.gateway, message);

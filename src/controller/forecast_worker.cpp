@@ -37,7 +37,10 @@ struct ForecastWorker::SharedState {
         forecast.remove_load(command.load);
         return true;
       case ForecastCommand::Kind::review:
+        command.load.terms.require_protection = false;
         command.verdict.admitted = forecast.is_admissible(command.load, epoch);
+        if (!forecast.is_protected(command.load))
+          command.verdict.reason = AdmissionReason::unprotected;
         return true;
       case ForecastCommand::Kind::admit:
         break;

@@ -15,7 +15,7 @@ struct ForecastCommand {
     add,
     remove,
     admit,   ///< Adds the load if `verdict` admits it.
-    review,  ///< `verdict` states whether the added load would be admitted.
+    review,  ///< `verdict` states whether the added load fits, and whether it is `unprotected`.
   };
 
   bool has_verdict() const { return kind != Kind::add && kind != Kind::remove; }

@@ -98,10 +98,14 @@ void LoadRegistry::update_cell(const LedgerEntry& entry) {
   if (!loads_.contains(entry.user)) return;
   AdmissionLoad& load = loads_.get_value(entry.user);
   const AdmissionLoad located = make_load(entry);
-  if (located.tile != load.tile || located.cell == load.cell) return;
+  if (located.tile != load.tile ||
+      (located.cell == load.cell && located.backup_cell == load.backup_cell))
+    return;
   push_command(Kind::remove, entry.user, load);
   load.cell = located.cell;
   load.cell_snr_db = located.cell_snr_db;
+  load.backup_cell = located.backup_cell;
+  load.backup_cell_snr_db = located.backup_cell_snr_db;
   push_command(Kind::add, entry.user, load);
 }
 

@@ -1,12 +1,13 @@
 #include "controller/overdue_responder.hpp"
 
 #include "controller/answers.hpp"
+#include "controller/leadership.hpp"
 #include "protocol/answers.hpp"
 
 namespace skylease::controller {
 
 bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
-                                     const wire::Uplink& uplink) {
+                                     const wire::Uplink& uplink, const Leadership* leadership) {
   if (uplink.overdue_requests().empty()) return true;
   const auto requests = decode_rows<OverdueRequest>(uplink.overdue_requests());
   const auto host = to_id<TerminalHostId>(uplink.terminal_host());
@@ -17,7 +18,8 @@ bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
   answers.reserve(requests->size());
   for (const OverdueRequest& request : *requests) {
     if (!environment_.is_user_of_host(request.user, host)) return false;
-    if (const std::optional<Answer> answer = find_answer(request)) answers.push_back(*answer);
+    if (const std::optional<Answer> answer = find_answer(request, leadership))
+      answers.push_back(*answer);
   }
   wire::Message message;
   wire::Downlink& downlink = *message.mutable_downlink();
@@ -34,12 +36,14 @@ bool OverdueResponder::handle_uplink(AccessNodeId node, GatewayId gateway,
   return true;
 }
 
-std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& request) {
+std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& request,
+                                                    const Leadership* leadership) {
   const LedgerEntry* entry = environment_.ledger.find_entry(request.user);
   // A first acknowledgement promises units, which only a leader can plan. A redirect from a
   // follower could be outdated, because the user can return under the same sequence number.
   if (entry && entry->sequence == request.sequence) {
-    if (environment_.replica.is_leader() && clock_.is_confirmed()) {
+    if (leadership && environment_.replica.is_leader() && clock_.is_confirmed() &&
+        (request.is_admitted || !leadership->awaits_first_grant(request.user))) {
       return make_leader_answer(*entry, environment_.options.token_key,
                                 get_epoch(clock_.get_time()), random_);
     }

@@ -6,6 +6,8 @@
 
 namespace skylease::controller {
 
+class Leadership;
+
 /// Answers overdue requests on arrival, in every Raft role. It needs no quorum, disk or queue, and
 /// changes no state. See docs/admission.md.
 class OverdueResponder {
@@ -13,11 +15,12 @@ class OverdueResponder {
   OverdueResponder(Environment& environment, const EpochClock& clock)
       : environment_(environment), clock_(clock), random_(environment.context.draw_random()) {}
 
-  /// Returns false if `uplink` is malformed.
-  bool handle_uplink(AccessNodeId node, GatewayId gateway, const wire::Uplink& uplink);
+  /// Returns false if `uplink` is malformed. `leadership` is null on a follower.
+  bool handle_uplink(AccessNodeId node, GatewayId gateway, const wire::Uplink& uplink,
+                     const Leadership* leadership);
 
  private:
-  std::optional<Answer> find_answer(const OverdueRequest& request);
+  std::optional<Answer> find_answer(const OverdueRequest& request, const Leadership* leadership);
 
   Environment& environment_;
   const EpochClock& clock_;

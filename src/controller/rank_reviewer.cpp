@@ -17,18 +17,27 @@ bool is_in_admission_area(const LedgerEntry& entry, TileId tile) {
           std::ranges::count(get_tile_neighbours(entry.admission_tile), tile) > 0);
 }
 
-}  // namespace
-
-void RankReviewer::handle_report(const TerminalReport& report) {
-  // The ledger can lack a recent move. Without `needs_token`, a predecessor has reviewed it.
-  if (report.needs_token && loads_.find_tile(report.user) != get_destination_tile(report))
-    queue_review(report);
+/// Returns the epoch in which the user entered, or will enter, the destination tile of `report`.
+Epoch get_arrival_epoch(const TerminalReport& report, Epoch epoch) {
+  if (report.move_epoch == 0)
+    return report.moving ? epoch + (report.next_tile ? next_tile_epochs : 0) : 0;
+  // The second term allows for the difference between clocks.
+  const Epoch latest_epoch = epoch + next_tile_epochs + next_tile_epochs;
+  return latest_epoch -
+         static_cast<std::uint32_t>(latest_epoch - report.move_epoch) % move_epoch_modulus;
 }
 
-void RankReviewer::handle_arrival(Epoch epoch, const TerminalReport& report) {
-  // The users that a split brings have not moved, and both regions count them for some seconds.
-  const Region& region = environment_.network.get_region(environment_.region);
-  if (!region.parent || epoch > region.first_epoch + 2 * split_pass_duration / epoch_duration)
+}  // namespace
+
+void RankReviewer::handle_report(const TerminalReport& report, Epoch epoch) {
+  const LedgerEntry* entry =
+      report.needs_token ? environment_.ledger.find_entry(report.user) : nullptr;
+  if (!entry) return;
+  const TileId tile = get_destination_tile(report);
+  // A review commits its tile, so any leader can tell whether a move has had one.
+  const bool is_unreviewed =
+      tile != entry->admission_tile && get_arrival_epoch(report, epoch) > entry->admission_epoch;
+  if (is_unreviewed || loads_.find_tile(report.user).value_or(entry->tile) != tile)
     queue_review(report);
 }
 
@@ -60,29 +69,37 @@ std::optional<UserId> RankReviewer::start_next_review() {
   defer_review(report);
   if (!committed) return user;
   loads_.update_user(user, tile, report.satellite_loss_db);
-  if (is_in_admission_area(*committed, tile) || !loads_.request_review(user)) return user;
+  if (!loads_.request_review(user)) return user;
   started_reviews_.push_back({report, committed->admission_epoch});
   reviewed_users_.insert(user);
   return std::nullopt;
 }
 
-UserId RankReviewer::finish_review(bool fits, Epoch epoch) {
+UserId RankReviewer::finish_review(const AdmissionVerdict& verdict, Epoch epoch) {
   const auto [report, admission_epoch] = started_reviews_.front();
   started_reviews_.pop_front();
   const UserId user = report.user;
   reviewed_users_.extract(user);
   const LedgerEntry* committed = find_stable_entry(user);
-  if (!fits && !deferred_reports_.contains(user)) defer_review(report);
-  if (fits || !committed || committed->admission_epoch != admission_epoch) return user;
+  if (!deferred_reports_.contains(user)) defer_review(report);
+  if (!committed || committed->admission_epoch != admission_epoch) return user;
   const TileId tile = get_destination_tile(report);
+  const Epoch arrival_epoch = get_arrival_epoch(report, epoch);
   LedgerEntry entry = *committed;
-  entry.reason = AdmissionReason::no_capacity;
-  // The new rank is below that of every user who is in `tile` when this one enters it.
-  const Epoch entry_epoch = epoch + (report.next_tile ? next_tile_epochs : 0);
-  // Terminals keep the latest admission epoch, and the clocks of leaders differ.
-  entry.set_admission(std::max<Epoch>(entry_epoch, entry.admission_epoch + 1), tile);
+  if (verdict.admitted && tile != entry.admission_tile) {
+    entry.reason = verdict.reason;
+    entry.admission_tile = tile;
+  } else if (!is_in_admission_area(entry, tile) && arrival_epoch > admission_epoch) {
+    entry.reason = AdmissionReason::no_capacity;
+    // The new rank is below that of every user who is in `tile` when this one enters it.
+    entry.set_admission(arrival_epoch, tile);
+    ++environment_.counters.lowered_ranks;
+  } else if (entry.reason != AdmissionReason::no_capacity && entry.reason != verdict.reason) {
+    entry.reason = verdict.reason;
+  } else {
+    return user;
+  }
   proposals_.submit_proposal({entry, std::nullopt, report});
-  ++environment_.counters.lowered_ranks;
   return user;
 }
 

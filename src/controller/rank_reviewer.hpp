@@ -1,4 +1,5 @@
-// Ranks a minimum as a new admission when it moves to where it would be refused.
+// Ranks a minimum by its arrival when it moves to where it would be refused, and updates its mark
+// `unprotected`.
 // See docs/admission.md.
 #pragma once
 
@@ -16,9 +17,8 @@ class RankReviewer {
       : environment_(environment), loads_(loads), proposals_(proposals) {}
 
   /// Queues a review if a minimum's latest report, which the forecast does not reflect yet, asks
-  /// for a token for another tile.
-  void handle_report(const TerminalReport& report);
-  void handle_arrival(Epoch epoch, const TerminalReport& report);
+  /// for a token for another tile, or after a move that no leader has reviewed.
+  void handle_report(const TerminalReport& report, Epoch epoch);
   /// Queues the review that waited for the user's proposal, if there is one.
   void handle_commit(UserId user);
   bool contains(UserId user) const {
@@ -30,8 +30,8 @@ class RankReviewer {
   /// review needs no verdict.
   std::optional<UserId> start_next_review();
   /// Takes the verdict of the oldest started review, and proposes a new admission epoch if the load
-  /// does not fit. Returns the user.
-  UserId finish_review(bool fits, Epoch epoch);
+  /// does not fit, or else the new tile and mark. Returns the user.
+  UserId finish_review(const AdmissionVerdict& verdict, Epoch epoch);
 
  private:
   struct StartedReview {

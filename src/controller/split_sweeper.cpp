@@ -17,41 +17,45 @@ constexpr std::size_t stride = 2'654'435'761;
 void SplitSweeper::begin_epoch(Epoch epoch) {
   if (!environment_.replica.has_applied_earlier_terms()) return;
   const auto& entries = environment_.ledger.get_entries();
-  const std::size_t child_count = count_children(epoch);
-  if (std::exchange(active_child_count_, child_count) != child_count) {
-    begin_pass(epoch);
-  }
+  begin_passes(epoch);
   for (const UserId user : std::exchange(late_users_, {}))
     try_transfer_user(*environment_.ledger.find_entry(user));
-  std::size_t transfer_quota = pass_entry_count_ / split_pass_epochs + 1;
-  for (std::size_t count = std::min(entries_per_epoch_, remaining_entry_count_);
-       count > 0 && transfer_quota > 0; --count) {
-    transfer_quota -=
-        try_transfer_user(entries[--remaining_entry_count_ * stride % pass_entry_count_]);
+  for (auto& [end_epoch, pass] : passes_) {
+    std::size_t transfer_quota = pass.entry_count / split_pass_epochs + 1;
+    for (std::size_t count = std::min(pass.entries_per_epoch, pass.remaining_entry_count);
+         count > 0 && transfer_quota > 0; --count) {
+      transfer_quota -=
+          try_transfer_user(entries[--pass.remaining_entry_count * stride % pass.entry_count]);
+    }
   }
+  std::erase_if(passes_, [](const auto& entry) { return entry.second.remaining_entry_count == 0; });
 }
 
 // The later a new leader starts, the fewer users are left, so it scans faster and ends on time.
-void SplitSweeper::begin_pass(Epoch epoch) {
-  Epoch epoch_count = min_split_pass_epochs;
-  for (const Region& region : environment_.network.regions) {
-    if (region.parent != environment_.region || region.first_epoch > epoch) continue;
-    epoch_count = std::max(epoch_count, region.first_epoch + split_pass_epochs - epoch);
+void SplitSweeper::begin_passes(Epoch epoch) {
+  const std::size_t entry_count = environment_.ledger.get_entries().size();
+  for (std::size_t index = 0; index < environment_.network.regions.size(); ++index) {
+    const Region& region = environment_.network.regions[index];
+    if (region.parent != environment_.region || region.first_epoch > epoch ||
+        !scanned_children_.insert(to_id<RegionId>(index)).second) {
+      continue;
+    }
+    const Epoch end_epoch =
+        std::max(epoch + min_split_pass_epochs, region.first_epoch + split_pass_epochs);
+    passes_[end_epoch] = {entry_count, entry_count / (end_epoch - epoch) + 1, entry_count};
   }
-  remaining_entry_count_ = pass_entry_count_ = environment_.ledger.get_entries().size();
-  entries_per_epoch_ = pass_entry_count_ / epoch_count + 1;
 }
 
 void SplitSweeper::handle_commit(const LedgerEntry& entry) {
-  if (active_child_count_ > 0 && entry.state == LedgerState::admitted &&
+  if (!scanned_children_.empty() && entry.state == LedgerState::admitted &&
       (entry.moving || !transfers_.owns_tile(entry.tile))) {
     late_users_.push_back(entry.user);
   }
 }
 
 bool SplitSweeper::is_splitting() const {
-  return transfers_.has_stationary_transfer() || remaining_entry_count_ > 0 ||
-         count_children(get_epoch(environment_.get_time())) > active_child_count_;
+  return transfers_.has_stationary_transfer() || !passes_.empty() ||
+         count_children(get_epoch(environment_.get_time())) > scanned_children_.size();
 }
 
 std::map<TileId, std::uint32_t> SplitSweeper::estimate_tile_users() const {

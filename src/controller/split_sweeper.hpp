@@ -1,6 +1,8 @@
 // Transfers the users whose tiles a split gave to another region. See docs/growth.md.
 #pragma once
 
+#include <set>
+
 #include "controller/transfer_service.hpp"
 #include "scheduler/planner.hpp"
 
@@ -22,17 +24,22 @@ class SplitSweeper {
   std::map<TileId, std::uint32_t> estimate_tile_users() const;
 
  private:
+  struct Pass {
+    std::size_t entry_count = 0;
+    std::size_t entries_per_epoch = 0;
+    std::size_t remaining_entry_count = 0;
+  };
+
   std::size_t count_children(Epoch epoch) const;
-  void begin_pass(Epoch epoch);
+  /// Begins a pass for each child that has become active. Earlier passes keep their pace.
+  void begin_passes(Epoch epoch);
   bool try_transfer_user(const LedgerEntry& entry);
 
   const Environment& environment_;
   const scheduler::Planner& planner_;
   TransferService& transfers_;
-  std::size_t active_child_count_ = 0;
-  std::size_t pass_entry_count_ = 0;
-  std::size_t entries_per_epoch_ = 0;
-  std::size_t remaining_entry_count_ = 0;
+  std::set<RegionId> scanned_children_;  ///< Whose pass has begun.
+  std::map<Epoch, Pass> passes_;         ///< By the epoch in which they are due to end.
   std::vector<UserId> late_users_;  ///< The pass can have missed these, which were being committed.
 };
 

@@ -80,7 +80,11 @@ bool has_minimums(const SatelliteLoad& load) { return load.minimum + load.cell_b
 }  // namespace
 
 void Quota::update_limit(double capacity, double free_capacity) {
-  if (free_capacity > 0) overdraft = 0;
+  if (free_capacity > 0) {
+    overdraft = 0;
+    shares_overdraft = false;
+  }
+  if (!shares_overdraft) free_capacity = std::max(free_capacity, 0.0);
   limit = std::clamp(reserved + std::min(free_capacity, std::max(free_capacity, 0.0) - overdraft),
                      0.0, capacity);
 }
@@ -127,6 +131,7 @@ void TileAccount::trim_quotas(Epoch epoch) {
     if (target >= quota.reserved) continue;
     quota.overdraft = std::max(0.0, quota.overdraft - (quota.reserved - target));
     quota.trimmed += quota.reserved - target;
+    ++quota.trim_count;
     quota.reserved = target;
   }
 }

@@ -20,6 +20,7 @@ struct Quota {
   double reserved = 0;
   /// Given up since the last complete rebuild, so some ledgers still hold it.
   double trimmed = 0;
+  std::uint32_t trim_count = 0;  ///< How often the tile has given up quota.
   /// The part of `reserved` that did not fit. It is not available to later requests.
   double overdraft = 0;
   /// The greatest load that fitted at `survey_epoch`.
@@ -29,7 +30,11 @@ struct Quota {
   /// `limit` accounts for all competing load and the local samples. Only then can a request use the
   /// quota without a survey.
   bool is_verified = false;
-  bool may_have_room = false;  ///< Much load has been released since `survey_epoch`.
+  /// A tile in reach has overdrawn its quota. Without that, overdrawn beams only show that a
+  /// rebuild has packed the same quotas less well.
+  bool shares_overdraft = false;
+  /// The last survey refused nothing, or much load has been released since.
+  bool may_have_room = false;
 };
 
 /// The worst geometry of a tile over the window.
@@ -66,8 +71,8 @@ struct TileAccount {
   Outlook outlook;  ///< Valid once the tile has been surveyed with a minimum.
   PerConstraint<Quota> quotas;
   TileDemand demand;
-  /// When it was last searched for instants at which it contends with its neighbours.
-  Epoch contention_epoch = std::numeric_limits<Epoch>::min();
+  /// Until then, minimums that need a survey get no decision.
+  Epoch scan_deferral_end_epoch = std::numeric_limits<Epoch>::min();
   TightInstants tight_instants;
   Epoch tight_instants_epoch = std::numeric_limits<Epoch>::min();
 };

@@ -29,14 +29,21 @@ constexpr std::size_t max_work_per_epoch = 8000;
 constexpr std::size_t max_work_per_overloaded_epoch = 32'000;
 constexpr std::size_t max_request_work = 50'000;
 /// Scans delay all requests of the region. They may do so for this long at once, and for half
-/// of the time in the long run. Beyond that, minimums that need a scan are refused.
+/// of the time in the long run. Beyond that, minimums that need a scan get no decision.
 constexpr Epoch max_scan_delay_epochs = 10;
+/// Further requests in the tile of such a minimum cause no survey for this long.
+constexpr Epoch scan_deferral_epochs = 5;
 
 enum class Evaluation : std::uint8_t {
   query,
   query_without_scan,
   admission,  ///< Keeps the load if it is admitted.
 };
+
+bool has_protection(const TileAccount& account, const AdmissionLoad& load) {
+  const std::size_t cell_count = load.cell ? 1 + load.backup_cell.has_value() : 0;
+  return account.outlook.min_satellite_count + cell_count >= 2;
+}
 
 }  // namespace
 
@@ -127,6 +134,10 @@ class CapacityForecast::Implementation {
 
   bool is_window_complete() const { return is_window_complete_; }
 
+  bool is_protected(const AdmissionLoad& load) {
+    return has_protection(accounts_[find_account(load.tile)], load);
+  }
+
   std::optional<TightestInstant> find_tightest_instant(TileId tile) {
     const TileAccount& account = accounts_[find_account(tile)];
     const forecast::TightInstants instants = window_.find_tight_instants(account.centre, epoch_);
@@ -161,14 +172,19 @@ class CapacityForecast::Implementation {
     return entry->second;
   }
 
+  forecast::CellBudget& get_cell_budget(AccessNodeId cell) {
+    const auto [entry, inserted] = cell_budgets_.try_emplace(cell);
+    if (inserted) entry->second = forecast::make_cell_budget(network_, cell, region_);
+    return entry->second;
+  }
+
   bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
-    forecast::CellBudget* cell = nullptr;
-    if (load.cell) {
-      const auto [entry, inserted] = cell_budgets_.try_emplace(*load.cell);
-      if (inserted) {
-        entry->second = forecast::make_cell_budget(network_, *load.cell, region_);
-      }
-      cell = &entry->second;
+    forecast::CellBudget* const cell = load.cell ? &get_cell_budget(*load.cell) : nullptr;
+    if (load.cell && load.backup_cell && load.terms.min_rate_bps > 0) {
+      AdmissionLoad backup = load;
+      backup.cell_snr_db = load.backup_cell_snr_db;
+      get_cell_budget(*load.backup_cell).backup_units[*load.cell] +=
+          sign * unit_costs_.get_user_cost(backup).cell_units;
     }
     return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
   }
@@ -210,7 +226,7 @@ class CapacityForecast::Implementation {
       return {false, AdmissionReason::no_coverage};
     }
     const std::size_t satellite_count = account.outlook.min_satellite_count;
-    const bool is_protected = satellite_count + (load.cell ? 1 : 0) >= 2;
+    const bool is_protected = has_protection(account, load);
     if (!is_protected && load.terms.require_protection) {
       return {false, AdmissionReason::no_protection};
     }
@@ -218,10 +234,20 @@ class CapacityForecast::Implementation {
     const bool needs_cell = load.cell && satellite_count < 2;
     const bool needs_satellites = !load.cell || satellite_count > 0;
     if ((needs_cell && !fits_cell) ||
-        (needs_satellites && !(fits_satellites && fits_link_limit(account, load)))) {
+        !(needs_satellites ? fits_link_limit(account, load) : fits_cell_failure(load))) {
       return {false, AdmissionReason::no_capacity};
     }
+    if (needs_satellites && !fits_satellites) {
+      const bool is_deferred = epoch_ < account.scan_deferral_end_epoch;
+      return {false, is_deferred ? AdmissionReason::commit_timeout : AdmissionReason::no_capacity};
+    }
     return {true, is_protected ? AdmissionReason::none : AdmissionReason::unprotected};
+  }
+
+  bool fits_cell_failure(const AdmissionLoad& load) {
+    return std::ranges::all_of(std::array{load.cell, load.backup_cell}, [&](const auto& cell) {
+      return !cell || get_cell_budget(*cell).fits_backups();
+    });
   }
 
   AdmissionVerdict evaluate_best_effort(std::uint32_t index, const AdmissionLoad& load,
@@ -259,13 +285,16 @@ class CapacityForecast::Implementation {
       }
     }
     const bool uses_scans = may_scan_ && constraint == Constraint::minimums;
+    if (uses_scans && epoch_ < account.scan_deferral_end_epoch) return false;
     for (Quota& each : account.quotas) each.is_verified = false;
-    do {
+    while (true) {
       if (request_work_ >= max_request_work) return false;
       surveyor_.survey_tile(account, epoch_);
       quota.may_have_room = false;
-      if (uses_scans) freeze_unscanned_quota(account);
+      const bool lacks_samples = uses_scans && needs_scan(account);
+      if (lacks_samples) local_sampler_.apply_scanned_limit(account);
       if (account.get_required(constraint, load) > quota.limit) {
+        if (uses_scans && !lacks_samples) local_sampler_.record_refusal(account);
         if (constraint == Constraint::minimums &&
             quota.limit < account.outlook.surviving_capacity) {
           overload_end_epoch_ = epoch_ + refusal_lifetime_epochs;
@@ -273,8 +302,12 @@ class CapacityForecast::Implementation {
         rebuilds_.handle_refusal(beam_reach_, account, constraint, epoch_);
         return false;
       }
-    } while (reserve_for_competitors(index, load) ||
-             (uses_scans && sample_contended_instants(account)));
+      if (reserve_for_competitors(index, load)) continue;
+      if (!lacks_samples) break;
+      if (!try_continue_scan(account)) return false;
+    }
+    // Only a refusal after a survey reclaims released quota.
+    quota.may_have_room = true;
     account.quotas[to_index(Constraint::floors)].is_verified = true;
     account.quotas[to_index(Constraint::minimums)].is_verified = uses_scans || !needs_scan(account);
     grow_quotas(index);
@@ -285,17 +318,12 @@ class CapacityForecast::Implementation {
     return !has_dense_sky_ && local_sampler_.needs_samples(account);
   }
 
-  /// Keeps the quota of a surveyed tile from growing if that needs a scan and none may run.
-  void freeze_unscanned_quota(TileAccount& account) {
-    if (scan_delay_epochs_ < max_scan_delay_epochs || !local_sampler_.needs_samples(account))
-      return;
-    Quota& quota = account.quotas[to_index(Constraint::minimums)];
-    quota.limit = std::min(quota.limit, quota.reserved);
-  }
-
-  /// Works on the local samples that a surveyed tile lacks. Returns false if it lacks none.
-  bool sample_contended_instants(const TileAccount& account) {
-    if (!needs_scan(account)) return false;
+  /// Works on the local samples that a surveyed tile lacks. Returns false if no scan may run now.
+  bool try_continue_scan(TileAccount& account) {
+    if (scan_delay_epochs_ >= max_scan_delay_epochs) {
+      account.scan_deferral_end_epoch = epoch_ + scan_deferral_epochs;
+      return false;
+    }
     request_work_ +=
         local_sampler_.continue_sampling(account, epoch_, max_request_work - request_work_);
     is_scan_blocking_ = true;
@@ -330,8 +358,10 @@ class CapacityForecast::Implementation {
     grow_quotas(index);
     if (account.get_quota(Constraint::minimums).overdraft == 0) return work;
     for (TileAccount& other : accounts_) {
-      if (beam_reach_.can_share_beam(other.centre, account.centre))
-        other.quotas[to_index(Constraint::minimums)].is_verified = false;
+      if (!beam_reach_.can_share_beam(other.centre, account.centre)) continue;
+      Quota& quota = other.quotas[to_index(Constraint::minimums)];
+      quota.is_verified = false;
+      quota.shares_overdraft = true;
     }
     return work;
   }
@@ -451,6 +481,10 @@ bool CapacityForecast::is_admissible(const AdmissionLoad& load, Epoch epoch) {
   }
   add_load(load);
   return verdict->admitted;
+}
+
+bool CapacityForecast::is_protected(const AdmissionLoad& load) {
+  return implementation_->is_protected(load);
 }
 
 bool CapacityForecast::is_window_complete() const { return implementation_->is_window_complete(); }

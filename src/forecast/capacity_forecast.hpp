@@ -22,6 +22,8 @@ struct AdmissionLoad {
   std::optional<AccessNodeId> cell;      ///< The nearest cell that covers a stationary user.
   float cell_snr_db = cell_edge_snr_db;  ///< `get_cell_snr_db` at the user's position.
   float rain_loss_db = 0;  ///< The further loss on satellite links that the user reports now.
+  std::optional<AccessNodeId> backup_cell;  ///< The second nearest. It counts only beside `cell`.
+  float backup_cell_snr_db = cell_edge_snr_db;
 };
 
 struct AdmissionVerdict {
@@ -56,7 +58,8 @@ class CapacityForecast {
   /// Takes amortised constant time. It does not add the load: call `add_load` for an admitted
   /// request before evaluating the next one.
   AdmissionVerdict evaluate_request(const AdmissionLoad& load, Epoch epoch);
-  /// The same with bounded work. Returns nothing if the verdict needs another call.
+  /// The same with bounded work. Returns nothing if the verdict needs another call. The reason
+  /// `commit_timeout` decides nothing: the request needs a scan, and scans have had their time.
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch);
   /// The same, but it adds the load of an admitted request, for less than `add_load` costs.
   std::optional<AdmissionVerdict> try_admit_request(const AdmissionLoad& load, Epoch epoch);
@@ -68,6 +71,9 @@ class CapacityForecast {
   /// Returns whether `load`, which was added, would be admitted beside all other loads. Takes
   /// amortised constant time, and unlike a request it never scans the orbit for further samples.
   bool is_admissible(const AdmissionLoad& load, Epoch epoch);
+  /// Returns whether two access nodes always cover the minimum `load`. Requires an earlier verdict
+  /// for it.
+  bool is_protected(const AdmissionLoad& load);
 
   /// Call once per epoch. Rolls the window and reclaims released capacity, with bounded work.
   void advance_epoch(Epoch epoch);

@@ -25,14 +25,18 @@ AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& positio
   if (cells->second.empty()) return load;
   const Vec3 point = to_position(position);
   double nearest_km = std::numeric_limits<double>::infinity();
+  double backup_km = nearest_km;
   for (const AccessNodeId id : cells->second) {
     const GroundCell& cell = network_.get_cell(id);
     const double distance_km = get_length(cell.position - point);
-    if (distance_km < std::min(cell.radius_km, nearest_km)) {
-      load.cell = id;
-      load.cell_snr_db = static_cast<float>(get_cell_snr_db(distance_km, cell.radius_km));
-      nearest_km = distance_km;
-    }
+    if (distance_km >= std::min(cell.radius_km, backup_km)) continue;
+    load.backup_cell = id;
+    load.backup_cell_snr_db = static_cast<float>(get_cell_snr_db(distance_km, cell.radius_km));
+    backup_km = distance_km;
+    if (backup_km >= nearest_km) continue;
+    std::swap(load.cell, load.backup_cell);
+    std::swap(load.cell_snr_db, load.backup_cell_snr_db);
+    std::swap(nearest_km, backup_km);
   }
   return load;
 }

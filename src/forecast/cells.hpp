@@ -19,7 +19,7 @@ class CellLocator {
   /// changed.
   bool set_epoch(Epoch epoch);
 
-  /// Returns `load` with the nearest cell that covers `position`, if there is one.
+  /// Returns `load` with the two nearest cells that cover `position`, as far as there are any.
   AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
 
  private:

@@ -20,6 +20,12 @@ void add_scaled(UnitProfile& __restrict profile, std::span<const double, snr_bin
 
 }  // namespace
 
+bool CellBudget::fits_backups() const {
+  return std::ranges::all_of(backup_units, [&](const auto& backup) {
+    return used.minimum + backup.second <= capacity + negligible_units;
+  });
+}
+
 CellBudget make_cell_budget(const Network& network, AccessNodeId cell, RegionId region) {
   const GroundCell& site = network.get_cell(cell);
   double own_count = 1;

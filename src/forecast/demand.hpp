@@ -1,6 +1,7 @@
 // The admitted load of one tile, and the part of it that ground cells carry.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "forecast/units.hpp"
@@ -19,8 +20,13 @@ struct PerClass {
 
 /// One region's use of a ground cell, over all tiles, in the cell's units.
 struct CellBudget {
+  /// True if the cell can carry its own minimums and those of any one failed cell.
+  bool fits_backups() const;
+
   double capacity = units_per_beam;
   PerClass<double> used;
+  /// The minimums that move here when another cell fails, by that cell.
+  std::map<AccessNodeId, double> backup_units;
 };
 
 /// A cell that reaches several regions is divided by their subscribers near it.

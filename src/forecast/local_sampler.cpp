@@ -33,6 +33,7 @@ bool LocalSampler::needs_samples(const TileAccount& account) const {
 std::size_t LocalSampler::continue_sampling(const TileAccount& account, Epoch epoch,
                                             std::size_t max_work) {
   if (!scan_) start_scan(account, epoch);
+  scanned_tile_ = account.tile;
   std::size_t work = 0;
   while (scan_ && work < max_work) {
     if (!scan_->is_finished()) {
@@ -90,7 +91,34 @@ void LocalSampler::record_growth(const TileAccount& account, double added_load) 
   }
 }
 
+std::optional<std::uint64_t> LocalSampler::count_trims(const TileAccount& account) const {
+  std::uint64_t count = 0;
+  for (const TileAccount& other : accounts_) {
+    if (!competes_with_area(account.centre, other.centre)) continue;
+    const Quota& quota = other.get_quota(Constraint::minimums);
+    if (quota.trimmed > 0) return std::nullopt;
+    count += quota.trim_count;
+  }
+  return count;
+}
+
+void LocalSampler::record_refusal(const TileAccount& account) {
+  if (scanned_tile_ != account.tile) return;
+  scanned_tile_.reset();
+  if (const std::optional<std::uint64_t> trim_count = count_trims(account))
+    refusals_[account.tile] = {account.get_quota(Constraint::minimums).limit, *trim_count};
+}
+
+void LocalSampler::apply_scanned_limit(TileAccount& account) const {
+  const auto refusal = refusals_.find(account.tile);
+  if (refusal == refusals_.end() || count_trims(account) != refusal->second.trim_count) return;
+  Quota& quota = account.quotas[to_index(Constraint::minimums)];
+  quota.limit = std::min(quota.limit, refusal->second.limit);
+}
+
 void LocalSampler::clear() {
+  refusals_.clear();
+  scanned_tile_.reset();
   areas_.clear();
   scan_.reset();
 }

@@ -18,6 +18,12 @@ class LocalSampler {
   std::size_t continue_sampling(const TileAccount& account, Epoch epoch, std::size_t max_work);
   /// Call when the quota of minimums of `account` has grown by `added_load` reference units.
   void record_growth(const TileAccount& account, double added_load);
+  /// Call when the minimums of the surveyed `account` exceed its limit with current samples.
+  void record_refusal(const TileAccount& account);
+  /// Lowers the limit of the surveyed `account` to that of its last refusal after a scan, unless
+  /// competing load has been released since. A scan for another tile can have replaced the samples
+  /// that showed that limit, and repeated requests would otherwise scan in turn for ever.
+  void apply_scanned_limit(TileAccount& account) const;
   /// Call when the window has dropped its local samples.
   void clear();
 
@@ -36,6 +42,14 @@ class LocalSampler {
     double min_spare_capacity = std::numeric_limits<double>::max();
   };
 
+  struct Refusal {
+    double limit = 0;
+    std::uint64_t trim_count = 0;
+  };
+
+  /// Returns how often the tiles near `account` have given up quota, or nothing while the ledgers
+  /// still hold some of it.
+  std::optional<std::uint64_t> count_trims(const TileAccount& account) const;
   void add_area(const Vec3& centre);
   void start_scan(const TileAccount& account, Epoch epoch);
 
@@ -44,6 +58,8 @@ class LocalSampler {
   const std::deque<TileAccount>& accounts_;
   std::vector<Area> areas_;  ///< Without the area of `scan_`.
   std::optional<ContentionScan> scan_;
+  std::optional<TileId> scanned_tile_;  ///< Whose request worked on the last scan.
+  boost::unordered_flat_map<TileId, Refusal> refusals_;
 };
 
 }  // namespace skylease::forecast

@@ -281,7 +281,11 @@ TightInstants ForecastWindow::find_tight_instants(const Vec3& centre, Epoch epoc
   for (const Period& period : periods) {
     if (pair_count > max_tight_pair_count) break;
     pair_count += count_pairs(period);
-    for (const Epoch instant : {period.start_epoch, period.end_epoch - 1}) {
+    // A satellite can be in view for twice the margin beyond the ends of its `Pass`.
+    const Epoch inset_epochs =
+        std::min(2 * pass_margin_epochs, (period.end_epoch - 1 - period.start_epoch) / 2);
+    for (const Epoch instant :
+         {period.start_epoch + inset_epochs, period.end_epoch - 1 - inset_epochs}) {
       std::vector<TileLink> links;
       LocalSky(network_, instant, find_nearby_satellites(passes, instant, instant))
           .append_links(centre, links);

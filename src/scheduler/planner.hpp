@@ -19,7 +19,12 @@
 namespace skylease::scheduler {
 
 struct UserEvent {
-  enum class Kind : std::uint8_t { reserved, reserved_unprotected, reservation_failed };
+  enum class Kind : std::uint8_t {
+    reserved,
+    reserved_unprotected,
+    reservation_failed,
+    reservation_expired,  ///< Access nodes did not reply in time, so they may have room.
+  };
 
   UserId user{};
   Kind kind = Kind::reserved;
@@ -47,8 +52,8 @@ class Planner {
   /// Makes a planner that has only had users added and removed act as if it was created in `epoch`.
   void restart_at(Epoch epoch);
 
-  /// Adds an absent user. `phase` is `reserving`, which ends in a `reserved` or a
-  /// `reservation_failed` event, or `admitted`. `report_version` is 0 if `report` is a stored one.
+  /// Adds an absent user. `phase` is `reserving`, which ends in a `UserEvent`, or `admitted`.
+  /// `report_version` is 0 if `report` is a stored one.
   void add_user(const TerminalReport& report, std::uint64_t report_version,
                 AccessNodeId uplink_node, const ServiceTerms& terms, UserPhase phase);
   /// Turns the tentative leases of a reserved user into real ones.
@@ -140,6 +145,7 @@ class Planner {
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
   void plan_reservation(UserState& user);
+  bool has_disconnected_node(const TileTable& tile);
   /// Returns true if it kept an old link, which a later pass must remove.
   bool keep_links_until_confirmed(const UserState& user, std::span<const Candidate> candidates,
                                   PlannedLinks& links) const;

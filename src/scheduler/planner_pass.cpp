@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint32_t users_per_deadline_check = 256;
 constexpr std::size_t prefetch_distance = 4;
 constexpr int max_unmet_reservation_count = 3;
+/// The next epoch opens a session, and the fence and the lease report take one round trip each.
+constexpr Epoch session_setup_epochs = 7;
 
 bool is_served(const UserState& user) {
   return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);
@@ -198,22 +200,38 @@ void Planner::plan_reservation(UserState& user) {
                                   ? UserEvent::Kind::reservation_failed
                                   : UserEvent::Kind::reserved_unprotected);
   }
-  if (user.unmet_count >= max_unmet_reservation_count ||
-      epoch_ >= user.last_move_epoch + reservation_timeout_epochs) {
+  if (user.unmet_count >= max_unmet_reservation_count)
     return finish_reservation(UserEvent::Kind::reservation_failed);
-  }
+  if (epoch_ >= user.last_move_epoch + reservation_timeout_epochs)
+    return finish_reservation(UserEvent::Kind::reservation_expired);
   const bool awaits_replies = complete && std::ranges::all_of(user.links, [&](const auto& link) {
                                 return get_node(link.node).status == NodeStatus::responsive;
                               });
   if (awaits_replies) return;
   const auto candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
+  if (candidates.empty() && !has_disconnected_node(*user.tile_table))
+    return finish_reservation(UserEvent::Kind::reservation_failed);
   if (std::ranges::none_of(candidates, &Candidate::responsive)) return;
 
   Allocation allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
+  // The leader has no sessions over an area without users.
+  if ((!allocation.minimum_met || allocation.links.size() < 2) &&
+      epoch_ < user.last_move_epoch + session_setup_epochs &&
+      has_disconnected_node(*user.tile_table)) {
+    return;
+  }
   if (!allocation.minimum_met) return finish_reservation(UserEvent::Kind::reservation_failed);
   mark_unconfirmed_links(user, allocation.links);
   replace_links(user, allocation.links);
   user.reserved_link_count = user.links.size();
+}
+
+bool Planner::has_disconnected_node(const TileTable& tile) {
+  const auto is_disconnected = [this](AccessNodeId node) {
+    return get_node(node).status == NodeStatus::disconnected;
+  };
+  return std::ranges::any_of(tile.get_passes(), is_disconnected, &TilePass::node) ||
+         std::ranges::any_of(tile.get_cells(), is_disconnected);
 }
 
 void Planner::mark_unconfirmed_links(UserState& user, PlannedLinks& links) const {

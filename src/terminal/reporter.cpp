@@ -183,6 +183,8 @@ TerminalReport Reporter::transmit_report(Terminal& terminal) {
                      .moving = observation.moving,
                      .needs_token = admissions_.needs_token(terminal),
                      .underserved = report.underserved};
+  if (row.needs_token && terminal.admission.terms.min_rate_bps > 0)
+    row.move_epoch = std::max(terminal.admission.move_epoch % move_epoch_modulus, 1U);
   for (const LostNode& lost : terminal.lost_nodes) row.lost_nodes.push_back(lost.node);
   return row;
 }

@@ -34,14 +34,15 @@ TEST(RankReviewerTest, LeaderLowersOnlyTheRanksOfUsersThatEnterAFullArea) {
     EXPECT_EQ(row.sequence, previous.sequence);
     EXPECT_LT(row.time - previous.time, 15min);
     Epoch& rank_epoch = rank_epochs.try_emplace(row.user, row.admission_epoch).first->second;
-    if (row.admission_epoch <= rank_epoch) return;
-    rank_epoch = row.admission_epoch;
-    // A terminal lowers its own rank to the exact epoch of a tile change.
-    if (deployment.world.get_user_tile(row.user, rank_epoch - 1) !=
-        deployment.world.get_user_tile(row.user, rank_epoch))
-      return;
+    if (row.admission_epoch > rank_epoch) {
+      rank_epoch = row.admission_epoch;
+      // The terminal and the leader both lower a rank to the exact epoch of a tile change.
+      EXPECT_NE(deployment.world.get_user_tile(row.user, rank_epoch - 1),
+                deployment.world.get_user_tile(row.user, rank_epoch));
+    }
+    // Only the leader gives this reason.
+    if (row.reason != AdmissionReason::no_capacity || previous.reason == row.reason) return;
     EXPECT_GE(to_index(row.user), first_convoy_user);
-    EXPECT_EQ(row.reason, AdmissionReason::no_capacity);
     const Epoch epoch = get_epoch(row.time);
     EXPECT_NEAR(row.admission_epoch, epoch, 50);
     ++lowered_count;

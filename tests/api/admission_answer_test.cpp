@@ -1,0 +1,123 @@
+// The answers to requests for minimums are true, and stay true after a move.
+#include "api/minimum_cluster.hpp"
+#include "radio/link_budget.hpp"
+
+namespace skylease {
+namespace {
+
+class AdmissionAnswerTest : public testing::Test, protected MinimumCluster {
+ protected:
+  static wire::HostQuery make_protected_request() {
+    wire::HostQuery request = make_request();
+    request.mutable_request_admission()->set_require_protection(true);
+    return request;
+  }
+
+  AdmissionReason get_reason(std::uint32_t user) {
+    const wire::UserSnapshot snapshot = get_terminal(user);
+    EXPECT_EQ(snapshot.state(), "admitted");
+    return to_id<AdmissionReason>(snapshot.reason());
+  }
+};
+
+TEST_F(AdmissionAnswerTest, FirstMinimumInAnEmptyAreaIsProtected) {
+  for (const double lon_deg : {110, 160, -150, -100}) {
+    const std::uint32_t user =
+        create_terminal({0, lon_deg}, {lon_deg > 0 ? make_request() : make_protected_request()});
+    run_for(2s);
+    EXPECT_EQ(get_reason(user), AdmissionReason::none) << "lon_deg = " << lon_deg;
+  }
+}
+
+TEST_F(AdmissionAnswerTest, ProtectionMarkFollowsAMove) {
+  constexpr LatLon equator{0, 70};
+  constexpr LatLon edge{12.6, 70};
+  for (const wire::HostQuery& request : {make_request(), make_protected_request()}) {
+    const std::uint32_t user = create_terminal(equator, {request});
+    run_for(2s);
+    const std::uint32_t admission_epoch = find_entry(get_region(equator), user)->admission_epoch;
+    change_terminal(user, {make_move(edge)});
+    run_for(3s);
+    EXPECT_EQ(get_reason(user), AdmissionReason::unprotected);
+    change_terminal(user, {make_move(equator)});
+    run_for(3s);
+    EXPECT_EQ(get_reason(user), AdmissionReason::none);
+    EXPECT_EQ(find_entry(get_region(equator), user)->admission_epoch, admission_epoch);
+  }
+}
+
+TEST_F(AdmissionAnswerTest, FirstGrantPrecedesTheAcknowledgementAfterAFailover) {
+  constexpr LatLon town{0, 70};
+  const RegionId region = get_region(town);
+  // A restart of all replicas makes the requests overdue.
+  for (const bool kills_all : {false, true}) {
+    std::vector<std::uint32_t> users;
+    const auto check_new_answers = [&] {
+      std::erase_if(users, [&](std::uint32_t user) {
+        const wire::UserSnapshot snapshot = get_terminal(user);
+        if (snapshot.state() != "admitted") return false;
+        EXPECT_TRUE(has_units(snapshot)) << "user " << user;
+        return true;
+      });
+    };
+    std::vector<NodeAddress> killed_nodes;
+    for (int step = 0; step < 400; ++step) {
+      if (step < 50) users.push_back(create_terminal(town, {make_request()}));
+      if (step == 50) {
+        killed_nodes = kills_all ? list_replicas(region) : std::vector{find_leader(region)};
+        kill_nodes(killed_nodes);
+      }
+      if (step == 150) {
+        for (const NodeAddress node : killed_nodes)
+          cluster.execute_command({Operation::restart, node});
+      }
+      run_for(20ms);
+      check_new_answers();
+    }
+    EXPECT_THAT(users, testing::IsEmpty());
+  }
+}
+
+TEST_F(AdmissionAnswerTest, MoveDuringARefusedChangeIsTransferred) {
+  constexpr LatLon western_town{0, 0};
+  constexpr LatLon eastern_town{0, 70};
+  const std::vector<std::uint32_t> users = request_minimums(western_town, 20);
+  run_for(3s);
+  for (std::size_t index = 0; index < users.size(); ++index) {
+    change_terminal(users[index], {make_request(4'000'000'000)});
+    run_for(5ms * index);
+    change_terminal(users[index], {make_move(eastern_town)});
+  }
+  run_for(5s);
+  for (const std::uint32_t user : users)
+    EXPECT_THAT(list_serving_regions(user), testing::ElementsAre(get_region(eastern_town)));
+}
+
+TEST_F(AdmissionAnswerTest, TransferExceedsTheRateLimitOnlyDuringTheHandover) {
+  constexpr std::uint32_t max_rate_bps = 2'000'000;
+  wire::HostQuery request = make_request(max_rate_bps / 2);
+  request.mutable_request_admission()->set_max_rate_bps(max_rate_bps);
+  wire::HostQuery demand;
+  demand.set_set_demand_bps(50'000'000);
+  const std::uint32_t user = create_terminal({0, 8}, {request, demand});
+  run_for(3s);
+  change_terminal(user, {make_move({0, 12})});
+  int excess_epoch_count = 0;
+  for (int epoch = 0; epoch < 60; ++epoch) {
+    run_for(epoch_duration);
+    std::uint32_t rate_bps = 0;
+    const wire::UserSnapshot snapshot = get_terminal(user);
+    for (const wire::LinkSnapshot& link : snapshot.links()) {
+      if (link.origin() == to_index(GrantOrigin::protection)) continue;
+      for (const std::uint32_t unit_count : link.unit_counts())
+        rate_bps += unit_count * get_unit_rate_bps(link.cqi());
+    }
+    EXPECT_GE(rate_bps, max_rate_bps / 2) << "epoch " << epoch;
+    excess_epoch_count += rate_bps > max_rate_bps * 11 / 10;
+  }
+  EXPECT_THAT(list_serving_regions(user), testing::ElementsAre(get_region({0, 12})));
+  EXPECT_LE(excess_epoch_count, 10);
+}
+
+}  // namespace
+}  // namespace skylease
