@@ -16,6 +16,11 @@ bool has_admitted_minimum(const Terminal& terminal) {
 /// True if `link` has a claim or a floor that `FloorKeeper` does not manage.
 bool is_managed(const Terminal& terminal, const Link& link) {
   const FloorKind kind = link.grant.floor.kind;
+  // Before its acknowledgement, a terminal has no claim to a floor that the plan has removed.
+  if (kind == FloorKind::offered && terminal.admission.phase == Phase::requesting &&
+      !terminal.admission.may_be_admitted) {
+    return link.grant.origin == GrantOrigin::restore && link.grant.floor.planned.is_empty();
+  }
   if (kind == FloorKind::offered || kind == FloorKind::confirmed)
     return terminal.admission.phase != Phase::requesting && !has_admitted_minimum(terminal);
   return link.grant.origin == GrantOrigin::restore;
