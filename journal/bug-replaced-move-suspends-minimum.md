@@ -9,4 +9,5 @@ missing invariant is that a prediction uses only what no command can still chang
 
 **Cost.** The search for new links starts up to 100 ms later, as it already did for a move at the end of an epoch.
 
-**Test.** `CustomerRequestTest.MoveThatIsReplacedWithinItsEpochSuspendsNothing`.
+**Test.** `CustomerRequestTest.MoveThatIsReplacedWithinItsEpochSuspendsNothing`. Its first version passed without the fix, and so showed
+nothing. It now moves to a position without coverage, and sets the time of both commands within the epoch. It fails without the fix.

@@ -170,10 +170,14 @@ void GatewayPaths::fail_over_if_due() {
 }
 
 bool GatewayPaths::has_missed_probe() const {
+  // A slow or lossy relay explains one silent epoch. It postpones the disconnection, but minimums
+  // must not wait for that.
+  const bool is_reliable = self_.context.get_time() >= loss_expiry_ &&
+                           mean_round_trip_.value_or(epoch_duration) < epoch_duration * 3 / 4;
+  const Epoch epoch_count = is_reliable ? 1 : gateway_overdue_epochs;
   // After a stall, two rounds of probes can be less than a round trip apart.
-  return total_silence_.get_count() >= 1 && self_.context.get_time() >= loss_expiry_ &&
-         self_.context.get_time() - last_reply_time_ >= epoch_duration &&
-         mean_round_trip_.value_or(epoch_duration) < epoch_duration * 3 / 4;
+  return total_silence_.get_count() >= epoch_count &&
+         self_.context.get_time() - last_reply_time_ >= epoch_count * epoch_duration;
 }
 
 Epoch GatewayPaths::get_disconnect_epochs() const {

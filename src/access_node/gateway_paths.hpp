@@ -30,7 +30,7 @@ class GatewayPaths {
   bool is_reply_overdue() const {
     return announces_past_cut_ || total_silence_.get_count() + 1 >= get_disconnect_epochs();
   }
-  /// True after one silent epoch, unless long round trips or a lossy relay explain it.
+  /// True after one silent epoch, or two if long round trips or a lossy relay explain one.
   bool has_missed_probe() const;
   GatewayId get_active_gateway() const { return active_; }
   /// True if the active gateway has replied since the node last slept.

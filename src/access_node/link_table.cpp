@@ -242,6 +242,16 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
       const Claim standby{user, state.region, ClaimKind::share};
       apply_claim(standby, {}, epoch);
     }
+    // The leader's adoption of a share that equals its lease would change nothing, and send no
+    // plan.
+    if (state.claimed_share && !state.is_recovery && epoch_count >= share_report_delay_epochs) {
+      const Lease* lease = leases_.find_lease(state.region, user);
+      if (lease && !lease->tentative &&
+          Floor{lease->beam, lease->cqi, lease->floor_units} == *state.claimed_share &&
+          lease->cap_units == state.cap_units) {
+        follow_plan(user);
+      }
+    }
     if (state.is_revoked && epoch_count >= revocation_epochs) apply_claim({user}, {}, epoch);
     // A planned floor that only waits for a quarantine is about to match.
     epoch_count +=

@@ -159,9 +159,10 @@ void NodeSession::confirm_passes() {
          passes.front().last_tentative_sequence <= state_.applied_sequence) {
     planner_.confirm_pass(node_, passes.front().pass);
     last_reply_time_ = environment_.get_time();
-    if (last_reply_time_ - passes.front().sent >= unresponsive_timeout) {
-      late_reply_time_ = last_reply_time_;
-    }
+    const bool is_late = last_reply_time_ - passes.front().sent >= unresponsive_timeout;
+    if (is_late) late_reply_time_ = last_reply_time_;
+    lateness_start_ = is_late ? std::min(lateness_start_, last_reply_time_) : infinite_time;
+    if (last_reply_time_ - max_reorder_delay > lateness_start_) congestion_time_ = last_reply_time_;
     passes.pop_front();
   }
   planner_.set_responsive(node_, is_responsive(environment_.get_input_time()));

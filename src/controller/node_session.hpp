@@ -39,6 +39,8 @@ class NodeSession {
   bool is_responsive(Time now) const;
   /// Returns when a plan was last acknowledged only after the node counted as unresponsive.
   Time get_late_reply_time() const { return late_reply_time_; }
+  /// The same, if all replies had been late for some time. A lossy relay delays only some.
+  Time get_congestion_time() const { return congestion_time_; }
   /// Returns when the access node last showed that it receives this leader's messages.
   Time get_last_reply_time() const { return std::max(last_reply_time_, last_offer_reply_time_); }
 
@@ -95,6 +97,8 @@ class NodeSession {
   AccessNodeId node_;
   std::uint64_t& session_counter_;
   Time late_reply_time_ = Time::min();
+  Time lateness_start_ = infinite_time;  ///< Since when every reply has been late.
+  Time congestion_time_ = Time::min();
   Time ranking_time_;
   std::vector<GatewayId> ranked_gateways_;  ///< A prefix of the ranking, extended on demand.
   std::size_t alternative_gateway_index_ = 0;

@@ -78,12 +78,12 @@ void SessionTable::send_plans(scheduler::PassNumber pass, Epoch plan_epoch, bool
 }
 
 /// A handover reads all leases back. Under congestion that makes other leaders lose access nodes,
-/// so a leader stays if it gets late replies, or has just taken over a large region.
+/// so a leader stays if it gets only late replies, or has just taken over a large region.
 bool SessionTable::is_handover_harmful(Time now) const {
   std::size_t late_count = 0;
   bool has_recent_reply = false;
   for (const auto& [node, entry] : sessions_) {
-    late_count += entry.session.get_late_reply_time() > now - congestion_lifetime;
+    late_count += entry.session.get_congestion_time() > now - congestion_lifetime;
     has_recent_reply |= entry.session.get_last_reply_time() > now - recent_reply_age;
   }
   const Duration min_tenure = has_recent_reply ? min_large_tenure : min_isolated_tenure;

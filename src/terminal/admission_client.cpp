@@ -157,6 +157,7 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
 void AdmissionClient::finish_release(Terminal& terminal) {
   finish_request(terminal.admission, Phase::released, infinite_time);
   terminal.admission.is_bound = false;
+  terminal.admission.may_be_admitted = false;
   changes_.mark_changed(terminal.user);
   if (std::exchange(terminal.admission.has_queued_request, false)) start_request(terminal);
 }
@@ -276,10 +277,8 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
 bool AdmissionClient::is_request_overdue(const Terminal& terminal) const {
   const AdmissionState& admission = terminal.admission;
   // A `commit_timeout` could contradict an acknowledgement from before a restart.
-  const bool accepts_timeout =
-      admission.has_queued_request ||
-      (terminal.is_active() && (admission.is_changing || !admission.may_be_admitted));
-  return accepts_timeout && clock_.get_time() >= admission.first_transmission + overdue_request_age;
+  return (admission.has_queued_request || terminal.is_active()) &&
+         clock_.get_time() >= admission.first_transmission + overdue_request_age;
 }
 
 void AdmissionClient::schedule_token_renewal(Terminal& terminal) {
@@ -334,8 +333,9 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       answer.reason = admission.reason;
     }
   }
-  const bool is_postponement =
-      admission.is_changing && answer.reason == AdmissionReason::commit_timeout;
+  // A timeout is no refusal for a user that is admitted, or can have been before a restart.
+  const bool is_postponement = (admission.is_changing || admission.may_be_admitted) &&
+                               answer.reason == AdmissionReason::commit_timeout;
   if ((is_applicable || is_interim) && is_decision && !is_postponement) {
     if (!terminal.is_admitted() || admission.reason != answer.reason)
       changes_.mark_changed(terminal.user);
@@ -359,7 +359,10 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       break;
     case AnswerKind::refused:
       record_answer(answer, is_postponement ? AdmissionEvent::postponed : AdmissionEvent::refused);
-      if (is_applicable && answer.reason == AdmissionReason::commit_timeout) {
+      if (is_applicable && is_postponement && !admission.is_changing) {
+        // A retry delay would postpone the return of a lost acknowledgement.
+        admission.first_transmission = clock_.get_time();
+      } else if (is_applicable && answer.reason == AdmissionReason::commit_timeout) {
         postpone_request(admission, clock_.get_time() + answer.retry_after_ms * 1ms);
       } else if (is_applicable) {
         finish_request(admission, Phase::refused, clock_.get_time() + answer.retry_after_ms * 1ms);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
@@ -44,6 +45,7 @@ std::uint64_t get_rate_bps(const Grant& grant) {
 /// Returns a number of epochs for which `beams`, which support `cqi` now, continue to.
 /// The signal of a pass has one maximum, so it suffices to test the end of an interval.
 Epoch LinkAssessor::find_horizon(const Link& link, BeamMask beams, Cqi cqi) const {
+  const bool checks_intervals = link.grant.floor.unit_count > 0 || cqi < dip_tolerant_cqi;
   for (const Epoch horizon : horizon_epochs) {
     const Epoch test_epoch = get_test_epoch(clock_.get_current_epoch(), horizon);
     const auto works_in = [&](Epoch epoch) {
@@ -52,7 +54,7 @@ Epoch LinkAssessor::find_horizon(const Link& link, BeamMask beams, Cqi cqi) cons
     bool is_working = works_in(test_epoch);
     // A penalty can make a rising signal dip. Leaders foresee that, but a floor must not need them.
     for (Epoch epoch = get_interval_start(test_epoch);
-         is_working && link.grant.floor.unit_count > 0 && epoch > clock_.get_current_epoch();
+         is_working && checks_intervals && epoch > clock_.get_current_epoch();
          epoch -= avoidance_interval_epochs) {
       is_working = works_in(epoch);
     }
@@ -62,8 +64,19 @@ Epoch LinkAssessor::find_horizon(const Link& link, BeamMask beams, Cqi cqi) cons
 }
 
 Epoch LinkAssessor::find_signal_horizon(const Link& link) const {
-  const Cqi cqi = radio_.get_cqi(link.grant.user, link.node, all_beams, clock_.get_current_epoch());
-  return cqi < dip_tolerant_cqi ? 1 : find_horizon(link, all_beams, dip_tolerant_cqi);
+  const UserId user = link.grant.user;
+  const Epoch epoch = clock_.get_current_epoch();
+  const Cqi cqi = radio_.get_cqi(user, link.node, all_beams, epoch);
+  if (cqi >= dip_tolerant_cqi) return find_horizon(link, all_beams, dip_tolerant_cqi);
+  // A weak signal lasts as long as that of one beam, so rain causes no review in every epoch.
+  Epoch horizon = 1;
+  for (unsigned mask = cqi > 0 ? radio_.get_beams(user, link.node, epoch) : 0; mask != 0;
+       mask &= mask - 1) {
+    const BeamMask beam = to_beam_mask(std::countr_zero(mask));
+    if (radio_.get_cqi(user, link.node, beam, epoch) > 0)
+      horizon = std::max(horizon, find_horizon(link, beam, 1));
+  }
+  return horizon;
 }
 
 /// Adds a held link with units. Returns the number of epochs for which the result is valid.

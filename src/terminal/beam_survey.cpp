@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/container_hash/hash.hpp>
 
 #include "core/timing.hpp"
 #include "radio/link_budget.hpp"
@@ -37,6 +38,15 @@ bool BeamSurvey::select_visible_beams(const Terminal& terminal) {
     is_complete &= !rooms_.refresh_room(beam.node, beam.beam, terminal.admission.region);
   }
   return is_complete;
+}
+
+std::size_t BeamSurvey::hash_cells() const {
+  std::size_t hash = 0;
+  for (const BeamOption& beam : beams_) {
+    if (!network_.is_satellite(beam.node))
+      boost::hash_combine(hash, std::pair(beam.node, beam.cqi));
+  }
+  return hash;
 }
 
 void BeamSurvey::note_waiter(const FloorNeed& need) {

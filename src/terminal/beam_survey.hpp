@@ -6,14 +6,16 @@
 #include "terminal/node_table.hpp"
 #include "terminal/radio.hpp"
 #include "terminal/room_cache.hpp"
+#include "topology/network.hpp"
 
 namespace skylease::terminal {
 
 /// Lists the beams on which one terminal at a time could claim units.
 class BeamSurvey {
  public:
-  BeamSurvey(const HostClock& clock, Radio& radio, const NodeTable& nodes, RoomCache& rooms)
-      : clock_(clock), radio_(radio), nodes_(nodes), rooms_(rooms) {}
+  BeamSurvey(const Network& network, const HostClock& clock, Radio& radio, const NodeTable& nodes,
+             RoomCache& rooms)
+      : network_(network), clock_(clock), radio_(radio), nodes_(nodes), rooms_(rooms) {}
 
   /// Selects the beams of the terminal's held links. It sends no query.
   void select_linked_beams(const Terminal& terminal);
@@ -30,11 +32,14 @@ class BeamSurvey {
   /// Until `time`, no survey completes, because a claim could duplicate a floor that no map shows
   /// yet.
   void suspend_until(Time time) { resume_time_ = time; }
+  /// Hashes the selected cells with their CQIs, which differ within a tile.
+  std::size_t hash_cells() const;
   bool has_beams() const { return !beams_.empty(); }
 
  private:
   void add_beams(const Terminal& terminal, AccessNodeId node);
 
+  const Network& network_;
   const HostClock& clock_;
   Radio& radio_;
   const NodeTable& nodes_;

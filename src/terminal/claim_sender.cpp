@@ -172,8 +172,10 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     erase_notice();
     states_[result.user].notices.push_back(
         {node, result.kept_units, reply.epoch() + result.delay_epochs});
-    if (result.kept_units < units_per_beam)
+    if (result.kept_units < units_per_beam) {
       states_[result.user].preemption_epoch = reply.epoch() + result.delay_epochs;
+      reviews_.note_preemption(result.user, reply.epoch() + result.delay_epochs);
+    }
     return reviews_.request_review(result.user, Priority::urgent);
   }
   const auto stored = states_.find(result.user);
@@ -182,8 +184,10 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // The node repeats a notice that still holds after the claim.
     const bool is_guaranteed = result.outcome == ClaimOutcome::guaranteed;
-    if (pending.guaranteed_epoch && result.outcome == ClaimOutcome::full)
+    if (pending.guaranteed_epoch && result.outcome == ClaimOutcome::full) {
       stored->second.preemption_epoch = reply.epoch();
+      reviews_.note_preemption(result.user, reply.epoch());
+    }
     pending.guaranteed_epoch = is_guaranteed ? std::optional(reply.epoch()) : std::nullopt;
     pending.is_granted = is_guaranteed || result.outcome == ClaimOutcome::granted;
     if (pending.is_granted) erase_notice();

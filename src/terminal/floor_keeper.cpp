@@ -180,10 +180,9 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
 }
 
 void FloorKeeper::review_floors(Terminal& terminal) {
-  if (!terminal.is_admitted() || terminal.admission.terms.min_rate_bps == 0) {
-    searcher_.update_search(terminal, false);
-    return;
-  }
+  const bool has_minimum = terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
+  reviews_.set_has_minimum(terminal.user, has_minimum);
+  if (!has_minimum) return searcher_.end_search(terminal.user);
   if (terminal.has_contended_floor()) admissions_.rank_by_arrival(terminal);
   if (terminal.admission.arrival_epoch > 0 && terminal.get_token()) update_ranks(terminal);
   const ClaimState claims = claims_.update_state(terminal);
@@ -201,7 +200,11 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   } else if (std::ranges::any_of(terminal.links, is_preempted)) {
     claimer_.set_suspended(terminal, true);
   }
-  searcher_.update_search(terminal, !floors.is_served() || !floors.is_secured(false));
+  if (floors.is_served() && floors.is_secured(false)) {
+    searcher_.end_search(terminal.user);
+  } else {
+    searcher_.start_search(terminal, floors);
+  }
 }
 
 }  // namespace skylease::terminal

@@ -3,33 +3,96 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 
+#include "core/random.hpp"
 #include "core/timing.hpp"
 
 namespace skylease::terminal {
 namespace {
 
-std::size_t hash_search(TileId tile, const FloorNeed& need, std::span<const BeamOption> options) {
-  std::size_t hash = boost::hash_value(std::tuple(tile, need.rate_bps, need.max_part_count));
-  for (const BeamOption& option : options) {
-    boost::hash_combine(hash, std::tuple(option.node, option.beam, option.cqi));
-  }
-  return hash;
+/// A waiter repeats its own search up to this much later, because a cell can have been added.
+constexpr Duration max_search_deferral = 1200ms;
+
+/// True if the signals of satellites follow from the tile and the loss, and those of cells are
+/// constant.
+bool has_steady_channel(const Observation& observation) {
+  return !observation.next_tile && !(observation.moving && observation.near_cell);
+}
+
+/// Floors that still serve, but end soon, need one search per map, and fresh rooms for the last.
+Time get_retry_time(const FloorSet& floors, Time now) {
+  if (!floors.is_served() || floors.is_secured(true)) return now;
+  return std::min(get_end_of_maps(now),
+                  floors.get_served_epochs() > 1 ? infinite_time : now + room_lifetime / 2);
+}
+
+std::size_t hash_need(const Terminal& terminal, TileId tile) {
+  const AdmissionState& admission = terminal.admission;
+  return boost::hash_value(
+      std::tuple(tile, admission.region, admission.terms.min_rate_bps, admission.terms.max_links));
 }
 
 }  // namespace
 
-void FloorSearcher::update_search(const Terminal& terminal, bool needs_search) {
-  if (!needs_search && searches_.empty()) return;
-  Search search;
-  if (const auto stored = search_ranks_.find(terminal.user); stored != search_ranks_.end()) {
-    search.unserved_since = searches_.extract(stored->second).mapped().unserved_since;
-    search_ranks_.erase(stored);
+std::optional<std::size_t> FloorSearcher::hash_inputs(const Terminal& terminal,
+                                                      const FloorSet& floors) const {
+  const Observation observation = radio_.get_observation(terminal.user);
+  if (!has_steady_channel(observation) || floors.begin() != floors.end() ||
+      std::ranges::any_of(terminal.links, [](const Link& link) {
+        return link.grant.floor.kind == FloorKind::copy;
+      })) {
+    return std::nullopt;
   }
-  if (!needs_search) return;
+  return boost::hash_value(std::tuple(hash_need(terminal, observation.tile),
+                                      observation.satellite_loss_db, observation.cell_loss_db));
+}
+
+FloorSearcher::Failure FloorSearcher::make_failure(const Terminal& terminal, const FloorSet& floors,
+                                                   std::span<const BeamOption> options) const {
+  const Observation observation = radio_.get_observation(terminal.user);
+  Failure failure{.signature = hash_need(terminal, observation.tile),
+                  .expiry = clock_.get_time() + suspension_timeout};
+  if (!has_steady_channel(observation) || !survey_.has_beams()) {
+    for (const BeamOption& option : options)
+      boost::hash_combine(failure.signature, std::tuple(option.node, option.beam, option.cqi));
+    return failure;
+  }
+  boost::hash_combine(failure.signature, survey_.hash_cells());
+  failure.loss_db = observation.satellite_loss_db;
+  failure.input_hash = hash_inputs(terminal, floors);
+  if (failure.input_hash) {
+    failure.expiry += Duration(mix_bits(to_index(terminal.user)) % max_search_deferral.count());
+  }
+  return failure;
+}
+
+bool FloorSearcher::is_bound_to_fail(const Search& search) const {
+  if (!search.failure || clock_.get_time() >= search.failure->expiry) return false;
+  const auto failed = failed_losses_db_.find(search.failure->signature);
+  return failed != failed_losses_db_.end() && failed->second <= search.failure->loss_db;
+}
+
+void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floors) {
+  const auto [entry, is_new] = searches_.try_emplace(terminal.user);
+  Search& search = entry->second;
+  if (is_new) order_.push_back(&search);
   const Rank rank = terminal.get_rank(FloorKind::confirmed);
-  searches_.emplace(rank, search);
-  search_ranks_.emplace(terminal.user, rank);
+  search.is_sorted &= std::exchange(search.rank, rank) == rank;
+  search.has_ended = false;
+  search.retry_time = initial_time;
+  needs_sorting_ |= !search.is_sorted;
+  if (search.is_sorted && search.failure && search.failure->input_hash &&
+      search.failure->input_hash == hash_inputs(terminal, floors)) {
+    return;
+  }
+  search.failure.reset();
   has_changed_search_ = true;
+}
+
+void FloorSearcher::end_search(UserId user) {
+  const auto entry = searches_.find(user);
+  if (entry == searches_.end()) return;
+  entry->second = {.rank = entry->second.rank, .has_ended = true};
+  needs_sorting_ = true;
 }
 
 std::span<const BeamOption> FloorSearcher::list_options(const Terminal& terminal,
@@ -144,15 +207,19 @@ void FloorSearcher::release_failing_floors(const Terminal& terminal) {
 void FloorSearcher::continue_search(Terminal& terminal, const Rank& rank, Search& search) {
   const Time now = clock_.get_time();
   const FloorSet floors = claimer_.update_floors(terminal);
-  search.signature.reset();
+  const std::optional<Failure> previous_failure = std::exchange(search.failure, std::nullopt);
   search.unserved_since = floors.is_served() ? infinite_time : std::min(search.unserved_since, now);
   if (now - suspension_timeout >= search.unserved_since) claimer_.set_suspended(terminal, true);
   if (!floors.is_secured(false) && terminal.get_token()) {
     const std::optional<FloorParts> parts = choose_parts(terminal, rank, floors, search);
-    if (!parts) return;
+    if (!parts) {
+      search.failure = previous_failure;
+      return;
+    }
     if (admissions_.rank_by_arrival(terminal))
       return reviews_.request_review(terminal.user, Priority::urgent);
     claim_parts(terminal, floors, *parts);
+    search.retry_time = get_retry_time(floors, now);
   }
   if (std::ranges::count(floors, 0, &FloorView::working_epochs) > 0 && !is_between_maps(now))
     release_failing_floors(terminal);
@@ -161,6 +228,7 @@ void FloorSearcher::continue_search(Terminal& terminal, const Rank& rank, Search
       claims_.update_state(terminal).preemption_epoch >= get_last_mapped_epoch(now)) {
     claimer_.set_suspended(terminal, true);
   }
+  if (floors.is_served() && floors.is_secured(false)) end_search(terminal.user);
 }
 
 std::optional<FloorParts> FloorSearcher::choose_parts(Terminal& terminal, const Rank& rank,
@@ -182,8 +250,7 @@ std::optional<FloorParts> FloorSearcher::choose_parts(Terminal& terminal, const 
     if (parts.empty() && !floors.is_secured(true)) parts = find_preempting_floors(need, options);
     if (parts.empty()) {
       claimer_.set_suspended(terminal, true);
-      search.signature = hash_search(terminal.report.tile, need, options);
-      search.signature_expiry = now + suspension_timeout;
+      if (!floors.is_secured(true)) search.failure = make_failure(terminal, floors, options);
       survey_.note_waiter(need);
     }
   }
@@ -193,31 +260,60 @@ std::optional<FloorParts> FloorSearcher::choose_parts(Terminal& terminal, const 
 Time FloorSearcher::get_next_search_time() const {
   if (searches_.empty()) return infinite_time;
   const bool has_changes = has_changed_search_ || searched_revision_ != rooms_.get_revision();
-  return last_search_time_ + (has_changes ? min_search_interval : room_query_interval);
+  // Rounds get at most half of the time, because reviews wait for them.
+  const Duration round_duration = std::min(last_search_time_ - round_start_, room_lifetime / 2);
+  return last_search_time_ +
+         std::max(has_changes ? min_search_interval : room_query_interval, round_duration);
+}
+
+void FloorSearcher::sort_searches() {
+  std::vector<Search*> unsorted;
+  std::erase_if(order_, [&](Search* search) {
+    if (search->is_sorted) return false;
+    if (search->has_ended) {
+      searches_.erase(UserId{search->rank.user});
+    } else {
+      search->is_sorted = true;
+      unsorted.push_back(search);
+    }
+    return true;
+  });
+  std::ranges::sort(unsorted, std::greater{}, &Search::rank);
+  const auto middle = order_.insert(order_.end(), unsorted.begin(), unsorted.end());
+  std::ranges::inplace_merge(order_, middle, std::greater{}, &Search::rank);
+}
+
+void FloorSearcher::start_round() {
+  if (std::exchange(needs_sorting_, false)) sort_searches();
+  round_start_ = clock_.read_precise_time();
+  round_size_ = order_.size();
+  next_index_ = 0;
+  failed_losses_db_.clear();
+  has_changed_search_ = false;
+  searched_revision_ = rooms_.get_revision();
 }
 
 void FloorSearcher::run_searches() {
   if (!is_searching()) {
     if (clock_.get_time() < get_next_search_time()) return;
-    failed_signatures_.clear();
-    has_changed_search_ = false;
-    searched_revision_ = rooms_.get_revision();
+    start_round();
   }
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
-  auto next = next_search_rank_ ? searches_.lower_bound(*next_search_rank_) : searches_.begin();
-  while (next != searches_.end()) {
-    auto& [rank, search] = *next++;
-    if (search.signature && clock_.get_time() < search.signature_expiry &&
-        failed_signatures_.contains(*search.signature)) {
+  while (is_searching()) {
+    Search& search = *order_[next_index_++];
+    if (search.has_ended || clock_.get_time() < search.retry_time || is_bound_to_fail(search))
       continue;
-    }
-    Terminal& terminal = terminals_.get_terminal(rank.user);
+    Terminal& terminal = terminals_.get_terminal(search.rank.user);
     if (!terminal.is_admitted() || terminal.admission.terms.min_rate_bps == 0) continue;
-    continue_search(terminal, rank, search);
-    if (search.signature) failed_signatures_.insert(*search.signature);
+    ++search_count_;
+    continue_search(terminal, search.rank, search);
+    if (const std::optional<Failure>& failure = search.failure) {
+      float& loss_db =
+          failed_losses_db_.try_emplace(failure->signature, failure->loss_db).first->second;
+      loss_db = std::min(loss_db, failure->loss_db);
+    }
     if (clock_.read_precise_time() >= slice_end) break;
   }
-  next_search_rank_ = next == searches_.end() ? std::nullopt : std::optional(next->first);
   last_search_time_ = clock_.read_precise_time();
 }
 

@@ -1,6 +1,8 @@
 #include "terminal/link_table.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <boost/range/adaptor/indirected.hpp>
 #include <utility>
 
 #include "core/hash_tables.hpp"
@@ -96,7 +98,7 @@ LinkTable::RetentionRank LinkTable::get_retention_rank(const Terminal& terminal,
   const Grant& grant = link.grant;
   const std::uint32_t floor_bps = grant.floor.unit_count * get_unit_rate_bps(grant.cqi);
   return {classify_link(terminal, link), std::min(floor_bps, terminal.admission.terms.min_rate_bps),
-          (floor_bps > 0 || !link.has_units()) && grant.origin != GrantOrigin::restore};
+          grant.origin != GrantOrigin::restore};
 }
 
 /// Returns the oldest link of the lowest rank. The terminal holds at least one link.
@@ -144,6 +146,9 @@ void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
     const bool is_lost = evicted.has_units() && nodes_.get_node(evicted.node).map_overdue &&
                          !congestion_.is_congested();
     nodes_.get_node(evicted.node).removals.emplace_back(clock_.get_time(), terminal.user);
+    // `can_adopt` judges the next epoch, also at the very start of the current one.
+    if (evicted.has_units())
+      link.start_epoch = std::max(link.start_epoch, clock_.get_current_epoch() + 1);
     end_link(terminal, evicted, is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit,
              link.start_epoch);
   }
@@ -175,6 +180,7 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
   if (map.epoch <= link.version) return discard_grant(map, std::move(grant), term);
   reviews_.request_review(terminal.user, Priority::routine);
 
+  if (grant.floor.preempted) reviews_.note_preemption(terminal.user, map.epoch);
   recorder_.record_discarded_renewal(terminal, link, map.epoch);
   const LinkEndReason end_reason = find_end_reason(terminal, link);
   if (link.held && end_reason != LinkEndReason::none) drop_link(terminal, link, end_reason);
@@ -267,8 +273,17 @@ void LinkTable::recover_removed_links(NodeState& node) {
 }
 
 void LinkTable::register_waiting_links(Terminal& terminal) {
+  boost::container::small_vector<const Link*, max_links_per_user> waiting_links;
   for (const Link& link : terminal.links) {
-    if (!link.held && can_adopt(terminal, link, false) &&
+    if (!link.held) waiting_links.push_back(&link);
+  }
+  // The first floor that is adopted cannot be evicted, so a free slot must go to the best one.
+  std::ranges::stable_sort(waiting_links, std::greater{}, [&](const Link* link) {
+    return std::pair(get_retention_rank(terminal, *link),
+                     -nodes_.get_node(link->node).resumption_time);
+  });
+  for (const Link& link : waiting_links | boost::adaptors::indirected) {
+    if (can_adopt(terminal, link, false) &&
         find_end_reason(terminal, link) == LinkEndReason::none) {
       NodeState& node = nodes_.get_node(link.node);
       if (link.has_units() && link.version_recorded &&

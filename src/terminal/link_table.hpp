@@ -70,8 +70,8 @@ class LinkTable {
     expiring_floor,
     floor
   };
-  /// The class, then the part of the minimum that the link carries, then whether it is a
-  /// planned floor or standby. No leader adopts a claimed standby, so it must yield its slot.
+  /// The class, then the part of the minimum that the link carries, then whether it is planned.
+  /// A claim that no leader adopts must yield its slot to the plan.
   using RetentionRank = std::tuple<LinkClass, std::uint64_t, bool>;
 
   void end_link(Terminal& terminal, Link& link, LinkEndReason reason, Epoch end_epoch);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "terminal/terminal.hpp"
 #include "terminal/timer_wheel.hpp"
@@ -28,19 +30,34 @@ class ReviewQueue {
       schedule_review(user, timers_.get_next_tick());
     }
   }
-  /// Removes and returns the user that became due first.
+  /// Minimums get half of the reviews during a backlog, however many other users are due.
+  void set_has_minimum(UserId user, bool has_minimum) {
+    timers_.set_priority(users_.get_index(user), has_minimum);
+  }
+  /// Removes and returns the minimum or the other user that became due first.
   std::optional<UserId> pop_due_user(Time now) {
     const std::optional<std::uint32_t> index = timers_.pop_expired(now);
     return index ? std::optional(users_.get_user(*index)) : std::nullopt;
   }
 
+  /// Notes that a floor of `user` can lose units in `epoch`. A backlog must not delay its notice.
+  void note_preemption(UserId user, Epoch epoch) { preempted_users_[epoch].push_back(user); }
+  /// Removes and returns the users of one noted epoch up to `last_epoch`.
+  std::vector<UserId> take_preempted_users(Epoch last_epoch) {
+    const auto first = preempted_users_.begin();
+    if (first == preempted_users_.end() || first->first > last_epoch) return {};
+    return std::move(preempted_users_.extract(first).mapped());
+  }
+
   void prefetch_user(UserId user) const { timers_.prefetch_timer(users_.get_index(user)); }
   bool has_backlog() const { return timers_.has_backlog(); }
+  bool has_due_minimums() const { return timers_.has_priority_backlog(); }
   Time get_next_tick() const { return timers_.get_next_tick(); }
 
  private:
   UserRange users_;
   TimerWheel timers_;
+  std::map<Epoch, std::vector<UserId>> preempted_users_;
 };
 
 }  // namespace skylease::terminal

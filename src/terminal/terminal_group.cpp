@@ -12,6 +12,8 @@ namespace skylease::terminal {
 namespace {
 
 constexpr int reviews_per_prefetch = 16;
+/// Searches wait at most this long for a backlog of the reviews of minimums.
+constexpr Duration max_search_delay = 2 * room_query_interval;
 
 ServiceReview make_service_review(Radio& radio, const Terminal& terminal,
                                   const Assessment& assessment, Epoch epoch) {
@@ -74,10 +76,10 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
               UplinkRouter(network, clock_, radio, nodes_, context.draw_random(),
                            options.tunables.load_limits.uplink_probes)),
       rooms_(clock_),
-      survey_(clock_, radio, nodes_, rooms_),
+      survey_(network, clock_, radio, nodes_, rooms_),
       claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
       floor_claimer_(clock_, radio, nodes_, admissions_, claims_),
-      floor_searcher_(clock_, terminals_, reviews_, admissions_, rooms_, survey_, claims_,
+      floor_searcher_(clock_, radio, terminals_, reviews_, admissions_, rooms_, survey_, claims_,
                       floor_claimer_),
       floors_(clock_, radio, nodes_, reviews_, admissions_, claims_, floor_claimer_,
               floor_searcher_),
@@ -301,8 +303,23 @@ void TerminalGroup::review_terminals() {
   if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(review_slice_pause);
 }
 
+void TerminalGroup::suspend_preempted_users() {
+  if (is_between_maps(clock_.get_time())) return;
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
+  terminals_.visit_terminals(reviews_.take_preempted_users(epoch), [&](Terminal& terminal) {
+    if (terminal.is_admitted() && !terminal.admission.suspended &&
+        assessor_.assess_links(terminal).working_rate_bps < terminal.admission.terms.min_rate_bps) {
+      floor_claimer_.set_suspended(terminal, true);
+      reviews_.request_review(terminal.user, Priority::routine);
+    }
+  });
+}
+
 void TerminalGroup::run_searches() {
-  floor_searcher_.run_searches();
+  // A review confirms an offered floor, which the search of a lower rank could otherwise preempt.
+  if (!reviews_.has_due_minimums()) search_deadline_ = clock_.get_time() + max_search_delay;
+  if (!reviews_.has_due_minimums() || clock_.get_time() >= search_deadline_)
+    floor_searcher_.run_searches();
   claims_.flush_requests();
   for (const UserId user : floor_claimer_.take_suspended_users()) {
     if (review_observer_) review_observer_(terminals_.get_terminal(user));
@@ -315,7 +332,8 @@ void TerminalGroup::handle_timer() {
   next_tick_ = get_next_multiple(clock_.get_time(), TimerWheel::tick_duration);
   maps_.handle_timer();
   if (clock_.get_time() >= maps_.get_detection_start()) beacons_.handle_timer();
-  if (floor_searcher_.is_searching()) return run_searches();
+  suspend_preempted_users();
+  if (floor_searcher_.is_searching()) return review_terminals();
   if (congestion_.yields_to_maps()) return;
   if (clock_.get_time() >= next_review_slice_) review_terminals();
   uplink_.handle_timer();
@@ -407,6 +425,7 @@ Metrics TerminalGroup::get_metrics() const {
                      {"min_rate_users_served", served_count},
                      {"recent_removals", nodes_.count_removals()},
                      {"reviews_total", review_count_},
+                     {"searches_total", floor_searcher_.get_search_count()},
                      {"restores_total", claims_.get_claim_count()},
                      {"suspensions_total", floor_claimer_.get_suspension_count()},
                      {"lost_links_total", recoveries_.get_lost_link_count()},

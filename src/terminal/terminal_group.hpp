@@ -129,6 +129,8 @@ class TerminalGroup : public Node {
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
   void observe_term(RegionId region, Term term);
   void review_terminals();
+  /// Records the notices that are due, ahead of any backlog of reviews and searches.
+  void suspend_preempted_users();
   void run_searches();
   void update_demand(Terminal& terminal);
   void review_terminal(Terminal& terminal);
@@ -166,6 +168,7 @@ class TerminalGroup : public Node {
   ServiceMeter service_meter_;
   std::function<void(const Terminal&)> review_observer_;
   std::vector<Term> terms_;  ///< The highest seen, by region.
+  Time search_deadline_ = initial_time;
   Time next_review_slice_;
   Time last_idle_time_ = clock_.get_time();  ///< When a slice last left no backlog.
   Time next_tick_;                           ///< The first tick after the last timer call.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -29,11 +30,14 @@ class TimerWheel {
   void schedule_timer(std::uint32_t index, Time deadline);
   /// Makes the timer expire without waiting for a tick.
   void expire_timer(std::uint32_t index) { schedule_timer(index, tick_ * tick_duration); }
-  /// Clears and returns the timer that expired first.
+  /// Expired timers with priority have their own queue, so a backlog of others does not delay them.
+  void set_priority(std::uint32_t index, bool has_priority) { priorities_[index] = has_priority; }
+  /// Clears and returns the timer that expired first, from each of the two queues in turn.
   std::optional<std::uint32_t> pop_expired(Time now);
 
   void prefetch_timer(std::uint32_t index) const { prefetch_object(deadline_ticks_[index]); }
-  bool has_backlog() const { return !expired_.empty(); }
+  bool has_backlog() const { return !expired_[0].empty() || !expired_[1].empty(); }
+  bool has_priority_backlog() const { return !expired_[1].empty(); }
   Time get_next_tick() const { return (tick_ + 1) * tick_duration; }
 
  private:
@@ -43,7 +47,9 @@ class TimerWheel {
   std::vector<std::int64_t> deadline_ticks_;
   /// An entry is obsolete if its tick is not the one in `deadline_ticks_`.
   std::vector<std::vector<std::uint32_t>> slots_;
-  std::deque<std::uint32_t> expired_;
+  std::vector<bool> priorities_;
+  std::array<std::deque<std::uint32_t>, 2> expired_;  ///< By priority.
+  bool last_priority_ = false;                        ///< Of the last timer that was returned.
 };
 
 }  // namespace skylease::terminal

@@ -228,8 +228,10 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   batch.byte_count += request ? append_row(*batch.rows.mutable_requests(), *request)
                               : append_row(*batch.rows.mutable_reports(), report);
   if (request && admissions_.is_request_overdue(terminal)) {
-    batch.byte_count += append_row(
-        batch.overdue_rows, OverdueRequest{terminal.user, request->sequence, request->keeps_terms});
+    // After a restart the request has a new sequence number, which no ledger has yet.
+    const bool is_committed = request->keeps_terms && !terminal.admission.may_be_admitted;
+    batch.byte_count += append_row(batch.overdue_rows,
+                                   OverdueRequest{terminal.user, request->sequence, is_committed});
     batch.is_urgent = true;
   }
   if (batch.byte_count < row_budget_bytes) return;

@@ -52,6 +52,14 @@ TEST_F(ClaimTest, IsServedFromTheNextMapAndCanBeReleased) {
   EXPECT_EQ(get_units(0), 0);
 }
 
+TEST_F(ClaimTest, ShareThatEqualsItsLeaseNeedsNoPlanForItsAdoption) {
+  send_claim(make_claim(1, 0, 10'000));
+  run_for(200ms);
+  EXPECT_EQ(get_grant(1).origin, GrantOrigin::restore);
+  run_for(1s);
+  EXPECT_EQ(get_grant(1).origin, GrantOrigin::plan);
+}
+
 TEST_F(ClaimTest, IsGrantedUnderTheNewTermAfterAFence) {
   open_session(successor);
   send_claim(make_claim(0, 30, 30));

@@ -84,9 +84,12 @@ TEST_F(CustomerRequestTest, RequestsThatReplaceEachOtherBecomeOverdue) {
 
 TEST_F(CustomerRequestTest, MoveThatIsReplacedWithinItsEpochSuspendsNothing) {
   const std::uint32_t user = admit_terminal(west);
-  run_for(get_epoch_start(get_epoch(cluster.get_time()) + 1) - cluster.get_time());
-  change_terminal(user, {make_move(east)});
-  run_for(80ms);
+  const Epoch epoch = get_epoch(cluster.get_time()) + 1;
+  run_for(get_epoch_start(epoch) + 10ms - cluster.get_time());
+  // A satellite that covers both positions would take over the minimum, and hide the prediction.
+  change_terminal(user, {make_move(uncovered)});
+  ASSERT_LT(cluster.get_time(), get_epoch_start(epoch) + 85ms);
+  run_for(get_epoch_start(epoch) + 85ms - cluster.get_time());
   change_terminal(user, {make_move(west)});
   run_for(1s);
   EXPECT_EQ(get_node(customer_host).get_metrics().at("suspensions_total"), 0);

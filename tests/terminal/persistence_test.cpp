@@ -73,6 +73,19 @@ TEST_F(Restart, ReleasesAnUnsavedRequestInTheRegionOfTheArrival) {
   EXPECT_TRUE(requests.at(0).row.release);
 }
 
+TEST_F(Restart, UndecidedRequestGetsATimeoutThatIsNoRefusal) {
+  group.assume_request(user, {}, second_region_tile);
+  group.complete_restart();
+  run_until(2500ms);
+  const std::uint32_t sequence = requests.back().row.sequence;
+  send_answer({user, sequence, AnswerKind::refused, AdmissionReason::commit_timeout, {}, 2000});
+  EXPECT_EQ(context.admissions.back().event, AdmissionEvent::postponed);
+  EXPECT_FALSE(group.get_terminal(user).is_refused());
+  requests.clear();
+  run_until(3s);
+  EXPECT_EQ(requests.at(0).row.sequence, sequence);
+}
+
 TEST_F(Restart, JoinsNoSessionThatBeganBeforeIt) {
   run_until(get_map_time(5));
   sessions[0].make_map(5, {});

@@ -14,5 +14,26 @@ TEST_F(StandbyTest, PlannedStandbyReplacesAClaimedOneInTheOnlySlot) {
   EXPECT_THAT(claims, testing::Contains(IsClaim(0, ClaimKind::release)));
 }
 
+TEST_F(StandbyTest, PlannedUnitsReplaceAClaimedShareInTheOnlySlot) {
+  admit_user({.max_links = 1}, 1'000'000);
+  send_map(1, 1, {{make_grant()}});
+  Grant share = make_grant();
+  share.origin = GrantOrigin::restore;
+  send_map(0, 1, {{share}});
+  renew_links({0, 1}, 2, 4);
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{1});
+}
+
+TEST_F(StandbyTest, FreedSlotGoesToTheBestWaitingFloor) {
+  constexpr std::uint32_t min_rate_bps = 2'000'000;
+  admit_user({.min_rate_bps = min_rate_bps, .max_links = 1});
+  const Floor floor = make_floor(min_rate_bps);
+  send_map(0, 1, {{make_floor_grant(floor)}});
+  send_map(1, 1, {{make_floor_grant(floor, GrantOrigin::restore)}});
+  send_map(2, 1, {{make_floor_grant(floor)}});
+  send_map(0, 2, {.removed_users = {user}});
+  EXPECT_EQ(group.get_links(user).at(0).node, AccessNodeId{2});
+}
+
 }  // namespace
 }  // namespace skylease::terminal

@@ -1,0 +1,23 @@
+# Waiting minimums saturated their host
+
+**Found by** an independent model tester. Rain over 26,500 minimums of 16 kbit/s on one host left about 14,000 waiting. The host used
+a whole core, and the run had `unserved_minimum` and `displaced_minimum`. The simulator charges nothing for computation, and passed.
+
+**Cause.** The missing invariant is that a waiter causes bounded work while its inputs do not change.
+
+| Work | Fix |
+|---|---|
+| A link below CQI 4 was reviewed in every epoch | Its horizon follows from its best single beam |
+| Every review made a failed search run again | It runs again if the tile, loss, terms or floors change, or after 0.3 to 1.5 s |
+| A failure ruled out only searches with equal CQIs | It rules out lower ranks with no lower loss |
+| Served terminals searched in every round | A secured search ends. One that waits for its last epoch runs once per map |
+| No review ran during a round, so offers stayed unconfirmed and notices were late | Slices alternate, and notices precede both |
+
+**Result.** The bug is only partly fixed. With other jobs on the machine, the host's load in the tester's scenario fell from 0.92 to
+0.47 cores, and violations from 9,393 and 964 to 145 and 257, before slices alternated. A variant of it had 417 and 1, and 560 and 278, in two runs of the final
+code. The first searches of the rain still take about 0.7 s. The remaining examples of `unserved_minimum` count other waiters' first
+units as spare, in addition to the epochs of that onset.
+
+**Failed attempt.** Letting searches wait up to 200 ms for reviews gave 3,704 `unserved_minimum` in one run. They wait 40 ms.
+
+**Test.** `BacklogTest`. `known_issues/test_rain_shortage.py` shows what remains.
