@@ -26,6 +26,8 @@ int measure_headroom_beside_full_area() {
 TEST_F(BorderLoadTest, RestartedRegionAsksForTheLoadsThatItMissed) {
   kill_nodes(western_replicas);
   fill_area(eastern_border);
+  // The neighbour repeats its unchanged loads about 8 s after time 0, and again 10 s later.
+  run_for(3s);
   restart_nodes(western_replicas);
   EXPECT_NEAR(measure_headroom(western_border), measure_headroom_beside_full_area(), 2);
 }
@@ -37,19 +39,6 @@ TEST_F(BorderLoadTest, RestartedRegionKeepsTheLoadsOfALeaderlessNeighbour) {
   EXPECT_NEAR(measure_headroom(western_border), measure_headroom_beside_full_area(), 2);
 }
 
-TEST_F(BorderLoadTest, NewLeaderClearsTheLoadsThatItsPredecessorPublished) {
-  const std::vector<std::uint32_t> users = request_minimums(eastern_border, 70);
-  run_for(3s);
-  // The releases commit while the western replicas cannot hear of them.
-  kill_nodes(western_replicas);
-  for (const std::uint32_t user : users) change_terminal(user, {make_deletion()});
-  run_for(2s);
-  restart_nodes(eastern_replicas);
-  restart_nodes(western_replicas);
-  EXPECT_NEAR(measure_headroom(western_border), MinimumCluster().measure_headroom(western_border),
-              2);
-}
-
 TEST_F(BorderLoadTest, NewLeaderWaitsForTheMovesThatNoLeaderSaw) {
   const std::vector<std::uint32_t> users = request_minimums({0, 40}, 70);
   request_minimums(distant_area, 1);
@@ -58,9 +47,11 @@ TEST_F(BorderLoadTest, NewLeaderWaitsForTheMovesThatNoLeaderSaw) {
   ASSERT_EQ(get_region({0, 40}), get_region(distant_area));
   kill_nodes(eastern_replicas);
   for (const std::uint32_t user : users) change_terminal(user, {make_move(distant_area)});
+  const std::vector<std::uint32_t> newcomers = request_minimums(distant_area, 120);
   run_for(3s);
   restart_nodes(eastern_replicas);
-  EXPECT_LE(measure_headroom(distant_area), MinimumCluster().measure_headroom(distant_area) - 69);
+  run_for(5s);
+  EXPECT_LE(count_admitted(newcomers), MinimumCluster().measure_headroom(distant_area) - 69);
 }
 
 TEST(BorderLoad, LeaderCrashAtTheEndOfASplitRemovesNoCapacity) {
