@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
 #include "runtime/directories/cluster_directory.hpp"
+#include "runtime/service/element_catalog.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -70,6 +71,7 @@ void run_apply(const ApplyArguments& arguments) {
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
   const Network network = directory.read_network();
   const NetworkChanges changes = update_scenario(scenario, network, update, now);
+  runtime::extend_element_catalog(directory, changes.listed_catalog_ids);
   if (scenario.revision != network.revision) {
     fmt::print(stderr, "reloading the network in all nodes\n");
     client.update_network(scenario, update.first_epoch);

@@ -23,10 +23,14 @@ constexpr Duration superseded_orbit_retention = 1h;
 constexpr double min_move_km = 0.02;
 
 std::vector<ElementRecord> read_usable_sets(const NetworkUpdate& update, UtcTime time,
-                                            std::vector<SkippedRecord>& skipped) {
+                                            NetworkChanges& changes) {
+  std::vector<SkippedRecord>& skipped = changes.skipped_records;
   std::vector<ElementRecord> records;
-  for (const std::filesystem::path& path : update.element_files)
-    std::ranges::move(read_element_file(path, skipped), std::back_inserter(records));
+  for (const std::filesystem::path& path : update.element_files) {
+    std::vector<ElementRecord> file_records = read_element_file(path, skipped);
+    changes.listed_catalog_ids.push_back(list_catalog_ids(file_records));
+    std::ranges::move(file_records, std::back_inserter(records));
+  }
   SetSelector selector(time);
   selector.add_sets(records);
   return remove_duplicate_sets(
@@ -194,7 +198,7 @@ class ScenarioUpdater {
     NodeList satellites(scenario_.satellites, changes_.added_satellites, satellite_matches_, epoch_,
                         get_epoch(now_), revision_);
     for (const ElementRecord& record :
-         read_usable_sets(update_, scenario_.run.start + time_, changes_.skipped_records)) {
+         read_usable_sets(update_, scenario_.run.start + time_, changes_)) {
       const std::string name = std::to_string(record.elements.catalog_id);
       if (const auto reason =
               update_satellite(satellites, {name, record.elements}, update_.adds_satellites)) {
@@ -378,6 +382,12 @@ class ScenarioUpdater {
 
 }  // namespace
 
+CatalogIds list_catalog_ids(const std::vector<ElementRecord>& records) {
+  CatalogIds ids;
+  for (const ElementRecord& record : records) ids.insert(record.elements.catalog_id);
+  return ids;
+}
+
 void check_update_epoch(Epoch first_epoch, Time now) {
   const Epoch min_epoch = get_epoch(now + min_update_lead);
   const Epoch max_epoch = get_epoch(now + std::chrono::years(1));
@@ -391,7 +401,10 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   check_update_epoch(update.first_epoch, now);
   const Scenario original = scenario;
   NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
-  if (scenario == original) return {.skipped_records = std::move(changes.skipped_records)};
+  if (scenario == original) {
+    return {.skipped_records = std::move(changes.skipped_records),
+            .listed_catalog_ids = std::move(changes.listed_catalog_ids)};
+  }
   ++scenario.revision;
   return changes;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,10 @@ struct NetworkUpdate {
   SelectorList retired_nodes;  ///< Patterns of the satellites and cells before the update.
 };
 
+using CatalogIds = std::set<std::uint64_t>;
+
+CatalogIds list_catalog_ids(const std::vector<ElementRecord>& records);
+
 struct NetworkChanges {
   std::vector<std::string> updated_satellites;
   /// The greatest distance between a satellite's old and new position at the first epoch.
@@ -42,6 +47,7 @@ struct NetworkChanges {
   std::vector<std::string> retired_satellites;
   std::vector<std::string> retired_cells;
   std::vector<SkippedRecord> skipped_records;
+  std::vector<CatalogIds> listed_catalog_ids;  ///< By element file, including skipped records.
 };
 
 /// Throws InputError unless `first_epoch` is at least `min_update_lead`, and at most a year, ahead.

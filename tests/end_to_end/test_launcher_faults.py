@@ -181,6 +181,21 @@ def test_recover_keeps_a_linked_data_directory(cluster, tmp_path):
     assert archived_log.read_bytes() == log
 
 
+def test_up_refuses_other_satellites_after_an_orbit_update(cluster, tmp_path):
+    # The applied files lack satellites, or have unknown ones.
+    for count in (SATELLITE_COUNT - 2, SATELLITE_COUNT + 1):
+        cluster.run_command("apply", "--elements", write_ring(tmp_path / "update.csv", 0.1, count))
+    cluster.run_command("down")
+    write_ring(tmp_path / "ring.csv", 0.1, SATELLITE_COUNT - 1)
+    assert f"satellite {SATELLITE_COUNT} has no" in cluster.read_error("up", tmp_path / "ring.toml")
+    write_ring(tmp_path / "ring.csv", 0.1, SATELLITE_COUNT + 2)
+    assert f"{SATELLITE_COUNT + 2} is new" in cluster.read_error("up", tmp_path / "ring.toml")
+    for count in (SATELLITE_COUNT - 2, SATELLITE_COUNT + 1):
+        write_ring(tmp_path / "ring.csv", 0.1, count)
+        cluster.start_cluster()
+        cluster.run_command("down")
+
+
 def test_up_recreates_deleted_directories(cluster):
     cluster.run_command("down")
     for name in ("logs", "segments"):

@@ -12,6 +12,7 @@
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/network/keys.hpp"
 #include "runtime/node_key.hpp"
+#include "runtime/service/element_catalog.hpp"
 #include "runtime/service/scenario_edits.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -108,6 +109,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     discard_failed_start(directory_);
     directory_.create_exclusively(text);
     fs::create_directory(history::get_segments_path(root));
+    create_element_catalog(directory_, scenario_path);
     sync_path(directory_.get_scenario_path());
     sync_path(root);
   }
@@ -141,7 +143,10 @@ void StateDirectory::check_scenario_file(const fs::path& path) {
 
 void StateDirectory::reject_edits(const fs::path& path) const {
   const auto& keys = state_.changed_tunables();
-  if (const auto edit = find_scenario_edit(path, read_scenario(), {keys.begin(), keys.end()})) {
+  const Scenario stored = read_scenario();
+  std::optional<std::string> edit = find_scenario_edit(path, stored, {keys.begin(), keys.end()});
+  if (!edit) edit = find_catalog_edit(directory_, path, stored);
+  if (edit) {
     throw InputError(
         fmt::format("{} or its input files differ from the scenario in --state {}: {}\n"
                     "`skylease apply` changes satellites, cells and gateways; other changes need a "

@@ -6,9 +6,9 @@
 
 #include "history/file_io.hpp"
 #include "runtime/network/keys.hpp"
+#include "runtime/service/element_catalog.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/network_update.hpp"
-#include "scenario/sections.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -57,13 +57,10 @@ void copy_applied_orbits(const Scenario& stored, Scenario& loaded) {
 /// Returns the records of the scenario file's `[[element_files]]` by satellite name.
 std::map<std::string, std::vector<ElementRecord>> read_element_records(
     const std::filesystem::path& path) {
-  const input::Documents documents(input::read_text_file(path), path.parent_path());
   std::map<std::string, std::vector<ElementRecord>> records;
   std::vector<SkippedRecord> skipped;
-  for (const input::TableReader& table : documents.get_entries("element_files")) {
-    table.require_keys({"path"});
-    for (const ElementRecord& record :
-         read_element_file(table.resolve_path(*table.read_string("path")), skipped))
+  for (const std::filesystem::path& file : list_element_files(path)) {
+    for (const ElementRecord& record : read_element_file(file, skipped))
       records[std::to_string(record.elements.catalog_id)].push_back(record);
   }
   return records;

@@ -1,0 +1,28 @@
+// Which catalogue numbers the element files of a cluster have listed. The stored scenario lacks
+// the records that were skipped, so it cannot tell an edited file from one that `apply` has read.
+#pragma once
+
+#include <optional>
+
+#include "runtime/directories/cluster_directory.hpp"
+#include "scenario/network_update.hpp"
+
+namespace skylease::runtime {
+
+/// Returns the paths of the `[[element_files]]` of the scenario file `scenario_path`.
+std::vector<std::filesystem::path> list_element_files(const std::filesystem::path& scenario_path);
+
+/// Records the element files of the first start.
+void create_element_catalog(const ClusterDirectory& directory,
+                            const std::filesystem::path& scenario_path);
+/// Records the files of an `apply`. This and `find_catalog_edit` do nothing in a directory that an
+/// earlier version created without a catalogue.
+void extend_element_catalog(const ClusterDirectory& directory,
+                            const std::vector<CatalogIds>& files);
+
+/// Names a record that was added to or removed from the element files of `scenario_path`.
+std::optional<std::string> find_catalog_edit(const ClusterDirectory& directory,
+                                             const std::filesystem::path& scenario_path,
+                                             const Scenario& stored);
+
+}  // namespace skylease::runtime
