@@ -16,3 +16,4 @@ The flag is not stored, so no format changes.
 **Test.** `CustomerRequestTest.ChangesAndRequestsAfterAReleaseTimeOutWithoutAQuorum`.
 
 Another model tester found that `wait_for_answers` still waited for such a change (`test_client_calls_return_the_timeout_of_a_change`).
+The same tester found that a repeat of the change returned the old timeout at once. It is now a new request, as after a refusal.

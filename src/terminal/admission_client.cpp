@@ -183,7 +183,7 @@ void AdmissionClient::start_request(Terminal& terminal) {
 void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
   AdmissionState& admission = terminal.admission;
   admission.change_refusal = AdmissionReason::none;
-  if (terms != admission.get_requested_terms() || terminal.is_refused())
+  if (terms != admission.get_requested_terms() || terminal.is_refused() || admission.is_postponed)
     start_change(terminal, terms);
 }
 
@@ -315,6 +315,15 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   const bool is_current = answer.sequence == admission.sequence;
   const bool is_applicable =
       is_current && (admission.phase == Phase::requesting || admission.phase == Phase::admitted);
+  // A ledger that has lost the user decides a change as a first request. The terms in force remain.
+  if (is_applicable && admission.is_changing && answer.kind == AnswerKind::refused &&
+      answer.reason != AdmissionReason::commit_timeout) {
+    record_answer(answer, AdmissionEvent::postponed);
+    restate_terms(terminal);
+    admission.is_changing = false;
+    admission.change_refusal = answer.reason;
+    return reviews_.request_review(terminal.user, Priority::routine);
+  }
   // While a change is undecided, the terms and tokens of earlier requests stay in force.
   const bool is_interim = answer.token && answer.sequence >= admission.min_valid_sequence &&
                           answer.sequence < admission.sequence &&

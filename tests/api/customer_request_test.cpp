@@ -55,6 +55,7 @@ TEST_F(CustomerRequestTest, ChangesAndRequestsAfterAReleaseTimeOutWithoutAQuorum
   EXPECT_TRUE(get_terminal(changed).is_changing());
   EXPECT_EQ(get_terminal(released).state(), "refused");
   EXPECT_EQ(get_terminal(released).reason(), timeout);
+  EXPECT_EQ(change_terminal(changed, {make_request(200'000)}).change_refusal(), 0);
 
   command_followers(Operation::restart);
   run_for(6s);

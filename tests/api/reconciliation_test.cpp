@@ -91,6 +91,20 @@ TEST_F(ReconciliationTest, RestoredRedirectGetsTheUserThatReturnedAndChangedItsT
   EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, 200'000);
 }
 
+TEST_F(ReconciliationTest, ChangeThatARestoredLedgerRefusesEndsNoAdmission) {
+  const auto backup = back_up_nodes(list_replicas(get_region(west)));
+  const std::uint32_t user = admit_terminal(west);
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  const std::uint32_t min_rate_bps = get_terminal(user).terms().min_rate_bps();
+  change_terminal(user, {make_request(3'000'000'000)});
+  for (const Time end = cluster.get_time() + 6s; cluster.get_time() < end; run_for(20ms))
+    ASSERT_EQ(get_terminal(user).state(), "admitted");
+  EXPECT_EQ(get_terminal(user).change_refusal(), to_index(AdmissionReason::no_capacity));
+  ASSERT_THAT(list_serving_regions(user), ElementsAre(get_region(west)));
+  EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, min_rate_bps);
+}
+
 /// The parameter states whether the host's disk is lost, instead of replaced by an older one.
 class HostRecoveryTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
 
