@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t used_users_per_scan = 2048;
 constexpr std::uint32_t unused_users_per_scan = 32'768;
 constexpr Duration scan_timeout = 300ms;
+/// Leaves a request the time to become overdue, and to be answered within 5 s.
+constexpr Duration max_request_deferral = 2s;
 constexpr std::size_t max_scans_per_exchange = 64;
 constexpr std::size_t max_rebuilds_per_exchange = 256;
 
@@ -43,6 +45,7 @@ bool TerminalRecovery::has_scans() const {
 }
 
 std::vector<std::pair<RegionId, wire::LedgerScan>> TerminalRecovery::take_due_scans(Time now) {
+  resume_overdue_requests(now);
   for (std::size_t index = 0; index < network_.regions.size(); ++index) {
     if (network_.regions[index].first_epoch != Region::inactive)
       scans_.try_emplace(to_id<RegionId>(index), initial_scans_);
@@ -74,6 +77,7 @@ bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
     return false;
   }
   scans.erase(found);
+  answering_regions_.insert(region);
   // The halves of the remainder are read in parallel.
   const std::uint32_t middle_user = std::midpoint(answer.next_user(), end_user);
   if (answer.next_user() < middle_user) scans[answer.next_user()] = {middle_user, includes_entries};
@@ -115,6 +119,18 @@ void TerminalRecovery::compare_copies(const wire::LedgerAnswer& answer) {
 
 void TerminalRecovery::verify_terminal(UserId user) {
   if (unverified_users_.erase(user) > 0) terminals_.resume_request(user);
+}
+
+void TerminalRecovery::resume_overdue_requests(Time now) {
+  if (answering_regions_.empty()) return;
+  if (!deferral_end_) deferral_end_ = now + max_request_deferral;
+  if (now < *deferral_end_) return;
+  deferral_end_ = infinite_time;
+  for (const UserId user : unverified_users_) {
+    if (terminals_.get_terminal(user).is_active() &&
+        !answering_regions_.contains(get_copy_region(network_, to_index(user))))
+      terminals_.resume_request(user);
+  }
 }
 
 bool TerminalRecovery::can_apply_change(const wire::TerminalChange& change) const {

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "terminal_host/external_terminals.hpp"
 
@@ -11,7 +12,8 @@ namespace skylease::terminal_host {
 /// Nothing on a host's disk shows that it is empty by loss, or an older copy. A restarted host
 /// therefore scans every region for the terminals, settings and admissions that it lacks. Until a
 /// stored terminal's copy is known to be no newer, or has replaced it, the terminal is
-/// *unverified*: it sends no request or release, because that would override the ledgers.
+/// *unverified*: it sends no request or release, because that would override the ledgers. Only
+/// its request does not wait for a region that stays silent while others answer.
 class TerminalRecovery {
  public:
   /// `ranges` are the identifiers that can have external terminals.
@@ -53,6 +55,7 @@ class TerminalRecovery {
   /// Verifies the terminals whose copies `answer` covers, unless a copy is newer.
   void compare_copies(const wire::LedgerAnswer& answer);
   void verify_terminal(UserId user);
+  void resume_overdue_requests(Time now);
 
   const Network& network_;
   terminal::TerminalGroup& terminals_;
@@ -61,7 +64,9 @@ class TerminalRecovery {
   /// For the admissions of outdated terminals. They follow all other scans.
   Scans entry_scans_;
   boost::unordered_flat_set<UserId> unverified_users_;
-  bool has_completed_ = false;  ///< Stays true while a region that is added later is scanned.
+  std::set<RegionId> answering_regions_;
+  std::optional<Time> deferral_end_;  ///< Counts from the first answer of any region.
+  bool has_completed_ = false;        ///< Stays true while a region that is added later is scanned.
   std::map<RegionId, Scans> scans_;
   std::map<UserId, Finding> findings_;
 };

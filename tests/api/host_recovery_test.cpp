@@ -62,6 +62,19 @@ TEST_F(OlderDiskTest, OnlyChangesOfOutdatedTerminalsWaitForAnotherRegion) {
   EXPECT_TRUE(try_change(added, make_deletion()));
 }
 
+TEST_F(OlderDiskTest, OutageOfTheCopiesRegionDelaysNoRequestElsewhere) {
+  const LatLon position = get_region(west) == RegionId{0} ? east : west;
+  const std::uint32_t user = create_terminal(position, {make_request(3'000'000'000)});
+  run_for(1s);
+  ASSERT_EQ(get_terminal(user).state(), "refused");
+  command_replicas(RegionId{0}, Operation::kill);
+  run_for(2s);
+  const std::uint32_t sequence = find_entry(RegionId{1}, user)->sequence;
+  restore_host({}, 1ms);
+  run_for(4s);
+  EXPECT_GT(find_entry(RegionId{1}, user)->sequence, sequence);
+}
+
 TEST_F(OlderDiskTest, AnAdmissionInAnotherRegionKeepsItsRank) {
   const std::uint32_t user = admit_terminal(west);
   const auto backup = back_up_nodes({customer_host});
