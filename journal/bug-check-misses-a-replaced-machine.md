@@ -1,8 +1,9 @@
-# `check` calls a replaced machine missing (open)
+# `check` called a passed machine missing
 
-Found in a random run with machine faults, by a model that read its `check` failures. A window was invalid with "the history of machine j6 is missing",
-although that directory was passed. The machine had only controllers, and had been replaced.
+**Found by** a model that ran random faults on several machines, soon after `check` began to name missing machines.
 
-**Cause.** A machine without history counts as killed for the nodes of its newest segment. After a move, those are other replicas than the window has on it.
+**Cause.** A machine was recognised only by the files of its nodes. A replaced one had none of the replicas that it had run in an earlier window.
 
-**Test.** `test_window_is_valid_without_the_history_of_a_moved_replica`, an expected failure. No fix was attempted.
+**Fix.** Each segment's `run.json` has its machine's name. Older segments are still recognised by their files.
+
+**Test.** `test_window_is_valid_without_the_history_of_a_moved_replica`.

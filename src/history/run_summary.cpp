@@ -86,6 +86,7 @@ std::string serialize_run_summary(const RunSummary& summary) {
                        {"simulated", summary.simulated},
                        {"models_cpu_time", summary.models_cpu_time},
                        {"audited_regions", summary.audited_regions},
+                       {"machine_names", summary.machine_names},
                        {"policy", summary.policy},
                        {"invalid_reasons", summary.invalid_reasons},
                        {"process_count", summary.process_count},
@@ -118,6 +119,7 @@ RunSummary parse_run_summary(std::string_view text) {
     for (const json& region : object.value("audited_regions", json::array())) {
       summary.audited_regions.push_back(RegionId{decode_integer<std::uint16_t>(region)});
     }
+    object.value("machine_names", json::array()).get_to(summary.machine_names);
     summary.clock_error_ms = object.value("clock_error_ms", 0.0);
     summary.start = decode_duration(object.value("start_us", json(0)));
     summary.session = decode_integer<std::uint64_t>(object.value("session", json(0)));

@@ -69,6 +69,8 @@ struct RunSummary {
   bool models_cpu_time = false;  ///< A simulation in which nodes can be late for lack of CPU.
   /// The regions whose leader has `LedgerRecord` rows for all of its users.
   std::vector<RegionId> audited_regions;
+  /// The `--host` of a segment's machine. A window has those of all passed machines.
+  std::vector<std::string> machine_names;
 };
 
 std::string serialize_run_summary(const RunSummary& summary);

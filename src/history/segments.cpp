@@ -243,6 +243,7 @@ RunSummary summarize_window(const Window& window) {
     merge_run_summary(join_summaries(segments), summary);
     if (summary.policy.empty()) summary.policy = segments.front().summary.policy;
   }
+  summary.machine_names = window.machine_names;
   summary.start = window.start;
   summary.end = window.end;
   std::ranges::copy(window.outages, std::back_inserter(summary.faults));
@@ -349,7 +350,10 @@ std::vector<Window> list_windows(std::span<const fs::path> state_directories) {
     for (const Segments& segments : machines) {
       std::ranges::copy_if(segments, std::back_inserter(window.segments.emplace_back()),
                            [&](const Segment& each) { return overlaps_window(each, window); });
-      if (!segments.empty()) add_outages(window.segments.back(), segments.back(), window);
+      if (segments.empty()) continue;
+      add_outages(window.segments.back(), segments.back(), window);
+      std::ranges::copy(segments.back().summary.machine_names,
+                        std::back_inserter(window.machine_names));
       if (window.segments.back().empty() && window.segments.size() <= terminal_machines.size())
         add_unobserved_periods(segments, window);
     }

@@ -41,6 +41,7 @@ struct Window {
   /// Some terminal host recorded from the previous window to this one.
   bool continues_previous = false;
   std::vector<std::pair<Time, Time>> unobserved_periods;  ///< As in `RunHistory`.
+  std::vector<std::string> machine_names;                 ///< As in `RunSummary`.
 };
 
 /// A period in which one machine has no complete segment.

@@ -67,7 +67,10 @@ std::vector<std::string> describe_missing_machines(const RecordedRun& run) {
   }
   std::vector<std::string> sentences;
   for (const auto& [host_index, has_history] : has_history_by_host) {
-    if (has_history) continue;
+    // A passed machine can have lost the files of all nodes that it had in this window.
+    if (has_history ||
+        std::ranges::count(history.summary.machine_names, scenario.hosts[host_index].name) > 0)
+      continue;
     sentences.push_back(
         fmt::format("the history of machine {} is missing; pass the directories of all machines",
                     scenario.hosts[host_index].name));

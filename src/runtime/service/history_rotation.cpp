@@ -120,6 +120,7 @@ RunSummary Service::summarize_segment() {
       .peak_memory_mib = memory_mib,
       .clock_error_ms = get_clock_error_ms(),
       .voting_replicas = std::exchange(segment_voting_replicas_, {})};
+  if (options_.host) summary.machine_names = {options_.host->name};
   summary.start = segment_start_.value_or(end);
   std::ranges::copy_if(
       schedule_.get_records(), std::back_inserter(summary.faults),

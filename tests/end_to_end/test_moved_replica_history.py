@@ -3,11 +3,9 @@
 import shutil
 import time
 
-from expected_failure import assert_promise, mark_known_issue
 from lasting_cluster import make_joining_host, start_hosts
 
 
-@mark_known_issue("check calls a passed machine missing if it no longer has a window's replicas")
 def test_window_is_valid_without_the_history_of_a_moved_replica(make_hosts):
     hosts = make_hosts(time.time() + 8)
     start_hosts(hosts)
@@ -29,4 +27,4 @@ def test_window_is_valid_without_the_history_of_a_moved_replica(make_hosts):
         host.run_command("down")
     reports = edge.read_window_reports(joined.directory, *(hosts[name].directory for name in "abc"))
     reasons = [reason for report in reports for reason in report["invalid_reasons"]]
-    assert_promise(not any("machine d is missing" in reason for reason in reasons), reasons)
+    assert not any("machine d is missing" in reason for reason in reasons), reasons
