@@ -162,6 +162,7 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
     const bool ends_by_itself = terminal.is_admitted() && link.held &&
                                 terminal.claimed_demand_bps == 0 && link.grant.cqi > 0 &&
                                 link.grant.floor.kind == FloorKind::none &&
+                                count_units(link.grant) <= 1 &&
                                 clock_.get_current_epoch() <= link.version + recovery_claim_epochs;
     if (ends_by_itself || !nodes_.get_node(link.node).is_announcing()) {
       reviews_.schedule_review(terminal.user, clock_.get_time() + max_claim_age);
