@@ -57,7 +57,18 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }
 
+void AdmissionService::handle_blocked_requests() {
+  for (const auto& [user, blocked] : std::exchange(blocked_requests_, {})) {
+    if (proposals_.contains(user)) {
+      blocked_requests_.emplace(user, blocked);
+    } else {
+      handle_request(blocked.first, blocked.second);
+    }
+  }
+}
+
 void AdmissionService::process_queues(Time deadline) {
+  handle_blocked_requests();
   const auto repeat_step = [this](bool (AdmissionService::*step)()) {
     int count = 0;
     while (count < users_per_deadline_check && (this->*step)()) ++count;
@@ -190,9 +201,14 @@ void AdmissionService::handle_request(const AdmissionRequest& request,
   if (!is_ledger_complete) return;
   if (proposals_.contains(user)) {
     Proposal& pending = proposals_.get_proposal(user);
-    if (pending.uplink_node) pending.uplink_node = origin.node;
+    if (pending.uplink_node) {
+      pending.uplink_node = origin.node;
+    } else if (pending.entry.state == LedgerState::admitted) {
+      blocked_requests_.insert_or_assign(user, std::pair(request, origin));
+    }
     return;
   }
+  blocked_requests_.erase(user);
 
   Proposal proposal{committed ? *committed : LedgerEntry{user}, origin.node, request.report,
                     origin.version};
@@ -425,6 +441,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
 void AdmissionService::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
   if (environment_.replica.is_ready()) unapplied_entries_.reset();
+  handle_blocked_requests();
   locations_.propose_locations();
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 #include <set>
 
 #include "controller/change_service.hpp"
@@ -72,6 +73,8 @@ class AdmissionService {
   };
 
   /// Returns false unless the request is obsolete or has an answer that no later entry changes.
+  /// Handles the `blocked_requests_` whose users have no proposal, ahead of their next review.
+  void handle_blocked_requests();
   bool try_repeat_answer(const AdmissionRequest& request, const RequestOrigin& origin);
   /// Ends the leases of `user` while its release waits for a commit, which can take any time.
   void anticipate_release(UserId user, std::uint32_t sequence);
@@ -133,6 +136,8 @@ class AdmissionService {
   std::optional<Ledger> unapplied_entries_;
   /// The users that are served from those entries.
   std::set<UserId> early_users_;
+  /// The latest request of each user that arrived while a move or rank was being committed.
+  std::map<UserId, std::pair<AdmissionRequest, RequestOrigin>> blocked_requests_;
   std::deque<DelayedAnswer> delayed_answers_;
   boost::unordered_flat_set<UserId> delayed_users_;  ///< Of `delayed_answers_`.
   std::deque<Departure> departures_;

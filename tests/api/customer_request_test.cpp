@@ -68,6 +68,27 @@ TEST_F(CustomerRequestTest, ChangesAndRequestsAfterAReleaseTimeOutWithoutAQuorum
   }
 }
 
+TEST_F(CustomerRequestTest, CommitsOfMovesOnSlowDisksDoNotStarveAChange) {
+  std::vector<std::uint32_t> users(10);
+  for (std::uint32_t& user : users) user = create_terminal(west, {make_request()});
+  run_for(2s);
+  FaultCommand command{Operation::control};
+  command.control.mutable_set_conditions()->set_sync_us(Duration(400ms).count());
+  for (const NodeAddress replica : list_replicas(get_region(west))) {
+    command.node = replica;
+    cluster.execute_command(command);
+  }
+  for (int step = 1; step <= 20; ++step) {
+    for (const std::uint32_t user : users) {
+      change_terminal(user, {make_move({0, -0.4 * step})});
+      if (step == 5) change_terminal(user, {make_request(200'000)});
+    }
+    run_for(270ms);
+  }
+  for (const std::uint32_t user : users)
+    EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 200'000);
+}
+
 TEST_F(CustomerRequestTest, RequestsThatReplaceEachOtherBecomeOverdue) {
   const std::uint32_t user = create_terminal(west);
   for (const NodeAddress replica : list_replicas(get_region(west))) {
