@@ -15,3 +15,9 @@ would not suffice, because the users would still have no time to hand over.
 `tests/end_to_end/known_issues/test_open_launcher_issues.py` shows it.
 
 **Test.** `test_apply_that_fails_past_its_epoch_is_postponed` in `tests/end_to_end/test_launcher_faults.py`, and `NetworkUpdateTest.PostponedUpdateEqualsOneWithALaterEpoch`.
+
+## A node that restarts during the delay
+
+Another model tester crashed the terminal hosts while the disk was full, and no minimum was served from the update's epoch on. The launcher had
+replaced `network.bin` before the key files failed, so restarted nodes loaded an update whose satellites had no process. It now writes
+`network.bin` last. Test: `test_failed_apply_leaves_the_previous_network_for_restarted_nodes`.

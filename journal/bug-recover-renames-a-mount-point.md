@@ -11,3 +11,9 @@
 **Cost.** The copy needs space in `data/`.
 
 **Test.** `test_recover_keeps_a_linked_data_directory` in `tests/end_to_end/test_launcher_faults.py`. It uses a link, because a mount needs privileges.
+
+## A read-only disk
+
+Another model tester found that the erasure failed on a read-only disk, so `recover` exited with 3 at each attempt. Recovery must not depend on
+the disk of an absent replica. The launcher now logs a failed move and continues, because a replica that returns with its old disk discards a
+contradicting log. The archive can then be incomplete. Test: `test_recover_continues_if_a_data_directory_cannot_be_archived`.

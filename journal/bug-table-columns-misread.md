@@ -26,3 +26,10 @@ Counting unused trailing fields as evidence of a shift skipped 15 of 90 valid sh
 that omits its last field.
 
 **Tests.** `Tables/UserFileTest`, `InputAmbiguityTest.RejectionNamesTheAmbiguity`.
+
+## A distant short row
+
+Another model tester found that `Singapore,1.3,103.8` was skipped below European rows with minimums, because both numbers were nearer to the
+next columns' values. A fraction in a column with fractions is now no evidence of a shift to a column of integers. Rejecting each shift that empties
+a coordinate would misread rows that lack one. A distant short row with an integer longitude, or below fractional minimums, is still skipped and
+reported. A row with the only fractional minimum and no latitude is read shifted. Tests: `distant_row_omits_the_last_field`, `omitted_latitude`.

@@ -18,6 +18,8 @@ std::optional<double> parse_field_number(std::string field) {
   return parse_number(field);
 }
 
+bool is_fractional(double value) { return value != std::trunc(value); }
+
 }  // namespace
 
 std::optional<double> ShortRowDetector::ColumnProfile::compute_distance(
@@ -41,6 +43,7 @@ void ShortRowDetector::add_row(std::span<const std::string> fields) {
     if (const std::optional<double> value = parse_field_number(fields[index])) {
       profile.min_value = std::min(profile.min_value, *value);
       profile.max_value = std::max(profile.max_value, *value);
+      profile.has_fraction |= is_fractional(*value);
     } else {
       profile.has_text |= !fields[index].empty();
     }
@@ -72,7 +75,12 @@ int ShortRowDetector::compute_shift_score(const std::string& field, std::size_t 
   if (!own || !shifted) return 0;
   if (std::isinf(*own) != std::isinf(*shifted))
     return std::isinf(*own) ? min_shift_score : -min_shift_score;
-  if (*own > min_distance_ratio * *shifted) return 1;
+  if (*own > min_distance_ratio * *shifted) {
+    const bool moves_fraction_to_integer_column =
+        is_fractional(parse_field_number(field).value_or(0)) && profiles_[index].has_fraction &&
+        !profiles_[index + shift].has_fraction;
+    return moves_fraction_to_integer_column ? 0 : 1;
+  }
   return *shifted > min_distance_ratio * *own ? -1 : 0;
 }
 

@@ -24,6 +24,7 @@ class ShortRowDetector {
     double min_value = std::numeric_limits<double>::infinity();
     double max_value = -std::numeric_limits<double>::infinity();
     bool has_text = false;
+    bool has_fraction = false;
 
     /// Returns infinity if no value has the type of `field`, and nothing if there is no value.
     std::optional<double> compute_distance(const std::string& field) const;

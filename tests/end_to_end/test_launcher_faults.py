@@ -104,6 +104,19 @@ def test_apply_continues_after_a_failed_write(cluster, tmp_path):
     cluster.wait_until_healthy()
 
 
+def test_failed_apply_leaves_the_previous_network_for_restarted_nodes(cluster, tmp_path):
+    network_path = cluster.directory / "cluster/network.bin"
+    previous_network = network_path.read_bytes()
+    blocking_path = cluster.directory / "cluster/config.bin.new"
+    blocking_path.mkdir()
+    assert "stored but not in force" in cluster.read_error(
+        "apply", "--retire", "satellite:40", "--add-satellites", "--elements",
+        write_ring(tmp_path / "launch.csv", satellite_count=SATELLITE_COUNT + 1), expected_status=3)
+    assert network_path.read_bytes() == previous_network
+    blocking_path.rmdir()
+    wait_until(lambda: network_path.read_bytes() != previous_network)
+
+
 def test_apply_that_fails_past_its_epoch_is_postponed(cluster, tmp_path):
     blocking_path = cluster.directory / "cluster/config.bin.new"
     blocking_path.mkdir()
@@ -179,6 +192,22 @@ def test_recover_keeps_a_linked_data_directory(cluster, tmp_path):
     assert path.is_symlink() and not list(path.iterdir())
     (archived_log,) = cluster.directory.glob("data/controller-2.before-epoch-*/raft.log")
     assert archived_log.read_bytes() == log
+
+
+def test_recover_continues_if_a_data_directory_cannot_be_archived(cluster):
+    cluster.wait_until_healthy()
+    cluster.run_command("fault", "kill", "controller:0.2")
+    cluster.run_command("fault", "kill", "controller:0.1", "disk=empty", "duration_s=0")
+    wait_until(lambda: "waiting for member" in (cluster.get_region()["waiting_for"] or ""))
+    # A read-only mount needs privileges, so files occupy the archive's possible paths instead.
+    first_epoch = cluster.get_status()["epoch"]
+    for epoch in range(first_epoch, first_epoch + 1200):
+        (cluster.directory / f"data/controller-2.before-epoch-{epoch}").touch()
+    cluster.run_command("recover", "--region", 0, "--accept-data-loss")
+    assert "continuing the recovery" in (cluster.directory / "logs/launcher.log").read_text()
+    assert (cluster.directory / "data/controller-2/raft.log").exists()
+    cluster.run_command("restart", "controller:0.2")
+    cluster.wait_until_healthy()
 
 
 def test_up_refuses_other_satellites_after_an_orbit_update(cluster, tmp_path):

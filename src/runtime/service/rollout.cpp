@@ -75,9 +75,10 @@ void Service::advance_rollout() {
 void Service::write_rollout_files(Rollout& rollout) try {
   if (rollout.update) postpone_late_update(*rollout.update);
   const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
-  if (rollout.changes_network) directory_.write_network(deployment_.network);
   if (rollout.changes_peers || !are_keys_published_)
     write_peer_files(deployment_, options_, setup_, nodes);
+  // A node that restarts loads the network at once, so no write that can fail follows this one.
+  if (rollout.changes_network) directory_.write_network(deployment_.network);
   rollout.are_files_written = true;
   rollout.update.reset();
   rollout.outdated_nodes = {nodes.begin(), nodes.end()};

@@ -201,7 +201,8 @@ void Service::recover_replicas(const Json& request, const Responder& respond) {
                            });
 }
 
-/// Stops the replicas and sets their disks aside, so that any later start has an empty one.
+/// Stops the replicas and sets their disks aside. A failed disk stays in place, which is safe: a
+/// replica discards a log that contradicts the recovered one.
 Json Service::retire_replicas(const Json& request) {
   const NodeSet replicas = select_local_nodes(request);
   const Time now = clock_.get_time();
@@ -210,8 +211,13 @@ Json Service::retire_replicas(const Json& request) {
   for (const NodeAddress node : replicas) {
     supervisor_.wait_for_killed_node(node);
     const std::filesystem::path path = directory_.get_data_path(node);
-    if (!std::filesystem::exists(path)) continue;
-    archive_data_directory(path, fmt::format("{}.before-epoch-{}", path.string(), get_epoch(now)));
+    const std::string archive = fmt::format("{}.before-epoch-{}", path.string(), get_epoch(now));
+    try {
+      if (std::filesystem::exists(path)) archive_data_directory(path, archive);
+    } catch (const std::exception& error) {
+      progress_.print_timed_line(fmt::format("cannot move {} to {}, continuing the recovery: {}",
+                                             path.string(), archive, error.what()));
+    }
   }
   return list_names(replicas);
 }
