@@ -14,3 +14,6 @@ It lapses after 1 s unless it is repeated, so a user that is admitted again need
 **Cost.** A new claim kind. An older access node drops a request that contains it as malformed.
 
 **Test.** `full_beams/node_does_not_hear_its_leader` and `RevocationTest`.
+
+**The mutation check.** Revocations hid the mutation that keeps a released user's leases in the plan. A controller test now detects that one, and `leaked_lease` must
+detect the removal of revocations on top of it. A one-way cut in the mutation scenario did not detect their removal alone.

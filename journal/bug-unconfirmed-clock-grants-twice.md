@@ -17,3 +17,6 @@ its gateways' time against its hosts. After a step back, it waits for every epoc
 
 **Cost.** After a restart of all nodes, no region has a leader until a terminal host and an access node run. A restarted access node
 sends one request per host every 5 s. `TimeRequest` and `TimeResponse` each have a new field.
+
+**A test that became flaky.** `test_stale_term_is_rejected_also_after_a_restart` hung in 18 of 48 parallel runs. It killed the only satellite before the only gateway had sampled it,
+and its scripted terminal host answers no time request, so nothing could confirm either clock. It now waits for the gateway's clock first, and hung in none of 48.

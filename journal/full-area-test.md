@@ -13,3 +13,6 @@ the terminal host and all nodes. It then compares each terminal with the ledgers
 **The tolerance.** The remaining differences had two causes. A refusal depends on the satellites' present positions, so the test now fills each area three
 times, 5 s apart. That left 16 of 300, by 3. In 60 seeds with crashes and 60 without, the tested cluster held 54 or 55 minimums in that area, and the *fresh* one 51 to 53.
 Crashes therefore cause none of it, and the tolerance is 4. Why a fresh forecast admits up to 6% less there was not traced.
+
+**Fresh seeds.** At 53ca0a0, 5 of the seeds 2,000 to 3,999 fail: 2060, 2938, 3147, 3560 and 3830. In each, three large minimums were admitted into the two full areas, where the test
+allows two. No other check failed. It is not traced whether the first fill, which stops at the first refusal, had left room for them.

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from peer import NO_GATEWAY, PreparedCluster, import_schema, stop_node
-from process_cluster import TIMEOUT_S
+from process_cluster import TIMEOUT_S, wait_until
 from protocol_peers import (
     GATEWAY,
     MINIMUM,
@@ -93,7 +93,19 @@ def request_admission(host, request):
     return user, sequence, kind, min_rate_bps
 
 
+def wait_for_gateway_clock(cluster, schema):
+    """The scripted host tells no time, so only the gateway can confirm a restarted satellite's."""
+    peer = ProtocolPeer(cluster, CONTROLLERS[2], schema, GATEWAY)
+
+    def is_synchronized():
+        peer.send_message(time_request={"nonce": 1})
+        return peer.receive_body("time_response").synchronized
+
+    wait_until(is_synchronized)
+
+
 def test_stale_term_is_rejected_also_after_a_restart(cluster, schema, nodes, leader, host):
+    wait_for_gateway_clock(cluster, schema)
     leader.send_plan([make_lease(0, 100, 100)])
     host.wait_for_units(0)
     successor = Leader(cluster, "controller-1", schema, term=7)

@@ -1,6 +1,7 @@
 """Removes one safety rule at a time from a copy of the tree, and demands that a test fails."""
 
 import argparse
+import contextlib
 import os
 import shutil
 import subprocess
@@ -26,6 +27,7 @@ class Mutation:
     replacement: str
     test_directory: str
     test_filter: str
+    prerequisite: str | None = None
 
     def apply_to(self, source):
         count = source.count(self.original)
@@ -76,18 +78,23 @@ class Tree:
         return result.returncode == 0
 
 
-def check_mutation(tree, mutation):
+@contextlib.contextmanager
+def apply_mutation(tree, mutation):
     path = tree.root / mutation.path
     source = path.read_text()
-    mutated_source = mutation.apply_to(source)
-    if not tree.run_tests(mutation):
-        raise MutationError(f"{mutation.test_filter} fails without the mutation")
-    path.write_text(mutated_source)
+    path.write_text(mutation.apply_to(source))
     try:
-        if tree.run_tests(mutation):
-            raise MutationError(f"{mutation.test_filter} passes with the mutation")
+        yield
     finally:
         path.write_text(source)
+
+
+def check_mutation(tree, mutation):
+    if not tree.run_tests(mutation):
+        raise MutationError(f"{mutation.test_filter} fails without the mutation")
+    with apply_mutation(tree, mutation):
+        if tree.run_tests(mutation):
+            raise MutationError(f"{mutation.test_filter} passes with the mutation")
 
 
 def main():
@@ -97,9 +104,13 @@ def main():
     exit_status = 0
     with tempfile.TemporaryDirectory(prefix="skylease-mutation-") as directory:
         tree = Tree(Path(directory), options.jobs)
-        for mutation in load_mutations():
+        mutations = {mutation.name: mutation for mutation in load_mutations()}
+        for mutation in mutations.values():
             try:
-                check_mutation(tree, mutation)
+                with contextlib.ExitStack() as stack:
+                    if mutation.prerequisite:
+                        stack.enter_context(apply_mutation(tree, mutations[mutation.prerequisite]))
+                    check_mutation(tree, mutation)
                 print(f"detected {mutation.name}: {mutation.test_filter}", flush=True)
             except MutationError as error:
                 print(f"FAILED   {mutation.name}: {error}", flush=True)
