@@ -58,6 +58,9 @@ def make_parser():
         help="run.users_per_host of the scenario; default: %(default)s",
     )
     parser.add_argument(
+        "--gateways", type=parse_count, help="the number of gateways; needed if all fail at once"
+    )
+    parser.add_argument(
         "--radio-loss", action="store_true", help="the scenario has radio_loss, which delays maps"
     )
     parser.add_argument(
@@ -79,6 +82,7 @@ def check_directories(options):
         options.radio_loss,
         report["simulated"],
         options.users_per_host,
+        options.gateways,
     )
     history = export_history(options.program, options.directories, options.jobs)
     print(f"read {len(history.users)} users and {len(history.grants)} grant rows", flush=True)

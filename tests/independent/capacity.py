@@ -21,6 +21,10 @@ def sum_intervals(row_indexes, grants, values, shape):
     return changes.cumsum(axis=1)[:, :-1]
 
 
+def select_beam(grants, beam):
+    return grants[(grants.access_node == beam[0]) & (grants.beam == beam[1])]
+
+
 @dataclass
 class BeamLoad:
     """Each matrix has a row for each of `users`, and a column for each epoch."""
@@ -59,6 +63,8 @@ class BeamLoads:
         self.indexes_by_user = self.grants.groupby("user").indices
         is_first_unit = (grants.origin == "restore") & (~has_minimum | (grants.unit_count == 1))
         self.first_unit_claims = grants[is_held & is_first_unit]
+        self.best_effort_grants = grants[is_held & ~has_minimum]
+        self.get_unshared_units = lru_cache(64)(self.count_unshared_units)
         self.get_load = lru_cache(64)(self.compute_load)
         self.get_first_units = lru_cache(64)(self.count_first_units)
 
@@ -104,14 +110,19 @@ class BeamLoads:
         return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0))
 
     def select_first_unit_claims(self, beam):
-        claims = self.first_unit_claims
-        return claims[(claims.access_node == beam[0]) & (claims.beam == beam[1])]
+        return select_beam(self.first_unit_claims, beam)
 
     def count_first_units(self, beam):
         """Returns, per epoch, the number of claims in `beam` of best effort or of one unit."""
-        claims = self.select_first_unit_claims(beam)
-        claims = claims.drop_duplicates(["user", "version", "start_epoch"])
-        return sum_intervals(0, claims, 1, (1, self.network.epoch_count))[0]
+        return self.count_holders(self.first_unit_claims, beam)
+
+    def count_unshared_units(self, beam):
+        """Returns, per epoch, the units beyond the minimums and one for each best-effort holder."""
+        return self.get_load(beam).free_units - self.count_holders(self.best_effort_grants, beam)
+
+    def count_holders(self, grants, beam):
+        grants = select_beam(grants, beam).drop_duplicates(["user", "version", "start_epoch"])
+        return sum_intervals(0, grants, 1, (1, self.network.epoch_count))[0]
 
     def compute_spare_units(self, user, beam, unit_rates_bps, start, end):
         """Returns the spare units of `beam` in each epoch of a wait of `user`."""

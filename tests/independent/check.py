@@ -29,6 +29,7 @@ class Parameters:
     has_radio_loss: bool = False
     is_simulated: bool = True
     users_per_host: int = 50_000
+    gateway_count: int | None = None  # Without it, some gateway always works.
 
 
 @dataclass
@@ -70,7 +71,7 @@ def check_history(history, coverage_batches, parameters, job_count=1):
     """`coverage_batches` yields disjoint ranges of users, each with its coverage table."""
     violations = check_safety(history, parameters.max_links, job_count)
     epoch_count = round(parameters.duration_s * 1000 / EPOCH_MS)
-    network = Network(history, epoch_count, parameters.replica_count)
+    network = Network(history, epoch_count, parameters.replica_count, parameters.gateway_count)
     violations |= check_leases(history, network)
     checker = ServiceChecker(history, network, parameters)
     for users, coverage in coverage_batches:

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from .exemptions import apply_clock_exemptions, find_idle_exemption
+from .exemptions import apply_clock_exemptions, find_idle_exemption, find_return_exemption
 from .tables import (
     ANSWER_EPOCHS,
     EPOCH_MS,
@@ -87,6 +87,8 @@ class DeadlineChecker:
         for link, epoch, drop_ms in drops:
             find_waits = partial(find_slow_restore, link.access_node, epoch)
             for start, end, reason in apply_clock_exemptions(find_waits, timeline, self.network):
+                if not reason and timeline.usable_count[epoch] == 0:
+                    reason = find_return_exemption(timeline, self.loads, start)
                 reason = reason or find_idle_exemption(timeline, self.network, link, drop_ms)
                 yield start, end, reason
 
@@ -122,4 +124,10 @@ class DeadlineChecker:
             units = self.loads.compute_spare_units(timeline.user, beam, unit_rates_bps, start, end)
             rates_bps = units * unit_rates_bps[start:end]
             rates_by_node[beam[0]] = np.maximum(rates_bps, rates_by_node.get(beam[0], 0))
-        return np.sort(list(rates_by_node.values()), axis=0)[-self.max_links:].sum(axis=0)
+        link_limits = np.full(timeline.epoch_count, self.max_links)
+        for row in timeline.admissions:
+            if row.event == "admitted" and row.max_links:
+                link_limits[get_next_epoch(row.time_ms):] = row.max_links
+        rates_bps = np.sort(list(rates_by_node.values()), axis=0)[::-1]
+        is_allowed = np.arange(len(rates_bps))[:, None] < link_limits[start:end]
+        return (rates_bps * is_allowed).sum(axis=0)

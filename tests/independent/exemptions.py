@@ -48,10 +48,29 @@ def apply_clock_exemptions(find_intervals, timeline, network):
         yield start, end, None
 
 
+def is_idle(timeline, epochs):
+    has_demand = find_long_runs(timeline.get_demand_epochs()[epochs], NEW_DEMAND_EPOCHS)
+    return not (timeline.min_rate_bps[epochs].any() or has_demand)
+
+
+def find_return_exemption(timeline, loads, return_epoch):
+    """A drop that leaves no usable node is outside the promise, and earns no first unit."""
+    epochs = slice(return_epoch, return_epoch + RESTORE_EPOCHS + 1)
+    if is_idle(timeline, epochs):
+        return "idle_coverage_return"
+    has_room = timeline.make_array()
+    for beam, unit_rates_bps in timeline.unit_rates_bps.items():
+        if unit_rates_bps[epochs].any():
+            has_room |= (unit_rates_bps > 0) & (loads.get_unshared_units(beam) > 0)
+    # `unserved_minimum` judges a suspension.
+    if timeline.suspended[epochs].any() or not has_room[epochs].all():
+        return "coverage_return_in_shortage"
+    return None
+
+
 def find_idle_exemption(timeline, network, link, drop_ms):
     epochs = slice(get_next_epoch(drop_ms), get_epoch(drop_ms) + RESTORE_EPOCHS + 1)
-    has_demand = find_long_runs(timeline.get_demand_epochs()[epochs], NEW_DEMAND_EPOCHS)
-    if timeline.min_rate_bps[epochs].any() or has_demand:
+    if not is_idle(timeline, epochs):
         return None
     faults = network.list_faults(link.access_node, drop_ms, drop_ms + EPOCH_MS)
     if faults and all(

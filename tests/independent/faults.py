@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from functools import cache
+from itertools import pairwise
 
 import numpy as np
 
@@ -20,18 +21,39 @@ def keeps_gateways(fault):
     return isinstance(fault.peers, str) and "gateway:" not in fault.peers
 
 
+def find_gateway_outages(faults, gateway_count):
+    """Yields faults that cover the times at which all of `gateway_count` gateways have failed."""
+    failures = [
+        fault for fault in faults.itertuples()
+        if fault.node.startswith("gateway:") and fault.action in ISOLATING_ACTIONS
+        and (not isinstance(fault.peers, str) or "satellite:" in fault.peers)
+    ]
+    times_ms = sorted({time_ms for fault in failures for time_ms in (fault.start_ms, fault.end_ms)
+                       if np.isfinite(time_ms)})
+    for start_ms, end_ms in pairwise([*times_ms, np.nan]):
+        active = {fault.node: fault for fault in failures
+                  if fault.start_ms <= start_ms and not fault.end_ms <= start_ms}
+        if len(active) == gateway_count:
+            yield active.popitem()[1]._replace(start_ms=start_ms, end_ms=end_ms, action="cut")
+
+
 class Network:
     """The state of access nodes and regions. Masks have one element per epoch."""
 
-    def __init__(self, history, epoch_count, replica_count):
+    def __init__(self, history, epoch_count, replica_count, gateway_count):
         self.epoch_count = epoch_count
         self.replica_count = replica_count
         self.accepted_plans = history.plans[history.plans.result == "accepted"]
         nodes = iterate_rows(history.access_nodes, "access_node", "kind", "name")
         indexes = {f"{kind}:{name}": index for index, kind, name in nodes}
-        self.node_faults = defaultdict(list)  # Those that make the access node unusable.
         self.controller_cuts = defaultdict(list)  # By access node.
-        self.running_epochs = defaultdict(self.make_mask)  # It runs and reaches a gateway.
+        gateway_outages = list(find_gateway_outages(history.faults, gateway_count))
+        has_gateway = self.make_mask()
+        for outage in gateway_outages:
+            has_gateway[get_fault_epochs(outage)] = False
+        self.running_epochs = defaultdict(has_gateway.copy)  # It runs and reaches a gateway.
+        # Those that make the access node unusable.
+        self.node_faults = defaultdict(gateway_outages.copy)
         self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica can vote.
         for fault in history.faults.itertuples():
             node = indexes.get(fault.node)

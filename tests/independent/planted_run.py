@@ -53,7 +53,7 @@ class PlantedRun:
 
     def add_event(self, user, time_ms, event, **values):
         row = dict(time_ms=time_ms, user=user, sequence=1, event=event, min_rate_bps=0, reason="")
-        row |= dict(priority=0, admission_epoch=0, change_refusal="")
+        row |= dict(priority=0, admission_epoch=0, max_links=0, change_refusal="")
         self.admissions.append(row | values)
 
     def add_exchange(self, user, request_ms, answer_ms, answer, **values):

@@ -198,6 +198,50 @@ def test_drop_without_an_alternative_is_no_violation(run):
     run.assert_counters()
 
 
+def test_no_service_is_owed_while_all_gateways_have_failed(run, excess):
+    run.parameters.gateway_count = 2 + excess
+    run.add_fault("gateway:a", 3000)
+    run.add_fault("gateway:b", 5000, 9000, "pause")
+    run.displace_minimum(40)
+    run.assert_counters("unserved_minimum", "displaced_minimum", is_broken=excess)
+
+
+def interrupt_coverage(run, node_count):
+    for row in run.coverage[4 * BEST_EFFORT_USER:][:node_count]:
+        run.coverage.append(row | dict(start_ms=8000))
+        row["end_ms"] = 5000
+    run.best_effort_grant["end_epoch"] = 50
+
+
+@pytest.mark.parametrize("has_demand", [False, True])
+@pytest.mark.parametrize("lost_node_count", [3, 4])
+def test_only_an_idle_user_without_an_alternative_needs_no_grant(run, has_demand, lost_node_count):
+    interrupt_coverage(run, lost_node_count)
+    run.demand[0].update(time_ms=8000 if has_demand else 12_000)
+    run.assert_counters("slow_restore", is_broken=has_demand or lost_node_count == 3,
+                        exemption="idle_coverage_return")
+
+
+def test_returning_user_is_owed_a_unit_that_no_minimum_needs(run, excess):
+    interrupt_coverage(run, 4)
+    standby_coverage = run.coverage[4 * BEST_EFFORT_USER + 1]
+    run.keep_one_satellite()
+    run.coverage.append(standby_coverage)
+    run.add_second_minimum(5500, 6000 - excess, END_EPOCH, start_epoch=55)
+    run.grants[-1]["first_unit"] = 4000
+    run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
+
+
+@pytest.mark.parametrize("max_links", [1, 2])
+def test_spare_capacity_counts_only_within_the_acknowledged_link_limit(run, max_links):
+    for row in run.coverage[:4]:
+        run.coverage.append(row | dict(start_ms=5000, unit_rate_bps=300))
+    run.minimum_grant["end_epoch"] = 50
+    run.admissions[1]["max_links"] = max_links
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.assert_counters("unserved_minimum", is_broken=max_links == 2)
+
+
 def test_late_answer(run, excess):
     run.add_event(NEW_USER, 1000, "request")
     run.add_exchange(NEW_USER, 4000, 6000 + excess, "refused", reason="no_capacity")

@@ -2,7 +2,6 @@
 
 import re
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -36,19 +35,3 @@ def assert_search_passes(program, *arguments):
 @pytest.mark.parametrize("name", REPLAYS)
 def test_stored_scenario_keeps_promises(program, name):
     assert_search_passes(program, *REPLAYS[name])
-
-
-@mark_known_issue("check counts fewer slow_restore than the independent checker")
-def test_checkers_agree_on_slow_restores(program, tmp_path):
-    scenario, output_directory = tmp_path / "scenario.toml", tmp_path / "out"
-    subprocess.run([program.with_name("fault_search"), "--class", "several", "--seed", "70146",
-                    "--write-scenario", scenario], check=True)
-    result = subprocess.run([program, "simulate", scenario, "--output", output_directory])
-    assert result.returncode in (0, 1, 3)
-    users_per_host = re.search(r"users_per_host = (\d+)", scenario.read_text())[1]
-    result = subprocess.run(
-        [sys.executable, "-m", "tests.independent", output_directory, "--jobs", "2",
-         "--program", program.resolve(), "--users-per-host", users_per_host],
-        cwd=SEARCH_DIRECTORY.parents[1], capture_output=True, text=True)
-    assert "report.json" in result.stdout, result.stderr
-    assert_promise("slow_restore: found" not in result.stdout, result.stdout.splitlines()[-1])

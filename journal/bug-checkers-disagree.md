@@ -1,0 +1,15 @@
+# The two checkers disagreed on realistic seeds
+
+**Found by** model reviewers that compared them. On seeds 3100000 to 3100039 of the three realistic classes, 10 of 120 runs differed; the last 80 already had a first correction for idle users.
+
+| Cause in `tests/independent` | Correction | Test |
+|---|---|---|
+| It owed a grant 2 s after a host's restart. The brief promises one only to a user that still has another link. In four of five runs, `several` 70146 included, all such users were idle. In the fifth, the rest were suspended or had no spare unit | Those two cases are counted as exemptions. A returning user with demand beside a spare unit is still a violation | `test_only_an_idle_user_without_an_alternative_needs_no_grant`, `test_returning_user_is_owed_a_unit_that_no_minimum_needs`, `test_checkers_agree_on_slow_restores` |
+| It added the spare capacity of three nodes for a user with one link | It reads the acknowledged `max_links` | `test_spare_capacity_counts_only_within_the_acknowledged_link_limit` |
+| It took access nodes as usable while all gateways were dead | `--gateways` | `test_no_service_is_owed_while_all_gateways_have_failed` |
+
+All three make it count less, and their author had read `src/checker`.
+
+**Rejected.** A restarted terminal could claim a first unit. That outranks every floor, so a host's idle users would preempt minimums.
+
+**Failed attempt.** Taking every unit beyond the minimums as spare left 1,083 of 3,145 cases in `single` 3100009, where other best-effort users held one each.
