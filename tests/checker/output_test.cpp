@@ -95,6 +95,16 @@ TEST_F(OutputTest, ExplanationFollowsTheInstantsOfAdmissionAndRelease) {
   EXPECT_EQ(get_status("5.06"), "not admitted");
 }
 
+TEST_F(OutputTest, ExplanationStatesEachMinimumAndTheLastOne) {
+  add_event(0, 20s, AdmissionEvent::admitted, 2, 2 * min_rate_bps);
+  const auto explanation = explain_user(Recording{record_run()}, UserId{0}, std::nullopt);
+  EXPECT_EQ(explanation["min_rate_bps"], 2 * min_rate_bps);
+  add_event(0, 25s, AdmissionEvent::admitted, 3, 0);
+  EXPECT_THAT(render_explanation(explain_user(Recording{record_run()}, UserId{0}, std::nullopt)),
+              testing::AllOf(HasSubstr("admitted, sequence 1, minimum"),
+                             HasSubstr("admitted, sequence 3, minimum 0")));
+}
+
 TEST_F(OutputTest, ExplanationNamesTheCauseAndTheAlternatives) {
   const Recording recording{record_run()};
   const auto explanation = explain_user(recording, UserId{0}, "2024-11-18T12:00:10.2Z");

@@ -127,8 +127,11 @@ void check_versions(const UserTimeline& user, const AcceptedTerms& terms, Violat
 /// `commit_timeout` leaves its request undecided, and so does a release.
 bool may_be_admitted(const UserTimeline& user, Time time) {
   if (user.admission.acknowledgement || user.admission.starts_with_release) return true;
+  // The previous window has that grant too, and the request that preceded it.
+  if (user.context.epochs.start > 0 && time < user.context.history.summary.start) return true;
   std::uint32_t sequence = 0;
-  bool is_undecided = false;
+  bool is_undecided = !user.records.admissions.empty() &&
+                      user.records.admissions.front().reason == AdmissionReason::commit_timeout;
   for (const AdmissionRecord& row : user.records.admissions) {
     if (row.event == AdmissionEvent::request && row.time <= time) {
       sequence = row.sequence;
@@ -161,24 +164,39 @@ void check_entitlement(const UserTimeline& user, const GrantRecord& grant, Viola
                                         end_unit, grant.beam, problem)));
 }
 
+/// A window's first row restates the terms, but not whether a change has just lowered the link
+/// limit. Returns the epoch from which that limit certainly applies.
+std::optional<Epoch> find_restated_limit_epoch(const UserTimeline& user) {
+  const auto rows = user.records.admissions;
+  if (user.context.epochs.start == 0 || rows.empty() || rows.front().sequence <= 1)
+    return std::nullopt;
+  return get_epoch(rows.front().time) + change_delay_epochs;
+}
+
 int get_link_limit(const UserTimeline& user, Epoch epoch) {
+  if (epoch < find_restated_limit_epoch(user).value_or(epoch)) return max_links_per_user;
   return user.admission.terms.get_link_limit(epoch, user.profile.terms);
 }
 
 void check_link_limit(const UserTimeline& user, ViolationLog& log) {
   const auto limits = user.admission.terms.link_limits.get_steps();
-  for (const auto& [epochs, max_links] : limits.subspan(1)) {
-    const Time time = get_epoch_start(epochs.start);
+  std::set<Epoch> change_epochs;
+  for (const auto& [epochs, max_links] : limits.subspan(1)) change_epochs.insert(epochs.start);
+  if (const std::optional<Epoch> epoch = find_restated_limit_epoch(user))
+    change_epochs.insert(*epoch);
+  for (const Epoch epoch : change_epochs) {
+    const Time time = get_epoch_start(epoch);
+    const int max_links = get_link_limit(user, epoch);
     const auto link_count = std::ranges::count_if(user.records.links, [&](const LinkRecord& link) {
       return link.start < time && time < link.end;
     });
-    if (link_count <= max_links || !user.context.epochs.contains(epochs.start)) continue;
+    if (link_count <= max_links || !user.context.epochs.contains(epoch)) continue;
     log.add_violation(
         ViolationKind::link_limit,
         {time, user.id, std::nullopt,
          fmt::format("holds {} links; max_links has changed to {}", link_count, max_links)});
   }
-  if (limits.size() == 1 && std::ssize(user.records.links) <= get_link_limit(user, 0)) return;
+  if (change_epochs.empty() && std::ssize(user.records.links) <= get_link_limit(user, 0)) return;
   std::vector<LinkRecord> links(user.records.links.begin(), user.records.links.end());
   std::ranges::stable_sort(links, {}, &LinkRecord::start);
   std::multiset<Time> end_times;
@@ -195,8 +213,10 @@ void check_link_limit(const UserTimeline& user, ViolationLog& log) {
 
 /// Finds units that precede or outlast the row of their link, and so evade `check_link_limit`.
 void check_link_slot(const UserTimeline& user, const GrantRecord& grant, ViolationLog& log) {
-  if (!grant.adopted || grant.units.unit_count == 0 || grant.end_epoch <= grant.start_epoch) return;
-  for (const Epoch epoch : {grant.start_epoch, grant.end_epoch - 1}) {
+  // A link that is open at the end of the recording can end before the grant does.
+  const Epoch end_epoch = std::min(grant.end_epoch, user.context.epochs.end);
+  if (!grant.adopted || grant.units.unit_count == 0 || end_epoch <= grant.start_epoch) return;
+  for (const Epoch epoch : {grant.start_epoch, end_epoch - 1}) {
     const Time time = get_epoch_start(epoch);
     const auto link_count = std::ranges::count_if(user.records.links, [&](const LinkRecord& link) {
       return link.access_node != grant.access_node && link.start <= time && time < link.end;

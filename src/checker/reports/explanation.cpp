@@ -84,7 +84,7 @@ void add_recorded_events(const UserTimeline& user, OpeningRowCounts skipped,
     std::string& description = events.back().description;
     const bool has_terms =
         row.event == AdmissionEvent::request || row.event == AdmissionEvent::admitted;
-    if (has_terms && (row.min_rate_bps != user.profile.terms.min_rate_bps || row.priority > 0))
+    if (has_terms && (row.min_rate_bps > 0 || user.has_minimum() || row.priority > 0))
       description +=
           fmt::format(", minimum {}, priority {}", format_rate(row.min_rate_bps), row.priority);
     if (row.change_refusal != AdmissionReason::none)
@@ -167,8 +167,10 @@ Json describe_state(const UserTimeline& user, const std::vector<Event>& events, 
           {"usable_access_nodes", usable_nodes}};
 }
 
-Json describe_user(const UserTimeline& user, Epoch epoch) {
+/// Without `at`, states the first position and the last minimum.
+Json describe_user(const UserTimeline& user, std::optional<Time> at) {
   const RunContext& context = user.context;
+  const Epoch epoch = at ? get_epoch(*at) : context.epochs.start;
   const Vec3 position = context.world.get_position(user.id, epoch);
   const TileId tile = get_tile(position);
   return {{"user", user.id},
@@ -176,8 +178,10 @@ Json describe_user(const UserTimeline& user, Epoch epoch) {
           {"population", context.world.get_populations()[user.profile.population_index].spec.name},
           {"kind", user_kind_names[to_index(user.profile.kind)]},
           {"vehicle", user.profile.vehicle},
-          {"min_rate_bps", user.admission.acknowledgement ? user.get_min_rate_bps(epoch)
-                                                          : user.profile.terms.min_rate_bps},
+          {"min_rate_bps",
+           user.admission.acknowledgement
+               ? user.get_min_rate_bps(at ? epoch : context.epochs.end + change_delay_epochs)
+               : user.profile.terms.min_rate_bps},
           {"lat_deg", to_lat_lon(position).lat_deg},
           {"lon_deg", to_lat_lon(position).lon_deg},
           {"tile", tile},
@@ -243,7 +247,7 @@ Json explain_window(const RunContext& context, UserId id, std::optional<Time> at
   add_recorded_events(user, count_repeated_rows(file, host.get_reader(), id, segments), events);
   add_derived_events(user, events);
 
-  Json explanation = describe_user(user, at ? get_epoch(*at) : context.epochs.start);
+  Json explanation = describe_user(user, at);
   if (!at) return explanation;
   explanation["at"] = describe_state(user, events, *at);
   std::erase_if(events, [&](const Event& event) {
