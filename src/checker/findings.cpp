@@ -5,6 +5,7 @@
 #include <set>
 
 #include "checker/parallel.hpp"
+#include "checker/promises/admitted_loads.hpp"
 #include "checker/promises/deadline_checks.hpp"
 #include "checker/promises/displacement_checks.hpp"
 #include "checker/promises/double_grants.hpp"
@@ -55,6 +56,7 @@ class RunAnalysis {
 
   Findings take_findings() {
     analyze_hosts();
+    std::exchange(admitted_loads_, {}).check_capacity(findings_.violations);
     compare_holdings();
     granted_terms_.check_terms(control_plane_.terms, findings_.violations);
     findings_.service.unserved_users_at_end += check_shortfalls(
@@ -104,6 +106,7 @@ class RunAnalysis {
     ServiceMeasures service(context_);
     ViolationLog violations;
     GrantedTerms granted_terms;
+    AdmittedLoads admitted_loads;
     std::vector<Shortfall> shortfalls;
     std::vector<Displacement> displacements;
     for (const auto& [tile, id] : sorted_users) {
@@ -114,6 +117,7 @@ class RunAnalysis {
       check_leases(user, violations);
       check_ranks(user, violations);
       granted_terms.add_grants(user.records.grants);
+      admitted_loads.add_user(user);
       ledgers_.check_user(user, violations);
       collect_shortfall(user, drops, shortfalls);
       collect_displacements(user, displacements, violations);
@@ -131,6 +135,7 @@ class RunAnalysis {
     findings_.violations.merge_log(violations);
     findings_.service.merge_measures(service);
     granted_terms_.merge_terms(granted_terms);
+    admitted_loads_.merge_loads(std::move(admitted_loads));
     std::ranges::move(shortfalls, std::back_inserter(shortfalls_));
     std::ranges::move(displacements, std::back_inserter(displacements_));
   }
@@ -165,7 +170,8 @@ class RunAnalysis {
   NeededUnitStore needed_units_;
   HeldUnitStore held_units_;
   ObservationGapStore observation_gaps_;
-  std::mutex mutex_;  ///< Guards the next four members.
+  std::mutex mutex_;  ///< Guards the next five members.
+  AdmittedLoads admitted_loads_;
   GrantedTerms granted_terms_;
   std::vector<Shortfall> shortfalls_;
   std::vector<Displacement> displacements_;

@@ -62,6 +62,9 @@ TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
   summary.end = 10'500ms;
   EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
   summary.end = 30s;
+  admissions.back().admission_epoch = 1000;
+  EXPECT_EQ(count_violations(), (Counts{{"lost_admission", 1}}));
+  admissions.back().admission_epoch = 99;
   summary.start = 15s;
   EXPECT_EQ(count_violations(), Counts{});
 }

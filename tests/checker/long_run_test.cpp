@@ -123,11 +123,12 @@ TEST_F(LongRunTest, NeededUnitsCountInEveryWindowOfTheirGrant) {
   add_event(0, 10s, AdmissionEvent::suspended);
   admit_user(1, (units_per_beam - 99) * unit_rate_bps);
   GrantRecord& grant = add_grant(1, cell_a, {10, long_end_epoch}, 0, units_per_beam, max_cqi);
-  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));  // Both minimums cannot fit.
   // For 21 epochs around the end of a window, user 1 has no notice and user 0 has spare capacity.
   grant.end_epoch = 2038;
   add_grant(1, cell_a, {2059, long_end_epoch}, 0, units_per_beam, max_cqi);
-  EXPECT_EQ(count_violations(), (Counts{{"displaced_minimum", 1}, {"unserved_minimum", 2}}));
+  EXPECT_EQ(count_violations(),
+            (Counts{{"displaced_minimum", 1}, {"overcommit", 3}, {"unserved_minimum", 2}}));
 }
 
 TEST_F(LongRunTest, UsersWithMoreRowsThanABatchAreCheckedInFull) {

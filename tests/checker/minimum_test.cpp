@@ -405,8 +405,6 @@ class StarvationTest : public PlantedHistoryTest {
       add_event(user, get_epoch_start(epoch + 2 + lag), released, epoch);
     }
   }
-
-  const Counts one_unserved = {{"unserved_minimum", 1}};
 };
 
 TEST_F(StarvationTest, FreedUnitsMustGoToTheHighestRankedWaiter) {
@@ -415,32 +413,32 @@ TEST_F(StarvationTest, FreedUnitsMustGoToTheHighestRankedWaiter) {
   add_event(1, 15s, released, 11);
   admit_waiter(2, 10s);
   serve_user(2, {153, end_epoch});
-  EXPECT_EQ(count_violations(), one_unserved);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}, {"unserved_minimum", 1}}));
   EXPECT_THAT(check_run().text, HasSubstr("lower ranks hold 100 units, last user 2"));
   admissions.end()[-2].admission_epoch = 1;
-  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));
 }
 
 TEST_F(StarvationTest, LowerRankKeepsUnitsThatItHeldBeforeTheWait) {
   admissions.end()[-2].admission_epoch = 1;
   admit_waiter(1, 1s);
   serve_user(1, {10, end_epoch});
-  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 3}}));
 }
 
 TEST_F(StarvationTest, ReleasedUnitsAreNotSpareIfAWaiterGetsThemWithinFiveEpochs) {
   plant_turnover(5, 5, 0);
-  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}}));
 }
 
 TEST_F(StarvationTest, UnitsThatAreIdleForSixEpochsAreSpare) {
   plant_turnover(6, 6, 0);
-  EXPECT_EQ(count_violations(), one_unserved);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(StarvationTest, UnitsThatAreFreedBeforeTheirNextUserWaitsAreSpare) {
   plant_turnover(5, 4, 0);
-  EXPECT_EQ(count_violations(), one_unserved);
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}, {"unserved_minimum", 1}}));
 }
 
 TEST_F(StarvationTest, WithdrawnUnitsAreSpare) {

@@ -42,6 +42,26 @@ BeamMask UserChannel::get_covering_beams(AccessNodeId node, Epoch epoch) const {
   return beams;
 }
 
+std::vector<BeamQuality> UserChannel::list_clear_sky_beams(Epoch epoch) const {
+  const PathSegment segment{{epoch, epoch + 1}, path_.get_segment(epoch).tile};
+  std::vector<BeamQuality> beams;
+  for (const AccessNodeId node : visibility_.get_candidates(segment.tile)) {
+    const auto add_beam = [&](BeamIndex index, EpochSpan, Cqi cqi) {
+      if (cqi >= lowest_cqi) beams.push_back({{node, index}, cqi});
+    };
+    if (!context_.network.is_satellite(node)) {
+      visit_cell_coverage(context_.network.get_cell(node), segment.epochs, {}, add_beam);
+      continue;
+    }
+    for (const CoveredSpan& span :
+         visibility_.get_covered_spans({segment.epochs, segment.tile}, node)) {
+      if (span.epochs.contains(epoch)) visit_beam_coverage(node, span, segment, max_cqi, add_beam);
+    }
+  }
+  std::ranges::sort(beams);
+  return beams;
+}
+
 EpochSet UserChannel::get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const {
   EpochSet supported;
   visit_coverage(beam.node, range, cqi, [&](BeamIndex index, EpochSpan epochs, Cqi true_cqi) {

@@ -17,6 +17,13 @@ struct BeamId {
   auto operator<=>(const BeamId&) const = default;
 };
 
+struct BeamQuality {
+  BeamId beam;
+  Cqi cqi = 0;
+
+  auto operator<=>(const BeamQuality&) const = default;
+};
+
 /// The channel of one user over the run. Coverage and CQIs are those that hold under any load: the
 /// planned SINR of the satellites that the tile does not avoid, less the true shadowing and rain.
 class UserChannel {
@@ -58,6 +65,8 @@ class UserChannel {
 
   /// Returns the beams of `node` that cover the user in `epoch`, whatever the signal.
   BeamMask get_covering_beams(AccessNodeId node, Epoch epoch) const;
+  /// Returns the beams that would have signal in `epoch` without any fade or fault, ascending.
+  std::vector<BeamQuality> list_clear_sky_beams(Epoch epoch) const;
   /// Returns the epochs of `range` in which `beam` covers the user and supports `cqi`.
   EpochSet get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const;
   /// Returns those of `epochs` in which `grant` has the SNR for `cqi`, but other grants deny it the

@@ -32,7 +32,9 @@ std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
   return epochs;
 }
 
-bool is_epoch_of_move(const UserTimeline& user, Epoch admission_epoch) {
+bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
+  const Epoch admission_epoch = row.admission_epoch;
+  if (admission_epoch > get_epoch(row.time) + review_epochs) return false;  // No move is known yet.
   // The positions outside a window are unknown, so such a rank is not judged.
   if (!user.context.epochs.contains(admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
@@ -47,7 +49,7 @@ bool is_epoch_of_move(const UserTimeline& user, Epoch admission_epoch) {
 
 void check_ranks(const UserTimeline& user, ViolationLog& log) {
   for (const auto& [previous_epoch, row] : user.admission.demotions) {
-    if (is_epoch_of_move(user, row.admission_epoch)) continue;
+    if (is_epoch_of_move(user, row)) continue;
     log.add_violation(
         ViolationKind::lost_admission,
         {row.time, user.id, std::nullopt,

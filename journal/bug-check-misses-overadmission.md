@@ -1,0 +1,14 @@
+# `check` passed an area with more minimums than can fit
+
+**Found by** independent model testers. An area that was full at 211 minimums admitted 476 more, and the run passed.
+
+**Cause.** `overcommit` looked only at grants. A suspension with a notice beside full beams was always excused, and without a failure nobody was suspended.
+
+**Missing invariant.** The minimums that were acknowledged at their present positions fit after the loss of any one access node.
+
+**Fix.** At three epochs, each set of beams is tested against the users that see no other beam, with one solution of the dual program. It uses no code of the forecast.
+
+**Not fixed.** The condition is only necessary, so an excess within the fade margin or at another instant of the orbit passes: 170 minimums at a border, where one region admits 85, did.
+Repeating the forecast would repeat its bugs. `test_check_finds_admissions_beyond_the_fade_margin` is an expected failure. The bypass that first showed this was already fixed, so it was not run again.
+
+**Tests.** `AdmittedLoadsTest`. Nine planted tests of suspensions admit more than their only cell carries, and now expect the counter too. 3,000 fresh small seeds had no such violation.

@@ -1,0 +1,146 @@
+#include "checker/promises/admitted_loads.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "radio/link_budget.hpp"
+
+namespace skylease::checker {
+namespace {
+
+using Load = AdmittedLoads::Load;
+using LoadEntry = AdmittedLoads::Loads::value_type;
+
+constexpr int sample_count = 3;
+constexpr double rounding_tolerance = 1e-9;
+
+void add_load(const Load& load, Load& total) {
+  total.protected_bps += load.protected_bps;
+  total.total_bps += load.total_bps;
+  total.last_user = std::max(total.last_user, load.last_user);
+}
+
+/// Whether admission control must have tested the minimum of `epoch` at the position of `epoch`.
+/// A move is never refused, so other users can overfill an area.
+bool is_decided_at_position(const UserTimeline& user, Epoch epoch) {
+  if (!user.profile.is_moving && !user.context.world.is_external(user.id)) return true;
+  const VehiclePath& path = user.channel.get_path();
+  Epoch arrival_epoch = epoch;
+  while (arrival_epoch > user.context.epochs.start &&
+         path.get_position(arrival_epoch - 1) == path.get_position(epoch))
+    --arrival_epoch;
+  return std::ranges::any_of(user.admission.exchanges, [&](const Exchange& exchange) {
+    const Epoch request_epoch = get_epoch(exchange.pending.start);
+    return arrival_epoch <= request_epoch && request_epoch < epoch &&
+           (!exchange.repeated || user.admission.terms.held_rates_bps.get_value(request_epoch - 1) <
+                                      user.get_min_rate_bps(epoch));
+  });
+}
+
+bool is_protected(const UserTimeline& user) {
+  return std::ranges::count(user.records.admissions, AdmissionReason::unprotected,
+                            &AdmissionRecord::reason) == 0;
+}
+
+/// Returns the ratio of demand to capacity on `beams` without those of `lost_node`, if each unit
+/// has the price of its rate in `beams` and each user takes its cheapest beam. By duality, no
+/// allocation exists if this exceeds 1. `entries` have no other beams.
+double compute_load_ratio(std::span<const BeamQuality> beams,
+                          std::span<const LoadEntry* const> entries,
+                          std::optional<AccessNodeId> lost_node) {
+  double capacity_bps = 0;
+  for (const auto& [beam, cqi] : beams) {
+    if (beam.node != lost_node) capacity_bps += 1.0 * units_per_beam * get_unit_rate_bps(cqi);
+  }
+  double demand_bps = 0;
+  for (const LoadEntry* entry : entries) {
+    std::optional<double> lowest_price;
+    auto priced = beams.begin();
+    for (const auto& [beam, cqi] : entry->first) {
+      if (beam.node == lost_node) continue;
+      priced = std::ranges::find(priced, beams.end(), beam, &BeamQuality::beam);
+      const double price = 1.0 * get_unit_rate_bps(priced->cqi) / get_unit_rate_bps(cqi);
+      lowest_price = std::min(lowest_price.value_or(price), price);
+    }
+    const Load& load = entry->second;
+    demand_bps += lowest_price.value_or(0) * (lost_node ? load.protected_bps : load.total_bps);
+  }
+  return capacity_bps > 0 ? demand_bps / capacity_bps : 0;
+}
+
+void check_beams(Epoch epoch, const LoadEntry& reference, std::span<const LoadEntry* const> entries,
+                 ViolationLog& log) {
+  std::set<std::optional<AccessNodeId>> lost_nodes = {std::nullopt};
+  for (const BeamQuality& quality : reference.first) lost_nodes.insert(quality.beam.node);
+  for (const std::optional<AccessNodeId> lost_node : lost_nodes) {
+    const double ratio = compute_load_ratio(reference.first, entries, lost_node);
+    if (ratio <= 1 + rounding_tolerance) continue;
+    return log.add_violation(
+        ViolationKind::overcommit,
+        {get_epoch_start(epoch), reference.second.last_user, lost_node,
+         fmt::format("the minimums that were admitted under the user's {} beams need at least "
+                     "{:.1f}% of their capacity in clear sky{}",
+                     reference.first.size(), 100 * ratio,
+                     lost_node ? ", if this access node fails" : "")});
+  }
+}
+
+void check_epoch(Epoch epoch, const AdmittedLoads::Loads& loads, ViolationLog& log) {
+  std::map<BeamId, std::vector<const LoadEntry*>> entries_by_first_beam;
+  std::map<BeamId, std::int64_t> rates_bps_by_first_beam;
+  for (const LoadEntry& entry : loads) {
+    entries_by_first_beam[entry.first.front().beam].push_back(&entry);
+    rates_bps_by_first_beam[entry.first.front().beam] += entry.second.total_bps;
+  }
+  std::map<std::vector<BeamId>, const LoadEntry*> largest_entries;
+  for (const LoadEntry& entry : loads) {
+    std::vector<BeamId> beams;
+    std::int64_t max_rate_bps = 0;
+    for (const BeamQuality& quality : entry.first)
+      max_rate_bps += rates_bps_by_first_beam[beams.emplace_back(quality.beam)];
+    const bool fits_any_beam = max_rate_bps <= std::int64_t{units_per_beam} * get_unit_rate_bps(1);
+    if (fits_any_beam) continue;
+    const LoadEntry*& largest = largest_entries[std::move(beams)];
+    if (!largest || largest->second.total_bps < entry.second.total_bps) largest = &entry;
+  }
+  for (const auto& [beams, reference] : largest_entries) {
+    std::vector<const LoadEntry*> confined;
+    for (const BeamId beam : beams) {
+      for (const LoadEntry* entry : entries_by_first_beam[beam]) {
+        if (std::ranges::includes(beams, entry->first, {}, {}, &BeamQuality::beam))
+          confined.push_back(entry);
+      }
+    }
+    check_beams(epoch, *reference, confined, log);
+  }
+}
+
+}  // namespace
+
+void AdmittedLoads::add_user(const UserTimeline& user) {
+  const EpochSpan epochs = user.context.epochs;
+  if (!user.has_minimum() || epochs.get_length() < sample_count) return;
+  for (int index = 1; index <= sample_count; ++index) {
+    const Epoch epoch = epochs.start + epochs.get_length() * index / sample_count - 1;
+    if (!user.guaranteed.contains(epoch) || !is_decided_at_position(user, epoch)) continue;
+    const std::vector<BeamQuality> beams = user.channel.list_clear_sky_beams(epoch);
+    if (beams.empty()) continue;
+    const std::int64_t rate_bps = user.get_min_rate_bps(epoch);
+    add_load({is_protected(user) ? rate_bps : 0, rate_bps, user.id}, loads_by_epoch_[epoch][beams]);
+  }
+}
+
+void AdmittedLoads::merge_loads(AdmittedLoads&& other) {
+  for (auto& [epoch, loads] : other.loads_by_epoch_) {
+    Loads& total = loads_by_epoch_[epoch];
+    total.merge(loads);
+    for (const auto& [beams, load] : loads) add_load(load, total[beams]);
+  }
+}
+
+void AdmittedLoads::check_capacity(ViolationLog& log) const {
+  for (const auto& [epoch, loads] : loads_by_epoch_) check_epoch(epoch, loads, log);
+}
+
+}  // namespace skylease::checker

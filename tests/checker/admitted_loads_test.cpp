@@ -1,0 +1,58 @@
+// Plants minimums that cannot fit together. All are suspended, so that no grant shows the excess.
+#include "checker/ground_truth/user_channel.hpp"
+#include "checker/planted_history.hpp"
+
+namespace skylease::checker {
+namespace {
+
+class AdmittedLoadsTest : public PlantedHistoryTest {
+ protected:
+  /// Each of the four users needs `unit_count` units of any of the three cells.
+  void admit_users(int unit_count) {
+    admissions.clear();
+    links.clear();
+    const RecordedRun run = record_run();
+    const RunContext context = run.make_context();
+    Visibility visibility(context);
+    for (const std::uint32_t user : {0, 1, 2, 3}) {
+      const UserChannel channel(context, visibility, UserId{user},
+                                run.world.get_user(UserId{user}));
+      admit_user(user, unit_count * get_unit_rate_bps(channel.list_clear_sky_beams(0).at(0).cqi));
+      add_event(user, 1s, AdmissionEvent::suspended);
+    }
+  }
+
+  int count_overcommits() const { return count_violations()["overcommit"]; }
+};
+
+TEST_F(AdmittedLoadsTest, ProtectedMinimumsMustFitWithoutAnyOneAccessNode) {
+  admit_users(units_per_beam / 2);
+  EXPECT_EQ(count_overcommits(), 0);
+  admit_users(units_per_beam / 2 + 1);
+  EXPECT_EQ(count_overcommits(), 3);
+  add_event(3, 15s, AdmissionEvent::released, 2);
+  EXPECT_EQ(count_overcommits(), 1);
+}
+
+TEST_F(AdmittedLoadsTest, UnprotectedMinimumsMustFitOnAllAccessNodes) {
+  for (const int excess : {0, 1}) {
+    admit_users(units_per_beam * 3 / 4 + excess);
+    for (AdmissionRecord& row : admissions) {
+      if (row.event == AdmissionEvent::admitted) row.reason = AdmissionReason::unprotected;
+    }
+    EXPECT_EQ(count_overcommits(), 3 * excess);
+  }
+}
+
+TEST_F(AdmittedLoadsTest, FaultsAndMovesAreNoOveradmission) {
+  add_fault("kill", Role::access_node, cell_b, 2s);
+  admit_users(units_per_beam / 2);
+  EXPECT_EQ(count_overcommits(), 0);
+  scenario.populations[0].kind = UserKind::ship;
+  scenario.populations[0].speed_kmh = 10;
+  admit_users(units_per_beam);
+  EXPECT_EQ(count_overcommits(), 0);
+}
+
+}  // namespace
+}  // namespace skylease::checker

@@ -1,0 +1,35 @@
+"""`check` tests only whether the admitted minimums fit in clear sky at sampled epochs."""
+
+import json
+import shutil
+import subprocess
+
+from expected_failure import assert_promise, mark_known_issue
+
+SCENARIO = """
+shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
+gateways = [{ lat_deg = 0, lon_deg = 9 }]
+run = { duration_s = 6, warmup_s = 4 }
+
+[[populations]]
+count = 150
+min_rate_kbps = 5000
+arrival_s = [1, 2]
+area = { lat_deg = 0, lon_deg = 9, radius_km = 1 }
+
+[scheduler]
+"""
+
+
+@mark_known_issue("check passes admissions that leave no fade margin")
+def test_check_finds_admissions_beyond_the_fade_margin(program, tmp_path):
+    counts = {}
+    for margin_db in (0, 8):
+        path = tmp_path / "area.toml"
+        path.write_text(f"{SCENARIO}fade_margin_db = {margin_db}\n")
+        result = subprocess.run([program, "simulate", path, "--output", tmp_path / str(margin_db),
+                                 "--json"], capture_output=True)
+        counts[margin_db] = json.loads(result.stdout)["admissions"]["admitted"]
+    assert counts[0] > 1.5 * counts[8]
+    shutil.copy(tmp_path / "8/scenario.bin", tmp_path / "0")
+    assert_promise(subprocess.run([program, "check", tmp_path / "0"]).returncode == 1, counts)
