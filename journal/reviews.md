@@ -188,3 +188,35 @@ could prove. It named two histories that would still count a false `overcommit`.
 
 - Requests 2 and 3, a refusal of 2, a grant for 3, and the recording ends before the acknowledgement.
 - Request 1 times out but commits and gets a grant. After a release, a new request is refused.
+
+## Review of test changes up to `c713709`
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `c713709`: the stale-term test waits for the gateway's clock | Accepted. No assertion changed, and real hosts tell the time | |
+| `c713709`: `prerequisite` in mutations | Accepted. Each of the two rules has a test that fails without it, and `leaked_lease` must still detect their joint removal | |
+| `594a8f2`: `unrecorded_users` | Stricter: it is limited in time, counted, and no pass | |
+| `594a8f2`: a rank after the window's end is not judged | Too wide: a leader could state any future epoch, which is the lowest rank | An epoch over 5 s after its answer is a `lost_admission` |
+| `744a28f`: an answer ends the wait of replaced requests | Accepted. The 5 s still count from the earliest request | |
+| `1c28a44`: a machine is recognised by its name | Accepted. Its gap is still listed, and replicas without a file count as running, which excuses nothing | |
+| A release leaves a request undecided in `tests/independent` | Accepted: `leaked_lease` limits the grants after it | |
+| `RankReviewerTest` recognises the leader by its reason | Stricter. It skipped every rank at a tile change, and now requires that of all | |
+| `CustomerCluster` repeats a change for 5 s during a recovery | Accepted: the API does so too, and the limit fails the test | |
+| `test_layout_issues.py` | Accepted. Both earlier cases are ordinary tests in `test_missed_layout_changes.py`, and the expected failure is a further case | |
+| A kill without downtime lasts 1 µs | Accepted. The node did lose its state. Its users now have a link drop and a deadline instead of a displacement | |
+| `MoveThatIsReplacedWithinItsEpochSuspendsNothing` | Stricter: the assertion is the same, and the first version could not fail | |
+| `FullAreaTest`: headroom within 4, at most 2 overadmitted | Weak. The first limit was raised from 2 after failures, and hides 7% of an area. The second allows the bug that the test looks for, and 5 of 2,000 seeds exceed it. Filling the areas several times before the moves, as `measure_headroom` does, would show whether it can be 0 | None |
+
+### Expectations that `74d53e3` lowered for interference
+
+| Change | Verdict | Action |
+|---|---|---|
+| A city of 185,000 instead of 200,000 | Accepted: the orthogonal plan must still admit 200,000 | |
+| Best-effort headroom of 33 to 60%; dedicated copies at 0.6; 25 passengers instead of 50 | Accepted. They follow the model's lower capacity, and the first two keep both limits | |
+| The second wave is compared with an empty forecast of its own tiles | Accepted: the same 90%, against the right reference | |
+| `seed_13` needs 70% of the optimum instead of 80% | An exception for one seed. It concerns a missed efficiency target, which the docs state, and the upper bound is unchanged | None |
+| Two regressions became orthogonal | Accepted: their originals stayed as known failures. But the orthogonal `departures_leave_spare_units_in_rain` was later deleted, and fails 2 of 3 seeds | It is an expected failure |
+| `convoy` lost most of its shortage | Rejected | `convoy-orthogonal` runs in CI. It passed two seeds, at 99.6% availability |
+| Seed 1 of all realistic classes was omitted | Rejected | `no-fault` and `several` pass and run again. `single` is an expected failure |

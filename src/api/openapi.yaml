@@ -42,7 +42,9 @@ paths:
     post:
       operationId: createTerminal
       summary: Create a terminal
-      description: Identifiers are not reused. 409 if the name is taken or no identifier is left.
+      description: >-
+        Identifiers are not reused. Only a restore or a lost state directory can lose a terminal,
+        and then its identifier too. 409 if the name is taken or no identifier is left.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NewTerminal"}}}
@@ -84,7 +86,8 @@ paths:
         Returns before the network answers. After a refusal, the terminal repeats its request until
         it is admitted or released. For an admitted terminal, other terms replace all present ones
         without a gap: `change_pending` is true until the answer, and a refusal keeps the old
-        terms and sets `change_refusal`.
+        terms and sets `change_refusal`. Links above a lowered `max_links` end within 0.5 s, even if
+        a split minimum needs them.
       requestBody:
         content:
           application/json:

@@ -44,11 +44,14 @@ endforeach()
 foreach(name IN ITEMS cruise fleet monsoon)
   add_replay_tests(${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --reseeds 1)
 endforeach()
+add_replay_tests(cases/convoy-orthogonal.toml)
 add_replay_tests(cases/host-crash-in-election.toml)
 # Regressions of the realistic classes.
 add_replay_tests(full_beams/*.toml --reseeds 2)
 # Seed 1 of the class `single` is known_failures/departures_leave_spare_units_in_rain.toml.
-foreach(class IN ITEMS no-fault single several)
+add_test(NAME fault_search.quick_seeds.single
+  COMMAND fault_search --class single --seed 2 --count 7 --jobs 1)
+foreach(class IN ITEMS no-fault several)
   add_test(NAME fault_search.quick_seeds.${class}
-    COMMAND fault_search --class ${class} --seed 2 --count 7 --jobs 1)
+    COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1)
 endforeach()

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Literal
 
 from .batches import NewTerminal, TerminalUpdate, send_batches
-from .models import Admission, Json, Status, TerminalState, parse_status, parse_terminal_state
+from .models import AdmissionFilter, Json, Status, TerminalState, parse_status, parse_terminal_state
 from .transport import Transport, add_query
 
 DEFAULT_TIMEOUT_S = 10.0
@@ -86,7 +86,7 @@ class Terminal:
         return self._send_request("PATCH", "", {"fleet": fleet})
 
     def stream_grants(self, timeout_s: float | None = None) -> Generator[TerminalState, None, None]:
-        """Yields the current state, then the state after each change.
+        """Yields the current state, then that after each change of the admission, demand or links.
 
         Raises TimeoutError `timeout_s` after the start, and ApiError when the cluster stops.
         """
@@ -164,7 +164,7 @@ class Client:
         return send_batches(self.transport, "delete", ({"user": user} for user in users))
 
     def list_terminals(
-        self, fleet: str | None = None, admission: Admission | Literal["changing"] | None = None
+        self, fleet: str | None = None, admission: AdmissionFilter | None = None
     ) -> Iterator[TerminalState]:
         """Yields the terminals that the API has created and not deleted, by ascending user."""
         first_user: int | None = 0

@@ -4,9 +4,9 @@ from dataclasses import dataclass, fields
 from typing import Any, Literal, TypeVar
 
 Json = dict[str, Any]
-Admission = Literal[
-    "inactive", "requesting", "refused", "admitted", "suspended", "released", "deleted"
-]
+ListedAdmission = Literal["inactive", "requesting", "refused", "admitted", "suspended", "released"]
+Admission = Literal[ListedAdmission, "deleted"]
+AdmissionFilter = Literal[ListedAdmission, "changing"]
 Model = TypeVar("Model", "UnitRange", "Link", "TerminalState", "RegionStatus", "Status")
 
 
