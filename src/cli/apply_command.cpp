@@ -66,15 +66,29 @@ void run_apply(const ApplyArguments& arguments) {
   client.lock_operations();
   client.await_rollout();
   const runtime::ClusterDirectory directory(arguments.state_directory);
-  Scenario scenario = deserialize_scenario(directory.read_serialized_scenario());
+  Scenario scenario = client.read_scenario();
   const Time now = client.get_time();
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-  const Network network = directory.read_network();
+  const Network network = client.read_network();
   const NetworkChanges changes = update_scenario(scenario, network, update, now);
-  runtime::extend_element_catalog(directory, changes.listed_catalog_ids);
+  const auto record_files = [&] {
+    runtime::extend_element_catalog(directory, changes.listed_catalog_ids);
+  };
+  // Other machines keep the epoch, so no failed write may prevent the update of this one.
+  if (scenario.hosts.size() <= 1) record_files();
   if (scenario.revision != network.revision) {
     fmt::print(stderr, "reloading the network in all nodes\n");
     client.update_network(scenario, update.first_epoch);
+  }
+  try {
+    if (const std::string error = client.query_write_error(); !error.empty())
+      throw std::runtime_error(error);
+    record_files();
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "the change is in force but not completely stored; free disk space and repeat this command "
+        "before `down`: {}",
+        error.what()));
   }
   print_changes(arguments, update.first_epoch, changes);
 }

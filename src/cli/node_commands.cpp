@@ -31,6 +31,7 @@ void add_node_command(CLI::App& app, Role role, const std::string& description) 
                   "Wall-clock instant of time 0, the same for all nodes (default: now)");
   // Hidden: only the launcher can provide the inherited descriptors.
   command->add_flag("--supervised", options->supervised)->group("");
+  command->add_flag("--receive-files", options->receives_files)->needs("--supervised")->group("");
   command->callback([options] { runtime::run_node_process(*options); });
 }
 

@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, is_local, 
                                                 member_index, slot, is_region_active, is_scheduled)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, scenario, time_s, time, is_resuming,
                                                 is_rotating_keys, hosts_without_new_key,
-                                                host_differences, launcher_pid, nodes)
+                                                host_differences, write_error, launcher_pid, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, time_s, targets)
 
 namespace {
@@ -118,6 +118,23 @@ Nodes ClusterClient::refresh_nodes(std::span<const NodeState> nodes) const {
 
 Time ClusterClient::get_time() const {
   return from_seconds(describe_cluster(directory_, {{"keys", json::array()}}).time_s);
+}
+
+Scenario ClusterClient::read_scenario() const {
+  return deserialize_scenario(
+      query_write_error().empty()
+          ? OutputDirectory(directory_).read_serialized_scenario()
+          : send_operator_request(directory_, {{"command", "describe_scenario"}})
+                .get<std::string>());
+}
+
+Network ClusterClient::read_network() const {
+  return query_write_error().empty() ? runtime::ClusterDirectory(directory_).read_network()
+                                     : Deployment(read_scenario()).network;
+}
+
+std::string ClusterClient::query_write_error() const {
+  return describe_cluster(directory_, {{"keys", json::array()}}).write_error;
 }
 
 InjectedFault ClusterClient::inject_fault(const std::string& keys) const {

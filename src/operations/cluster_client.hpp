@@ -45,6 +45,7 @@ struct ClusterState {
   bool is_rotating_keys = false;
   std::vector<std::string> hosts_without_new_key;
   std::vector<std::string> host_differences;
+  std::string write_error;  ///< Why the directory lacks the network that is in force, if it does.
   int launcher_pid = 0;
   Nodes nodes;
 };
@@ -75,6 +76,10 @@ class ClusterClient {
   Nodes select_nodes(const SelectorList& selectors) const;
   Nodes refresh_nodes(std::span<const NodeState> nodes) const;
   Time get_time() const;
+  // These return what is in force, even if the launcher could not write it.
+  Scenario read_scenario() const;
+  Network read_network() const;
+  std::string query_write_error() const;
 
   /// `keys` are those of a `[[faults]]` entry, in TOML, with times relative to now.
   InjectedFault inject_fault(const std::string& keys) const;

@@ -7,7 +7,6 @@
 
 #include "operations/replicas.hpp"
 #include "operations/restart_batches.hpp"
-#include "runtime/directories/cluster_directory.hpp"
 
 namespace skylease::operations {
 namespace {
@@ -119,7 +118,7 @@ void run_rolling_restart(const ClusterClient& client, const Nodes& nodes,
   Nodes gateways = filter_nodes(nodes, Role::gateway);
   std::ranges::stable_sort(gateways, {}, &NodeState::is_running);
   for (const NodeState& gateway : gateways) restart_batch(client, {gateway}, "clock_synchronized");
-  const Network network = runtime::ClusterDirectory(client.get_directory()).read_network();
+  const Network network = client.read_network();
   for (Nodes remaining = filter_nodes(nodes, Role::access_node); !remaining.empty();) {
     remaining = client.refresh_nodes(remaining);
     if (remaining.empty()) break;  // They have retired.

@@ -87,6 +87,11 @@ std::optional<Endpoint> find_endpoint(const wire::ClusterConfig& config, NodeAdd
   return Endpoint{config.ipv4_addresses(index), static_cast<std::uint16_t>(config.ports(index))};
 }
 
+Network parse_node_network(const std::string& bytes, NodeAddress reader) {
+  if (reader.role != Role::access_node) return parse_network(bytes);
+  return parse_network_excerpt(bytes, to_id<AccessNodeId>(reader.index));
+}
+
 void ClusterDirectory::create_exclusively(std::string_view serialized_scenario) const {
   const auto make_error = [this](const fs::path& path) {
     return InputError(
@@ -140,9 +145,7 @@ Network ClusterDirectory::read_network() const {
 }
 
 Network ClusterDirectory::read_network(NodeAddress reader) const {
-  if (reader.role != Role::access_node) return read_network();
-  return parse_network_excerpt(history::read_file(get_cluster_path() / network_name),
-                               to_id<AccessNodeId>(reader.index));
+  return parse_node_network(history::read_file(get_cluster_path() / network_name), reader);
 }
 
 void ClusterDirectory::write_world(const Scenario& scenario) const {

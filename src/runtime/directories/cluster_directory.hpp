@@ -21,6 +21,9 @@ wire::ClusterConfig make_cluster_config(const std::string& policy, const Tunable
 Tunables get_tunables(const wire::ClusterConfig& config);
 std::optional<Endpoint> find_endpoint(const wire::ClusterConfig& config, NodeAddress node);
 
+/// Returns an excerpt to an access node.
+Network parse_node_network(const std::string& bytes, NodeAddress reader);
+
 /// The entries that a run on processes adds to an output directory. See docs/history.md.
 /// The read functions throw InputError for a missing or damaged file.
 class ClusterDirectory : public OutputDirectory {
@@ -43,7 +46,6 @@ class ClusterDirectory : public OutputDirectory {
 
   void write_network(const Network& network) const;
   Network read_network() const;
-  /// Returns an excerpt to an access node.
   Network read_network(NodeAddress reader) const;
   /// Stores only the seed, populations and fades, which is all that a terminal host needs.
   void write_world(const Scenario& scenario) const;

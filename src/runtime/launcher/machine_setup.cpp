@@ -301,15 +301,20 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
   return sockets;
 }
 
-void write_peer_files(const Deployment& deployment, const LaunchOptions& options,
-                      const MachineSetup& setup, const std::vector<NodeAddress>& local_nodes) {
-  const ClusterDirectory directory(options.output_directory);
+wire::ClusterConfig make_machine_config(const Deployment& deployment, const LaunchOptions& options,
+                                        const MachineSetup& setup) {
   wire::ClusterConfig config =
       make_cluster_config(options.policy, deployment.scenario.tunables, setup.endpoints);
   if (setup.host && setup.host->bundling)
     config.set_forwarder_port(setup.host->bundling->get_outbound_port());
   if (options.state) config.set_min_term(options.state->get_min_term());
-  directory.write_config(std::move(config));
+  return config;
+}
+
+void write_peer_files(const Deployment& deployment, const LaunchOptions& options,
+                      const MachineSetup& setup, const std::vector<NodeAddress>& local_nodes) {
+  const ClusterDirectory directory(options.output_directory);
+  directory.write_config(make_machine_config(deployment, options, setup));
   for (const NodeAddress node : local_nodes) {
     directory.write_credential(node, setup.keys.make_credential(node, deployment.nodes));
   }

@@ -49,6 +49,8 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
 /// Adds the nodes that `deployment` has gained to `setup`, and returns the local ones' sockets.
 SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& options,
                            MachineSetup& setup);
+wire::ClusterConfig make_machine_config(const Deployment& deployment, const LaunchOptions& options,
+                                        const MachineSetup& setup);
 /// Writes the endpoints of all nodes and the keys of `local_nodes`.
 void write_peer_files(const Deployment& deployment, const LaunchOptions& options,
                       const MachineSetup& setup, const std::vector<NodeAddress>& local_nodes);

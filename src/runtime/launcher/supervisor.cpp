@@ -19,6 +19,8 @@ namespace skylease::runtime {
 namespace {
 
 constexpr Duration stop_timeout = 60s;
+/// Well below the control channel's message limit.
+constexpr std::size_t files_chunk_bytes = 32 << 10;
 
 Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
@@ -102,6 +104,7 @@ void Supervisor::spawn_process(NodeAddress node, bool first_start) {
                                      std::filesystem::absolute(directory_.get_root()), "--index",
                                      std::to_string(node.index), "--supervised"};
   if (first_start) arguments.emplace_back("--first-start");
+  if (file_source_) arguments.emplace_back("--receive-files");
 
   const FileDescriptor input = open_file("/dev/null", O_RDONLY);
   const FileDescriptor log = open_log_file(directory_.get_log_path(node));
@@ -124,6 +127,18 @@ void Supervisor::spawn_process(NodeAddress node, bool first_start) {
   ++loading_count_;
   watch_events(
       *(processes_[node] = std::make_unique<Process>(io_, node, pid, std::move(launcher_end))));
+  send_files(node);
+}
+
+void Supervisor::send_files(NodeAddress node) {
+  if (!file_source_) return;
+  const std::string bytes = file_source_(node).SerializeAsString();
+  for (std::size_t offset = 0; offset < bytes.size(); offset += files_chunk_bytes) {
+    wire::LauncherCommand command;
+    command.mutable_files_chunk()->set_data(bytes.substr(offset, files_chunk_bytes));
+    command.mutable_files_chunk()->set_is_last(offset + files_chunk_bytes >= bytes.size());
+    send_command(node, command);
+  }
 }
 
 void Supervisor::wait_for_killed_node(NodeAddress node) {
@@ -149,6 +164,7 @@ void Supervisor::set_paused(NodeAddress node, bool is_paused) {
 
 void Supervisor::send_command(NodeAddress node, const wire::LauncherCommand& command) {
   if (Process* const process = find_process(node)) {
+    if (command.reload_network() || command.reload_keys()) send_files(node);
     process->is_started |= command.has_start();
     process->channel.send_message(command);
     if (process->channel.get_unsent_count() == 1) watch_unsent_commands(*process);

@@ -57,6 +57,12 @@ class Supervisor {
   void set_paused(NodeAddress node, bool is_paused);
   void send_command(NodeAddress node, const wire::LauncherCommand& command);
 
+  /// While `source` is set, each node gets its files from it, at its start and at each reload.
+  void set_file_source(std::function<wire::NodeFiles(NodeAddress)> source) {
+    file_source_ = std::move(source);
+  }
+  bool has_file_source() const { return file_source_ != nullptr; }
+
   /// Calls `handler` once, with an empty answer if the node is dead or paused, or exits first.
   void query_node(NodeAddress node, const wire::NodeQuery& query, AnswerHandler handler);
   /// `annotator` can add to the answer to each empty query.
@@ -85,6 +91,7 @@ class Supervisor {
 
   Process* find_process(NodeAddress node);
   void spawn_process(NodeAddress node, bool first_start);
+  void send_files(NodeAddress node);
   void watch_child_exits();
   void watch_events(Process& process);
   void watch_unsent_commands(Process& process);
@@ -106,6 +113,7 @@ class Supervisor {
   std::size_t loading_count_ = 0;
   std::function<void(const wire::HeldDatagram&)> held_datagram_handler_;
   std::function<void(NodeAddress, wire::NodeAnswer&)> answer_annotator_;
+  std::function<wire::NodeFiles(NodeAddress)> file_source_;
   std::vector<std::string> failures_;
   std::vector<NodeAddress> failed_nodes_;
   PerRole<Metrics> final_metrics_;

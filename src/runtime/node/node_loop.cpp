@@ -230,6 +230,8 @@ void NodeLoop::handle_commands(Node& node) {
       apply_control(node, command.control());
     } else if (command.has_next_history_path()) {
       rotate_history(node, command.next_history_path());
+    } else if (command.has_files_chunk()) {
+      resources_.add_files_chunk(command.files_chunk());
     } else if (command.reload_network()) {
       if (task_thread_) task_thread_->wait_for_task(last_task_);
       resources_.reload_network();

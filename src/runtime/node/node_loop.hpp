@@ -29,6 +29,7 @@ class NodeLoop final : public NodeContext {
     ControlChannel* launcher;  ///< Null for a node that runs alone.
     std::function<void()> reload_network;
     std::function<void(Node&)> reload_peers;  ///< Their endpoints and all keys.
+    std::function<void(const wire::NodeFilesChunk&)> add_files_chunk;
   };
 
   NodeLoop(const Resources& resources, const wire::NodeConditions& conditions);

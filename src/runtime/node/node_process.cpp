@@ -17,6 +17,7 @@
 #include "runtime/network/key_ring.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
+#include "runtime/node/node_file_reader.hpp"
 #include "runtime/node/node_loop.hpp"
 #include "runtime/node_key.hpp"
 #include "runtime/system/output_lock.hpp"
@@ -61,8 +62,12 @@ std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOpt
   const Role role = options.address.role;
   const std::filesystem::path data_path = directory.get_data_path(options.address);
   const std::filesystem::path backup_path = directory.get_backup_path(options.address);
+  if (role != Role::controller && role != Role::terminal_host) {
+    std::error_code error;  // These roles must start on a full disk.
+    std::filesystem::create_directory(data_path, error);
+    return nullptr;
+  }
   std::filesystem::create_directory(data_path);
-  if (role != Role::controller && role != Role::terminal_host) return nullptr;
   options.disk = read_data_directory(data_path);
   if (role == Role::terminal_host) {
     std::filesystem::create_directory(backup_path);
@@ -71,16 +76,20 @@ std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOpt
   return std::make_unique<DiskWriter>(data_path, backup_path);
 }
 
-wire::NodeStart wait_for_start(ControlChannel& launcher) {
-  wire::NodeEvent event;
-  event.set_loaded(true);
-  launcher.send_message(event);
+wire::LauncherCommand wait_for_command(ControlChannel& launcher) {
   wire::LauncherCommand command;
   for (pollfd input{launcher.get_descriptor(), POLLIN}; !launcher.receive_message(command);) {
     if (launcher.is_closed()) throw std::runtime_error("the launcher exited before the start");
     ::poll(&input, 1, -1);
   }
-  return command.start();
+  return command;
+}
+
+wire::NodeStart wait_for_start(ControlChannel& launcher) {
+  wire::NodeEvent event;
+  event.set_loaded(true);
+  launcher.send_message(event);
+  return wait_for_command(launcher).start();
 }
 
 RunClock make_clock(const NodeProcessOptions& options, const wire::NodeStart& start) {
@@ -119,13 +128,20 @@ void run_node_process(const NodeProcessOptions& options) {
   const BackgroundLogging logging(output_thread);
 
   const ClusterDirectory directory(options.output_directory);
-  wire::ClusterConfig config = directory.read_config();
+  std::unique_ptr<ControlChannel> launcher;
+  if (options.supervised)
+    launcher = std::make_unique<ControlChannel>(FileDescriptor(inherited_channel_descriptor));
+  NodeFileReader files(directory, address);
+  while (launcher && options.receives_files && !files.has_copy())
+    files.add_chunk(wait_for_command(*launcher).files_chunk());
+  wire::ClusterConfig config = files.read_config();
   UdpSocket socket(open_node_socket(options, config));
   // The peers of a node that runs alone can be other programs, which need not accept bundles.
   if (options.supervised) socket.enable_local_bundles();
-  wire::Credential credential = directory.read_credential(address);
+  wire::Credential credential = files.read_credential();
   const FileDescriptor lock = lock_output_directory(directory.get_root(), LockMode::shared);
-  Network network = directory.read_network(address);
+  Network network = files.read_network();
+  files.discard_copy();
   const std::unique_ptr<World> world = load_world(directory, address.role);
 
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
@@ -138,10 +154,8 @@ void run_node_process(const NodeProcessOptions& options) {
       address.role == Role::controller && !node_options.disk.empty() ? config.min_term() : 0;
   HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
 
-  std::unique_ptr<ControlChannel> launcher;
   wire::NodeStart start;
-  if (options.supervised) {
-    launcher = std::make_unique<ControlChannel>(FileDescriptor(inherited_channel_descriptor));
+  if (launcher) {
     start = wait_for_start(*launcher);
     if (!options.first_start) discard_datagrams(socket);
     network.start = UtcTime(Duration(start.run_start_us()));
@@ -155,17 +169,24 @@ void run_node_process(const NodeProcessOptions& options) {
                        launcher.get()});
   const std::size_t reserve_bytes = get_reserve_bytes(network, address);
   const auto reload_network = [&] {
-    adopt_network_update(directory.read_network(address), network);
+    // A node that was paused can read a newer file before it reaches a copy in its queue.
+    if (Network updated = files.read_network();
+        updated.revision >= network.revision &&
+        updated.controllers.size() >= network.controllers.size()) {
+      adopt_network_update(std::move(updated), network);
+    }
     if (reserve_bytes == 0) ::malloc_trim(0);
   };
   const auto reload_peers = [&](Node& node) {
-    wire::Credential updated = directory.read_credential(address);
+    wire::Credential updated = files.read_credential();
     load_token_keys(updated, node);
-    transport.update_peers(directory.read_config(), std::move(updated));
+    transport.update_peers(files.read_config(), std::move(updated));
+    files.discard_copy();
   };
-  NodeLoop loop({address.role, network, clock, transport, history, signals.get(), disk.get(),
-                 launcher.get(), reload_network, reload_peers},
-                start.conditions());
+  NodeLoop loop(
+      {address.role, network, clock, transport, history, signals.get(), disk.get(), launcher.get(),
+       reload_network, reload_peers, std::bind_front(&NodeFileReader::add_chunk, &files)},
+      start.conditions());
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
   load_token_keys(std::exchange(credential, {}), *node);
   if (min_term > 0) raise_replica_term(*node, min_term);

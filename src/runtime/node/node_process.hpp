@@ -19,6 +19,7 @@ struct NodeProcessOptions {
   bool first_start = false;
   /// A supervised node gets its socket, its clock and its impairments from a launcher.
   bool supervised = false;
+  bool receives_files = false;  ///< The launcher sends `NodeFiles` before `start`.
   /// The wall-clock instant of time 0 for a node that runs alone. The default is now.
   std::optional<UtcTime> start_time;
 };

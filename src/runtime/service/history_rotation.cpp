@@ -130,7 +130,8 @@ RunSummary Service::summarize_segment() {
 
 void Service::finish_segment(std::uint64_t number, const RunSummary& summary, bool is_complete) {
   run_step("finish a history segment", [&] {
-    if (is_complete) return segments_.complete_segment(number, summary);
+    // The segment would be checked against the stored scenario.
+    if (is_complete && is_scenario_stored_) return segments_.complete_segment(number, summary);
     // The next complete segment reports the first failure instead.
     if (!summary.invalid_reasons.empty()) segment_failures_ = {summary.invalid_reasons.front()};
     segments_.abandon_segment(number, summary.end);

@@ -35,9 +35,8 @@ void Service::update_network(const Json& request, const Responder& respond) {
   updated.changes = deployment_.scenario.changes;
   updated.hosts = deployment_.scenario.hosts;
   UnloadedUpdate update{deployment_.scenario, epoch};
-  deploy_scenario(updated);
-  // Other machines keep the epoch, so this one must too.
-  if (rollout_ && deployment_.scenario.hosts.size() <= 1) rollout_->update = std::move(update);
+  deploy_scenario(updated, /*has_deadline=*/has_other_hosts());
+  if (rollout_ && !has_other_hosts()) rollout_->update = std::move(update);
   await_rollout(request, [=, this](const std::function<Json()>& get_result) {
     respond([&] {
       Json result = get_result();
@@ -51,7 +50,7 @@ void Service::update_network(const Json& request, const Responder& respond) {
   });
 }
 
-void Service::deploy_scenario(const Scenario& updated) {
+void Service::deploy_scenario(const Scenario& updated, bool has_deadline) {
   Scenario& scenario = current_deployment_.scenario;
   if (updated.revision == scenario.revision && updated.changes == scenario.changes) return;
   Deployment next(updated);
@@ -67,7 +66,7 @@ void Service::deploy_scenario(const Scenario& updated) {
   for (const auto& [node, socket] : sockets) added.push_back(node);
   try {
     create_restored_logs(state_, directory_, deployment_.network, next.network, added);
-    state_.store_scenario(updated);
+    if (!has_deadline) state_.store_scenario(updated);
   } catch (const std::runtime_error&) {
     // The sockets close, so the next attempt must bind them again.
     for (const NodeAddress node : added) setup_.endpoints.erase(node);
@@ -76,12 +75,14 @@ void Service::deploy_scenario(const Scenario& updated) {
   }
 
   copy_changeable_parts(updated, scenario);
+  is_scenario_stored_ = !has_deadline;
   if (host_channel_) host_channel_->add_hosts(setup_.host->launcher_endpoints);
   current_deployment_.network = std::move(next.network);
   const bool adds_nodes = std::exchange(current_deployment_.nodes, next.nodes) != next.nodes;
   supervisor_.add_nodes(std::move(sockets));
   Rollout& rollout = start_rollout();
   rollout.changes_network = true;
+  rollout.has_deadline |= has_deadline;
   rollout.changes_peers |= adds_nodes;
   rollout.added_nodes.insert(added.begin(), added.end());
   control_->publish_deployment(deployment_);
@@ -105,6 +106,10 @@ Scenario Service::read_deployed_scenario() const {
   // A failed attempt can have stored changes that the deployment lacks.
   copy_changeable_parts(deployment_.scenario, scenario);
   return scenario;
+}
+
+nlohmann::json Service::describe_scenario(const Json& /*request*/) {
+  return serialize_scenario(read_deployed_scenario());
 }
 
 /// Machines that apply updates in different orders would give one identifier to different nodes.

@@ -32,6 +32,7 @@ Service::Rollout& Service::start_rollout() {
 void Service::await_rollout(const Json& /*request*/, const Responder& respond) {
   if (!rollout_) return respond([] { return Json(); });
   rollout_->has_failed = false;
+  rollout_->has_deadline = has_other_hosts();  // Only an `apply` waits for a rollout.
   rollout_->responders.push_back(respond);
 }
 
@@ -75,10 +76,11 @@ void Service::advance_rollout() {
 void Service::write_rollout_files(Rollout& rollout) try {
   if (rollout.update) postpone_late_update(*rollout.update);
   const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
-  if (rollout.changes_peers || !are_keys_published_)
-    write_peer_files(deployment_, options_, setup_, nodes);
-  // A node that restarts loads the network at once, so no write that can fail follows this one.
-  if (rollout.changes_network) directory_.write_network(deployment_.network);
+  if (rollout.has_deadline || supervisor_.has_file_source()) {
+    flush_deployment();
+  } else {
+    write_node_files(rollout.changes_peers || !are_keys_published_, rollout.changes_network);
+  }
   rollout.are_files_written = true;
   rollout.update.reset();
   rollout.outdated_nodes = {nodes.begin(), nodes.end()};
@@ -91,6 +93,34 @@ void Service::write_rollout_files(Rollout& rollout) try {
   for (const Responder& respond : std::exchange(rollout.responders, {}))
     respond([&]() -> Json { throw std::runtime_error(message); });
   throw;
+}
+
+void Service::write_node_files(bool writes_peers, bool writes_network) {
+  if (writes_peers) write_peer_files(deployment_, options_, setup_, supervisor_.list_nodes());
+  // A node that restarts loads the network at once, so no write that can fail follows this one.
+  if (writes_network) directory_.write_network(deployment_.network);
+}
+
+void Service::flush_deployment() try {
+  if (!is_scenario_stored_) state_.store_scenario(read_deployed_scenario());
+  is_scenario_stored_ = true;
+  write_node_files(/*writes_peers=*/supervisor_.has_file_source() || rollout_->changes_peers ||
+                       !are_keys_published_,
+                   /*writes_network=*/true);
+  supervisor_.set_file_source(nullptr);
+  if (!std::exchange(write_error_, {}).empty()) progress_.print_timed_line("stored the network");
+} catch (const std::runtime_error& error) {
+  if (std::exchange(write_error_, error.what()).empty())
+    progress_.print_timed_line("cannot store the network, so nodes get it from memory: " +
+                               write_error_);
+  wire::NodeFiles files;
+  files.set_network(serialize_network(deployment_.network));
+  *files.mutable_config() = make_machine_config(deployment_, options_, setup_);
+  supervisor_.set_file_source([files = std::move(files), keys = setup_.keys,
+                               peers = deployment_.nodes](NodeAddress node) mutable {
+    *files.mutable_credential() = keys.make_credential(node, peers);
+    return files;
+  });
 }
 
 /// Removes a batch from `nodes`, and calls `action` for each of its nodes. Batches grow with the

@@ -130,6 +130,7 @@ void Service::stop_nodes() {
   RunSummary summary = summarize_segment();
   supervisor_.stop_nodes();
   std::ranges::copy(supervisor_.get_failures(), std::back_inserter(summary.invalid_reasons));
+  if (supervisor_.has_file_source()) run_step("store the network", [this] { flush_deployment(); });
   const bool has_failed_host = std::ranges::count(supervisor_.get_failed_nodes(),
                                                   Role::terminal_host, &NodeAddress::role) > 0;
   finish_segment(segments_.get_current_number(), summary,
@@ -149,7 +150,11 @@ void Service::handle_tick() {
   run_step("change the layout", [this] { apply_layout_changes(); });
   observer_.discard_observations(now - observation_lifetime);
   run_step("update the keys", [this] { advance_key_rotation(); });
-  if (rollout_) rollout_->has_failed = false;
+  if (rollout_) {
+    rollout_->has_failed = false;
+  } else if (supervisor_.has_file_source()) {
+    run_step("store the network", [this] { flush_deployment(); });
+  }
   restart_terminal_hosts(now);
   if (now >= next_rotation_ && !rotation_) rotate_history();
   const NodeSet unavailable_hosts = list_unavailable_hosts();

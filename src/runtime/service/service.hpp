@@ -47,8 +47,9 @@ class Service : private LauncherBase {
     bool changes_network = false;  ///< Until the running nodes have reloaded it.
     bool changes_peers = false;
     bool are_files_written = false;
-    bool has_failed = false;               ///< Until the next tick.
-    bool is_waiting = false;               ///< For the answers of a batch.
+    bool has_deadline = false;  ///< Other machines keep the epoch, so it cannot wait for the disk.
+    bool has_failed = false;    ///< Until the next tick.
+    bool is_waiting = false;    ///< For the answers of a batch.
     std::optional<UnloadedUpdate> update;  ///< Only on one machine.
     NodeSet outdated_nodes;
     NodeSet added_nodes;
@@ -104,6 +105,10 @@ class Service : private LauncherBase {
   }
   void advance_rollout();
   void write_rollout_files(Rollout& rollout);
+  void write_node_files(bool writes_peers, bool writes_network);
+  /// Brings the directory up to date. While that fails, the nodes get their files from memory.
+  void flush_deployment();
+  bool has_other_hosts() const { return deployment_.scenario.hosts.size() > 1; }
   void send_rollout_batch(Rollout& rollout, NodeSet& nodes,
                           const std::function<void(NodeAddress)>& action);
 
@@ -134,8 +139,10 @@ class Service : private LauncherBase {
 
   // These are in network_changes.cpp.
   void update_network(const Json& request, const Responder& respond);
-  /// Stores `updated` and starts its rollout. Has no effect if it throws.
-  void deploy_scenario(const Scenario& updated);
+  /// Stores `updated` and starts its rollout. Has no effect if it throws. With `has_deadline`,
+  /// `flush_deployment` stores it.
+  void deploy_scenario(const Scenario& updated, bool has_deadline = false);
+  Json describe_scenario(const Json& request);
   void postpone_late_update(UnloadedUpdate& update);
   /// Returns the stored scenario, with the network and layout of `deployment_`.
   Scenario read_deployed_scenario() const;
@@ -163,6 +170,8 @@ class Service : private LauncherBase {
   bool is_stop_requested_ = false;
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
   std::optional<Rollout> rollout_;
+  bool is_scenario_stored_ = true;
+  std::string write_error_;  ///< Of the last `flush_deployment`, or empty.
   Time network_reload_time_{};
   std::optional<Rotation> rotation_;
   std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.

@@ -57,6 +57,7 @@ Json Service::handle_request(const Json& request) {
       {"retire", &Service::retire_replicas},
       {"rotate_keys", &Service::rotate_keys},
       {"rotate_token", &Service::rotate_token},
+      {"describe_scenario", &Service::describe_scenario},
       {"prepare_layout_change", &Service::prepare_layout_change},
       {"propose_layout_change", &Service::propose_layout_change},
       {"describe_unfinished_change", &Service::describe_unfinished_change}};
@@ -121,6 +122,7 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
           {"is_rotating_keys", setup_.keys.is_rotating() || !are_keys_published_},
           {"hosts_without_new_key", list_lagging_hosts()},
           {"host_differences", layout_.list_host_differences()},
+          {"write_error", write_error_},
           {"launcher_pid", ::getpid()},
           {"nodes", std::move(nodes)}};
 }
