@@ -134,6 +134,7 @@ class Controller final : public Node, private raft::Host {
             {"non_member", !replica_.is_member()},
             {"has_leader", replica_.get_leader().has_value()},
             {"disk_failing", replica_.is_disk_failing()},
+            {"disk_stalled", replica_.is_disk_stalled()},
             {"data_lost", replica_.is_data_lost()},
             {"clock_unconfirmed", !clock_.is_confirmed()},
             {"term", replica_.get_term()},

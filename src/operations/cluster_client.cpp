@@ -43,6 +43,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "clock_unconfirmed",
                           "data_lost",
                           "disk_failing",
+                          "disk_stalled",
                           "draining",
                           "has_leader",
                           "last_log_index",
@@ -122,10 +123,7 @@ Time ClusterClient::get_time() const {
 
 Scenario ClusterClient::read_scenario() const {
   return deserialize_scenario(
-      query_write_error().empty()
-          ? OutputDirectory(directory_).read_serialized_scenario()
-          : send_operator_request(directory_, {{"command", "describe_scenario"}})
-                .get<std::string>());
+      send_operator_request(directory_, {{"command", "describe_scenario"}}).get<std::string>());
 }
 
 Network ClusterClient::read_network() const {

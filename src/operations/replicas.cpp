@@ -29,7 +29,7 @@ bool counts_toward_quorum(const NodeState& replica) {
     return action == "cut" || action == "hold" || action == "full_disk";
   };
   return replica.has_flag("voting") && replica.has_flag("has_leader") &&
-         !replica.has_flag("disk_failing") &&
+         !replica.has_flag("disk_failing") && !replica.has_flag("disk_stalled") &&
          std::ranges::none_of(replica.faults, blocks_replication);
 }
 
@@ -37,14 +37,16 @@ std::optional<std::string> find_restart_risk(const Group& group, const NodeState
                                              RestartDisk disk, DrainedVoters drained_voters) {
   std::size_t voter_count = 0;
   std::size_t intact_log_count = 0;
+  bool has_excluded_voter = false;
   for (const NodeState& replica : group.list_members()) {
     if (replica.slot == target.slot) continue;
     const bool is_excluded = drained_voters == DrainedVoters::excluded &&
                              std::ranges::count(replica.faults, "drain") > 0;
     voter_count += counts_toward_quorum(replica) && !is_excluded;
+    has_excluded_voter |= is_excluded;
     intact_log_count += replica.has_answered && !replica.has_flag("data_lost");
   }
-  if (target.has_answered && voter_count < group.get_majority_count()) {
+  if ((target.has_answered || has_excluded_voter) && voter_count < group.get_majority_count()) {
     return fmt::format(
         "region {} would lose its quorum without {}: {} other replicas vote{}, {} are needed",
         to_index(target.region), target.name, voter_count,
@@ -76,13 +78,20 @@ void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, Re
   });
 }
 
-std::string describe_recovery_risk(RegionId region, const NodeState& source, const Nodes& absent) {
+std::string describe_recovery_risk(RegionId region, const Nodes& present, const Nodes& absent) {
+  const NodeState& source = present.front();
   std::string text = fmt::format(
       "Region {} would continue from the log of {}, which ends at entry {:.0f} of term {:.0f}.\n"
       "Admissions, releases and transfers that were committed after it are lost. Terminals then "
       "request again, and a user whose admission was acknowledged can be refused.\n",
       to_index(region), source.name, source.get_metric("last_log_index"),
       source.get_metric("last_log_term"));
+  for (const NodeState& replica : present) {
+    if (get_log_position(replica) <= get_log_position(source)) continue;
+    text += fmt::format(
+        "{} has a newer log, but its disk writes are failing. Repair that disk first to keep it.\n",
+        replica.name);
+  }
   if (!absent.empty()) {
     text += fmt::format(
         "The absent replicas ({}) lose their later entries. Disks on this machine are set aside; "
@@ -203,8 +212,11 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
                     "with `skylease restart` or `skylease up`",
                     to_index(region), group.get_majority_count(), describe_nodes(absent)));
   }
-  std::ranges::stable_sort(present, std::greater(), get_log_position);
-  const std::string risk = describe_recovery_risk(region, present.front(), absent);
+  // A replica cannot vote without storing the term.
+  std::ranges::stable_sort(present, std::greater(), [](const NodeState& replica) {
+    return std::pair(!replica.has_flag("disk_failing"), get_log_position(replica));
+  });
+  const std::string risk = describe_recovery_risk(region, present, absent);
   if (!accepts_data_loss) throw InputError("recovery needs --accept-data-loss.\n" + risk);
   fmt::print(stderr, "{}", risk);
 

@@ -99,6 +99,8 @@ class Replica {
   /// Whether the log was found missing or corrupt, and this replica has not caught up since.
   bool is_data_lost() const;
   bool is_disk_failing() const;
+  /// Whether a write has taken so long that no leader counts this replica as a spare voter.
+  bool is_disk_stalled() const;
   /// Stops leading. The group then holds an election, which this replica can win.
   void step_down(Time now);
   /// Returns one line with the role, term and log indexes, and what the replica is waiting for.

@@ -76,6 +76,7 @@ void Storage::flush_changes(Time now) {
   using enum DiskWrite::Operation;
   next_write_time_ = now + batch_interval;
   in_flight_ = get_watermark();
+  write_time_ = now;
   ++write_id_;
   if (needs_probe_) {
     host_.submit_write({write_id_, replace, probe_file_name, "probe"});

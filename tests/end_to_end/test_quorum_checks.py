@@ -1,0 +1,35 @@
+"""Which replicas `drain`, `restart` and `recover` rely on."""
+
+import os
+import signal
+
+import pytest
+
+from lasting_cluster import Cluster, write_scenario
+from process_cluster import find_node_processes, wait_until
+
+
+@pytest.fixture
+def cluster(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as started:
+        started.start_cluster()
+        started.wait_until_healthy()
+        yield started
+
+
+def test_drain_of_a_hung_replica_does_not_count_a_drained_one(cluster):
+    cluster.run_command("drain", "controller:0.1")
+    pid = find_node_processes(cluster.directory)["controller-2"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        cluster.read_error("drain", "controller:0.2", "--timeout-s", 5, expected_status=3)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    wait_until(lambda: cluster.get_status()["nodes_draining"] == ["controller:0.1"])
+
+
+def test_restart_does_not_count_a_replica_with_a_stalled_disk(cluster):
+    cluster.run_command("fault", "slow_disk", "controller:0.2", "sync_ms=60000")
+    cluster.connect_client().create_terminal(lat_deg=0, lon_deg=10)
+    cluster.wait_until_time(cluster.get_status()["time_s"] + 8)
+    assert "would lose its quorum" in cluster.read_error("restart", "controller:0.1")
