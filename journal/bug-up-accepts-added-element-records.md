@@ -11,3 +11,9 @@
 **Cost and limits.** One more file, which backups include. A directory of an earlier version has none, and keeps the earlier check, because its applied files are unknown.
 
 **Test.** `test_up_refuses_other_satellites_after_an_orbit_update` in `tests/end_to_end/test_launcher_faults.py`.
+
+## Older records
+
+The same model found that any record older than a satellite's stored orbits was accepted, because superseded orbits are not stored. The catalogue now has a
+digest of every record that was read, and a satellite in service needs a known one. It grows by 15 bytes per new record.
+Test: `test_up_refuses_older_element_records_after_an_orbit_update`.

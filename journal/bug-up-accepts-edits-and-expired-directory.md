@@ -9,5 +9,4 @@ Independent model testers edited an element file after an `apply`, and set the s
 **Test.** `ScenarioEditsTest.ElementFilesAreComparedAfterAnApply`, and `test_up_refuses_an_expired_directory` in
 `tests/end_to_end/test_launcher_faults.py`.
 
-**Cost and limits.** Once orbits have been updated, older records are accepted, because superseded orbits are not stored.
-For added or removed records, see bug-up-accepts-added-element-records.md.
+For added, removed or older records, see bug-up-accepts-added-element-records.md.

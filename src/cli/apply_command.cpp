@@ -72,7 +72,7 @@ void run_apply(const ApplyArguments& arguments) {
   const Network network = client.read_network();
   const NetworkChanges changes = update_scenario(scenario, network, update, now);
   const auto record_files = [&] {
-    runtime::extend_element_catalog(directory, changes.listed_catalog_ids);
+    runtime::extend_element_catalog(directory, changes.element_files);
   };
   // Other machines keep the epoch, so no failed write may prevent the update of this one.
   if (scenario.hosts.size() <= 1) record_files();

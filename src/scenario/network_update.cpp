@@ -28,7 +28,7 @@ std::vector<ElementRecord> read_usable_sets(const NetworkUpdate& update, UtcTime
   std::vector<ElementRecord> records;
   for (const std::filesystem::path& path : update.element_files) {
     std::vector<ElementRecord> file_records = read_element_file(path, skipped);
-    changes.listed_catalog_ids.push_back(list_catalog_ids(file_records));
+    changes.element_files.push_back(file_records);
     std::ranges::move(file_records, std::back_inserter(records));
   }
   SetSelector selector(time);
@@ -382,12 +382,6 @@ class ScenarioUpdater {
 
 }  // namespace
 
-CatalogIds list_catalog_ids(const std::vector<ElementRecord>& records) {
-  CatalogIds ids;
-  for (const ElementRecord& record : records) ids.insert(record.elements.catalog_id);
-  return ids;
-}
-
 void check_update_epoch(Epoch first_epoch, Time now) {
   const Epoch min_epoch = get_epoch(now + min_update_lead);
   const Epoch max_epoch = get_epoch(now + std::chrono::years(1));
@@ -403,7 +397,7 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
   if (scenario == original) {
     return {.skipped_records = std::move(changes.skipped_records),
-            .listed_catalog_ids = std::move(changes.listed_catalog_ids)};
+            .element_files = std::move(changes.element_files)};
   }
   ++scenario.revision;
   return changes;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -32,9 +31,7 @@ struct NetworkUpdate {
   SelectorList retired_nodes;  ///< Patterns of the satellites and cells before the update.
 };
 
-using CatalogIds = std::set<std::uint64_t>;
-
-CatalogIds list_catalog_ids(const std::vector<ElementRecord>& records);
+using ElementFiles = std::vector<std::vector<ElementRecord>>;
 
 struct NetworkChanges {
   std::vector<std::string> updated_satellites;
@@ -47,7 +44,7 @@ struct NetworkChanges {
   std::vector<std::string> retired_satellites;
   std::vector<std::string> retired_cells;
   std::vector<SkippedRecord> skipped_records;
-  std::vector<CatalogIds> listed_catalog_ids;  ///< By element file, including skipped records.
+  ElementFiles element_files;  ///< Including skipped records.
 };
 
 /// Throws InputError unless `first_epoch` is at least `min_update_lead`, and at most a year, ahead.

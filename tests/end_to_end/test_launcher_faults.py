@@ -1,6 +1,7 @@
 """The launcher of `up` keeps serving, and finishes its changes, when a node or a write fails."""
 
 import contextlib
+import json
 import os
 import resource
 import shutil
@@ -223,6 +224,28 @@ def test_up_refuses_other_satellites_after_an_orbit_update(cluster, tmp_path):
         write_ring(tmp_path / "ring.csv", 0.1, count)
         cluster.start_cluster()
         cluster.run_command("down")
+
+
+def test_up_refuses_older_element_records_after_an_orbit_update(cluster, tmp_path):
+    cluster.run_command("apply", "--elements", write_ring(tmp_path / "update.csv", 0.1))
+    cluster.run_command("down")
+    path = tmp_path / "ring.csv"
+    first_records = path.read_text()
+    path.write_text(first_records.replace("\n7,2025-01-01", "\n7,2024-12-31"))
+    assert "satellite 7 has another element set" in cluster.read_error("up", tmp_path / "ring.toml")
+    path.write_text(first_records + "\n")
+    cluster.start_cluster()
+
+
+def test_apply_ignores_an_update_that_a_failed_write_left_on_disk(cluster):
+    # A failed directory sync leaves the new file in place.
+    path = cluster.directory / "scenario.bin"
+    scenario = json.loads(path.read_bytes())
+    scenario["revision"] += 1
+    scenario["satellites"][39]["lifetime"]["end_epoch"] = 1
+    path.write_text(json.dumps(scenario))
+    epoch = cluster.run_command("apply", "--retire", "satellite:40")["epoch"]
+    assert json.loads(path.read_bytes())["satellites"][39]["lifetime"]["end_epoch"] == epoch
 
 
 def test_up_recreates_deleted_directories(cluster):

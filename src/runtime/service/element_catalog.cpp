@@ -15,25 +15,46 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using CatalogIds = std::set<std::uint64_t>;
+
 struct ElementCatalog {
   CatalogIds catalog_ids;              ///< Of all files.
   std::set<std::string> file_digests;  ///< Of the catalogue numbers of each file.
+  std::set<std::string> record_digests;
+
+  bool operator==(const ElementCatalog&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementCatalog, catalog_ids, file_digests)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementCatalog, catalog_ids, file_digests, record_digests)
 
 fs::path get_catalog_path(const ClusterDirectory& directory) {
   return directory.get_cluster_path() / "element_catalog.json";
 }
 
-std::string compute_file_digest(const CatalogIds& ids) {
-  return compute_digest(nlohmann::json(ids).dump());
+CatalogIds list_catalog_ids(const std::vector<ElementRecord>& records) {
+  CatalogIds ids;
+  for (const ElementRecord& record : records) ids.insert(record.elements.catalog_id);
+  return ids;
 }
 
-std::vector<CatalogIds> read_catalog_ids(const fs::path& scenario_path) {
-  std::vector<CatalogIds> files;
+std::string compute_file_digest(const std::vector<ElementRecord>& records) {
+  return compute_digest(nlohmann::json(list_catalog_ids(records)).dump());
+}
+
+std::string compute_record_digest(const ElementSet& set) {
+  constexpr std::size_t digit_count = 12;
+  return compute_digest(fmt::format("{} {} {} {} {} {} {} {} {}", set.catalog_id,
+                                    set.epoch.time_since_epoch().count(),
+                                    set.mean_motion_rev_per_day, set.eccentricity,
+                                    set.inclination_deg, set.raan_deg, set.argument_of_perigee_deg,
+                                    set.mean_anomaly_deg, set.bstar))
+      .substr(0, digit_count);
+}
+
+ElementFiles read_element_files(const fs::path& scenario_path) {
+  ElementFiles files;
   std::vector<SkippedRecord> skipped;
   for (const fs::path& path : list_element_files(scenario_path))
-    files.push_back(list_catalog_ids(read_element_file(path, skipped)));
+    files.push_back(read_element_file(path, skipped));
   return files;
 }
 
@@ -46,19 +67,50 @@ std::optional<ElementCatalog> read_catalog(const ClusterDirectory& directory) tr
                                get_catalog_path(directory).string(), error.what()));
 }
 
-bool has_all_files(const ElementCatalog& catalog, const std::vector<CatalogIds>& files) {
-  return std::ranges::all_of(files, [&](const CatalogIds& ids) {
-    return catalog.file_digests.contains(compute_file_digest(ids));
+bool has_all_files(const ElementCatalog& catalog, const ElementFiles& files) {
+  return std::ranges::all_of(files, [&](const auto& records) {
+    return catalog.file_digests.contains(compute_file_digest(records));
   });
 }
 
-void store_catalog(const ClusterDirectory& directory, ElementCatalog catalog,
-                   const std::vector<CatalogIds>& added_files) {
-  for (const CatalogIds& ids : added_files) {
-    catalog.catalog_ids.insert(ids.begin(), ids.end());
-    catalog.file_digests.insert(compute_file_digest(ids));
+ElementCatalog add_files(ElementCatalog catalog, const ElementFiles& files) {
+  for (const std::vector<ElementRecord>& records : files) {
+    catalog.catalog_ids.merge(list_catalog_ids(records));
+    catalog.file_digests.insert(compute_file_digest(records));
+    for (const ElementRecord& record : records)
+      catalog.record_digests.insert(compute_record_digest(record.elements));
   }
+  return catalog;
+}
+
+void store_catalog(const ClusterDirectory& directory, const ElementCatalog& catalog) {
   store_private_file(get_catalog_path(directory), nlohmann::json(catalog).dump());
+}
+
+/// `find_scenario_edit` accepts any record that is older than a satellite's stored orbits.
+std::optional<std::string> find_replaced_record(ElementCatalog catalog, const ElementFiles& files,
+                                                const Scenario& stored) {
+  // An `apply` on a full disk can have failed to record its files.
+  for (const Satellite& satellite : stored.satellites) {
+    const Orbit& orbit =
+        satellite.updates.empty() ? satellite.orbit : satellite.updates.back().orbit;
+    if (const auto* const elements = std::get_if<ElementSet>(&orbit))
+      catalog.record_digests.insert(compute_record_digest(*elements));
+  }
+  std::map<std::string, bool> has_known_record;  // By satellite name.
+  for (const std::vector<ElementRecord>& records : files) {
+    for (const ElementRecord& record : records) {
+      has_known_record[std::to_string(record.elements.catalog_id)] |=
+          catalog.record_digests.contains(compute_record_digest(record.elements));
+    }
+  }
+  for (const Satellite& satellite : stored.satellites) {
+    const auto entry = has_known_record.find(satellite.name);
+    if (entry != has_known_record.end() && !entry->second &&
+        satellite.lifetime.end_epoch == Lifetime::unbounded)
+      return fmt::format("satellite {} has another element set", satellite.name);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -75,13 +127,14 @@ std::vector<fs::path> list_element_files(const fs::path& scenario_path) {
 }
 
 void create_element_catalog(const ClusterDirectory& directory, const fs::path& scenario_path) {
-  store_catalog(directory, {}, read_catalog_ids(scenario_path));
+  store_catalog(directory, add_files({}, read_element_files(scenario_path)));
 }
 
-void extend_element_catalog(const ClusterDirectory& directory,
-                            const std::vector<CatalogIds>& files) {
-  if (const auto catalog = read_catalog(directory); catalog && !has_all_files(*catalog, files))
-    store_catalog(directory, *catalog, files);
+void extend_element_catalog(const ClusterDirectory& directory, const ElementFiles& files) {
+  const std::optional<ElementCatalog> catalog = read_catalog(directory);
+  if (!catalog) return;
+  if (const ElementCatalog extended = add_files(*catalog, files); extended != *catalog)
+    store_catalog(directory, extended);
 }
 
 std::optional<std::string> find_catalog_edit(const ClusterDirectory& directory,
@@ -93,10 +146,11 @@ std::optional<std::string> find_catalog_edit(const ClusterDirectory& directory,
   });
   const std::optional<ElementCatalog> catalog = read_catalog(directory);
   if (!catalog || !has_updates) return std::nullopt;
-  const std::vector<CatalogIds> files = read_catalog_ids(scenario_path);
+  const ElementFiles files = read_element_files(scenario_path);
+  if (auto edit = find_replaced_record(*catalog, files, stored)) return edit;
   if (has_all_files(*catalog, files)) return std::nullopt;
   CatalogIds listed_ids;
-  for (const CatalogIds& ids : files) listed_ids.insert(ids.begin(), ids.end());
+  for (const auto& records : files) listed_ids.merge(list_catalog_ids(records));
   for (const auto id : listed_ids) {
     if (!catalog->catalog_ids.contains(id)) return fmt::format("satellite {} is new", id);
   }

@@ -1,5 +1,6 @@
-// Which catalogue numbers the element files of a cluster have listed. The stored scenario lacks
-// the records that were skipped, so it cannot tell an edited file from one that `apply` has read.
+// Which records the element files of a cluster have listed. The stored scenario lacks
+// the records that were skipped or superseded, so it cannot tell an edited file from one that
+// `apply` has read.
 #pragma once
 
 #include <optional>
@@ -17,10 +18,10 @@ void create_element_catalog(const ClusterDirectory& directory,
                             const std::filesystem::path& scenario_path);
 /// Records the files of an `apply`. This and `find_catalog_edit` do nothing in a directory that an
 /// earlier version created without a catalogue.
-void extend_element_catalog(const ClusterDirectory& directory,
-                            const std::vector<CatalogIds>& files);
+void extend_element_catalog(const ClusterDirectory& directory, const ElementFiles& files);
 
-/// Names a record that was added to or removed from the element files of `scenario_path`.
+/// Names a record that was added, removed or replaced by an older one in the element files of
+/// `scenario_path`.
 std::optional<std::string> find_catalog_edit(const ClusterDirectory& directory,
                                              const std::filesystem::path& scenario_path,
                                              const Scenario& stored);
