@@ -1,13 +1,17 @@
-# Layouts diverge after a recovery of region 0 (open)
+# Layouts diverged after a recovery of region 0
 
-Found by an independent model tester. `recover` can lose committed layout changes that only a stopped machine still has. Later changes reuse their indexes, and
-that machine returns with other replicas, or other regions, than the rest.
+**Found by** an independent model tester. `recover` can lose committed layout changes that only a stopped machine still has. Later changes reused their indexes, and
+that machine returned with other replicas, or other regions, than the rest. If it had more changes, the rest could append those to their own.
 
-**Missing invariant.** Every machine's changes are a prefix of those in region 0's log.
+**Missing invariant.** Machines that have the same change at an index have the same changes before it, and the newest history wins.
 
-**State.** If a machine with the changes runs during the recovery, the others learn them. Otherwise `status` names the machine and the remedy, `restore --replace-host`.
+**Fix.** Each change carries the Raft term that committed it and that of the change before it. Launchers and region 0 append a change only behind its predecessor.
+A machine whose last term is lower than a conflicting machine's removes its changes back to the common ones, archives their replicas' disks, and fetches the
+rest. It does so before its nodes start; a running launcher stops them and starts again. A terminal that has saved an unknown region turns to region 0.
 
-**Not attempted.** The machine could drop its own changes, but they number its replicas' directories, the regions in its terminal logs and the nodes in its history.
+Treating region 0's log as the authority was rejected: a starting machine has no replica to ask, and a recovered log can lack every change.
 
-**Tests.** `test_layout_survives_a_recovery_of_region_0_on_a_running_machine`. `test_layouts_converge_after_a_recovery_of_region_0` requires the report, and is an
-expected failure otherwise. Its earlier set-up started the machine before the recovery, which hid the bug.
+**Cost and limits.** `LayoutChange`, `NumberedChange` and `LayoutGossip` have new fields. Changes of earlier versions have term 0, so layouts that diverged
+before the upgrade are only reported. After two recoveries from disjoint machines, the latest change wins even if the second recovery lost it.
+
+**Tests.** `tests/end_to_end/test_lost_layout.py`, and `Restart.ReportsToRegion0IfTheSavedRegionIsNotInTheLayout`.

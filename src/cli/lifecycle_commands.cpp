@@ -1,5 +1,7 @@
 // `up`, `status` and `down`.
+#include <csignal>
 #include <memory>
+#include <thread>
 
 #include "cli/commands.hpp"
 #include "cli/launch_options.hpp"
@@ -8,7 +10,10 @@
 #include "operations/layout.hpp"
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 #include "runtime/service/layout_exchange.hpp"
+#include "runtime/service/lost_layout.hpp"
+#include "runtime/service/pending_start.hpp"
 #include "runtime/service/restored_logs.hpp"
 #include "runtime/system/daemon.hpp"
 #include "scenario/customers.hpp"
@@ -16,6 +21,8 @@
 
 namespace skylease {
 namespace {
+
+constexpr Duration start_retry_interval = 2s;
 
 struct UpArguments : OperatorOptions {
   std::filesystem::path scenario_path;
@@ -47,15 +54,16 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
   if (updated.changes == scenario.changes &&
       get_customer_host_count(updated) == get_customer_host_count(scenario))
     return;
+  const runtime::ClusterDirectory directory(options.output_directory);
+  runtime::discard_lost_changes(*options.state, directory, updated.changes, scenario);
   try {
     const Deployment next(updated);
     std::vector<NodeAddress> nodes = next.nodes;
     std::erase_if(nodes, [&](NodeAddress node) {
       return next.get_host_index(node) != find_named_host(updated, options.host->name);
     });
-    runtime::create_restored_logs(*options.state,
-                                  runtime::ClusterDirectory(options.output_directory),
-                                  Deployment(scenario).network, next.network, nodes);
+    runtime::create_restored_logs(*options.state, directory, Deployment(scenario).network,
+                                  next.network, nodes);
     options.state->store_scenario(updated);
   } catch (const std::runtime_error& error) {
     if (!find_named_host(scenario, options.host->name)) throw;
@@ -68,7 +76,7 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
 }
 
 void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& state,
-                       bool& has_started) {
+                       const std::function<void()>& start_handler) {
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
   add_customer_hosts(state, launch.customer_host_count, scenario);
@@ -85,28 +93,69 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
   if (joining_host) api::check_api_options(arguments.state_directory, launch.api);
   if (launch.options.host && (joining_host || !state.is_first_start(launch.options.host)))
     update_from_other_hosts(launch.options, joining_host, scenario);
-  launch.options.start_handler = [&](const auto& /*control*/) {
-    has_started = true;
-    if (arguments.stays_in_foreground) return;
-    runtime::detach_daemon(
-        runtime::ClusterDirectory(arguments.state_directory).get_launcher_log_path());
-  };
+  launch.options.start_handler = [&](const auto& /*control*/) { start_handler(); };
   launch.launch_cluster(Deployment(std::move(scenario)));
 }
 
-void run_launcher(const UpArguments& arguments) {
+void open_and_launch(const UpArguments& arguments, const std::function<void()>& start_handler) {
   runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
                                 arguments.launch.options.host);
   std::optional<Scenario> previous;
   if (arguments.launch.customer_host_count) previous = state.read_scenario();
   bool has_started = false;
   try {
-    launch_from_state(arguments, state, has_started);
-  } catch (const InputError&) {
+    launch_from_state(arguments, state, [&] {
+      has_started = true;
+      start_handler();
+    });
+  } catch (const InputError& error) {
     // --customer-hosts can never be lowered, so a refused start must not keep it.
-    if (previous && !has_started) state.store_scenario(*previous);
+    if (previous && !has_started && !runtime::is_disk_full_error(error)) {
+      Scenario stored = state.read_scenario();
+      stored.populations = previous->populations;
+      state.store_scenario(stored);
+    }
     throw;
   }
+}
+
+/// Repeats the start while the disk is full, and after the launcher has found lost layout changes.
+void run_launcher(const UpArguments& arguments) {
+  const runtime::ClusterDirectory directory(arguments.state_directory);
+  runtime::FileDescriptor pending_lock;
+  const auto detach = [&] {
+    if (!arguments.stays_in_foreground) runtime::detach_daemon(directory.get_launcher_log_path());
+  };
+  while (true) {
+    bool has_started = false;
+    try {
+      return open_and_launch(arguments, [&] {
+        has_started = true;
+        pending_lock = {};
+        detach();
+      });
+    } catch (const runtime::LostLayoutError& error) {
+      runtime::print_line(fmt::format("restarting: {}", error.what()));
+    } catch (const std::runtime_error& error) {
+      if (has_started || !runtime::is_disk_full_error(error)) throw;
+      if (pending_lock.get() < 0) {
+        pending_lock = runtime::lock_pending_start(directory.get_root());
+        runtime::print_line(fmt::format("waiting for disk space: {}", error.what()));
+        detach();
+      }
+      std::this_thread::sleep_for(start_retry_interval);
+    }
+  }
+}
+
+/// Sends `signal`, unless it is 0, to an `up` that waits for disk space, until that wait has ended.
+void wait_for_pending_start(const operations::ClusterClient& client, int signal) {
+  client.wait_for([&]() -> std::optional<std::string> {
+    const std::optional<pid_t> pid = runtime::find_pending_start(client.get_directory());
+    if (!pid) return std::nullopt;
+    if (*pid > 0) ::kill(*pid, signal);
+    return "the launcher waits for disk space";
+  });
 }
 
 ExitStatus run_up(const UpArguments& arguments) {
@@ -119,6 +168,7 @@ ExitStatus run_up(const UpArguments& arguments) {
   } else {
     const operations::ClusterClient client = arguments.make_client();
     operations::ClusterState cluster;
+    wait_for_pending_start(client, 0);
     if (!arguments.join_address.empty()) wait_for_layout(client);
     client.wait_for([&] { return find_service_blocker(cluster = client.query_cluster()); });
     print_status(arguments, cluster);
@@ -182,8 +232,10 @@ void add_down_command(CLI::App& app) {
   add_timeout_option(command, *options);
   command.footer("Example:\n  skylease down --state state");
   command.callback([options] {
-    const bool was_running = runtime::is_launcher_running(options->state_directory);
-    if (was_running) {
+    const bool was_running = runtime::find_pending_start(options->state_directory) ||
+                             runtime::is_launcher_running(options->state_directory);
+    wait_for_pending_start(options->make_client(), SIGTERM);
+    if (runtime::is_launcher_running(options->state_directory)) {
       options->make_client().stop_cluster();
     } else if (!history::is_state_directory(options->state_directory)) {
       throw InputError(

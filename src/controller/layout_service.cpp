@@ -91,10 +91,11 @@ wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
       environment_.ledger.get_entries().size() >= query.min_split_user_count()) {
     describe_bisection(*sweeper, query.min_split_user_count(), answer);
   }
-  if (query.has_proposal() && !changes_.contains(query.proposal().index()) &&
-      replica.can_propose()) {
+  if (query.has_proposal() && can_take_index(query.proposal()) &&
+      !follows_lost_change(query.proposal()) && replica.can_propose()) {
     wire::ChangeList list;
     *list.add_changes() = query.proposal();
+    list.mutable_changes(0)->set_term(replica.get_term());
     std::string entry = encode_change_list(list);
     if (entry.size() <= raft::max_entry_bytes)
       replica.propose_entry(std::move(entry), environment_.get_time());
@@ -102,10 +103,21 @@ wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
   return answer;
 }
 
+bool LayoutService::can_take_index(const wire::NumberedChange& change) const {
+  const auto existing = changes_.find(change.index());
+  return existing == changes_.end() || existing->second.previous_term() < change.previous_term();
+}
+
+bool LayoutService::follows_lost_change(const wire::NumberedChange& change) const {
+  const auto next = changes_.lower_bound(change.index());
+  return next != changes_.begin() && std::prev(next)->second.term() > change.previous_term();
+}
+
 std::string_view LayoutService::apply_changes(std::string_view bytes) {
   const LogEntry entry = parse_log_entry(bytes);
-  for (const wire::NumberedChange& change : entry.layout_changes.changes())
-    changes_.try_emplace(change.index(), change);
+  for (const wire::NumberedChange& change : entry.layout_changes.changes()) {
+    if (can_take_index(change)) changes_[change.index()] = change;
+  }
   return entry.ledger_batch;
 }
 

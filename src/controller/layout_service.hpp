@@ -26,6 +26,10 @@ class LayoutService {
   std::string prepend_changes(std::string ledger_snapshot) const;
 
  private:
+  /// Whether `change` is the first of its index, or follows a newer change than that one does.
+  bool can_take_index(const wire::NumberedChange& change) const;
+  bool follows_lost_change(const wire::NumberedChange& change) const;
+
   const Environment& environment_;
   std::map<std::uint32_t, wire::NumberedChange> changes_;
   /// Absent in `run` and `simulate`, where the scenario schedules all replacements.

@@ -36,6 +36,7 @@ struct LayoutChange {
   std::string host;                         ///< Optional in a `move`.
   std::string address;                      ///< `add_host`
   std::string zone;                         ///< `add_host`
+  std::uint64_t term = 0;  ///< In which region 0 committed it. 0 in a scenario file.
 
   bool operator==(const LayoutChange&) const = default;
 };

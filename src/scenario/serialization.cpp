@@ -72,7 +72,8 @@ BOOST_DESCRIBE_STRUCT(FaultSpec, (),
                       (name, at, action, target, except, duration, spread, end_spread, disk,
                        disk_at, peer, direction, deliver_at, window_start, window_end, clock_offset,
                        sync_duration))
-BOOST_DESCRIBE_STRUCT(LayoutChange, (), (action, at, replicas, region, part, host, address, zone))
+BOOST_DESCRIBE_STRUCT(LayoutChange, (),
+                      (action, at, replicas, region, part, host, address, zone, term))
 BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (name, run, radio, tunables, satellites, gateways, ground_cells, populations,

@@ -43,7 +43,7 @@ AdmissionState decode_admission(const wire::StoredAdmission& row, const Network&
   const auto tokens = decode_rows<AdmissionToken>(row.token());
   const std::vector<ServiceTerms> terms = decode_terms(row);
   if (!tokens || terms.empty() || row.user() - users.first_user >= users.user_count ||
-      row.region() >= network.regions.size() || row.phase() > to_index(Phase::released) ||
+      row.phase() > to_index(Phase::released) ||
       std::max(row.reason(), row.change_refusal()) > to_index(AdmissionReason::commit_timeout)) {
     throw InputError(fmt::format("the stored admission of user {} is invalid", row.user()));
   }
@@ -55,7 +55,8 @@ AdmissionState decode_admission(const wire::StoredAdmission& row, const Network&
           .move_tile =
               row.has_move_tile() ? std::optional(to_id<TileId>(row.move_tile())) : std::nullopt,
           .sequence = row.sequence(),
-          .region = to_id<RegionId>(row.region()),
+          // A `recover` of region 0 can have lost the split that added the region.
+          .region = to_id<RegionId>(row.region() < network.regions.size() ? row.region() : 0),
           .phase = to_id<Phase>(row.phase()),
           .reason = to_id<AdmissionReason>(row.reason()),
           .change_refusal = to_id<AdmissionReason>(row.change_refusal()),

@@ -94,10 +94,15 @@ TEST_F(Restart, JoinsNoSessionThatBeganBeforeIt) {
   EXPECT_TRUE(decode_message(context.messages.at(0)).message.map_segment().restart_session());
 }
 
-TEST_F(Restart, RejectsAnInvalidRow) {
+TEST_F(Restart, ReportsToRegion0IfTheSavedRegionIsNotInTheLayout) {
   row.set_region(2);
-  EXPECT_THROW(restore_group(), InputError);
-  row.set_region(1);
+  restore_group();
+  run_until(100ms);
+  EXPECT_EQ(reports.at(0).region, RegionId{});
+  EXPECT_EQ(context.admissions.at(0).event, AdmissionEvent::admitted);
+}
+
+TEST_F(Restart, RejectsAnInvalidRow) {
   row.set_user(2);
   EXPECT_THROW(restore_group(), InputError);
 }

@@ -121,6 +121,10 @@ fs::path ClusterDirectory::get_backup_path(NodeAddress node) const {
   return get_cluster_path() / get_file_stem(node);
 }
 
+fs::path ClusterDirectory::get_archive_path(NodeAddress node, Epoch epoch) const {
+  return fmt::format("{}.before-epoch-{}", get_data_path(node).string(), epoch);
+}
+
 fs::path ClusterDirectory::get_capture_path(NodeAddress node) const {
   return get_cluster_path() / faults_name / fmt::format("{}.capture", get_file_stem(node));
 }

@@ -39,6 +39,8 @@ class ClusterDirectory : public OutputDirectory {
   std::filesystem::path get_launcher_log_path() const { return get_root() / "logs/launcher.log"; }
   /// The directory of the node's backup files. See storage/backup_files.hpp.
   std::filesystem::path get_backup_path(NodeAddress node) const;
+  /// Where the node's data directory is set aside in `epoch`.
+  std::filesystem::path get_archive_path(NodeAddress node, Epoch epoch) const;
   std::filesystem::path get_capture_path(NodeAddress node) const;
   std::filesystem::path get_disk_copy_path(NodeAddress node, std::size_t copy_id) const;
   /// Returns the history path of the first incarnation of `node` that has no file yet.

@@ -67,7 +67,9 @@ void DiskWriter::wait_until_idle() {
   for (pollfd results{get_descriptor(), POLLIN}; !is_idle();) {
     ::poll(&results, 1, -1);
     if (!std::ranges::all_of(take_results(), &WriteResult::succeeded)) {
-      throw std::runtime_error("cannot write to " + directory_.string());
+      const std::lock_guard lock(mutex_);
+      throw std::system_error(last_error_ ? last_error_ : make_error_code(std::errc::io_error),
+                              "cannot write to " + directory_.string());
     }
   }
 }
@@ -117,6 +119,10 @@ bool DiskWriter::commit_group(std::span<const DiskWrite> group, bool is_full) {
     return true;
   } catch (const std::runtime_error& error) {
     spdlog::error("cannot write {}: {}", path.string(), error.what());
+    if (const auto* const system_error = dynamic_cast<const std::system_error*>(&error)) {
+      const std::lock_guard lock(mutex_);
+      last_error_ = system_error->code();
+    }
     return false;
   }
 }

@@ -61,6 +61,7 @@ class DiskWriter {
   std::condition_variable_any changed_;
   std::vector<DiskWrite> writes_;
   std::vector<WriteResult> results_;
+  std::error_code last_error_;  ///< Of the last system call that failed.
   DiskFaults faults_;
   std::jthread thread_;
 };

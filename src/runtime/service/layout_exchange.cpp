@@ -8,6 +8,7 @@
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/machine_setup.hpp"
 #include "runtime/launcher/progress_printer.hpp"
+#include "runtime/service/lost_layout.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/host_placement.hpp"
 
@@ -20,11 +21,31 @@ constexpr Duration contact_timeout = 3s;
 constexpr Duration fetch_timeout = 500ms;
 constexpr Duration join_timeout = 20s;
 
-wire::NumberedChange encode_change(std::size_t index, std::string text) {
+Term get_last_term(std::span<const LayoutChange> changes) {
+  return changes.empty() ? 0 : changes.back().term;
+}
+
+wire::NumberedChange encode_change(std::span<const LayoutChange> earlier_changes,
+                                   const LayoutChange& change) {
   wire::NumberedChange message;
-  message.set_index(index);
-  message.set_text(std::move(text));
+  message.set_index(earlier_changes.size());
+  message.set_text(serialize_layout_change(change));
+  message.set_term(change.term);
+  message.set_previous_term(get_last_term(earlier_changes));
   return message;
+}
+
+/// Removes the change that the sender of `reply` has replaced, or appends its next one.
+void follow_reply(const wire::LayoutGossip& reply, Scenario& scenario, Network& network) {
+  const std::size_t shared_index = reply.shared_change().index();
+  if (reply.has_shared_change() && shared_index < scenario.changes.size() &&
+      reply.shared_change().term() != scenario.changes[shared_index].term) {
+    truncate_layout_changes(shared_index, scenario);
+    network = make_network(scenario, make_world(scenario));
+  } else if (reply.has_next_change() && reply.next_change().index() == scenario.changes.size() &&
+             reply.next_change().previous_term() == get_last_term(scenario.changes)) {
+    append_numbered_change(reply.next_change(), scenario, network);
+  }
 }
 
 void set_change_time(Time time, wire::NumberedChange& message) try {
@@ -73,9 +94,9 @@ LayoutExchange::LayoutExchange(asio::io_context& io, const RunClock& clock,
 }
 
 void LayoutExchange::propose_change(std::size_t index, const LayoutChange& change) {
+  if (index != get_change_count() || index != deployment_.scenario.changes.size()) return;
   wire::LayoutGossip gossip = make_gossip();
-  *gossip.mutable_query()->mutable_proposal() =
-      encode_change(index, serialize_layout_change(change));
+  *gossip.mutable_query()->mutable_proposal() = encode_change(deployment_.scenario.changes, change);
   query_controllers(gossip.query());
   if (hosts_) hosts_->broadcast_gossip(gossip);
 }
@@ -166,6 +187,12 @@ std::vector<std::string> LayoutExchange::list_host_differences() {
   return differences;
 }
 
+wire::NumberedChange LayoutExchange::get_change(std::size_t index) const {
+  if (index >= applied_count_) return unapplied_changes_[index - applied_count_];
+  const std::span changes(deployment_.scenario.changes);
+  return encode_change(changes.first(index), changes[index]);
+}
+
 wire::LayoutGossip LayoutExchange::make_gossip() {
   const Scenario& scenario = deployment_.scenario;
   wire::LayoutGossip& gossip = own_gossip_;
@@ -182,6 +209,7 @@ wire::LayoutGossip LayoutExchange::make_gossip() {
     gossip.set_layout_digest(compute_digest(text));
   }
   gossip.mutable_query()->set_change_count(get_change_count());
+  gossip.set_last_term(get_change_count() > 0 ? get_change(get_change_count() - 1).term() : 0);
   gossip.set_applied_count(applied_count_);
   gossip.set_network_revision(scenario.revision);
   gossip.set_has_bundling(hosts_ && hosts_->has_bundling());
@@ -252,7 +280,12 @@ void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
 void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
   if (host_index != HostChannel::unknown_index) contacts_[host_index] = {clock_.get_time(), gossip};
   if (gossip.has_next_change()) learn_change(gossip.next_change());
-  if (gossip.query().has_proposal()) {
+  const wire::NumberedChange& shared = gossip.shared_change();
+  has_lost_changes_ |= gossip.has_shared_change() && shared.index() < get_change_count() &&
+                       shared.term() != get_change(shared.index()).term() &&
+                       gossip.last_term() > make_gossip().last_term();
+  // A recovered log can lack the changes that the launchers have.
+  if (gossip.query().has_proposal() && gossip.query().proposal().index() >= get_change_count()) {
     wire::LayoutQuery query = gossip.query();
     // A joining machine has only its wall clock. A later time would count as a scheduled change.
     if (host_index == HostChannel::unknown_index)
@@ -263,23 +296,33 @@ void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGos
   const bool is_reply = gossip.reply_port() == 0;
   if (is_reply && gossip.query().change_count() >= get_change_count()) return;
   wire::LayoutGossip reply = make_gossip();
-  if (const std::size_t index = gossip.query().change_count(); index < get_change_count()) {
-    *reply.mutable_next_change() = encode_change(
-        index, index < applied_count_ ? serialize_layout_change(deployment_.scenario.changes[index])
-                                      : unapplied_changes_[index - applied_count_]);
+  const std::size_t shared_count =
+      std::min<std::size_t>(gossip.query().change_count(), get_change_count());
+  if (shared_count < get_change_count()) *reply.mutable_next_change() = get_change(shared_count);
+  if (shared_count > 0) {
+    *reply.mutable_shared_change() = get_change(shared_count - 1);
+    reply.mutable_shared_change()->clear_text();
   }
   if (is_reply) return hosts_->send_gossip(host_index, reply);
   hosts_->reply_to_gossip(gossip, reply);
 }
 
 void LayoutExchange::learn_change(const wire::NumberedChange& change) {
-  if (change.index() != get_change_count()) return;
-  unapplied_changes_.push_back(change.text());
+  if (change.index() != get_change_count() || change.previous_term() != make_gossip().last_term())
+    return;
+  unapplied_changes_.push_back(change);
   if (hosts_) hosts_->broadcast_gossip(make_gossip());
 }
 
 bool LayoutExchange::is_recent(const Contact& contact) const {
   return clock_.get_time() < contact.time + contact_timeout;
+}
+
+std::optional<std::string> append_numbered_change(const wire::NumberedChange& change,
+                                                  Scenario& scenario, Network& network) {
+  std::optional<std::string> reason = append_committed_change(change.text(), scenario, network);
+  scenario.changes.back().term = change.term();
+  return reason;
 }
 
 void fetch_layout_changes(const LaunchOptions& options, const std::optional<HostSpec>& joining_host,
@@ -293,18 +336,21 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
   const KeyRing keys = load_host_keys(options);
   const auto is_other_host = [&](const HostSpec& each) { return each.name != host.name; };
   const Endpoint own_endpoint = list_launcher_endpoints({&host, 1}, base_port, is_other_host)[0];
-  std::size_t host_count = 0;
+  std::vector<HostSpec> known_hosts;
   HostChannel channel(io, clock, bind_udp_socket({own_endpoint.ipv4_address, 0}), {},
                       HostChannel::unknown_index, keys.list_run_keys().front(), nullptr);
   channel.set_keys(keys.list_run_keys(), keys.get_status());
   Network network = make_network(scenario, make_world(scenario));
   std::optional<std::size_t> cluster_count;
   std::uint32_t cluster_revision = 0;
+  Term newest_term = get_last_term(scenario.changes);
   channel.set_gossip_handler([&](std::size_t /*host_index*/, const wire::LayoutGossip& reply) {
-    cluster_count = std::max<std::size_t>(cluster_count.value_or(0), reply.query().change_count());
+    cluster_count = reply.last_term() > newest_term ? 0 : cluster_count.value_or(0);
     cluster_revision = std::max(cluster_revision, reply.network_revision());
-    if (reply.has_next_change() && reply.next_change().index() == scenario.changes.size()) {
-      append_committed_change(reply.next_change().text(), scenario, network);
+    if (reply.last_term() >= newest_term) {
+      newest_term = reply.last_term();
+      cluster_count = std::max<std::size_t>(*cluster_count, reply.query().change_count());
+      follow_reply(reply, scenario, network);
     }
     if (reply.customer_host_count() > get_customer_host_count(scenario))
       set_customer_host_count(scenario, reply.customer_host_count());
@@ -342,13 +388,12 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
       check_layout_change(change, scenario, network, clock.get_time());
       // A launcher that cannot bind its port must fail before its join is committed.
       if (!own_index) bind_udp_socket(own_endpoint);
-      *gossip.mutable_query()->mutable_proposal() =
-          encode_change(count, serialize_layout_change(change));
+      *gossip.mutable_query()->mutable_proposal() = encode_change(scenario.changes, change);
     }
-    if (std::exchange(host_count, scenario.hosts.size()) != scenario.hosts.size())
+    if (std::exchange(known_hosts, scenario.hosts) != scenario.hosts)
       channel.add_hosts(list_launcher_endpoints(scenario.hosts, base_port, is_other_host));
     channel.broadcast_gossip(gossip);
-    run_until(io, poll_interval, [&] { return scenario.changes.size() > count; });
+    run_until(io, poll_interval, [&] { return scenario.changes.size() != count; });
   }
   if (!needs_join()) return;
   throw std::runtime_error(fmt::format(

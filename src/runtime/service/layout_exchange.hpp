@@ -23,12 +23,16 @@ class LayoutExchange {
 
   /// The proposal can be lost, or lose against another with the same `index`.
   void propose_change(std::size_t index, const LayoutChange& change);
-  /// Returns the serialized committed changes that follow the first `get_applied_count()`.
-  const std::vector<std::string>& get_unapplied_changes() const { return unapplied_changes_; }
+  /// Returns the committed changes that follow the first `get_applied_count()`.
+  const std::vector<wire::NumberedChange>& get_unapplied_changes() const {
+    return unapplied_changes_;
+  }
   std::size_t get_applied_count() const { return applied_count_; }
   std::size_t get_change_count() const { return applied_count_ + unapplied_changes_.size(); }
   /// Call when all local nodes have loaded the changes in the deployment.
   void confirm_changes();
+  /// Whether another host has newer changes at the indexes of this one's. See lost_layout.hpp.
+  bool has_lost_changes() const { return has_lost_changes_; }
 
   /// Returns the name of a host that does not answer, and takes controllers or may have nodes that
   /// still serve.
@@ -50,6 +54,7 @@ class LayoutExchange {
     wire::LayoutGossip gossip;
   };
 
+  wire::NumberedChange get_change(std::size_t index) const;
   wire::LayoutGossip make_gossip();
   Time poll_sources();
   void propose_automatic_change(Time now);
@@ -65,7 +70,8 @@ class LayoutExchange {
   Supervisor& supervisor_;
   HostChannel* hosts_;
   std::size_t applied_count_ = deployment_.scenario.changes.size();
-  std::vector<std::string> unapplied_changes_;
+  std::vector<wire::NumberedChange> unapplied_changes_;
+  bool has_lost_changes_ = false;
   std::set<RegionId> unsplittable_regions_;    ///< In the applied layout.
   std::set<ControllerId> polled_controllers_;  ///< Those whose answer is outstanding.
   LayoutAnswers answers_;
@@ -74,8 +80,13 @@ class LayoutExchange {
   RepeatingTimer timer_;
 };
 
+/// As `append_committed_change`, and keeps the term of `change`.
+std::optional<std::string> append_numbered_change(const wire::NumberedChange& change,
+                                                  Scenario& scenario, Network& network);
+
 /// Adds the changes and customer hosts that the other launchers have to `scenario`, before the
-/// nodes start. With `joining_host`, it also makes the cluster add that host.
+/// nodes start, and removes the changes that theirs have replaced. With `joining_host`, it also
+/// makes the cluster add that host.
 void fetch_layout_changes(const LaunchOptions& options, const std::optional<HostSpec>& joining_host,
                           Scenario& scenario);
 

@@ -14,11 +14,11 @@ void Service::apply_layout_changes() try {
   if (layout_.get_change_count() == deployment_.scenario.changes.size()) return;
   Scenario updated = read_deployed_scenario();
   Network network = deployment_.network;
-  for (const std::string& text :
+  for (const wire::NumberedChange& change :
        std::span(layout_.get_unapplied_changes())
            .subspan(updated.changes.size() - layout_.get_applied_count())) {
-    progress_.print_timed_line("layout change: " + text);
-    if (const auto reason = append_committed_change(text, updated, network))
+    progress_.print_timed_line("layout change: " + change.text());
+    if (const auto reason = append_numbered_change(change, updated, network))
       progress_.print_timed_line("rejected the layout change: " + *reason);
   }
   deploy_scenario(updated);
@@ -79,11 +79,14 @@ nlohmann::json Service::prepare_layout_change(const Json& request) {
 }
 
 nlohmann::json Service::propose_layout_change(const Json& request) {
-  const LayoutChange change = deserialize_layout_change(request.at("change").get<std::string>());
+  LayoutChange change = deserialize_layout_change(request.at("change").get<std::string>());
   const std::size_t index = request.at("index");
   apply_layout_changes();
   const std::vector<LayoutChange>& changes = deployment_.scenario.changes;
-  if (index < changes.size()) return changes[index] == change ? "applied" : "overtaken";
+  if (index < changes.size()) {
+    change.term = changes[index].term;
+    return changes[index] == change ? "applied" : "overtaken";
+  }
   layout_.propose_change(index, change);
   return "pending";
 }

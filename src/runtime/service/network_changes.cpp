@@ -71,6 +71,9 @@ void Service::deploy_scenario(const Scenario& updated, bool has_deadline) {
     // The sockets close, so the next attempt must bind them again.
     for (const NodeAddress node : added) setup_.endpoints.erase(node);
     setup_.local_node_count -= added.size();
+    // The write can have failed after it had replaced the file.
+    if (state_.read_scenario().revision != scenario.revision) is_scenario_stored_ = false;
+    run_step("store the scenario", [this] { store_deployed_scenario(); });
     throw;
   }
 
@@ -106,6 +109,11 @@ Scenario Service::read_deployed_scenario() const {
   // A failed attempt can have stored changes that the deployment lacks.
   copy_changeable_parts(deployment_.scenario, scenario);
   return scenario;
+}
+
+void Service::store_deployed_scenario() {
+  if (!is_scenario_stored_) state_.store_scenario(read_deployed_scenario());
+  is_scenario_stored_ = true;
 }
 
 nlohmann::json Service::describe_scenario(const Json& /*request*/) {

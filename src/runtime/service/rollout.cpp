@@ -102,8 +102,7 @@ void Service::write_node_files(bool writes_peers, bool writes_network) {
 }
 
 void Service::flush_deployment() try {
-  if (!is_scenario_stored_) state_.store_scenario(read_deployed_scenario());
-  is_scenario_stored_ = true;
+  store_deployed_scenario();
   write_node_files(/*writes_peers=*/supervisor_.has_file_source() || rollout_->changes_peers ||
                        !are_keys_published_,
                    /*writes_network=*/true);

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/service/lost_layout.hpp"
+
 namespace skylease::runtime {
 namespace {
 
@@ -36,7 +38,8 @@ void Service::run_cluster() {
   start_nodes();
   layout_.start_polling();
   ledger_relay_.start_polling();
-  while (!interrupt_.is_interrupted() && !is_stop_requested_) {
+  const auto should_stop = [this] { return interrupt_.is_interrupted() || is_stop_requested_; };
+  while (!should_stop() && !layout_.has_lost_changes()) {
     run_step("handle an event", [this] { wait_for_work(); });
     run_step("restart failed nodes", [this] { restart_failed_nodes(); });
     run_completions();
@@ -47,6 +50,7 @@ void Service::run_cluster() {
     run_step("execute a fault", [this] { run_due_work(clock_.get_time()); });
   }
   stop_nodes();
+  if (!should_stop()) throw LostLayoutError();
 }
 
 /// An exception that left the main loop would stop every node of the machine.
@@ -130,7 +134,7 @@ void Service::stop_nodes() {
   RunSummary summary = summarize_segment();
   supervisor_.stop_nodes();
   std::ranges::copy(supervisor_.get_failures(), std::back_inserter(summary.invalid_reasons));
-  if (supervisor_.has_file_source()) run_step("store the network", [this] { flush_deployment(); });
+  run_step("store the scenario", [this] { store_deployed_scenario(); });
   const bool has_failed_host = std::ranges::count(supervisor_.get_failed_nodes(),
                                                   Role::terminal_host, &NodeAddress::role) > 0;
   finish_segment(segments_.get_current_number(), summary,
@@ -155,6 +159,8 @@ void Service::handle_tick() {
   } else if (supervisor_.has_file_source()) {
     run_step("store the network", [this] { flush_deployment(); });
   }
+  if (!supervisor_.has_file_source())
+    run_step("store the scenario", [this] { store_deployed_scenario(); });
   restart_terminal_hosts(now);
   if (now >= next_rotation_ && !rotation_) rotate_history();
   const NodeSet unavailable_hosts = list_unavailable_hosts();

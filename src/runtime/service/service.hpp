@@ -146,6 +146,7 @@ class Service : private LauncherBase {
   void postpone_late_update(UnloadedUpdate& update);
   /// Returns the stored scenario, with the network and layout of `deployment_`.
   Scenario read_deployed_scenario() const;
+  void store_deployed_scenario();
   void check_remote_revisions();
   bool may_be_member(NodeAddress node) const;
   /// Adds the removed replicas whose successor votes to `replaced_replicas_`.

@@ -213,7 +213,7 @@ Json Service::retire_replicas(const Json& request) {
   for (const NodeAddress node : replicas) {
     supervisor_.wait_for_killed_node(node);
     const std::filesystem::path path = directory_.get_data_path(node);
-    const std::string archive = fmt::format("{}.before-epoch-{}", path.string(), get_epoch(now));
+    const std::string archive = directory_.get_archive_path(node, get_epoch(now));
     try {
       if (std::filesystem::exists(path)) archive_data_directory(path, archive);
     } catch (const std::exception& error) {

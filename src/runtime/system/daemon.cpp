@@ -56,7 +56,8 @@ FileDescriptor open_log_file(const std::filesystem::path& path) try {
 
 void detach_daemon(const std::filesystem::path& log_path) {
   const FileDescriptor log = open_log_file(log_path);
-  std::fputc(detach_marker, stderr);
+  static bool is_detached = false;
+  if (!std::exchange(is_detached, true)) std::fputc(detach_marker, stderr);
   redirect_output(log);
 }
 

@@ -17,7 +17,7 @@ struct DaemonStart {
 /// Forks, so no other thread may exist. The child returns at once, in a new session. The caller
 /// copies the child's output to its own standard error, and returns when the child has detached.
 DaemonStart fork_daemon();
-/// Called by the daemon. Its further output is appended to `log_path`.
+/// Called by the daemon, once or more. Its further output is appended to `log_path`.
 void detach_daemon(const std::filesystem::path& log_path);
 
 /// Opens `path` for appending. If that fails, it prints a warning and opens /dev/null.

@@ -24,7 +24,8 @@ bool run_until(asio::io_context& io, Duration timeout, Predicate is_done) {
 /// Calls a function at the times that the function itself returns.
 class RepeatingTimer {
  public:
-  /// `callback` returns the time of its next call, or `infinite_time`.
+  /// `callback` returns the time of its next call, or `infinite_time`. If it throws, the exception
+  /// leaves the event loop, and the call is repeated after `retry_delay`.
   RepeatingTimer(asio::io_context& io, const RunClock& clock, std::function<Time()> callback)
       : timer_(io), clock_(clock), callback_(std::make_shared<Callback>(std::move(callback))) {}
 
@@ -34,12 +35,20 @@ class RepeatingTimer {
     timer_.expires_at(clock_.to_instant(time));
     timer_.async_wait([this, weak_callback = std::weak_ptr(callback_)](std::error_code error) {
       const auto callback = weak_callback.lock();
-      if (callback && !error) schedule_call((*callback)());
+      if (!callback || error) return;
+      try {
+        schedule_call((*callback)());
+      } catch (const std::exception&) {
+        schedule_call(clock_.get_time() + retry_delay);
+        throw;
+      }
     });
   }
 
  private:
   using Callback = std::function<Time()>;
+
+  static constexpr Duration retry_delay = 250ms;
 
   asio::steady_timer timer_;
   const RunClock& clock_;

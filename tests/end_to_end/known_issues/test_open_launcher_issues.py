@@ -7,7 +7,7 @@ import pytest
 
 from expected_failure import assert_promise, mark_known_issue, poll_condition
 from lasting_cluster import Cluster, write_scenario
-from process_cluster import find_node_processes, wait_until
+from process_cluster import find_node_processes
 
 
 @pytest.fixture
