@@ -1,14 +1,14 @@
-# A short interruption gives waiters no unit
+# A short interruption gave waiters no unit (partly fixed)
 
-**Found by** the fault search. After a cut of 105 ms, 44 suspended users of that node got no unit within 2 s: `slow_restore`. It is open.
+**Found by** the fault search. After a cut of 105 ms, 43 suspended users of that node got no unit within 2 s: `slow_restore`.
 
-**Why neither known fix works.**
+**Cause.** The cut lost one probe, and the node announced `probe_missed`. That also happens on a lossy relay, so it starts no
+recovery, whose first unit could preempt a minimum. The missing invariant is that a possible drop gets a unit wherever that costs no minimum.
 
-- *Detection.* A cut between two probes loses no message, so no node can tell that run from one without the cut. Faster probes only
-  shorten the cuts that stay hidden. A cut that loses a probe looks like a lossy relay, where a first unit would preempt a minimum for a user
-  whose link did not drop.
-- *Rotation.* Giving every waiter a unit in every 2 s needs one free unit per 20 waiters. Floors can leave none, so the units would come from minimums.
+**Fix.** After a missed probe, a waiter claims one free unit at its own rank, and releases it once it has worked. Leftover units so rotate
+among those waiters. A floor of the kind `first_unit` was rejected, because its rank would make a later claim preempt one more minimum.
 
-Rotation would help where enough units are left. It was not built.
+**Tests.** `Floors.WaiterClaimsOneFreeUnitAfterAMissedProbeAndReleasesIt`, and the unchanged `short_interruption_in_a_shortage`.
 
-**Test.** `known_failures/short_interruption_in_a_shortage`, an expected failure.
+**Not fixed.** A cut between two probes loses no message, so no node can tell that run from one without the cut. Faster probes only
+shorten the cuts that stay hidden. Giving every waiter a unit in every 2 s needs one free unit per 20 waiters, and floors can leave none.

@@ -92,6 +92,11 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
       congestion_.is_congested() ? granted_claim_timeout : share_claim_timeout;
   const Time expiry = clock_.get_time() + (has_floor ? claim_result_timeout : share_timeout);
   ClaimState& state = states_[terminal.user];
+  // Waiters can then claim a departing user's units for the first map that lacks it.
+  if (link && link->grant.floor.contended && claim.is_release() && !terminal.is_admitted()) {
+    const Floor released = state.get_held_floor(*link);
+    rooms_.add_claim(node, released.beam, -released.unit_count, get_next_request_time());
+  }
   const Floor previous_floor = link && claim.is_minimum() ? state.get_held_floor(*link) : Floor{};
   auto& claims = state.claims;
   const auto previous = std::ranges::find(claims, node, &PendingClaim::node);

@@ -34,14 +34,17 @@ void FloorClaimer::claim_floor(const Terminal& terminal, AccessNodeId node, Floo
 
 // Copies, best-effort units and floors that the terminal has just given up can all come to carry
 // the minimum. Any of them can end with the next map, unless a claim makes them a floor.
-bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors) {
+bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors,
+                                bool trusts_suspected_nodes) {
+  if (floors.expects_service(trusts_suspected_nodes)) return false;
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   FloorParts parts;
   for (const Link& link : terminal.links) {
     const Floor floor = get_covered_floor(terminal, link.grant);
+    const NodeState& node = nodes_.get_node(link.node);
     if (link.held && !floor.is_empty() && parts.size() < parts.capacity() &&
-        !nodes_.get_node(link.node).has_failed(epoch) &&
+        (trusts_suspected_nodes ? !node.has_failed(epoch) : node.is_healthy()) &&
         count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
       parts.push_back({link.node, floor});
     }
@@ -58,15 +61,18 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
   if (rate_bps < min_rate_bps) return false;
   for (const FloorPart& part : std::ranges::subrange(parts.begin(), end)) {
     claim_floor(terminal, part.node, part.floor);
-    claims_.add_redundancy(part.node);
+    if (trusts_suspected_nodes) claims_.add_redundancy(part.node);
   }
   return end != parts.begin();
 }
 
 FloorSet FloorClaimer::update_floors(const Terminal& terminal) {
   FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
-  if (terminal.get_token() && !floors.expects_service() && retain_units(terminal, floors))
-    floors = read_floors(terminal, claims_.update_state(terminal));
+  // If a suspected node has failed, the units on other nodes already carry the minimum.
+  for (const bool trusts_suspected_nodes : {true, false}) {
+    if (terminal.get_token() && retain_units(terminal, floors, trusts_suspected_nodes))
+      floors = read_floors(terminal, claims_.update_state(terminal));
+  }
   return floors;
 }
 

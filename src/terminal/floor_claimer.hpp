@@ -31,7 +31,7 @@ class FloorClaimer {
 
  private:
   /// Returns true if it sent a claim.
-  bool retain_units(const Terminal& terminal, const FloorSet& floors);
+  bool retain_units(const Terminal& terminal, const FloorSet& floors, bool trusts_suspected_nodes);
 
   const HostClock& clock_;
   Radio& radio_;

@@ -189,7 +189,7 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   FloorSet floors = claimer_.read_floors(terminal, claims);
   if ((terminal.get_token() &&
        (accept_plans(terminal, claims, floors) || consolidate_floors(terminal, claims, floors))) ||
-      !floors.expects_service())
+      !floors.expects_service(false))
     floors = claimer_.update_floors(terminal);
   release_surplus(terminal, floors);
   const auto is_preempted = [](const Link& link) { return link.grant.floor.preempted; };
@@ -203,7 +203,10 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   if (floors.is_served() && floors.is_secured(false)) {
     searcher_.end_search(terminal.user);
   } else {
-    searcher_.start_search(terminal, floors);
+    const auto has_missed_probe = [&](const Link& link) {
+      return link.held && nodes_.get_node(link.node).probe_missed;
+    };
+    searcher_.start_search(terminal, floors, std::ranges::any_of(terminal.links, has_missed_probe));
   }
 }
 

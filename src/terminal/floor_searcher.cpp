@@ -71,7 +71,23 @@ bool FloorSearcher::is_bound_to_fail(const Search& search) const {
   return failed != failed_losses_db_.end() && failed->second <= search.failure->loss_db;
 }
 
-void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floors) {
+// A short cut and a lost datagram both show as one missed probe, which starts no recovery.
+void FloorSearcher::update_suspected_drop(const Terminal& terminal, const FloorSet& floors,
+                                          bool has_missed_probe, Search& search) {
+  const Epoch epoch = clock_.get_current_epoch();
+  const auto has_started = [&](const FloorView& view) {
+    return view.is_renewed && view.link->held && view.link->start_epoch <= epoch;
+  };
+  const bool has_suspected_drop =
+      (search.has_suspected_drop && std::ranges::none_of(floors, has_started)) || has_missed_probe;
+  if (std::exchange(search.has_suspected_drop, has_suspected_drop) != has_suspected_drop)
+    search.failure.reset();
+  if (has_suspected_drop && terminal.admission.suspended && floors.begin() != floors.end())
+    reviews_.schedule_review(terminal.user, get_epoch_start(epoch + 1));
+}
+
+void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floors,
+                                 bool has_missed_probe) {
   const auto [entry, is_new] = searches_.try_emplace(terminal.user);
   Search& search = entry->second;
   if (is_new) order_.push_back(&search);
@@ -80,6 +96,7 @@ void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floor
   search.has_ended = false;
   search.retry_time = initial_time;
   needs_sorting_ |= !search.is_sorted;
+  update_suspected_drop(terminal, floors, has_missed_probe, search);
   if (search.is_sorted && search.failure && search.failure->input_hash &&
       search.failure->input_hash == hash_inputs(terminal, floors)) {
     return;
@@ -156,8 +173,11 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
   }
   // Between two maps the terminal does not know what it holds, so it can only add a whole floor.
   const bool is_uncertain = is_between_maps(clock_.get_time());
+  // On a contended beam only a waiter does, and only in free units, which would stay spare
+  // otherwise.
   if (is_uncertain &&
-      (is_simultaneous || parts.size() > 1 || floors.find_floor(parts.front().node)))
+      (parts.size() != 1 || floors.find_floor(parts.front().node) ||
+       (is_simultaneous && (floors.begin() != floors.end() || parts.front().preempts))))
     return;
 
   std::int64_t surplus_bps = floors.sum_rates(&FloorView::unpreempted_bps) -
@@ -250,7 +270,13 @@ std::optional<FloorParts> FloorSearcher::choose_parts(Terminal& terminal, const 
     if (parts.empty() && !floors.is_secured(true)) parts = find_preempting_floors(need, options);
     if (parts.empty()) {
       claimer_.set_suspended(terminal, true);
-      if (!floors.is_secured(true)) search.failure = make_failure(terminal, floors, options);
+      // A dropped link is owed a unit, but a mere suspicion may take it from no other floor.
+      if (search.has_suspected_drop && !floors.is_served_by_maps() && !floors.is_secured(true))
+        parts = find_free_floors({.rate_bps = 1}, options);
+      if (parts.empty() && !floors.is_secured(true)) {
+        search.failure = make_failure(terminal, floors, options);
+        boost::hash_combine(search.failure->signature, search.has_suspected_drop);
+      }
       survey_.note_waiter(need);
     }
   }

@@ -27,7 +27,8 @@ class FloorSearcher {
         claimer_(claimer) {}
 
   /// Starts the terminal's search, or makes it due again if its inputs have changed.
-  void start_search(const Terminal& terminal, const FloorSet& floors);
+  /// `has_missed_probe` is true if the node of a held link announces `probe_missed`.
+  void start_search(const Terminal& terminal, const FloorSet& floors, bool has_missed_probe);
   void end_search(UserId user);
   /// Continues all searches if they are due.
   void run_searches();
@@ -52,6 +53,8 @@ class FloorSearcher {
     std::optional<Failure> failure;  ///< Set while the terminal is unserved and can get no floor.
     bool is_sorted = false;          ///< It has its position in `order_`.
     bool has_ended = false;
+    /// A link can have dropped unnoticed, and the terminal has had no working floor since.
+    bool has_suspected_drop = false;
   };
 
   /// Hashes the terminal's own inputs of a search. Returns nothing if they change with time.
@@ -59,6 +62,8 @@ class FloorSearcher {
   Failure make_failure(const Terminal& terminal, const FloorSet& floors,
                        std::span<const BeamOption> options) const;
   bool is_bound_to_fail(const Search& search) const;
+  void update_suspected_drop(const Terminal& terminal, const FloorSet& floors,
+                             bool has_missed_probe, Search& search);
   /// Also removes those that have ended.
   void sort_searches();
   void start_round();

@@ -105,9 +105,11 @@ std::int64_t FloorSet::sum_rates(std::int64_t FloorView::*rate_bps) const {
   return sum_bps;
 }
 
-bool FloorSet::expects_service() const {
+bool FloorSet::expects_service(bool trusts_suspected_nodes) const {
   boost::container::small_vector<std::int64_t, 4> rates_bps;
-  for (const FloorView& view : views_) rates_bps.push_back(view.expected_bps);
+  for (const FloorView& view : views_) {
+    if (trusts_suspected_nodes || !view.is_suspected) rates_bps.push_back(view.expected_bps);
+  }
   std::ranges::sort(rates_bps, std::greater{});
   rates_bps.resize(terms_.max_links);
   return std::reduce(rates_bps.begin(), rates_bps.end()) >= terms_.min_rate_bps;

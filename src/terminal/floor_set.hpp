@@ -60,7 +60,7 @@ class FloorSet {
     return sum_rates(&FloorView::unpreempted_bps) >= terms_.min_rate_bps;
   }
   /// True if the next maps will carry the minimum unless a floor is preempted.
-  bool expects_service() const;
+  bool expects_service(bool trusts_suspected_nodes) const;
   /// True if the floors are about to fail in a fade, which can end, and nothing replaces them yet.
   bool may_need_failing_floors() const;
   /// True if durable floors, pending ones included, carry the minimum within the link limit.

@@ -45,6 +45,7 @@ void RoomCache::add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Tim
   claimed_units.erase(claimed_units.begin(),
                       claimed_units.lower_bound(request_time - room_lifetime));
   claimed_units[request_time] += unit_count;
+  revision_ += unit_count < 0;
 }
 
 bool RoomCache::apply_reply(AccessNodeId node, const wire::ClaimReply& reply) {

@@ -44,6 +44,7 @@ class RoomCache {
   void note_waiter(AccessNodeId node, BeamIndex beam) {
     entries_[{node, beam}].waiter_time = clock_.get_time();
   }
+  /// `unit_count` is negative for a release.
   void add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time);
   /// Returns false if `reply` is malformed.
   bool apply_reply(AccessNodeId node, const wire::ClaimReply& reply);

@@ -311,6 +311,24 @@ TEST_F(DisplacementTest, OnlyTheUnitOfAUserThatLostALinkFillsTheBeam) {
   EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
 }
 
+TEST_F(DisplacementTest, PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit) {
+  constexpr int unit_count = units_per_beam - min_rate_units;
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_waiting_successor(3s);
+  add_grant(1, cell_a, {100, 102}, units_per_beam - 1, 1);
+  admit_user(2, unit_count * get_unit_rate_bps(granted_cqi), 1s);
+  add_grant(2, cell_c, {103, end_epoch}, 0, unit_count);
+  add_grant(2, cell_a, {100, 103}, 0, unit_count);
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+  add_link(1, cell_c, 3s, 9900ms, LinkEndReason::map_timeout);
+  EXPECT_EQ(count_violations()["overcommit"], 0);
+  grants.pop_back();
+  add_grant(2, cell_a, {100, 103}, 0, unit_count - 1);
+  add_grant(1, cell_a, {100, 102}, units_per_beam - 2, 1);
+  EXPECT_EQ(count_violations()["overcommit"], 1) << "only one unit of user 1 may preempt";
+}
+
 TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHasPriority) {
   revoke_grant();
   AdmissionRecord& successor = add_waiting_successor(3s);

@@ -338,6 +338,55 @@ TEST_F(Floors, CopyThatComesToCarryTheMinimumIsClaimedBeforeTheNextMap) {
   EXPECT_EQ(claims[0].row.floor, planned_floor);
 }
 
+TEST_F(Floors, ContendedCopyIsClaimedOnceTheNodeOfTheFloorIsSuspected) {
+  start_minimum();
+  rooms.fill(make_room(0));
+  Grant copy = make_floor_grant(planned_floor, GrantOrigin::protection);
+  copy.floor = {.contended = true};
+  send_map(1, 6, {{copy}});
+  send_map(0, 6, {.probe_missed = true});
+  run_reviews();
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
+  EXPECT_EQ(claims[0].row.floor, planned_floor);
+}
+
+TEST_F(Floors, WaiterClaimsOneFreeUnitAfterAMissedProbeAndReleasesIt) {
+  rooms.fill(make_room(0));
+  admit_user({.min_rate_bps = min_rate_bps});
+  send_map(0, 1, {{make_standby()}});
+  rooms[1] = make_room(1);
+  renew_links({0}, 2, 5);
+  ASSERT_EQ(get_last_event(), AdmissionEvent::suspended);
+  rooms[1] = make_room(0, 1);
+  send_map(0, 6, {.probe_missed = true});
+  renew_links({0}, 7, 12);
+  ASSERT_THAT(claims, IsEmpty()) << "a missed probe must preempt no floor";
+  rooms[1] = make_room(1);
+  renew_links({0}, 13, 13);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
+  EXPECT_EQ(claims[0].row.floor.unit_count, 1);
+  send_map(1, 13, {{make_last_claims_grant()}});
+  renew_links({0, 1}, 14, 14);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(1, release)));
+  EXPECT_GE(claims[1].time, get_epoch_start(13));
+}
+
+TEST_F(Floors, WaiterClaimsTheUnitsOfADepartureBetweenMapsWithItsRelease) {
+  rooms.fill(make_room(0));
+  for (auto& room : rooms) room->is_reassignable = true;
+  planned_grant.floor.contended = true;
+  start_minimum();
+  admit_user({.min_rate_bps = min_rate_bps}, 0, other_user);
+  renew_links({0, 1}, 6, 10);
+  run_until(get_epoch_start(10) + 50ms);
+  claims.clear();
+  group.release_admission(user);
+  run_reviews();
+  ASSERT_THAT(claims, ElementsAre(IsClaim(0, release), IsClaim(0, minimum)));
+  EXPECT_EQ(claims[1].row.user, other_user);
+  EXPECT_TRUE(is_between_maps(claims[1].time));
+}
+
 TEST_F(Floors, SlowSearchesContinueInTheNextTimerCallInOrderOfRank) {
   rooms.fill(make_room(0));
   admit_user({.min_rate_bps = min_rate_bps}, 0, other_user);

@@ -178,6 +178,14 @@ std::optional<Exemption> find_exemption(const UserTimeline& user,
   return std::nullopt;
 }
 
+/// Whether `row` may preempt `rank`. Of the sorted `excluded_users`, only the first units may.
+bool has_precedence(const HeldUnits& row, const Rank& rank,
+                    std::span<const UserId> excluded_users) {
+  return row.rank.user != rank.user && row.rank.is_higher_than(rank) &&
+         (row.rank.priority == first_unit_priority ||
+          !std::ranges::binary_search(excluded_users, row.rank.user));
+}
+
 /// The most units that higher ranks and first units hold at once.
 struct Occupancy {
   int unit_count = 0;
@@ -279,9 +287,7 @@ class DisplacementCheck {
       const EpochSpan part = epochs.clip_to(get_window(epoch));
       for (const HeldUnits& row : load_held_units(beam, epoch)) {
         const EpochSpan overlap = row.epochs.clip_to(part);
-        if (!overlap.is_empty() && row.rank.user != displacement.rank.user &&
-            row.rank.is_higher_than(displacement.rank) &&
-            !std::ranges::binary_search(excluded_users, row.rank.user)) {
+        if (!overlap.is_empty() && has_precedence(row, displacement.rank, excluded_users)) {
           counts.add_value(overlap, row.unit_count);
         }
       }
@@ -306,7 +312,7 @@ class DisplacementCheck {
         if (!row.epochs.contains(epoch)) continue;
         UnitCounts& counts = counts_by_user[row.rank.user];
         counts.total = std::max(counts.total, row.unit_count);
-        if (row.rank.is_higher_than(displacement.rank))
+        if (has_precedence(row, displacement.rank, excluded_users))
           counts.of_higher_rank = std::max(counts.of_higher_rank, row.unit_count);
       }
     };
@@ -315,8 +321,7 @@ class DisplacementCheck {
     UnitCounts sums;
     for (const auto& [user, counts] : counts_by_user) {
       sums.total += counts.total;
-      if (user != displacement.rank.user && !std::ranges::binary_search(excluded_users, user))
-        sums.of_higher_rank += counts.of_higher_rank;
+      sums.of_higher_rank += counts.of_higher_rank;
     }
     return sums.total <= units_per_beam ? sums.of_higher_rank : 0;
   }

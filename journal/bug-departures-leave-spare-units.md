@@ -1,0 +1,24 @@
+# Departures left units spare beside waiters (partly fixed)
+
+**Found by** the fault search: `unserved_minimum` in both stored `departures_*` scenarios, `no-fault` 3300130 and `single` 3300125.
+
+**Cause.** The missing invariant is that a waiter can get released units in the first map that lacks their user. It learned of them a radio
+round trip after the release, and claimed nothing on a contended beam while maps were being sent. Served users then took the units.
+
+**Fix.** A waiter without floors may claim free units between maps. A host counts a departing user's units as free when it sends the release.
+
+| `unserved_minimum` | `in_a_shortage` | `in_rain` | 3300130 | 3300125 |
+|---|---|---|---|---|
+| Before | 62 | 28 | 2,301 | 1,663 |
+| After | 38 | 29 | 2,253 | 411 |
+| After, without epochs whose map preceded the release's arrival | 0 | 0 | 31 | 0 |
+
+The last row needs another rule in the checker. With a similar rule, the two seeds had 1,088 and 1,566 before the fix, and none after it.
+Availability changes by under 0.1 points.
+
+**Failed attempt.** Counting the units of every release as free, not only of departures, gave 12, 86, 2,288 and 1,546.
+
+**Not fixed.** Chains of preemptions among split floors leave some units unused for an epoch. So do the start-up silence of a restarted
+node and a crashed host's floors, which add up in `several` 640041.
+
+**Test.** `Floors.WaiterClaimsTheUnitsOfADepartureBetweenMapsWithItsRelease`.

@@ -1,0 +1,14 @@
+# A preemption by first units counted as `overcommit`
+
+**Found by** the fault search: 149 `overcommit` in `later_admission_gets_the_units_of_a_cell`, and 20 in `several` 3300111.
+
+**Cause.** The checker was wrong. In both runs many users had lost a link, and their first units preempted minimums for one epoch, with a
+notice. In the first lost epoch of each first example, the 1,321 and 875 later admissions on the beam held exactly one unit each. The victim was served elsewhere in the next
+epoch, and a later admission took free units three epochs after that. To see whether the beam was full without later arrivals,
+the checker left out all of their units, including the one that the restore promise owes them.
+
+**Fix.** A later arrival's first unit counts as filling the beam, as it does for `preemption`. Its other units still do not.
+
+**Test.** `DisplacementTest.PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit`. It also shows that a unit without a lost link, or a second unit, still counts.
+
+**Not explained.** `no-fault` 1100128 and `convoy` with seed 70913 already passed before this change, so their violations could not be traced.
