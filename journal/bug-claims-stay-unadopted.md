@@ -7,5 +7,6 @@
 | On a lossy relay, single late replies counted as congestion. The leader then never handed over for a node that did not hear it | A session is congested only once all of its replies have been late for 0.5 s | `full_beams/node_does_not_hear_its_leader`, seed 2 |
 | A share that equalled its lease was adopted without a change, so no plan ended the claim | The access node ends such a claim when it would report it | `ClaimTest.ShareThatEqualsItsLeaseNeedsNoPlanForItsAdoption` |
 | A terminal took an earlier share for the unit of its recovery, which ends by itself | A link with several units is released | `full_beams/share_outlasts_a_recovery`, which also passes with only the previous fix |
+| A new leader got claims only with the node's next periodic report, and dropped those that preceded its connection. Losses delayed that by up to 0.7 s | Claims follow the lease report at once, and the leader keeps them | `ClaimTest.NewSessionGetsUnadoptedClaimsWithItsLeases`, and `full_beams/timeout_from_before_a_host_restart` with seed 2 |
 
 **Not fixed.** Claims still wait while slow disks or repeated pauses leave no leader for 2 s: `known_failures/claims_wait_for_a_leader`.

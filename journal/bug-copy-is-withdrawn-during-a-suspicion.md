@@ -6,7 +6,7 @@
 still counted its floor. It therefore retained nothing, and its search claims on a contended beam only once the floor has failed. The copy ended first.
 The missing invariant is that units are retained as soon as the minimum *may* depend on them.
 
-**Fix.** Retention also runs without the floors of suspected nodes, on the units of healthy ones.
+**Fix.** Retention also runs without the floors of suspected nodes, on the contended beams of healthy ones.
 
 **Cost.** After a false suspicion, such a minimum is held twice until the node is healthy again.
 

@@ -3,7 +3,7 @@
 **Found by** the fault search: 149 `overcommit` in `later_admission_gets_the_units_of_a_cell`, and 20 in `several` 3300111.
 
 **Cause.** The checker was wrong. In both runs many users had lost a link, and their first units preempted minimums for one epoch, with a
-notice. In the first lost epoch of each first example, the 1,321 and 875 later admissions on the beam held exactly one unit each. The victim was served elsewhere in the next
+notice. In the first lost epoch of each first example, the 1,321 and 783 later admissions on the beam held exactly one unit each. The victim was served elsewhere in the next
 epoch, and a later admission took free units three epochs after that. To see whether the beam was full without later arrivals,
 the checker left out all of their units, including the one that the restore promise owes them.
 

@@ -263,7 +263,7 @@ std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_re
   return placement_.place_links(std::bind_front(&LeaseTable::get_level, &leases_));
 }
 
-std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
+std::vector<UserLease> LinkTable::list_due_reports(RegionId region, int interval_epochs) const {
   std::vector<UserLease> reports;
   for (const auto& [user, epoch_count] : mismatch_epochs_) {
     if (epoch_count < floor_report_delay_epochs) continue;
@@ -271,7 +271,7 @@ std::vector<UserLease> LinkTable::list_due_reports(RegionId region) const {
     if (state.is_revoked || (state.claimed_share && state.is_recovery)) continue;
     const int overdue_epochs =
         epoch_count - (state.claimed_share ? share_report_delay_epochs : floor_report_delay_epochs);
-    if (overdue_epochs < 0 || overdue_epochs % claim_report_interval_epochs != 0) continue;
+    if (overdue_epochs < 0 || overdue_epochs % interval_epochs != 0) continue;
     const FloorTable::Entry entry = floors_.get_entry(user);
     const Lease* lease = leases_.find_lease(region, user);
     const Floor planned_floor = lease ? lease->get_floor() : Floor{};

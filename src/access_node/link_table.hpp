@@ -43,7 +43,7 @@ class LinkTable {
   /// Computes the grants of the map of `epoch`, and returns their changes.
   std::vector<GrantChange> place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs);
   /// Returns the terms in force of the links that are due for a report to the leader of `region`.
-  std::vector<UserLease> list_due_reports(RegionId region) const;
+  std::vector<UserLease> list_due_reports(RegionId region, int interval_epochs) const;
   /// True if a link of `region` differed from its lease in the last map.
   bool has_claims(RegionId region) const { return claimed_regions_.contains(region); }
 

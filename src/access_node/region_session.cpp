@@ -128,6 +128,8 @@ void RegionSession::open_session(const wire::Fence& fence) {
       fence_reply_->set_payload(report.SerializeAsString());
     }
   }
+  // A failover has already used much of the time in which these must be adopted.
+  report_claims(/*interval_epochs=*/1);
 }
 
 void RegionSession::handle_segment(const Envelope& envelope, const wire::SessionSegment& segment) {
@@ -221,16 +223,16 @@ void RegionSession::handle_epoch() {
   route_.expire_uplinks();
   if (!stream_) return;
   if (fence_reply_ && shared_.about_to_serve) send_segment(*fence_reply_);
-  report_claims();
+  report_claims(claim_report_interval_epochs);
   const bool heartbeat_due = has_leases_ && ++epochs_since_segment_ >= heartbeat_epochs;
   flush_stream(heartbeat_due || stream_->owes_acknowledgement());
 }
 
-void RegionSession::report_claims() {
+void RegionSession::report_claims(int interval_epochs) {
   if (!shared_.serving || stream_->get_backlog() > self_.limits.max_report_backlog_segments) return;
   wire::LeaseReport report;
   split_rows(
-      shared_.links.list_due_reports(region_), *report.mutable_claims(),
+      shared_.links.list_due_reports(region_, interval_epochs), *report.mutable_claims(),
       [&] { stream_->enqueue_payload(report.SerializeAsString()); }, report_budget_bytes);
 }
 

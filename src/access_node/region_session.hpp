@@ -84,7 +84,7 @@ class RegionSession {
   void send_rejection(const Envelope& envelope, Term term, std::uint64_t session,
                       PlanResult result);
   void send_segment(wire::StreamSegment segment);
-  void report_claims();
+  void report_claims(int interval_epochs);
   void flush_stream(bool must_send);
 
   Identity self_;

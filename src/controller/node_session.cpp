@@ -138,9 +138,7 @@ bool NodeSession::apply_lease_report(const std::string& payload) {
   for (const UserId user : *unmet_users) planner_.handle_unmet_lease(node_, user);
   for (const UserLease& in_force : *claims) {
     if (in_force.lease.beam >= environment_.network.get_beam_count(node_)) return false;
-    if (state_.connected ||
-        state_.reported_leases.size() >= environment_.get_limits().large_report_lease_count)
-      state_.reported_claims.push_back(in_force);
+    state_.reported_claims.push_back(in_force);
   }
   if (state_.connected) adopt_claims();
   return true;

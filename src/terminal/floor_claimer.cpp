@@ -43,8 +43,11 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
   for (const Link& link : terminal.links) {
     const Floor floor = get_covered_floor(terminal, link.grant);
     const NodeState& node = nodes_.get_node(link.node);
-    if (link.held && !floor.is_empty() && parts.size() < parts.capacity() &&
-        (trusts_suspected_nodes ? !node.has_failed(epoch) : node.is_healthy()) &&
+    // On a suspicion, a search claims the units of an uncontended beam.
+    const bool is_eligible = trusts_suspected_nodes
+                                 ? !node.has_failed(epoch)
+                                 : node.is_healthy() && link.grant.floor.contended;
+    if (link.held && !floor.is_empty() && parts.size() < parts.capacity() && is_eligible &&
         count_working_epochs(radio_, terminal.user, link.node, floor, epoch) > 0) {
       parts.push_back({link.node, floor});
     }

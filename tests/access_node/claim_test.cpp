@@ -120,6 +120,17 @@ TEST_F(ClaimTest, ShareSurvivesARewriteOfTheStandbyAndEndsWithPlannedUnits) {
   EXPECT_EQ(get_units(0), 60);
 }
 
+TEST_F(ClaimTest, NewSessionGetsUnadoptedClaimsWithItsLeases) {
+  send_claim(make_claim(0, 30, 30));
+  run_for(500ms);
+  for (Term term = 2; term < 2 + claim_report_interval_epochs; ++term) {
+    ScriptedLeader successor{.term = term};
+    open_session(successor);
+    EXPECT_THAT(successor.claim_reports, testing::ElementsAre(make_lease(0, 30, 30)));
+    run_for(epoch_duration);
+  }
+}
+
 TEST_F(ClaimTest, NeedsTheUsersOwnHost) {
   deliver_message({Role::terminal_host, 1},
                   make_claim_request(make_claim(0, 30, 30), make_token(UserId{0})));
