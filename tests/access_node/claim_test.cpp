@@ -124,7 +124,7 @@ TEST_F(ClaimTest, NewSessionGetsUnadoptedClaimsWithItsLeases) {
   send_claim(make_claim(0, 30, 30));
   run_for(500ms);
   for (Term term = 2; term < 2 + claim_report_interval_epochs; ++term) {
-    ScriptedLeader successor{.term = term};
+    successor.term = term;
     open_session(successor);
     EXPECT_THAT(successor.claim_reports, testing::ElementsAre(make_lease(0, 30, 30)));
     run_for(epoch_duration);
