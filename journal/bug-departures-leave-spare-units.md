@@ -13,7 +13,7 @@ round trip after the release, and claimed nothing on a contended beam while maps
 | After | 38 | 29 | 2,253 | 411 |
 | After, without epochs whose map preceded the release's arrival | 0 | 0 | 31 | 0 |
 
-The last row needs another rule in the checker. With a similar rule, the two seeds had 1,088 and 1,566 before the fix, and none after it.
+The counts vary much with timing: with the other fixes of this change, 3300125 has 1,615. The last row needs another rule in the checker. With a similar rule, the two seeds had 1,088 and 1,566 before the fix, and none after it.
 Availability changes by under 0.1 points.
 
 **Failed attempt.** Counting the units of every release as free, not only of departures, gave 12, 86, 2,288 and 1,546.
