@@ -27,12 +27,13 @@ bool has_floor(const scheduler::UserState* user) {
 
 AdmissionService::AdmissionService(Environment& environment, scheduler::Planner& planner,
                                    LoadRegistry& loads, LoadRecovery& recovery,
-                                   ProposalQueue& proposals, DownlinkQueue& downlinks,
-                                   TransferService& transfers)
+                                   BorderLockTable& border_locks, ProposalQueue& proposals,
+                                   DownlinkQueue& downlinks, TransferService& transfers)
     : environment_(environment),
       planner_(planner),
       loads_(loads),
       recovery_(recovery),
+      border_locks_(border_locks),
       proposals_(proposals),
       downlinks_(downlinks),
       transfers_(transfers),
@@ -91,6 +92,9 @@ bool AdmissionService::try_submit_next_user() {
     unregistered_users_.pop_front();
   } else if (ranks_.has_due_review()) {
     if (const std::optional<UserId> user = ranks_.start_next_review()) send_token(*user);
+  } else if (border_locks_.has_ready_user()) {
+    const Proposal& proposal = proposals_.get_proposal(border_locks_.take_ready_user());
+    loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
   } else {
     if (const auto later = newcomers_.find_later_user(2 * prefetch_distance))
       proposals_.prefetch_index(*later);
@@ -98,7 +102,8 @@ bool AdmissionService::try_submit_next_user() {
       proposals_.prefetch_proposal(*later);
     }
     const Proposal& proposal = proposals_.get_proposal(newcomers_.get_next_user());
-    loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
+    if (border_locks_.try_acquire_locks(proposal.entry.user, proposal.entry.tile, epoch_))
+      loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
     newcomers_.pop_user();
   }
   return true;

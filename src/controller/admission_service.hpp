@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "controller/border_lock_table.hpp"
 #include "controller/change_service.hpp"
 #include "controller/downlink_queue.hpp"
 #include "controller/load_recovery.hpp"
@@ -26,8 +27,8 @@ struct RequestOrigin {
 class AdmissionService {
  public:
   AdmissionService(Environment& environment, scheduler::Planner& planner, LoadRegistry& loads,
-                   LoadRecovery& recovery, ProposalQueue& proposals, DownlinkQueue& downlinks,
-                   TransferService& transfers);
+                   LoadRecovery& recovery, BorderLockTable& border_locks, ProposalQueue& proposals,
+                   DownlinkQueue& downlinks, TransferService& transfers);
 
   /// Takes over an entry that an earlier leader decided. A later entry of the user replaces it.
   void load_entry(const LedgerEntry& entry);
@@ -96,7 +97,7 @@ class AdmissionService {
   void send_redirect(const LedgerEntry& entry, std::uint32_t sequence, AccessNodeId node);
   bool has_unsubmitted_users() const {
     return !unregistered_users_.empty() || ranks_.has_due_review() ||
-           (!newcomers_.is_empty() && recovery_.has_all_loads());
+           border_locks_.has_ready_user() || (!newcomers_.is_empty() && recovery_.has_all_loads());
   }
   /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
   bool try_submit_next_user();
@@ -122,6 +123,7 @@ class AdmissionService {
   scheduler::Planner& planner_;
   LoadRegistry& loads_;
   LoadRecovery& recovery_;
+  BorderLockTable& border_locks_;
   ProposalQueue& proposals_;
   DownlinkQueue& downlinks_;
   TransferService& transfers_;

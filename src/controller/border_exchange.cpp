@@ -25,30 +25,42 @@ bool is_about_to_serve(const Region& region, Epoch epoch) {
 
 }  // namespace
 
-std::vector<RegionMessage> BorderPublisher::make_messages(
-    Epoch epoch, const std::set<RegionId>& requesting_regions) {
-  sent_loads_.resize(network_.regions.size());
+std::vector<RegionMessage> BorderPublisher::make_messages(Epoch epoch,
+                                                          const PublicationRequests& requests) {
   std::vector<RegionMessage> messages;
   ++revision_;
-  for (std::size_t index = 0; index < sent_loads_.size(); ++index) {
+  ++publication_count_;
+  for (std::size_t index = 0; index < network_.regions.size(); ++index) {
     const auto region = to_id<RegionId>(index);
-    const bool is_urgent = revision_ == 1 || requesting_regions.contains(region);
-    if (region != region_ && (is_urgent || (revision_ + index) % publish_interval_epochs == 0)) {
-      append_messages(region,
-                      is_urgent || (revision_ + index) % repair_interval_epochs == 0 ||
-                          is_about_to_serve(network_.get_region(region), epoch),
-                      messages);
-    }
+    const std::uint64_t phase = publication_count_ + index;
+    const bool is_urgent = publication_count_ == 1 || requests.for_all_loads.contains(region);
+    const bool is_due =
+        is_urgent || phase % publish_interval_epochs == 0 || requests.for_changes.contains(region);
+    if (region == region_ || !is_due) continue;
+    const bool complete = is_urgent || phase % repair_interval_epochs == 0 ||
+                          is_about_to_serve(network_.get_region(region), epoch);
+    append_messages(region, complete ? 0 : revision_ - 1, nullptr, messages);
   }
   return messages;
 }
 
-void BorderPublisher::append_messages(RegionId region, bool complete,
+std::vector<RegionMessage> BorderPublisher::make_grant_messages(const BorderLockGrant& grant) {
+  std::vector<RegionMessage> messages;
+  ++revision_;
+  append_messages(grant.region, grant.known_revision, &grant.reply, messages);
+  return messages;
+}
+
+void BorderPublisher::append_messages(RegionId region, std::uint64_t known_revision,
+                                      const wire::BorderLockReply* lock_reply,
                                       std::vector<RegionMessage>& messages) {
-  auto& sent = sent_loads_[to_index(region)];
+  const bool complete = known_revision == 0;
+  auto& sent = sent_loads_[region];
   std::vector<TileLoad> rows;
   for (const TileLoad& load : forecast_.get_border_loads(region)) {
-    if (std::exchange(sent[load.tile], load) != load || complete) rows.push_back(load);
+    SentLoad& entry = sent[load.tile];
+    if (entry.load != load) entry = {load, revision_};
+    if (entry.revision > known_revision || complete) rows.push_back(load);
   }
   std::ranges::sort(rows, {}, &TileLoad::tile);
 
@@ -56,17 +68,20 @@ void BorderPublisher::append_messages(RegionId region, bool complete,
   wire::BorderLoads& body = *message.mutable_border_loads();
   body.set_term(term_);
   body.set_revision(revision_);
+  if (lock_reply) *body.mutable_lock_reply() = *lock_reply;
   std::size_t sent_count = 0;
+  const auto advance_range = [&](auto& range) {
+    range.set_first_tile(range.end_tile());
+    range.set_end_tile(sent_count < rows.size() ? to_index(rows[sent_count].tile) : tile_count);
+  };
   const auto append_message = [&] {
     sent_count += body.tile_loads_size() / std::tuple_size_v<RowCodec<TileLoad>::Values>;
-    if (complete) {
-      body.set_first_tile(body.end_tile());
-      body.set_end_tile(sent_count < rows.size() ? to_index(rows[sent_count].tile) : tile_count);
-    }
+    if (complete) advance_range(body);
+    if (lock_reply) advance_range(*body.mutable_lock_reply());
     messages.emplace_back(region, message);
   };
   split_rows(rows, *body.mutable_tile_loads(), append_message);
-  if (complete && rows.empty()) append_message();
+  if ((complete || lock_reply) && rows.empty()) append_message();
 }
 
 }  // namespace controller

@@ -3,8 +3,6 @@
 #include <atomic>
 #include <future>
 
-#include "controller/border_exchange.hpp"
-
 namespace skylease::controller {
 namespace {}  // namespace
 
@@ -14,7 +12,8 @@ struct ForecastWorker::Batch {
   bool has_verdicts = false;
   bool is_periodic = false;
   bool publishes_loads = false;
-  std::set<RegionId> requesting_regions;
+  PublicationRequests publication_requests;
+  std::optional<BorderLockGrant> lock_grant;  ///< Never in a periodic batch.
   std::vector<RegionMessage> messages;
   std::future<void> completion;
   std::size_t taken_count = 0;  ///< Of `commands`.
@@ -61,10 +60,12 @@ struct ForecastWorker::SharedState {
       while (!is_cancelled && !try_run_command(command)) {
       }
     }
-    if (is_cancelled || !batch.is_periodic) return;
+    if (is_cancelled) return;
+    if (batch.lock_grant) batch.messages = borders.make_grant_messages(*batch.lock_grant);
+    if (!batch.is_periodic) return;
     forecast.advance_epoch(epoch);
     if (batch.publishes_loads)
-      batch.messages = borders.make_messages(epoch, batch.requesting_regions);
+      batch.messages = borders.make_messages(epoch, batch.publication_requests);
   }
 
   CapacityForecast forecast;
@@ -101,7 +102,12 @@ void ForecastWorker::begin_epoch(Epoch epoch, bool publishes_loads) {
   if (std::exchange(has_periodic_batch_, true)) return;
   open_batch_->is_periodic = true;
   open_batch_->publishes_loads = publishes_loads;
-  open_batch_->requesting_regions = std::exchange(requesting_regions_, {});
+  open_batch_->publication_requests = std::exchange(publication_requests_, {});
+  start_batch();
+}
+
+void ForecastWorker::grant_lock(const BorderLockGrant& grant) {
+  open_batch_->lock_grant = grant;
   start_batch();
 }
 

@@ -3,10 +3,8 @@
 
 #include <deque>
 #include <memory>
-#include <set>
 
-#include "controller/environment.hpp"
-#include "forecast/capacity_forecast.hpp"
+#include "controller/border_exchange.hpp"
 
 namespace skylease::controller {
 
@@ -40,7 +38,13 @@ class ForecastWorker {
   void push_command(const ForecastCommand& command);
   void set_foreign_loads(std::span<const TileLoad> loads);
   /// Sends all border loads to `region` with the next publication.
-  void request_publication(RegionId region) { requesting_regions_.insert(region); }
+  void request_publication(RegionId region) { publication_requests_.for_all_loads.insert(region); }
+  /// The same for the changed loads.
+  void request_change_publication(RegionId region) {
+    publication_requests_.for_changes.insert(region);
+  }
+  /// Sends `grant` with the loads that result from all earlier commands.
+  void grant_lock(const BorderLockGrant& grant);
   /// Starts the forecast's periodic work. With `publishes_loads`, its results are the messages to
   /// other regions.
   void begin_epoch(Epoch epoch, bool publishes_loads);
@@ -67,7 +71,7 @@ class ForecastWorker {
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<Batch> open_batch_;
   std::deque<std::shared_ptr<Batch>> started_batches_;
-  std::set<RegionId> requesting_regions_;
+  PublicationRequests publication_requests_;
   std::size_t pending_verdict_count_ = 0;
   bool has_periodic_batch_ = false;  ///< One has been started, and is not finished.
 };

@@ -10,6 +10,8 @@ namespace skylease {
 namespace {
 
 constexpr Duration proposal_interval = 1s;
+/// A row has four 32-bit and two 64-bit varints.
+constexpr std::size_t max_rows_per_proposal = (raft::max_entry_bytes - 128) / (4 * 5 + 2 * 10);
 
 struct SourcedLoad {
   RegionId source{};
@@ -31,6 +33,16 @@ struct RowCodec<SourcedLoad> {
 };
 
 namespace controller {
+namespace {
+
+void append_load(wire::ForeignLoadBatch& batch, const SourcedLoad& load,
+                 const std::pair<Term, std::uint64_t>& version) {
+  append_row(*batch.mutable_loads(), load);
+  batch.add_versions(version.first);
+  batch.add_versions(version.second);
+}
+
+}  // namespace
 
 ForeignLoadTable::Entry& ForeignLoadTable::get_entry(const Key& key) {
   return entries_.try_emplace(key, Entry{{key.second}}).first->second;
@@ -50,7 +62,7 @@ std::vector<TileLoad> ForeignLoadTable::merge_loads(RegionId source,
                                                     std::span<const TileLoad> loads) {
   std::vector<TileLoad> totals;
   const auto store_load = [&](Entry& entry, const TileLoad& load) {
-    const std::pair<Term, std::uint64_t> version{message.term(), message.revision()};
+    const Version version{message.term(), message.revision()};
     if (version <= entry.version) return;
     if (entry.published_load != load) unproposed_keys_.emplace(source, load.tile);
     update_total(entry.get_load(), load, totals);
@@ -71,15 +83,21 @@ std::vector<TileLoad> ForeignLoadTable::apply_batch(std::string_view batch) {
   const auto rows = message.ParseFromArray(batch.data(), static_cast<int>(batch.size()))
                         ? decode_rows<SourcedLoad>(message.loads())
                         : std::nullopt;
-  if (!rows) {
+  if (!rows || (!message.versions().empty() && message.versions_size() != 2 * std::ssize(*rows))) {
     throw std::runtime_error(
         fmt::format("cannot decode the foreign loads in a batch of {} bytes", batch.size()));
   }
   std::vector<TileLoad> totals;
-  for (const auto& [source, load] : *rows) {
+  for (int index = 0; index < std::ssize(*rows); ++index) {
+    const auto& [source, load] = (*rows)[index];
     Entry& entry = get_entry({source, load.tile});
-    if (!entry.published_load) update_total(entry.committed_load, load, totals);
+    const TileLoad previous = entry.get_load();
     entry.committed_load = load;
+    entry.committed_version = message.versions().empty() ? Version{}
+                                                         : Version{message.versions(2 * index),
+                                                                   message.versions(2 * index + 1)};
+    if (entry.committed_version > entry.version) entry.published_load.reset();
+    update_total(previous, entry.get_load(), totals);
   }
   return totals;
 }
@@ -87,8 +105,9 @@ std::vector<TileLoad> ForeignLoadTable::apply_batch(std::string_view batch) {
 std::string ForeignLoadTable::append_loads(std::string snapshot) const {
   wire::ForeignLoadBatch batch;
   for (const auto& [key, entry] : entries_) {
-    if (entry.committed_load != TileLoad{key.second})
-      append_row(*batch.mutable_loads(), SourcedLoad{key.first, entry.committed_load});
+    // A load of 0 also replaces the older publication of a follower that installs the snapshot.
+    if (entry.committed_load != TileLoad{key.second} || entry.committed_version != Version{})
+      append_load(batch, {key.first, entry.committed_load}, entry.committed_version);
   }
   batch.AppendToString(&snapshot);
   return snapshot;
@@ -99,6 +118,7 @@ void ForeignLoadTable::clear_committed_loads() {
   for (auto& [key, entry] : entries_) {
     if (!entry.published_load) update_total(entry.committed_load, {key.second}, totals);
     entry.committed_load = {key.second};
+    entry.committed_version = {};
   }
 }
 
@@ -118,15 +138,18 @@ void ForeignLoadTable::propose_loads(const Environment& environment) {
       if (entry.get_load() != entry.committed_load) unproposed_keys_.insert(key);
     }
   }
-  std::vector<SourcedLoad> rows;
-  for (const Key& key : std::exchange(unproposed_keys_, {}))
-    rows.push_back({key.first, entries_.at(key).get_load()});
-  wire::ForeignLoadBatch batch;
-  // Concatenated messages parse as one, and an empty ledger supplies the format version.
-  const auto propose_batch = [&] {
+  while (!unproposed_keys_.empty()) {
+    wire::ForeignLoadBatch batch;
+    for (std::size_t count = 0; count < max_rows_per_proposal && !unproposed_keys_.empty();
+         ++count) {
+      const Key key = unproposed_keys_.extract(unproposed_keys_.begin()).value();
+      const Entry& entry = entries_.at(key);
+      append_load(batch, {key.first, entry.get_load()},
+                  entry.published_load ? entry.version : entry.committed_version);
+    }
+    // Concatenated messages parse as one, and an empty ledger supplies the format version.
     environment.replica.propose_entry(Ledger().finish_snapshot() + batch.SerializeAsString(), now);
-  };
-  split_rows(rows, *batch.mutable_loads(), propose_batch, raft::max_entry_bytes - 128);
+  }
 }
 
 }  // namespace controller

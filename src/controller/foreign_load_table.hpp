@@ -15,8 +15,8 @@ class ForeignLoadTable {
   /// the tile range of `message`. Returns the totals of the changed tiles.
   std::vector<TileLoad> merge_loads(RegionId source, const wire::BorderLoads& message,
                                     std::span<const TileLoad> loads);
-  /// Stores the loads in the serialized `LedgerBatch`, which count until their source publishes the
-  /// tile. Returns the totals of the changed tiles.
+  /// Stores the loads in the serialized `LedgerBatch`, which replace older published ones, and
+  /// count until their source publishes the tile again. Returns the totals of the changed tiles.
   std::vector<TileLoad> apply_batch(std::string_view batch);
   /// Adds the committed loads to the serialized `LedgerBatch` in `snapshot`.
   std::string append_loads(std::string snapshot) const;
@@ -30,13 +30,15 @@ class ForeignLoadTable {
 
  private:
   using Key = std::pair<RegionId, TileId>;
+  using Version = std::pair<Term, std::uint64_t>;  ///< The term and revision of a publication.
 
   struct Entry {
     TileLoad get_load() const { return published_load.value_or(committed_load); }
 
     TileLoad committed_load;
     std::optional<TileLoad> published_load;
-    std::pair<Term, std::uint64_t> version;  ///< Of `published_load`.
+    Version version;  ///< Of the last publication that this replica has received.
+    Version committed_version;
   };
 
   Entry& get_entry(const Key& key);

@@ -27,7 +27,8 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       proposals_(environment),
       downlinks_(environment),
       transfers_(environment, proposals_),
-      admissions_(environment, planner_, loads_, recovery_, proposals_, downlinks_, transfers_),
+      admissions_(environment, planner_, loads_, recovery_, border_locks_, proposals_, downlinks_,
+                  transfers_),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
       sessions_(environment, planner_),
       fencer_(environment, loads_, sessions_),
@@ -133,6 +134,7 @@ void Leadership::set_foreign_loads(std::span<const TileLoad> loads) {
 
 void Leadership::handle_border_loads(RegionId source, const wire::BorderLoads& message) {
   recovery_.handle_border_loads(source, message);
+  border_locks_.handle_border_loads(source, message);
   if (message.requests_loads()) forecast_.request_publication(source);
 }
 
@@ -161,6 +163,7 @@ void Leadership::handle_timer() {
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   recovery_.update_state(epoch_, can_admit() && environment_.replica.has_applied_earlier_terms() &&
                                      !admissions_.has_unregistered_users());
+  if (recovery_.has_own_loads()) border_locks_.update_locks();
   if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_, recovery_.has_own_loads());
   forecast_.finish_batches();
   if (!is_busy()) last_idle_time_ = started;

@@ -42,7 +42,10 @@ class Leadership {
   /// Call after `set_foreign_loads` with the loads of `message`.
   void handle_border_loads(RegionId source, const wire::BorderLoads& message);
 
-  void handle_network_change() { planner_.handle_network_change(); }
+  void handle_network_change() {
+    planner_.handle_network_change();
+    border_locks_.handle_network_change();
+  }
   void handle_timer();
   Time get_next_timer() const { return next_timer_; }
 
@@ -83,6 +86,7 @@ class Leadership {
   ForecastWorker forecast_;
   LoadRegistry loads_;
   LoadRecovery recovery_{environment_, planner_};
+  BorderLockTable border_locks_{environment_, forecast_};
   ProposalQueue proposals_;
   DownlinkQueue downlinks_;
   TransferService transfers_;

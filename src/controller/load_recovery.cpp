@@ -37,8 +37,7 @@ bool LoadRecovery::request_foreign_loads(Epoch epoch) {
   bool is_complete = true;
   for (std::size_t index = 0; index < environment_.network.regions.size(); ++index) {
     const auto id = to_id<RegionId>(index);
-    const Region& region = environment_.network.get_region(id);
-    const bool can_have_users = !region.parent || region.first_epoch <= epoch;
+    const bool can_have_users = environment_.can_have_users(id, epoch);
     if (id == environment_.region || !can_have_users || end_tiles_[id] >= tile_count) continue;
     is_complete = false;
     if (is_due) environment_.send_to_region(id, request);

@@ -212,8 +212,12 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
     const auto& [has_gap, instants, instant_epochs, frame_count] = account.tight_instants;
     merge_into_outlook(instants, outlook);
     outlook.min_satellite_count = has_gap ? 0 : outlook.min_satellite_count;
-    surviving =
-        std::min(surviving, find_tightest_capacity(instants, efficiency, Constraint::minimums));
+    for (const TileLinks links : instants) {
+      const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+      if (capacity >= surviving) continue;
+      surviving = capacity;
+      add_surviving_links(links, account.limiting_links.emplace());
+    }
     intact = std::min(intact, find_tightest_capacity(instants, efficiency, Constraint::floors));
   } else {
     surviving *= default_derating;

@@ -73,7 +73,11 @@ struct TileAccount {
   TileDemand demand;
   /// Until then, minimums that need a survey get no decision.
   Epoch scan_deferral_end_epoch = std::numeric_limits<Epoch>::min();
+  /// The forecast's count of unreserved loads when the tile's quota was last compared with them.
+  std::uint64_t backlog_revision = 0;
   TightInstants tight_instants;
+  /// The surviving links at the one of these instants that limited the minimums in the last survey.
+  std::optional<SnrHistogram> limiting_links;
   Epoch tight_instants_epoch = std::numeric_limits<Epoch>::min();
 };
 

@@ -116,7 +116,7 @@ class CapacityForecast::Implementation {
     std::vector<TileLoad> loads;
     loads.reserve(border_accounts.size());
     for (const TileAccount* account : border_accounts) {
-      loads.push_back(account->demand.get_own_load(account->tile));
+      loads.push_back(account->demand.get_own_load(account->tile, get_typical_links(*account)));
     }
     return loads;
   }
@@ -172,6 +172,13 @@ class CapacityForecast::Implementation {
     return entry->second;
   }
 
+  const forecast::SnrHistogram& get_typical_links(const TileAccount& account) {
+    if (account.limiting_links) return *account.limiting_links;
+    const auto [entry, inserted] = links_by_tile_group_.try_emplace(get_tile_group(account.tile));
+    if (inserted) entry->second = window_.count_surviving_links(account.tile, account.centre);
+    return entry->second;
+  }
+
   forecast::CellBudget& get_cell_budget(AccessNodeId cell) {
     const auto [entry, inserted] = cell_budgets_.try_emplace(cell);
     if (inserted) entry->second = forecast::make_cell_budget(network_, cell, region_);
@@ -215,7 +222,10 @@ class CapacityForecast::Implementation {
   void handle_demand_change(std::uint32_t index) {
     rebuilds_.handle_demand_change();
     const TileAccount& account = accounts_[index];
-    backlog_.update_entry({account.centre, static_cast<float>(account.get_shortfall()), index});
+    const double shortfall = account.get_shortfall();
+    backlog_.update_entry({account.centre, static_cast<float>(shortfall), index});
+    backlog_revision_ += shortfall > 0 && account.get_required(Constraint::minimums) >
+                                              account.get_quota(Constraint::minimums).reserved;
   }
 
   AdmissionVerdict evaluate_minimum(std::uint32_t index, const AdmissionLoad& load,
@@ -276,7 +286,8 @@ class CapacityForecast::Implementation {
     const SatelliteLoad load = account.demand.get_satellite_load();
     if (quota.survey_epoch >= window_.get_samples().front().epoch) {
       const double required = account.get_required(constraint, load);
-      if (quota.is_verified && required <= std::min(quota.reserved, quota.limit)) {
+      if (quota.is_verified && required <= std::min(quota.reserved, quota.limit) &&
+          (constraint == Constraint::floors || !reserve_for_new_competitors(index, load))) {
         return true;
       }
       if (required > quota.limit && !quota.may_have_room &&
@@ -350,6 +361,14 @@ class CapacityForecast::Implementation {
     return !competitors.empty();
   }
 
+  /// The same, if the backlog has grown. Other regions do not know a tile's unused quota, so their
+  /// admissions can have taken its capacity, as can moves.
+  bool reserve_for_new_competitors(std::uint32_t index, const SatelliteLoad& load) {
+    return std::exchange(accounts_[index].backlog_revision, backlog_revision_) !=
+               backlog_revision_ &&
+           reserve_for_competitors(index, load);
+  }
+
   std::size_t reserve_unconditionally(std::uint32_t index) {
     TileAccount& account = accounts_[index];
     const std::size_t work = surveyor_.survey_tile(account, epoch_);
@@ -400,6 +419,7 @@ class CapacityForecast::Implementation {
     handle_sample_change();
     if (change == forecast::ForecastWindow::Change::restarted) {
       rebuilds_.cancel_cycle();
+      links_by_tile_group_.clear();
       for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
         accounts_[index].quotas = {};
         handle_demand_change(index);
@@ -426,9 +446,11 @@ class CapacityForecast::Implementation {
   boost::unordered_flat_map<TileId, std::uint32_t> account_indexes_;
   std::vector<const TileAccount*> own_accounts_;
   std::map<RegionId, Border> borders_;
+  boost::unordered_flat_map<std::uint32_t, forecast::SnrHistogram> links_by_tile_group_;
   std::map<AccessNodeId, forecast::CellBudget> cell_budgets_;
   std::size_t region_count_ = 0;  ///< For which `cell_budgets_` were divided.
   forecast::Backlog backlog_;
+  std::uint64_t backlog_revision_ = 0;  ///< Counts the minimums that have exceeded their quota.
   forecast::LocalSampler local_sampler_{network_, window_, accounts_};
 
   forecast::RebuildCycle rebuilds_{window_, accounts_};

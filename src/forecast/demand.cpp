@@ -18,6 +18,11 @@ void add_scaled(UnitProfile& __restrict profile, std::span<const double, snr_bin
   }
 }
 
+const UnitProfile& get_units_per_kbps() {
+  static const UnitProfile profile = make_clear_sky_profile(1);
+  return profile;
+}
+
 }  // namespace
 
 bool CellBudget::fits_backups() const {
@@ -56,7 +61,7 @@ bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, Ce
 }
 
 void TileDemand::set_foreign_load(const TileLoad& load) {
-  static const UnitProfile units_per_kbps = make_clear_sky_profile(1);
+  const UnitProfile& units_per_kbps = get_units_per_kbps();
   add_scaled(profiles_.minimum, units_per_kbps, load.min_rate_kbps - foreign_kbps_.minimum);
   add_scaled(profiles_.best_effort, units_per_kbps,
              load.best_effort_kbps - foreign_kbps_.best_effort);
@@ -83,17 +88,33 @@ SatelliteLoad TileDemand::get_satellite_load() const {
   return {drop_residue(minimum), drop_residue(best_effort), dedicated_units_, cell_backup};
 }
 
-TileLoad TileDemand::get_own_load(TileId tile) const {
-  const auto to_own_kbps = [](double units, double foreign_kbps) {
+double TileDemand::compute_capacity_ratio(const SnrHistogram& links) const {
+  const UnitProfile& units_per_kbps = get_units_per_kbps();
+  const auto get_own_units = [&](int bin) {
+    return drop_residue(profiles_.minimum[bin] - foreign_kbps_.minimum * units_per_kbps[bin]);
+  };
+  const double reference_units = get_own_units(reference_bin);
+  double clear_sky_capacity = 0;
+  double own_capacity = 0;
+  for (int bin = 0; reference_units > 0 && bin < snr_bin_count; ++bin) {
+    if (links[bin] == 0) continue;
+    clear_sky_capacity += links[bin] * units_per_kbps[reference_bin] / units_per_kbps[bin];
+    own_capacity += links[bin] * reference_units / get_own_units(bin);
+  }
+  return own_capacity > 0 ? clear_sky_capacity / own_capacity : 1;
+}
+
+TileLoad TileDemand::get_own_load(TileId tile, const SnrHistogram& links) const {
+  const auto to_own_kbps = [](double units, double foreign_kbps, double scale = 1) {
     constexpr double max_kbps = std::numeric_limits<std::uint32_t>::max();
-    return static_cast<std::uint32_t>(
-        std::llround(std::clamp(units * reference_unit_rate_kbps - foreign_kbps, 0.0, max_kbps)));
+    return static_cast<std::uint32_t>(std::llround(
+        std::clamp(scale * (units * reference_unit_rate_kbps - foreign_kbps), 0.0, max_kbps)));
   };
   const SatelliteLoad load = get_satellite_load();
-  return {
-      tile,
-      to_own_kbps(load.minimum + load.dedicated_copies + load.cell_backup, foreign_kbps_.minimum),
-      to_own_kbps(load.best_effort, foreign_kbps_.best_effort)};
+  return {tile,
+          to_own_kbps(load.minimum + load.dedicated_copies + load.cell_backup,
+                      foreign_kbps_.minimum, compute_capacity_ratio(links)),
+          to_own_kbps(load.best_effort, foreign_kbps_.best_effort)};
 }
 
 TileDemand::CellShare& TileDemand::find_cell_share(CellBudget* cell) {

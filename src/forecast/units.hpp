@@ -33,6 +33,9 @@ inline constexpr double reference_unit_rate_kbps =
 /// The units that a load takes if all of it is served in one SNR bin.
 using UnitProfile = std::array<double, snr_bin_count>;
 
+/// The number of links in each SNR bin.
+using SnrHistogram = std::array<float, snr_bin_count>;
+
 /// Returns the profile of `rate_kbps` without loss, margin or rounding.
 UnitProfile make_clear_sky_profile(double rate_kbps);
 

@@ -298,4 +298,21 @@ TightInstants ForecastWindow::find_tight_instants(const Vec3& centre, Epoch epoc
   return instants;
 }
 
+void add_surviving_links(TileLinks links, SnrHistogram& histogram) {
+  for (const TileLink& link : links) ++histogram[link.snr_bin];
+  if (links.size() > 1) --histogram[std::ranges::max(links, {}, &TileLink::snr_bin).snr_bin];
+}
+
+SnrHistogram ForecastWindow::count_surviving_links(TileId tile, const Vec3& centre) {
+  SnrHistogram histogram{};
+  std::vector<TileLink> links;
+  for (Sample& sample : samples_) {
+    if (sample.anchor) break;
+    links.clear();
+    sample.append_links(tile, centre, links);
+    add_surviving_links(links, histogram);
+  }
+  return histogram;
+}
+
 }  // namespace skylease::forecast

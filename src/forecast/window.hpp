@@ -68,6 +68,9 @@ struct TightInstants {
   std::size_t frame_count = 0;               ///< Computed in the search for avoided satellites.
 };
 
+/// Counts the `links` of one instant that remain after the loss of the best one.
+void add_surviving_links(TileLinks links, SnrHistogram& histogram);
+
 class ForecastWindow {
  public:
   enum class Change { none, rolled, restarting, restarted };
@@ -92,6 +95,8 @@ class ForecastWindow {
   /// Finds every rise and set from `epoch` on, including those between the samples.
   PassSchedule find_passes(const Vec3& centre, Epoch epoch) const;
   TightInstants find_tight_instants(const Vec3& centre, Epoch epoch) const;
+  /// Applies `add_surviving_links` to every regular sample.
+  SnrHistogram count_surviving_links(TileId tile, const Vec3& centre);
 
  private:
   void add_regular_sample(Epoch epoch);

@@ -1,5 +1,7 @@
 // A new leader decides requests with its neighbours' loads and its users' current positions.
 #include "api/minimum_cluster.hpp"
+#include "deployment/node_set.hpp"
+#include "forecast/capacity_forecast.hpp"
 
 namespace skylease {
 namespace {
@@ -12,6 +14,61 @@ constexpr LatLon distant_area{0, 70};
 class BorderLoadTest : public testing::Test, protected MinimumCluster {
  protected:
   void SetUp() override { ASSERT_NE(get_region(western_border), get_region(eastern_border)); }
+
+  void set_conditions(const std::vector<NodeAddress>& nodes,
+                      const wire::NodeConditions& conditions) {
+    for (const NodeAddress node : nodes) {
+      FaultCommand command{Operation::control, node};
+      *command.control.mutable_set_conditions() = conditions;
+      cluster.execute_command(command);
+    }
+  }
+
+  void cut_from_eastern_replicas(const std::vector<NodeAddress>& nodes) {
+    wire::NodeConditions conditions;
+    wire::CutCondition& cut = *conditions.add_cuts();
+    *cut.mutable_peers() = make_node_filter({eastern_replicas.begin(), eastern_replicas.end()});
+    cut.set_inbound(true);
+    cut.set_outbound(true);
+    set_conditions(nodes, conditions);
+  }
+
+  /// Requests `count` minimums on each side at once. Returns how many are admitted after
+  /// `duration`.
+  int admit_on_both_sides(int count, Duration duration) {
+    std::vector<std::uint32_t> users;
+    wire::HostQuery query;
+    for (int index = 0; index < 2 * count; ++index) {
+      users.push_back(create_terminal(index < count ? western_border : eastern_border));
+      wire::TerminalChange& change = *query.mutable_change_terminals()->add_changes();
+      change.set_user(users.back());
+      *change.add_commands() = make_request(min_rate_bps);
+    }
+    send_query(query);
+    run_for(duration);
+    for (const std::uint32_t user : users) EXPECT_NE(get_terminal(user).state(), "requesting");
+    return count_admitted(users);
+  }
+
+  /// Returns how many minimums one forecast admits: first the admitted ones, then the refused ones.
+  int compute_shared_capacity() const {
+    CapacityForecast forecast(deployment.network, {}, get_region(western_border));
+    int capacity = 0;
+    for (const bool is_served : {true, false}) {
+      for (const NodeAddress replica : {western_replicas.front(), eastern_replicas.front()}) {
+        for (const auto& entry : get_replica_ledger(get_node(replica)).get_entries()) {
+          const AdmissionLoad load{entry.tile, entry.terms, entry.loss_db};
+          if (entry.is_served() != is_served || entry.terms.min_rate_bps != min_rate_bps ||
+              !forecast.evaluate_request(load, 0).admitted) {
+            continue;
+          }
+          forecast.add_load(load);
+          ++capacity;
+        }
+      }
+    }
+    return capacity;
+  }
 
   const std::vector<NodeAddress> western_replicas = list_replicas(get_region(western_border));
   const std::vector<NodeAddress> eastern_replicas = list_replicas(get_region(eastern_border));
@@ -52,6 +109,53 @@ TEST_F(BorderLoadTest, NewLeaderWaitsForTheMovesThatNoLeaderSaw) {
   restart_nodes(eastern_replicas);
   run_for(5s);
   EXPECT_LE(count_admitted(newcomers), MinimumCluster().measure_headroom(distant_area) - 69);
+}
+
+TEST_F(BorderLoadTest, NewLeaderPrefersCommittedLoadsToOlderPublishedOnes) {
+  request_minimums(eastern_border, 1);
+  run_for(2s);
+  const NodeAddress leader = find_leader(get_region(western_border));
+  std::vector<NodeAddress> followers = western_replicas;
+  std::erase(followers, leader);
+  cut_from_eastern_replicas(followers);
+  fill_area(eastern_border);
+  kill_nodes({leader});
+  run_for(2s);
+  EXPECT_NEAR(measure_headroom(western_border), measure_headroom_beside_full_area(), 2);
+}
+
+TEST_F(BorderLoadTest, ConcurrentRequestsShareTheCapacityDespiteLossAndReordering) {
+  wire::NodeConditions conditions;
+  wire::RelayCondition& relay = *conditions.add_relay();
+  relay.mutable_window()->set_end_us(Duration(100s).count());
+  *relay.mutable_targets() = make_node_filter({eastern_replicas.begin(), eastern_replicas.end()});
+  relay.set_loss(0.1);
+  relay.set_duplicate(0.3);
+  relay.set_reorder(0.3);
+  relay.set_reorder_us(Duration(200ms).count());
+  set_conditions(list_nodes(Role::controller), conditions);
+  int admitted_count = 0;
+  for (const int count : {10, 10, 60}) admitted_count += admit_on_both_sides(count, 5s);
+  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
+}
+
+TEST_F(BorderLoadTest, LeaderlessLockHolderDelaysOnlyTheFirstRequest) {
+  admit_terminal(eastern_border);
+  kill_nodes(eastern_replicas);
+  for (const Duration timeout : {2s, 1s}) {
+    const std::vector<std::uint32_t> users = request_minimums(western_border, 5);
+    run_for(timeout);
+    EXPECT_EQ(count_admitted(users), 5);
+  }
+}
+
+TEST_F(BorderLoadTest, ExclusionResumesAfterACut) {
+  cut_from_eastern_replicas(western_replicas);
+  ASSERT_EQ(admit_on_both_sides(1, 3s), 2);
+  set_conditions(western_replicas, {});
+  run_for(300ms);
+  const int admitted_count = 2 + admit_on_both_sides(100, 3s);
+  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
 }
 
 TEST(BorderLoad, LeaderCrashAtTheEndOfASplitRemovesNoCapacity) {

@@ -202,6 +202,54 @@ TEST(CapacityForecast, CountsTheLoadOfNeighbouringRegions) {
   EXPECT_GT(neighbour.admit_until_refused(make_load(load.terms, neighbour_town)), capacity * 2 / 3);
 }
 
+/// The forecasts of two regions whose towns share beams, and one that has the users of both.
+struct BorderFixture {
+  static constexpr LatLon eastern_town{0.2, 10.7};
+
+  static void publish_loads(const Fixture& source, Fixture& destination, const LatLon& town) {
+    destination.forecast.set_foreign_loads(source.forecast.get_border_loads(
+        source.network.get_tile_region(get_tile(to_position(town)))));
+  }
+
+  Fixture west{{.towns = {city, eastern_town}, .region_count = 2}};
+  Fixture east{{.towns = {eastern_town, city}, .region_count = 2}};
+  Fixture single_region{{.towns = {city, eastern_town}}};
+};
+
+TEST(CapacityForecast, ChargesAForeignMinimumLikeAnOwnOne) {
+  for (const std::uint32_t rate_bps : {128'000, 512'000, 5'000'000}) {
+    for (const float loss_db : {0.0F, 1.0F, 6.0F}) {
+      BorderFixture border;
+      AdmissionLoad load = make_load({rate_bps});
+      load.loss_db = loss_db;
+      const int capacity = Fixture().admit_until_refused(load);
+      for (int count = 0; count < capacity * 3 / 4; ++count) {
+        border.west.forecast.add_load(load);
+        border.single_region.forecast.add_load(load);
+      }
+      border.west.advance_epochs(30);
+      BorderFixture::publish_loads(border.west, border.east, BorderFixture::eastern_town);
+      load.tile = get_tile(to_position(BorderFixture::eastern_town));
+      EXPECT_NEAR(border.east.admit_until_refused(load),
+                  border.single_region.admit_until_refused(load), 0.03 * capacity)
+          << "rate_bps = " << rate_bps << ", loss_db = " << loss_db;
+    }
+  }
+}
+
+TEST(CapacityForecast, UnusedQuotaAdmitsNobodyAfterANeighbourHasFilledItsBeams) {
+  BorderFixture border;
+  const AdmissionLoad load = make_load({1'000'000});
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_EQ(border.west.evaluate_request(load), admitted);
+    border.west.forecast.add_load(load);
+  }
+  for (int count = 0; count < 3000; ++count)
+    border.east.forecast.add_load(make_load(load.terms, BorderFixture::eastern_town));
+  BorderFixture::publish_loads(border.east, border.west, city);
+  EXPECT_EQ(border.west.admit_until_refused(load), 0);
+}
+
 TEST(CapacityForecast, MinimumMustFitItsLinks) {
   Fixture fixture;
   EXPECT_EQ(fixture.evaluate_request(make_load({.min_rate_bps = 600'000'000, .max_links = 1})),

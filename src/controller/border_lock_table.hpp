@@ -1,0 +1,83 @@
+// Mutual exclusion between the leaders of regions whose tiles can share a beam. Each pair of
+// regions has one lock, which stays with its last holder (Roucairol and Carvalho's algorithm).
+// See docs/admission-control.md.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "controller/forecast_worker.hpp"
+#include "forecast/borders.hpp"
+
+namespace skylease::controller {
+
+/// A grant follows the earlier requests through the forecast and carries the resulting loads, so
+/// the holder of a lock knows every admission of the other region.
+class BorderLockTable {
+ public:
+  BorderLockTable(const Environment& environment, ForecastWorker& forecast)
+      : environment_(environment), forecast_(forecast), reach_(environment.network) {}
+
+  /// Returns true if the forecast may evaluate a request in `tile` now. Otherwise queues `user`.
+  bool try_acquire_locks(UserId user, TileId tile, Epoch epoch);
+  bool has_ready_user() const { return !ready_users_.empty(); }
+  /// Returns a queued user whose locks are held. Pass it to the forecast before `update_locks`.
+  UserId take_ready_user();
+
+  /// Call after the forecast has got the loads of `message`.
+  void handle_border_loads(RegionId source, const wire::BorderLoads& message);
+  /// Sends requests, receipts and grants. Requires that the forecast has the region's own loads.
+  void update_locks();
+  void handle_network_change();
+
+ private:
+  /// The state of this leader's request for one lock.
+  struct Acquisition {
+    /// The grant has arrived for the tiles below this index.
+    std::uint32_t end_tile = 0;
+    std::uint64_t min_revision = std::numeric_limits<std::uint64_t>::max();  ///< Of those parts.
+    std::optional<Time> reply_deadline;
+    Time next_request_time = Time::min();
+    bool is_timed_out = false;
+  };
+
+  struct Peer {
+    bool is_held() const { return acquisition.end_tile >= tile_count; }
+    bool allows_admissions() const { return is_held() || acquisition.is_timed_out; }
+    /// Gives up the lock, and invalidates grants in transit.
+    void reset_acquisition();
+
+    Term term = 0;  ///< Of its leader.
+    bool has_sent_message = false;
+    std::uint64_t known_revision = 0;  ///< All loads up to this revision of `term` have arrived.
+    std::uint64_t request_id = 1;
+    Acquisition acquisition;
+    std::optional<wire::BorderLockRequest> pending_request;
+    bool needs_receipt = false;
+    std::uint64_t granted_request_id = 0;
+  };
+
+  /// Users that need the same locks.
+  struct WaitQueue {
+    Epoch start_epoch = 0;
+    std::vector<UserId> users;
+  };
+
+  const std::vector<RegionId>& get_nearby_regions(TileId tile);
+  bool can_admit_beside(RegionId region, Epoch epoch);
+  static void handle_reply(Peer& peer, const wire::BorderLoads& message);
+  /// `wait_epoch` is the earliest `start_epoch` of the queues that need the lock.
+  void answer_request(RegionId region, std::optional<Epoch> wait_epoch);
+  void request_lock(RegionId region, Epoch wait_epoch);
+
+  const Environment& environment_;
+  ForecastWorker& forecast_;
+  forecast::BeamReach reach_;
+  boost::unordered_flat_map<std::uint32_t, std::vector<RegionId>> regions_by_tile_group_;
+  std::map<RegionId, Peer> peers_;
+  std::map<std::vector<RegionId>, WaitQueue> wait_queues_;
+  std::deque<UserId> ready_users_;
+  std::set<RegionId> ready_regions_;  ///< Whose locks `ready_users_` need.
+};
+
+}  // namespace skylease::controller
