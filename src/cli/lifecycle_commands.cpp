@@ -237,7 +237,7 @@ void add_down_command(CLI::App& app) {
     wait_for_pending_start(options->make_client(), SIGTERM);
     if (runtime::is_launcher_running(options->state_directory)) {
       options->make_client().stop_cluster();
-    } else if (!history::is_state_directory(options->state_directory)) {
+    } else if (!was_running && !history::is_state_directory(options->state_directory)) {
       throw InputError(
           fmt::format("--state {}: not a state directory", options->state_directory.string()));
     }

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "core/errors.hpp"
+#include "history/file_error.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
 
@@ -111,8 +112,7 @@ void OutputDirectory::create(std::string_view serialized_scenario) const {
       fs::create_directory(root_ / name);
     }
   } catch (const fs::filesystem_error& error) {
-    throw InputError(fmt::format("cannot create output directory {}: {}", root_.string(),
-                                 error.code().message()));
+    throw history::FileError("cannot create output directory " + root_.string(), error.code());
   }
 }
 

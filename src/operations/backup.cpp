@@ -26,13 +26,28 @@ struct Manifest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, format_version, time, digests)
 
+/// A removed replica never starts again, and its disk can have failed.
+std::set<fs::path> list_removed_directories(const ClusterDirectory& state) {
+  const Scenario scenario = deserialize_scenario(state.read_serialized_scenario());
+  if (scenario.changes.empty()) return {};
+  const Network network = Deployment(scenario).network;
+  std::set<fs::path> paths;
+  for (NodeAddress node{Role::controller, 0}; node.index < network.controllers.size();
+       ++node.index) {
+    if (network.controllers[node.index].is_removed) paths.insert(state.get_data_path(node));
+  }
+  return paths;
+}
+
 /// Access nodes and gateways store nothing, and a name with a dot is a disk that was set aside.
-std::vector<fs::path> list_stored_directories(const ClusterDirectory& state) {
+std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
+                                              const std::set<fs::path>& removed_paths) {
   std::vector directories{state.get_root(), state.get_cluster_path()};
   for (const fs::path& parent : {state.get_cluster_path(), state.get_root() / "data"}) {
     for (const fs::directory_entry& entry : fs::directory_iterator(parent)) {
       const std::string name = entry.path().filename();
-      if (entry.is_directory() && !state.is_derived_entry(entry) && !entry.path().has_extension() &&
+      if (!removed_paths.contains(entry) && entry.is_directory() &&
+          !state.is_derived_entry(entry) && !entry.path().has_extension() &&
           !name.starts_with("access-node-") && !name.starts_with("gateway-")) {
         directories.push_back(entry);
       }
@@ -116,8 +131,9 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
     if (path.parent_path() == state.get_root()) return path == state.get_scenario_path();
     return path.extension() != ".new" && !state.is_derived_entry(path);
   };
-  runtime::visit_consistent_files([&] { return list_stored_directories(state); }, is_stored,
-                                  timeout,
+  const std::set<fs::path> removed_paths = list_removed_directories(state);
+  runtime::visit_consistent_files([&] { return list_stored_directories(state, removed_paths); },
+                                  is_stored, timeout,
                                   [&](const fs::path& path, std::string_view contents) {
                                     const fs::path name = path.lexically_relative(state.get_root());
                                     store_file(backup_directory, name, contents, summary);

@@ -1,15 +1,51 @@
 """Updates and starts that meet a full disk."""
 
 import resource
+import subprocess
 import time
 
-from lasting_cluster import SATELLITE_COUNT, start_hosts, write_ring
+import pytest
+
+from lasting_cluster import SATELLITE_COUNT, Cluster, start_hosts, write_ring, write_scenario
 from process_cluster import find_node_processes, wait_until
 
 
 def set_disk_full(pid, is_full):
     resource.prlimit(pid, resource.RLIMIT_FSIZE,
                      (0 if is_full else resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+
+
+def start_on_full_disk(cluster, *arguments):
+    return subprocess.Popen(
+        [cluster.program, "up", *cluster.up_arguments, "--state", cluster.directory, *arguments],
+        stderr=subprocess.PIPE, text=True, preexec_fn=lambda: set_disk_full(0, True))
+
+
+def test_up_continues_once_the_disk_has_space(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.run_command("down")
+        with start_on_full_disk(cluster, "--foreground") as launcher:
+            try:
+                assert any("waiting for disk space" in line for line in launcher.stderr)
+                with pytest.raises(subprocess.TimeoutExpired):
+                    launcher.wait(5)
+                set_disk_full(launcher.pid, False)
+                assert any("dashboard" in line for line in launcher.stderr)
+                cluster.wait_until_healthy()
+            finally:
+                launcher.terminate()
+
+
+def test_down_ends_an_up_that_waits_for_disk_space(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.run_command("down")
+        with start_on_full_disk(cluster, "--timeout-s", "1") as command:
+            assert "the launcher waits for disk space" in command.communicate()[1]
+        assert command.returncode == 3
+        assert cluster.run_command("down")["was_running"]
+        assert not cluster.run_command("down")["was_running"]
 
 
 def apply_on_all_hosts(hosts, *arguments):

@@ -248,6 +248,13 @@ def test_apply_ignores_an_update_that_a_failed_write_left_on_disk(cluster):
     assert json.loads(path.read_bytes())["satellites"][39]["lifetime"]["end_epoch"] == epoch
 
 
+def test_backup_omits_the_disk_of_a_removed_replica(cluster, tmp_path):
+    cluster.run_command("move", "0.2")
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    assert sorted(path.name for path in tmp_path.glob("backup/data/controller-*")) == [
+        "controller-0", "controller-1", "controller-3"]
+
+
 def test_up_recreates_deleted_directories(cluster):
     cluster.run_command("down")
     for name in ("logs", "segments"):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import socket
 import time
 
@@ -52,6 +53,19 @@ def test_move_waits_for_a_machine_that_cannot_write_and_then_continues(make_host
     temporary_path.rmdir()
     wait_until(lambda: "controller:0.0" not in list_replica_names(hosts["edge"]))
     hosts["edge"].wait_until_healthy()
+
+
+def test_retirement_ends_if_the_machine_of_the_leader_cannot_write(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    name = "abc"[int(edge.get_region()["leader"][-1])]
+    with make_joining_host(hosts["a"], zone=name) as spare:
+        spare.start_cluster()
+        resource.prlimit(hosts[name].get_status()["launcher_pid"], resource.RLIMIT_FSIZE,
+                         (0, resource.RLIM_INFINITY))
+        edge.run_command("retire-host", name)
+        edge.wait_until_healthy()
 
 
 def test_split_ends_after_a_lost_machine_is_retired(make_hosts):

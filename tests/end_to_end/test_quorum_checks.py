@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lasting_cluster import Cluster, write_scenario
+from lasting_cluster import REPLICAS, Cluster, write_scenario
 from process_cluster import find_node_processes, wait_until
 
 
@@ -33,3 +33,17 @@ def test_restart_does_not_count_a_replica_with_a_stalled_disk(cluster):
     cluster.connect_client().create_terminal(lat_deg=0, lon_deg=10)
     cluster.wait_until_time(cluster.get_status()["time_s"] + 8)
     assert "would lose its quorum" in cluster.read_error("restart", "controller:0.1")
+
+
+def test_recover_chooses_voters_that_can_write(cluster):
+    cluster.run_command("drain", REPLICAS[0])
+    cluster.run_command("fault", "full_disk", REPLICAS[0])
+    cluster.connect_client().create_terminal(lat_deg=0, lon_deg=10)
+    wait_until(lambda: "disk writes are failing" in cluster.get_region()["replicas"][0]["status"])
+    cluster.run_command("fault", "kill", *REPLICAS[1:], "duration_s=0")
+    wait_until(lambda: not cluster.get_region()["leader"]
+               and not cluster.get_status()["nodes_down"])
+    # The follower needs an election timeout to give up its leader.
+    cluster.wait_until_time(cluster.get_status()["time_s"] + 5)
+    cluster.run_command("recover", "--region", 0, "--accept-data-loss")
+    assert cluster.get_region()["leader"] in REPLICAS[1:]

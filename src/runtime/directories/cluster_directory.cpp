@@ -23,14 +23,17 @@ constexpr std::string_view keys_name = "keys";
 constexpr std::string_view previous_keys_name = "previous.keys";
 constexpr std::string_view faults_name = "faults";
 
+/// A restarting node can read the file while a network update replaces it.
+void write_node_file(const fs::path& path, std::string_view bytes, mode_t mode = 0644) {
+  const fs::path temporary_path = path.string() + ".new";
+  write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode), bytes);
+  fs::rename(temporary_path, path);
+}
+
 template <typename Message>
 void write_message(const fs::path& path, Message& message, mode_t mode) {
   message.set_version(file_version);
-  // A restarting node can read the file while a network update replaces it.
-  const fs::path temporary_path = path.string() + ".new";
-  write_all(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode),
-            message.SerializeAsString());
-  fs::rename(temporary_path, path);
+  write_node_file(path, message.SerializeAsString(), mode);
 }
 
 template <typename Message, typename Predicate>
@@ -141,7 +144,7 @@ fs::path ClusterDirectory::find_unused_history_path(NodeAddress node) const {
 }
 
 void ClusterDirectory::write_network(const Network& network) const {
-  history::replace_file(get_cluster_path() / network_name, serialize_network(network));
+  write_node_file(get_cluster_path() / network_name, serialize_network(network));
 }
 
 Network ClusterDirectory::read_network() const {
@@ -155,7 +158,7 @@ Network ClusterDirectory::read_network(NodeAddress reader) const {
 void ClusterDirectory::write_world(const Scenario& scenario) const {
   const Scenario excerpt{
       .run = scenario.run, .populations = scenario.populations, .fades = scenario.fades};
-  history::replace_file(get_cluster_path() / world_name, serialize_scenario(excerpt));
+  write_node_file(get_cluster_path() / world_name, serialize_scenario(excerpt));
 }
 
 World ClusterDirectory::read_world() const {

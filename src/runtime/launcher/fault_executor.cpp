@@ -16,6 +16,17 @@ void FaultExecutor::start_node(NodeAddress node) {
   supervisor_.send_command(node, command);
 }
 
+void FaultExecutor::drain_replicas() {
+  NodeSet replicas;
+  for (const NodeAddress node : supervisor_.list_nodes()) {
+    if (node.role == Role::controller &&
+        std::ranges::count(schedule_.list_actions(node), "drain") == 0)
+      replicas.insert(node);
+  }
+  if (!replicas.empty())
+    schedule_.inject_fault({.action = FaultAction::drain}, replicas, clock_.get_time());
+}
+
 void FaultExecutor::execute_steps(Time time) {
   // The schedule issues each command once, so a disk error must not skip the later ones.
   std::exception_ptr disk_error;

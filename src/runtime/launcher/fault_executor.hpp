@@ -25,6 +25,8 @@ class FaultExecutor {
   void start_node(NodeAddress node);
   /// Spawns and starts a node that has no process.
   void restart_node(NodeAddress node);
+  /// Drains the local replicas that are not drained yet.
+  void drain_replicas();
   /// Executes the steps that are scheduled up to `time`.
   void execute_steps(Time time);
 

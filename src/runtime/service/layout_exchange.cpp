@@ -110,6 +110,21 @@ void LayoutExchange::confirm_changes() {
   answers_.clear();
 }
 
+bool LayoutExchange::has_unapplied_retirement() const {
+  if (!hosts_) return false;
+  bool is_retiring = false;
+  for (const wire::NumberedChange& unapplied : unapplied_changes_) {
+    try {
+      const LayoutChange change = deserialize_layout_change(unapplied.text());
+      if (change.host == deployment_.scenario.hosts[hosts_->get_own_index()].name)
+        is_retiring = change.action == LayoutAction::retire_host;
+    } catch (const InputError&) {
+      continue;  // Every launcher skips a corrupt change.
+    }
+  }
+  return is_retiring;
+}
+
 std::optional<std::string> LayoutExchange::find_silent_host() const {
   const Scenario& scenario = deployment_.scenario;
   for (std::size_t index = 0; hosts_ && index < scenario.hosts.size(); ++index) {

@@ -31,6 +31,9 @@ class LayoutExchange {
   std::size_t get_change_count() const { return applied_count_ + unapplied_changes_.size(); }
   /// Call when all local nodes have loaded the changes in the deployment.
   void confirm_changes();
+  /// Whether an unapplied change retires this host. No other host waits for it then, but a leader
+  /// on it would never add the replacements.
+  bool has_unapplied_retirement() const;
   /// Whether another host has newer changes at the indexes of this one's. See lost_layout.hpp.
   bool has_lost_changes() const { return has_lost_changes_; }
 

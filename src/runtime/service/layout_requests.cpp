@@ -24,6 +24,7 @@ void Service::apply_layout_changes() try {
   deploy_scenario(updated);
 } catch (const std::runtime_error& error) {
   progress_.print_timed_line(fmt::format("cannot change the layout: {}", error.what()));
+  if (layout_.has_unapplied_retirement()) executor_.drain_replicas();
 }
 
 LayoutAnswers Service::query_layout(const wire::LayoutQuery& query) {

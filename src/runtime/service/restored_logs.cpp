@@ -4,6 +4,12 @@
 
 namespace skylease::runtime {
 
+void create_empty_log(const std::filesystem::path& path) {
+  std::filesystem::create_directory(path);
+  sync_path(path.parent_path());
+  store_private_file(path / raft::log_file_name, raft::encode_file({}));
+}
+
 void create_restored_logs(const StateDirectory& state, const ClusterDirectory& directory,
                           const Network& previous, const Network& next,
                           std::span<const NodeAddress> nodes) {
@@ -20,9 +26,7 @@ void create_restored_logs(const StateDirectory& state, const ClusterDirectory& d
     const std::filesystem::path path = directory.get_data_path(node);
     if (was_active || !predates_restore || std::filesystem::exists(path / raft::log_file_name))
       continue;
-    std::filesystem::create_directory(path);
-    sync_path(path.parent_path());
-    store_private_file(path / raft::log_file_name, raft::encode_file({}));
+    create_empty_log(path);
   }
 }
 

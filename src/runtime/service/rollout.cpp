@@ -86,6 +86,7 @@ void Service::write_rollout_files(Rollout& rollout) try {
   rollout.outdated_nodes = {nodes.begin(), nodes.end()};
 } catch (const std::exception& error) {
   rollout.has_failed = true;
+  if (layout_.has_unapplied_retirement()) executor_.drain_replicas();
   if (rollout.update) rollout.update->is_delayed = true;
   const std::string message = fmt::format(
       "a change is stored but not in force yet, and the launcher retries it every second{}: {}",

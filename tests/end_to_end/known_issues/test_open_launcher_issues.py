@@ -1,35 +1,61 @@
-"""Starts and updates that meet a full disk."""
+"""A launcher whose disk hangs, and backups that straddle several moves."""
 
-import resource
+import os
 import subprocess
-
-import pytest
+import time
 
 from expected_failure import assert_promise, mark_known_issue, poll_condition
-from lasting_cluster import Cluster, write_scenario
-from process_cluster import find_node_processes
+from host_backups import create_backups, restore_backups
+from lasting_cluster import Cluster, start_hosts, write_scenario
+from layout_recovery import run_without_waiting
+from process_cluster import find_node_processes, wait_until
 
 
-@pytest.fixture
-def cluster(program, tmp_path):
-    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as started:
-        started.start_cluster()
-        yield started
-
-
-@mark_known_issue("up exits on a full disk, and does not wait for space")
-def test_up_continues_once_the_disk_has_space(cluster):
-    cluster.run_command("down")
-    with subprocess.Popen(
-        [cluster.program, "up", "--foreground", "--state", cluster.directory],
-        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY)),
-    ) as launcher:
+@mark_known_issue("a write that hangs blocks the launcher's main loop")
+def test_launcher_answers_while_a_write_hangs(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        # Opening a FIFO without a reader blocks, as any write to a frozen file system does.
+        fifo_path = cluster.directory / ".replacement"
+        os.mkfifo(fifo_path)
+        commands = [subprocess.Popen([program, "move", "0.2", "--state", cluster.directory])]
         try:
-            has_exited = poll_condition(lambda: launcher.poll() is not None, 5)
-            assert_promise(not has_exited, f"up exited with {launcher.returncode}")
-            resource.prlimit(launcher.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
-            assert_promise(poll_condition(lambda: find_node_processes(cluster.directory), 30),
-                           "no node has started")
+            log_path = cluster.directory / "logs/launcher.log"
+            assert poll_condition(lambda: "layout change" in log_path.read_text(), 120)
+            commands.append(subprocess.Popen([program, "status", "--state", cluster.directory]))
+            assert_promise(poll_condition(lambda: commands[1].poll() is not None, 5),
+                           "status has no answer after 5 s")
         finally:
-            launcher.terminate()
+            os.close(os.open(fifo_path.rename(tmp_path / "fifo"), os.O_RDONLY | os.O_NONBLOCK))
+            for command in commands:
+                command.wait()
+
+
+@mark_known_issue("a region needs recover if most of its replicas moved between the backups")
+def test_restore_serves_after_most_replicas_moved_between_backups(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    create_backups(hosts, "abc")
+    for replica, name in (("0.1", "b"), ("0.2", "c")):
+        edge.run_command("move", replica, "--to", name)
+    create_backups(hosts, ["edge"])
+    restore_backups(hosts)
+    for host in hosts.values():
+        run_without_waiting(host, "up", *host.up_arguments)
+    assert_promise(poll_condition(lambda: edge.get_region()["leader"], 15), edge.get_region())
+
+
+@mark_known_issue("a crash during the first up leaves every log missing")
+def test_up_serves_after_a_crash_before_the_first_write_of_any_replica(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        state_path = cluster.directory / "cluster/state.bin"
+        with subprocess.Popen([program, "up", *cluster.up_arguments, "--foreground", "--state",
+                               cluster.directory]) as launcher:
+            # The replicas write their logs within milliseconds of this file.
+            while launcher.poll() is None and not state_path.exists():
+                os.sched_yield()
+            launcher.kill()
+        wait_until(lambda: not find_node_processes(cluster.directory))
+        run_without_waiting(cluster, "up")
+        assert_promise(poll_condition(lambda: cluster.get_region()["leader"], 15), "no leader")
