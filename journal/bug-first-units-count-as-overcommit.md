@@ -11,4 +11,4 @@ the checker left out all of their units, including the one that the restore prom
 
 **Test.** `DisplacementTest.PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit`. It also shows that a unit without a lost link, or a second unit, still counts.
 
-**Not explained.** `no-fault` 1100128 and `convoy` with seed 70913 already passed before this change, so their violations could not be traced.
+**Not explained.** `convoy` with seed 70913 already passed before this change, so its violation could not be traced. `no-fault` 1100128 has [another cause](bug-confirmation-blocks-a-replacement.md).

@@ -164,6 +164,7 @@ class GroupFixture : public testing::Test {
         wire::BeamRoom& row = *reply.add_rooms();
         row.set_beam(beam);
         row.set_free_units(room->free_units);
+        row.set_reassignable(room->is_reassignable);
         for (const RankedUnits& units : room->lowest_ranks)
           append_row(*row.mutable_lowest_ranks(), units);
       }

@@ -9,10 +9,8 @@ from expected_failure import assert_promise, mark_known_issue
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
-    "small": (12000350,),
-    "no-fault": (640186, 1100128),
-    "single": (1100197,),
-    "several": (640030, 640041, 640086, 640178, 920005, 1100053, 1100141),
+    "no-fault": (1100128,),
+    "several": (640041, 640178, 920005, 1100053, 1100141),
     "low-limits": (1237, 2155, 3866),
 }
 REPLAYS = {

@@ -1,0 +1,21 @@
+# A pending confirmation blocks the replacement of a preempted floor (open)
+
+**Found by** the fault search: `overcommit` in the scenario of `no-fault` 1100128, with `run.seed` 6.
+
+**Cause.** A terminal confirmed an offered floor, which has the result `guaranteed`, and released its other floor. A notice followed 10 ms later.
+A terminal makes one replacement per notice, and took the confirmation for that. It claimed nothing before the next map, and a later arrival took
+the free units. The missing invariant is that only a claim that adds units counts as a replacement.
+
+**Test.** `known_failures/notice_follows_a_confirmation`, an expected failure.
+
+**Attempt.** In `FloorSearcher::claim_parts`, a guaranteed claim blocked only if it had more units than the held floor. That scenario then passed, but
+`cases/convoy-orthogonal` had one `overcommit`, at 1656.9 s. Its victim lost a floor of 40 units to a preemption. In the same map it lost 7 units
+on another beam, which it had held for one epoch without a claim, and a later arrival got units there 4 epochs later. The checker judges each lost beam
+separately, even if that loss alone would not have cost the minimum. That rule needs a review before this fix can be applied.
+
+**Related failures that remain.**
+
+| Scenario | Trace |
+|---|---|
+| `known_failures/fade_follows_the_release_of_a_second_floor` | Of two whole floors, the terminal released the one with the lower modulation. Rain began 100 ms later, and the other failed for an epoch |
+| `several` 1100141, `slow_restore` | A first unit came from a node that had been cut for 0.7 s. The terminal released it after one epoch, and claimed the next 1.07 s later |
