@@ -1,11 +1,10 @@
-# While one terminal host recovers, the other issues its names again
+# While one terminal host recovered, the other issued its names again
 
-- **Status:** open; no fix was tried.
-- **Found by:** an independent model tester.
-- **Symptom:** one customer host restarts from an older directory while a region has no quorum. A creation or rename with a
-  taken name succeeds instead of getting 409. After the recovery, two terminals have the name permanently.
-- **Cause, from reading the code:** `find_named_terminals` in `api/terminal_changes.cpp` trusts the names of a host that has not
-  recovered. `can_apply_change` and `can_create_terminals` guard only the host that takes the change.
-- **Missing invariant:** a name counts as free only when every host has recovered its names.
-- **Test:** `test_name_stays_unique_during_recovery` in `tests/end_to_end/known_issues/test_outdated_state.py`, an expected failure.
-  It covers the rename.
+**Found by** an independent model tester. One customer host restarted from an older directory while a region had no quorum. A creation or rename with a
+taken name succeeded, and two terminals kept the name.
+
+**Cause.** The API trusted the names of a host that had not recovered. The missing invariant is that a name is free only if every host has recovered.
+
+**Fix.** A recovering host marks its answer as incomplete, and omits unverified terminals. The API repeats the look-up for 5 s, and then answers 503.
+
+**Test.** `test_outdated_host_shows_nothing_and_its_names_stay_unique`.

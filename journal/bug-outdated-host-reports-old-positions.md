@@ -1,13 +1,18 @@
-# An outdated terminal host reports old positions
+# An outdated terminal host showed and reported old positions
 
-- **Status:** open; no fix was tried.
-- **Found by:** an independent model tester.
-- **Symptom:** 60 minimums move within a region, later customers fill the area, and the host of the 60 restarts from a directory
-  from before the move. The 60 then rank last permanently. If the region of their copies has no quorum, refused customers are
-  admitted too: an area that was full at 84 minimums ended with 143.
-- **Cause, from reading the code:** an unverified terminal defers only its requests (`terminal_host/terminal_recovery.cpp`).
-  Its report moves its load to the old tile (`apply_report` in `controller/admission_service.cpp`). `recover_copy` then applies
-  the confirmed position as a new move, which is reviewed as an arrival.
-- **Missing invariant:** an unverified position changes neither the ledger's loads nor a rank.
-- **Test:** `test_outdated_host_does_not_overfill_area` in `tests/end_to_end/known_issues/test_outdated_state.py`, an expected failure.
-  It covers the overfull area, not the ranks.
+**Found by** an independent model tester. 60 minimums moved within a region, later customers filled the area, and the host of the 60 restarted from a
+directory from before the move. They then ranked last. While the region of their copies had no quorum, an area that was full at 84 minimums ended with 143.
+
+**Cause.** An unverified terminal deferred only its requests. Its report moved its load to the old tile, and the recovery applied the confirmed position as a
+new move. The missing invariant is that unverified settings reach neither a ledger nor a client.
+
+**Fix.** Reports wait until the copy is compared, or the terminal's own region has no admission in another tile. A copy has the epoch of the last entry into
+a tile or cell, by which the rebuilt terminal ranks. Reads wait like changes. So that a plain crash costs none of this, a running launcher
+tells a restarted host the highest revision that it has relayed. A disk with that revision is current.
+
+**Cost.** After a restart of the launcher, or from an older disk, listings get 503 until every region has had a leader. A terminal whose last move had not
+reached its ledger reports only once the region of its copy answers.
+
+**What remains.** Until it is rebuilt, an outdated minimum claims floors at its old position.
+
+**Tests.** `OlderDiskTest.AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank` and `test_outdated_hosts.py`.

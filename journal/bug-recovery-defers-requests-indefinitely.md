@@ -9,6 +9,7 @@ with its copies had no quorum. Its customers in healthy regions ignored redirect
 
 **Fix.** Once another region has answered for 2 s, terminals whose copies' region has not send their requests. Releases and changes still wait, because an outdated one destroys an admission.
 
-**Cost.** With an older directory *and* that outage, a terminal can again lose its rank. If no region answers at all, the request still waits, without a `commit_timeout`.
+**Cost.** If no region answers at all, the request still waits, and the API answers 503. A host whose launcher has kept running
+[needs no region](bug-outdated-host-reports-old-positions.md), and gets its `commit_timeout`: `test_current_host_needs_no_leader_after_a_crash`.
 
 **Test.** `OlderDiskTest.OutageOfTheCopiesRegionDelaysNoRequestElsewhere`.

@@ -30,7 +30,7 @@ std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
       if (snapshots.size() == limit) return query.user();
       query.mutable_list_terminals()->set_max_count(
           std::min<std::size_t>(limit - snapshots.size(), max_terminals_per_query));
-      const wire::HostAnswer answer = view.query_host(query);
+      const wire::HostAnswer answer = read_terminals(view, query);
       snapshots.insert(snapshots.end(), answer.snapshots().begin(), answer.snapshots().end());
       query.set_user(answer.page().next_user());
     }
@@ -74,7 +74,7 @@ class UserPoller {
   }
 
   PollResult operator()() {
-    const wire::HostAnswer answer = view_.query_host(query_);
+    const wire::HostAnswer answer = read_terminals(view_, query_);
     if (query_.watch_after_us() == Time::min().count()) {
       if (const auto error = find_missing_terminal_error(answer.snapshots(0)))
         throw HttpError(*error);
@@ -110,7 +110,7 @@ class FleetPoller {
     PollResult result{.next_poll_delay = fleet_poll_interval};
     const Network& network = view_.get_network();
     for (Scan& scan : scans_) {
-      const wire::HostAnswer answer = view_.query_host(scan.query);
+      const wire::HostAnswer answer = read_terminals(view_, scan.query);
       for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
         if (update_membership(snapshot, scan.query.list_terminals().fleet()))
           *result.snapshots.Add() = snapshot;

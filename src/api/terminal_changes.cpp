@@ -14,6 +14,9 @@ namespace {
 constexpr Duration retry_interval = epoch_duration / 2;
 /// With a host's query timeout, this is below the Python client's default timeout.
 constexpr Duration retry_timeout = 5s;
+constexpr const char* recovery_message =
+    "a terminal host has restarted, and must read a region that has no leader for a newer state; "
+    "the terminal is unchanged, so send the request again";
 
 /// Indexes into the changes of one request.
 using Indexes = std::vector<std::size_t>;
@@ -58,15 +61,21 @@ ChangeResult to_result(const wire::TerminalChange& change, const wire::HostAnswe
                                  "terminal is unchanged, so send it again",
                                  retry_timeout / 1s));
   }
-  if (answer.awaits_recovery()) {
-    return HttpError(HttpStatus::unavailable,
-                     "the terminal's host has restarted, and must read a region that has no leader "
-                     "for a newer state; the terminal is unchanged, so send the change again");
-  }
+  if (answer.awaits_recovery()) return HttpError(HttpStatus::unavailable, recovery_message);
   if (answer.conflict().empty() && !change.commands().empty()) return answer.snapshots(0);
   if (const auto error = find_missing_terminal_error(answer.snapshots(0))) return *error;
   if (!answer.conflict().empty()) return HttpError(HttpStatus::conflict, answer.conflict());
   return answer.snapshots(0);
+}
+
+/// Calls `try_read` until it returns true. Throws if a host still awaits its recovery.
+void retry_read(const std::function<bool()>& try_read) {
+  const auto deadline = std::chrono::steady_clock::now() + retry_timeout;
+  while (!try_read()) {
+    if (std::chrono::steady_clock::now() >= deadline)
+      throw runtime::UnavailableError(recovery_message);
+    std::this_thread::sleep_for(retry_interval);
+  }
 }
 
 /// Its functions can run concurrently for disjoint indexes.
@@ -84,6 +93,35 @@ struct ChangeSender {
     }
   }
 
+  /// Waits until the regions have the applied ones of the changes, so that those survive the loss
+  /// of this machine.
+  void wait_for_copies(const Indexes& indexes) {
+    std::map<TerminalHostId, std::pair<wire::HostQuery, Indexes>> queries;
+    for (const std::size_t index : indexes) {
+      const auto* const snapshot = std::get_if<wire::UserSnapshot>(&results[index]);
+      if (snapshot == nullptr || !copy_revisions[index]) continue;
+      auto& [query, host_indexes] =
+          queries[view.get_network().get_terminal_host(to_id<UserId>(snapshot->user()))];
+      query.set_user(snapshot->user());
+      wire::TerminalCopy& copy = *query.mutable_wait_for_copies()->add_copies();
+      copy.set_user(snapshot->user());
+      copy.set_revision(*copy_revisions[index]);
+      host_indexes.push_back(index);
+    }
+    for (const auto& [query, host_indexes] : queries | std::views::values) {
+      try {
+        while (view.query_host(query).has_pending_copies()) continue;
+      } catch (const runtime::UnavailableError& error) {
+        fail_changes(host_indexes, HttpError(HttpStatus::unavailable, error.what()));
+      }
+    }
+  }
+
+  void set_result(std::size_t index, const wire::HostAnswer& answer) {
+    results[index] = to_result(changes[index], answer);
+    if (answer.has_copy_revision()) copy_revisions[index] = answer.copy_revision();
+  }
+
   /// Leaves those in `pending` that the host did not accept yet, with their errors in `results`.
   void update_terminals(Indexes& pending) {
     const wire::HostAnswer answer =
@@ -91,7 +129,7 @@ struct ChangeSender {
     auto result = answer.results().begin();
     for (const std::size_t index : std::exchange(pending, {})) {
       if (result->is_throttled() || result->awaits_recovery()) pending.push_back(index);
-      results[index] = to_result(changes[index], *result);
+      set_result(index, *result);
       ++result;
     }
   }
@@ -190,7 +228,7 @@ struct ChangeSender {
     if (created_count == 0) return;
     issued_users.record_user(range, answer.results(created_count - 1).snapshots(0).user());
     for (int index = 0; index < created_count; ++index)
-      results[pending[index]] = answer.results(index).snapshots(0);
+      set_result(pending[index], answer.results(index));
     pending.erase(pending.begin(), pending.begin() + created_count);
   }
 
@@ -199,22 +237,39 @@ struct ChangeSender {
   HostMutexes& retry_mutexes;
   const std::vector<wire::TerminalChange>& changes;
   std::vector<ChangeResult> results = std::vector<ChangeResult>(changes.size());
+  std::vector<std::optional<std::int64_t>> copy_revisions =
+      std::vector<std::optional<std::int64_t>>(changes.size());
 };
 
 }  // namespace
 
+wire::HostAnswer read_terminals(ClusterView& view, const wire::HostQuery& query) {
+  wire::HostAnswer answer;
+  retry_read([&] {
+    answer = view.query_host(query);
+    return !answer.awaits_recovery();
+  });
+  return answer;
+}
+
 std::vector<wire::UserSnapshot> find_named_terminals(ClusterView& view,
                                                      std::span<const std::string> names) {
   std::vector<wire::UserSnapshot> snapshots;
-  for (const std::span<const std::string> part : split_into_queries(names)) {
-    wire::HostQuery query;
-    query.mutable_find_names()->mutable_names()->Add(part.begin(), part.end());
-    for (const std::uint32_t host_user : view.list_external_host_users()) {
-      query.set_user(host_user);
-      const wire::HostAnswer answer = view.query_host(query);
-      snapshots.insert(snapshots.end(), answer.snapshots().begin(), answer.snapshots().end());
+  retry_read([&] {
+    snapshots.clear();
+    bool awaits_recovery = false;
+    for (const std::span<const std::string> part : split_into_queries(names)) {
+      wire::HostQuery query;
+      query.mutable_find_names()->mutable_names()->Add(part.begin(), part.end());
+      for (const std::uint32_t host_user : view.list_external_host_users()) {
+        query.set_user(host_user);
+        const wire::HostAnswer answer = view.query_host(query);
+        awaits_recovery |= answer.awaits_recovery();
+        snapshots.insert(snapshots.end(), answer.snapshots().begin(), answer.snapshots().end());
+      }
     }
-  }
+    return !awaits_recovery || snapshots.size() == names.size();
+  });
   return snapshots;
 }
 
@@ -250,7 +305,10 @@ std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& reg
     for (const std::span<const std::size_t> part : split_into_queries(std::span(indexes))) {
       completions.push_back(
           std::async(completions.empty() ? std::launch::deferred : std::launch::async,
-                     &ChangeSender::send_changes, &sender, Indexes(part.begin(), part.end())));
+                     [&sender, part = Indexes(part.begin(), part.end())] {
+                       sender.send_changes(part);
+                       sender.wait_for_copies(part);
+                     }));
     }
   }
   for (std::future<void>& completion : completions) completion.get();

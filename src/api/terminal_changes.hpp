@@ -21,6 +21,9 @@ inline constexpr std::uint32_t default_population_index = UINT32_MAX;
 std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& registry,
                                         const std::vector<wire::TerminalChange>& changes);
 
+// These wait for the recovery of a restarted host, and throw runtime::UnavailableError after 5 s.
+/// Returns the answer to a listing or watch.
+wire::HostAnswer read_terminals(ClusterView& view, const wire::HostQuery& query);
 /// Returns the terminals of this machine that have one of `names`.
 std::vector<wire::UserSnapshot> find_named_terminals(ClusterView& view,
                                                      std::span<const std::string> names);

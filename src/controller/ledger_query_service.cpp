@@ -10,8 +10,9 @@ std::size_t append_entry(const LedgerEntry& entry, wire::LedgerAnswer& answer) {
   Random random(entry.sequence);
   answer.add_lat_deg(entry.lat_deg);
   answer.add_lon_deg(entry.lon_deg);
+  answer.add_tiles(to_index(entry.tile));
   return append_row(*answer.mutable_entries(), make_ledger_answer(entry, random)) +
-         2 * sizeof(float);
+         2 * sizeof(float) + sizeof(std::uint32_t);
 }
 
 void scan_users(const Ledger& ledger, const TerminalCopyTable& table, const wire::LedgerScan& scan,
@@ -72,6 +73,9 @@ wire::LedgerAnswer LedgerQueryService::answer_query(const wire::LedgerQuery& que
     for (const TerminalReport& report : *reports) transfers.handle_report(report);
   }
   propose_copies(environment, copies, query, answer);
+  for (const wire::TerminalCopy& copy : query.sent_copies()) {
+    if (copies.contains(copy)) *answer.add_committed_copies() = copy;
+  }
   return answer;
 }
 

@@ -43,6 +43,7 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
 /// Adopts the terms of an acknowledgement that arrived in `epoch`.
 void adopt_terms(Terminal& terminal, const ServiceTerms& terms, Epoch epoch) {
   AdmissionState& admission = terminal.admission;
+  admission.may_have_outdated_terms = false;
   if (admission.terms == terms) return;
   admission.transitional_min_rate_bps =
       std::min(admission.get_owed_rate_bps(epoch), terms.min_rate_bps);
@@ -227,6 +228,7 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
     admission.may_be_admitted = changes_.has_write_ahead(terminal.user)
                                     ? terminal.is_admitted()
                                     : admission.phase != Phase::inactive;
+    admission.may_have_outdated_terms = true;
     admission.last_answer_refused = admission.phase == Phase::refused;
     // A request after the saved refusal can have been admitted, so the refusal is not restored.
     if (admission.last_answer_refused) admission.phase = Phase::requesting;
@@ -265,6 +267,7 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
   if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer)
     admission.first_transmission = clock_.get_time();
   admission.last_transmission = clock_.get_time();
+  admission.transmitted_sequence = admission.sequence;
   admission.next_transmission = clock_.get_time() + request_repeat_interval;
   admission.awaits_answer = true;
 
@@ -323,6 +326,16 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
     admission.is_changing = false;
     admission.change_refusal = answer.reason;
     return reviews_.request_review(terminal.user, Priority::routine);
+  }
+  // A ledger that has lost a change acknowledges a repeated request with the terms before it.
+  if (terminal.is_admitted() && answer.kind == AnswerKind::admitted &&
+      answer.terms != admission.terms) {
+    if (is_current && !admission.is_changing && !admission.may_have_outdated_terms) {
+      admission.reverted_sequence = answer.sequence;
+      restate_terms(terminal);
+    }
+    if (answer.sequence == admission.reverted_sequence)
+      return reviews_.request_review(terminal.user, Priority::routine);
   }
   // While a change is undecided, the terms and tokens of earlier requests stay in force.
   const bool is_interim = answer.token && answer.sequence >= admission.min_valid_sequence &&
@@ -387,6 +400,16 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
            (admission.is_changing && answer.sequence >= admission.min_valid_sequence))) {
         follow_redirect(terminal, answer.region);
         break;
+      }
+      // The region can still admit a later transmission, so new terms wait for the answer to that.
+      if (sender == admission.region && admission.phase == Phase::requesting &&
+          admission.is_bound && answer.sequence >= admission.min_valid_sequence) {
+        if (answer.sequence == admission.transmitted_sequence) {
+          follow_redirect(terminal, answer.region);
+        } else if (const Epoch epoch = clock_.get_current_epoch();
+                   terminal.min_report_epoch < epoch) {
+          terminal.min_report_epoch = epoch + max_round_trip / epoch_duration + 1;
+        }
       }
       // The region has only an earlier entry, and redirects the current request if it gets it.
       [[fallthrough]];

@@ -40,6 +40,8 @@ struct Observation {
   Epoch expiry_epoch = 0;
   /// With `moving`: it moves only on its application's commands, so not while its host is down.
   bool moves_on_command = false;
+  /// A change of `tile` corrects an outdated position. The last move was in `cell_entry_epoch`.
+  bool is_recovered = false;
 };
 
 class Radio {

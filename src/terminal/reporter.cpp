@@ -22,7 +22,9 @@ void update_location(Terminal& terminal, const Observation& observation, Epoch e
   if (destination != report.next_tile.value_or(report.tile)) terminal.admission.handle_move();
   const std::optional<TileId> previous = std::exchange(terminal.admission.move_tile, destination);
   // A vehicle without a saved tile does not know when it entered this one.
-  if (previous ? previous != destination : observation.moving && !observation.moves_on_command) {
+  const bool enters_tile =
+      previous ? previous != destination : observation.moving && !observation.moves_on_command;
+  if (enters_tile && !observation.is_recovered) {
     terminal.admission.move_epoch =
         std::max<Epoch>(observation.next_tile ? observation.next_tile_epoch : epoch, 0);
   }

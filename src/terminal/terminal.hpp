@@ -64,6 +64,8 @@ struct AdmissionState {
   std::uint32_t sequence = 0;
   /// An acknowledgement from this sequence number on states terms that can still be in force.
   std::uint32_t min_valid_sequence = 0;
+  std::uint32_t transmitted_sequence = 0;  ///< That of the last transmission.
+  std::uint32_t reverted_sequence = 0;     ///< A ledger has acknowledged it with outdated terms.
   /// Bit `i`: a committed answer to `sequence - i` has arrived.
   std::uint16_t committed_mask = 0;
   RegionId region{};
@@ -82,6 +84,8 @@ struct AdmissionState {
   bool is_postponed = false;
   /// A restart can have lost an acknowledgement, and no committed answer has arrived since.
   bool may_be_admitted = false;
+  /// `terms` are from a disk that can be older than the ledger, whose terms then hold.
+  bool may_have_outdated_terms = false;
   /// The lowest link limit of the undecided requests that `terms` has replaced. Any can be
   /// admitted.
   std::uint8_t replaced_max_links = max_links_per_user;
@@ -154,6 +158,8 @@ struct Terminal {
   /// The demand that the caps of its claims are for. A restart loses it.
   std::optional<std::uint32_t> claimed_demand_bps = 0;
   std::optional<std::uint32_t> offered_bps;  ///< Absent until the application sets a demand.
+  /// If positive, the position can be outdated, and no report or request precedes this epoch.
+  std::uint32_t min_report_epoch = 0;
   bool has_new_priority = false;  ///< Its floors were claimed with a token of another priority.
   bool had_recovery_grant = false;
   bool minimum_served = false;

@@ -66,6 +66,21 @@ class TerminalGroup : public Node {
     Terminal& terminal = begin_update(user);
     terminal.admission.next_transmission = clock_.get_time();
   }
+  /// Makes `user` send no report or request before `first_epoch`, or by default until
+  /// `resume_reports`. Its releases and claims continue.
+  void defer_reports(UserId user, Epoch first_epoch = deferred_epoch) {
+    terminals_.get_terminal(user).min_report_epoch = std::max<Epoch>(first_epoch, 0);
+  }
+  bool are_reports_deferred(UserId user) const {
+    return get_terminal(user).min_report_epoch == deferred_epoch;
+  }
+  void resume_reports(UserId user) {
+    if (are_reports_deferred(user)) begin_update(user).min_report_epoch = 0;
+  }
+  /// States that the restored terms of `user` are no older than those of its ledger.
+  void confirm_terms(UserId user) {
+    terminals_.get_terminal(user).admission.may_have_outdated_terms = false;
+  }
   /// Requests the terms in force of the admitted `user` as a change, because its ledger lost them.
   void restate_terms(UserId user) { admissions_.restate_terms(begin_update(user)); }
   /// Applies an answer of `region` to a release, which took another path than the radio.
@@ -122,6 +137,7 @@ class TerminalGroup : public Node {
  private:
   /// Beyond any run. Unlike `infinite_time`, it keeps an `unknown` answer from causing a request.
   static constexpr Time deferred_time = get_epoch_start(Lifetime::unbounded);
+  static constexpr Epoch deferred_epoch = UINT32_MAX;
 
   bool has_backlog() const { return reviews_.has_backlog() || floor_searcher_.is_searching(); }
   void read_clock();

@@ -198,8 +198,9 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   // An answer can have postponed the request while it waited in the queue.
   if (!is_request) reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
-  if (const Epoch epoch = terminal.admission.min_request_epoch;
-      is_request && terminal.is_active() && epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
+  if (const Epoch epoch = std::max(terminal.min_report_epoch,
+                                   is_request ? terminal.admission.min_request_epoch : 0);
+      terminal.is_active() && epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))
     return reviews_.schedule_review(terminal.user, get_epoch_start(epoch));
   std::optional<AccessNodeId> node = router_.select_node(terminal);
   if (!node)

@@ -16,11 +16,18 @@ LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
 }
 
-TileId get_position_tile(const wire::TerminalPosition& position) {
-  return get_tile(to_position(to_lat_lon(position)));
+/// Returns the point at which the radio has `position`.
+Vec3 round_position(const wire::TerminalPosition& position) {
+  ExternalRecord record;
+  set_position(record, to_lat_lon(position));
+  return to_position(get_lat_lon(record));
 }
 
 }  // namespace
+
+TileId get_position_tile(const wire::TerminalPosition& position) {
+  return get_tile(round_position(position));
+}
 
 terminal::UserRange get_population_users(const Population& population, terminal::UserRange users) {
   const std::uint32_t begin = std::max(users.first_user, population.first_user);
@@ -41,6 +48,7 @@ void ExternalTerminals::add_terminal(const wire::ExternalTerminal& terminal) {
   const auto user = to_id<UserId>(terminal.user());
   extend_users(terminal.user());
   wire::ExternalTerminal& added = settings_[user] = terminal;
+  max_revision_ = std::max(max_revision_, terminal.revision());
   terminals_.get_change_tracker().enable_write_ahead(user);
   record_terminal(added);
   if (!added.is_deleted() && !added.name().empty()) set_name(added, added.name());
@@ -72,7 +80,9 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
   *terminal.mutable_position() = creation.position();
   terminal.set_is_stationary(true);
   add_terminal(terminal);
-  return to_id<UserId>(terminal.user());
+  const auto user = to_id<UserId>(terminal.user());
+  advance_revision(settings_[user]);
+  return user;
 }
 
 void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
@@ -119,7 +129,10 @@ bool ExternalTerminals::recover_copy(const wire::TerminalCopy& copy,
   terminal.clear_requests_admission();
   terminal.set_user(copy.user());
   terminal.set_revision(copy.revision());
+  terminal.set_has_recovered_position(true);
   add_terminal(terminal);
+  // The radio has the outdated position until the next epoch.
+  if (current != nullptr) terminals_.defer_reports(user, get_epoch(context_.get_time()) + 1);
   // This raises the sequence number above those of the lost terminal.
   if (current == nullptr) terminals_.recover_admission(user, {});
   recover_admission();
@@ -139,6 +152,7 @@ wire::TerminalCopy ExternalTerminals::make_copy(UserId user) const {
   copy.set_revision(terminal.revision());
   terminal.clear_user();
   terminal.clear_revision();
+  terminal.clear_has_recovered_position();
   if (terminal.has_refused_change())
     *terminal.mutable_terms() = to_wire_terms(terminals_.get_terminal(user).admission.terms);
   terminal.clear_has_refused_change();
@@ -205,7 +219,8 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
 }
 
 void ExternalTerminals::advance_revision(wire::ExternalTerminal& terminal) {
-  terminal.set_revision(std::max(terminal.revision() + 1, context_.get_time().count()));
+  max_revision_ = std::max(max_revision_ + 1, context_.get_time().count());
+  terminal.set_revision(max_revision_);
   terminals_.get_change_tracker().mark_changed(to_id<UserId>(terminal.user()));
 }
 
@@ -257,24 +272,43 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
   world_.get_external_users().discard_records(user, epoch);
   if (is_recorded(terminal)) context_.get_history().add_record(record);
   radio_.schedule_move(user, record.epoch, !terminal.is_stationary());
+  radio_.set_entry_epochs(user, terminal.previous_entry_epoch(), terminal.entry_epoch(),
+                          terminal.has_recovered_position());
   terminals_.request_review(user);
+}
+
+bool ExternalTerminals::has_started_request(const terminal::Terminal& state) const {
+  const terminal::AdmissionState& admission = state.admission;
+  return admission.is_bound ||
+         (admission.next_transmission < get_epoch_start(admission.min_request_epoch) &&
+          admission.min_request_epoch == get_epoch(context_.get_time()));
 }
 
 void ExternalTerminals::move_terminal(wire::ExternalTerminal& terminal,
                                       const wire::TerminalPosition& position) {
   if (to_lat_lon(position) == to_lat_lon(terminal.position())) return;
   const auto user = to_id<UserId>(terminal.user());
+  const Epoch move_epoch = get_epoch(context_.get_time()) + 1;
   *terminal.mutable_position() = position;
   // No region keeps the position of an unbound or released terminal, and its next request has the
   // new one.
   const terminal::Terminal& state = terminals_.get_terminal(user);
-  terminal.set_is_stationary(!state.admission.is_bound || !state.is_active());
-  if (terminal.is_stationary()) terminals_.delay_requests(user, get_epoch(context_.get_time()) + 1);
+  terminal.set_is_stationary(!state.is_active() || !has_started_request(state));
+  if (terminal.is_stationary()) terminals_.delay_requests(user, move_epoch);
+  // This move replaces one that has not taken effect.
+  if (terminal.entry_epoch() == move_epoch)
+    terminal.set_entry_epoch(terminal.previous_entry_epoch());
+  if (!terminal.is_stationary() &&
+      radio_.enters_tile_or_cell(world_.get_position(user, move_epoch - 1),
+                                 round_position(position))) {
+    terminal.set_previous_entry_epoch(terminal.entry_epoch());
+    terminal.set_entry_epoch(move_epoch);
+  }
   record_terminal(terminal);
 }
 
 void ExternalTerminals::handle_review(const terminal::Terminal& state) {
-  if (state.admission.is_bound || !state.is_active()) return;
+  if (!state.is_active() || has_started_request(state)) return;
   const auto found = settings_.find(state.user);
   if (found == settings_.end() || found->second.is_stationary()) return;
   found->second.set_is_stationary(true);

@@ -35,6 +35,7 @@ class ExternalTerminals {
   /// Returns false in that case. `recover_admission` is called before a request or release.
   bool recover_copy(const wire::TerminalCopy& copy, const std::function<void()>& recover_admission);
   wire::TerminalCopy make_copy(UserId user) const;
+  std::int64_t get_max_revision() const { return max_revision_; }
   /// Returns the settings of the terminals in [first_user, end_user), deleted ones too.
   auto list_settings(std::uint32_t first_user, std::uint32_t end_user) const {
     return std::ranges::subrange(settings_.lower_bound(to_id<UserId>(first_user)),
@@ -77,6 +78,9 @@ class ExternalTerminals {
   /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.
   bool is_recorded(const wire::ExternalTerminal& terminal) const;
   void record_terminal(const wire::ExternalTerminal& terminal);
+  /// Whether the request has left, or leaves in this epoch after waiting for a move. No further
+  /// move delays it, so moves in every epoch cannot starve it.
+  bool has_started_request(const terminal::Terminal& state) const;
   void move_terminal(wire::ExternalTerminal& terminal, const wire::TerminalPosition& position);
   void request_admission(const wire::ExternalTerminal& terminal);
   bool requests_admission(UserId user) const;
@@ -89,9 +93,11 @@ class ExternalTerminals {
   NodeContext& context_;
   std::map<UserId, wire::ExternalTerminal> settings_;      ///< Deleted terminals too.
   std::unordered_map<std::string, UserId> users_by_name_;  ///< Without deleted terminals.
+  std::int64_t max_revision_ = 0;
   TokenBucket change_tokens_{max_tile_move_burst, tile_move_interval};
 };
 
+TileId get_position_tile(const wire::TerminalPosition& position);
 /// Returns the users of `population` among `users`.
 terminal::UserRange get_population_users(const Population& population, terminal::UserRange users);
 

@@ -11,6 +11,8 @@ constexpr Duration scan_interval = 100ms;
 constexpr std::uint32_t users_per_scan = 1024;
 /// An entry that was read this soon after a request can precede the request's commit.
 constexpr Duration min_request_age = 3s;
+/// Below the time after which the API takes a host for dead.
+constexpr Duration copy_wait_timeout = 1s;
 
 }  // namespace
 
@@ -35,19 +37,41 @@ LedgerReconciler::LedgerReconciler(const Network& network, terminal::UserRange u
 wire::LedgerExchange LedgerReconciler::exchange_queries(const wire::LedgerAnswers& answers,
                                                         Time now) {
   wire::LedgerExchange exchange;
+  // Every copy has passed through the launcher, so no region has a higher revision than that.
+  if (answers.has_last_settings_revision() && answers.last_settings_revision() <= stored_revision_)
+    recovery_.verify_all_terminals();
   for (const wire::LedgerAnswer& answer : answers.answers()) handle_answer(answer, now, exchange);
   writer_.add_queries(now, exchange);
   const auto scans = recovery_.take_due_scans(now);
   for (const auto& [region, scan] : scans) add_scan(region, scan, exchange);
   const std::vector<UserId> rebuilt_users = recovery_.rebuild_terminals();
   for (const UserId user : rebuilt_users) lister_.mark_changed(user, /*may_have_left_fleet=*/true);
-  if (!scans.empty() || !rebuilt_users.empty()) exchange.set_has_backlog(true);
+  if (!scans.empty() || !rebuilt_users.empty() || !copy_waiters_.empty())
+    exchange.set_has_backlog(true);
   exchange.set_recovered_region_count(recovery_.count_recovered_regions());
+  if (recovery_.has_completed())
+    exchange.set_settings_revision(external_terminals_.get_max_revision());
   if (now >= next_scan_time_) {
     next_scan_time_ = now + scan_interval;
     add_periodic_scan(exchange);
   }
   return exchange;
+}
+
+void LedgerReconciler::add_copy_waiter(const wire::TerminalCopyBatch& copies, AnswerHandler handler,
+                                       Time now) {
+  copy_waiters_.push_back({copies, std::move(handler), now + copy_wait_timeout});
+}
+
+void LedgerReconciler::answer_copy_waiters(Time now) {
+  std::erase_if(copy_waiters_, [&](const CopyWaiter& waiter) {
+    wire::HostAnswer answer;
+    answer.set_has_pending_copies(std::ranges::any_of(
+        waiter.batch.copies(), std::bind_front(&LedgerWriter::is_copy_pending, &writer_)));
+    if (answer.has_pending_copies() && now < waiter.deadline) return false;
+    waiter.handler(std::move(answer));
+    return true;
+  });
 }
 
 void LedgerReconciler::add_scan(RegionId region, wire::LedgerScan scan,
@@ -78,7 +102,9 @@ void LedgerReconciler::add_periodic_scan(wire::LedgerExchange& exchange) {
 void LedgerReconciler::handle_answer(const wire::LedgerAnswer& answer, Time now,
                                      wire::LedgerExchange& exchange) {
   const auto entries = decode_rows<Answer>(answer.entries());
-  if (!entries || std::min(answer.lat_deg_size(), answer.lon_deg_size()) < std::ssize(*entries) ||
+  if (!entries ||
+      std::min({answer.lat_deg_size(), answer.lon_deg_size(), answer.tiles_size()}) <
+          std::ssize(*entries) ||
       answer.region() >= network_.regions.size()) {
     return;
   }
@@ -109,7 +135,10 @@ void LedgerReconciler::queue_missing_copies(const wire::LedgerAnswer& answer) {
         std::ranges::find(answer.copies(), settings.user(), &wire::TerminalCopy::user);
     if (to_index(get_copy_region(network_, settings.user())) == answer.region() &&
         (copy == answer.copies().end() || copy->revision() < settings.revision())) {
-      writer_.queue_copy(to_id<UserId>(settings.user()));
+      const auto user = to_id<UserId>(settings.user());
+      writer_.queue_copy(user);
+      // The host is ahead of the regions, so a ledger can lack its terms too.
+      terminals_.confirm_terms(user);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include "terminal_host/ledger_writer.hpp"
 #include "terminal_host/terminal_lister.hpp"
 #include "terminal_host/terminal_recovery.hpp"
+#include "terminal_host/terminal_store.hpp"
 
 namespace skylease::terminal_host {
 
@@ -20,8 +21,17 @@ class LedgerReconciler {
   const TerminalRecovery& get_recovery() const { return recovery_; }
   /// Applies the `answers` to earlier queries, and returns the next queries.
   wire::LedgerExchange exchange_queries(const wire::LedgerAnswers& answers, Time now);
+  /// Makes a later `answer_copy_waiters` call `handler`. See `wire::HostQuery::wait_for_copies`.
+  void add_copy_waiter(const wire::TerminalCopyBatch& copies, AnswerHandler handler, Time now);
+  void answer_copy_waiters(Time now);
 
  private:
+  struct CopyWaiter {
+    wire::TerminalCopyBatch batch;
+    AnswerHandler handler;
+    Time deadline;
+  };
+
   void add_scan(RegionId region, wire::LedgerScan scan, wire::LedgerExchange& exchange) const;
   void add_periodic_scan(wire::LedgerExchange& exchange);
   void handle_answer(const wire::LedgerAnswer& answer, Time now, wire::LedgerExchange& exchange);
@@ -36,9 +46,11 @@ class LedgerReconciler {
   terminal::TerminalGroup& terminals_;
   ExternalTerminals& external_terminals_;
   TerminalLister& lister_;
+  std::int64_t stored_revision_ = external_terminals_.get_max_revision();
   LedgerWriter writer_;
   TerminalRecovery recovery_;
   std::map<RegionId, std::uint32_t> scan_indexes_;  ///< Of the user that is scanned next.
+  std::vector<CopyWaiter> copy_waiters_;
   std::size_t scan_count_ = 0;
   Time next_scan_time_;
 };

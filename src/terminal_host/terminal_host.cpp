@@ -52,6 +52,12 @@ struct TerminalHost::Components {
     for (std::uint32_t index = 0; index < range.user_count; ++index) visit(range.get_user(index));
   }
 
+  /// Whether a region can have a newer state of any terminal, or of that of `user`.
+  bool awaits_recovery() const { return reconciler && !reconciler->get_recovery().has_completed(); }
+  bool awaits_recovery(UserId user) const {
+    return reconciler && world.is_external(user) && !reconciler->get_recovery().is_verified(user);
+  }
+
   const Network& network;
   NodeContext& context;
   World world;  ///< A copy, to which `external_terminals` adds positions.
@@ -154,7 +160,15 @@ std::vector<std::uint32_t> TerminalHost::count_min_rate_users(std::size_t popula
 
 void TerminalHost::handle_query(const wire::HostQuery& query,
                                 terminal_host::AnswerHandler handler) {
-  components_->store.send_answer(answer_query(query), std::move(handler));
+  Components& host = *components_;
+  if (query.has_wait_for_copies()) {
+    start_reconciliation();
+    return host.reconciler->add_copy_waiter(query.wait_for_copies(), std::move(handler),
+                                            host.context.get_time());
+  }
+  host.store.send_answer(answer_query(query), std::move(handler));
+  if (query.has_exchange_ledger_queries())
+    host.reconciler->answer_copy_waiters(host.context.get_time());
 }
 
 wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
@@ -162,26 +176,43 @@ wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
   const auto user = to_id<UserId>(query.user());
   if (query.has_get_service_samples())
     return host.service_history.get_samples(query.get_service_samples());
+  wire::HostAnswer answer;
+  answer.set_awaits_recovery((query.has_list_terminals() && host.awaits_recovery()) ||
+                             (query.has_watch_after_us() && host.awaits_recovery(user)));
+  if (answer.awaits_recovery()) return answer;
   if (query.has_watch_after_us()) {
     return host.watcher.watch_user(user, Time(query.watch_after_us()), host.context.get_time());
   }
   if (query.has_list_terminals()) return host.lister.list_terminals(user, query.list_terminals());
-  if (query.has_find_names()) return host.lister.find_names(query.find_names());
+  if (query.has_find_names()) return find_names(query.find_names());
   if (query.has_exchange_ledger_queries())
     return exchange_ledger_queries(query.exchange_ledger_queries());
-  wire::HostAnswer answer;
   if (query.has_list_problems()) {
     *answer.mutable_problems() =
         terminal_host::find_tile_problems(host.terminals.get_terminals(), host.radio);
   } else if (query.has_change_terminals()) {
     for (const wire::TerminalChange& change : query.change_terminals().changes())
       *answer.add_results() = apply_change(change);
+  } else if (query.has_get_user()) {
+    *answer.add_snapshots() = host.watcher.make_snapshot(user, host.context.get_time());
   } else {
     wire::TerminalChange change;
     change.set_user(query.user());
-    if (!query.has_get_user()) *change.add_commands() = query;
+    *change.add_commands() = query;
     answer = apply_change(change);
   }
+  return answer;
+}
+
+wire::HostAnswer TerminalHost::find_names(const wire::TerminalNames& names) const {
+  const Components& host = *components_;
+  wire::HostAnswer answer = host.lister.find_names(names);
+  const auto unverified =
+      std::ranges::remove_if(*answer.mutable_snapshots(), [&](const wire::UserSnapshot& snapshot) {
+        return host.awaits_recovery(to_id<UserId>(snapshot.user()));
+      });
+  answer.mutable_snapshots()->erase(unverified.begin(), unverified.end());
+  answer.set_awaits_recovery(host.awaits_recovery());
   return answer;
 }
 
@@ -190,8 +221,8 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
   wire::HostAnswer answer;
   auto user = to_id<UserId>(change.user());
   // The launcher admits creations, because it knows whether the host has read every region.
-  const bool is_update = !change.commands().empty() && !change.commands(0).has_create_terminal();
-  answer.set_awaits_recovery(is_update && host.reconciler && host.world.is_external(user) &&
+  const bool is_creation = !change.commands().empty() && change.commands(0).has_create_terminal();
+  answer.set_awaits_recovery(!is_creation && host.reconciler && host.world.is_external(user) &&
                              !host.reconciler->get_recovery().can_apply_change(change));
   if (answer.awaits_recovery()) return answer;
   answer.set_is_throttled(!host.external_terminals.try_accept_change(change));
@@ -206,9 +237,10 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
       answer.set_conflict(*conflict);
       break;
     }
-    host.lister.mark_changed(user,
-                             command.has_set_fleet() && !change.commands(0).has_create_terminal());
-    if (host.reconciler) host.reconciler->get_writer().queue_copy(user);
+    host.lister.mark_changed(user, command.has_set_fleet() && !is_creation);
+    if (!host.reconciler) continue;
+    host.reconciler->get_writer().queue_copy(user);
+    answer.set_copy_revision(host.external_terminals.find_settings(user)->revision());
   }
   *answer.add_snapshots() = host.watcher.make_snapshot(user, host.context.get_time());
   return answer;

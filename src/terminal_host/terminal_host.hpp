@@ -54,6 +54,7 @@ class TerminalHost : public Node {
  private:
   void restore_state(const DiskImage& disk);
   wire::HostAnswer answer_query(const wire::HostQuery& query);
+  wire::HostAnswer find_names(const wire::TerminalNames& names) const;
   wire::HostAnswer apply_change(const wire::TerminalChange& change);
   wire::HostAnswer exchange_ledger_queries(const wire::LedgerAnswers& answers);
 

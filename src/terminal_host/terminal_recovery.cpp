@@ -10,10 +10,8 @@ namespace {
 /// These bound the time for which one scan blocks a leader. Most unused identifiers have no entry.
 constexpr std::uint32_t used_users_per_scan = 2048;
 constexpr std::uint32_t unused_users_per_scan = 32'768;
-constexpr Duration scan_timeout = 300ms;
 /// Leaves a request the time to become overdue, and to be answered within 5 s.
 constexpr Duration max_request_deferral = 2s;
-constexpr std::size_t max_scans_per_exchange = 64;
 constexpr std::size_t max_rebuilds_per_exchange = 256;
 
 }  // namespace
@@ -27,8 +25,13 @@ TerminalRecovery::TerminalRecovery(const Network& network, terminal::TerminalGro
     for (const auto& settings : external_terminals.list_settings(first_user, end_user)) {
       const auto user = to_id<UserId>(settings.user());
       unverified_users_.insert(user);
+      const terminal::AdmissionState& admission = terminals.get_terminal(user).admission;
       // Reports wait for the repeat of a request that is in flight, so it must keep its time.
-      if (!terminals.get_terminal(user).admission.awaits_answer) terminals.defer_request(user);
+      if (!admission.awaits_answer) terminals.defer_request(user);
+      if (settings.is_deleted()) continue;
+      const TileId tile = get_position_tile(settings.position());
+      positions_.add_terminal(
+          user, admission.is_bound ? admission.region : network.get_tile_region(tile), tile);
     }
     std::uint32_t unused_user = first_user;
     while (unused_user < end_user && external_terminals.find_settings(to_id<UserId>(unused_user)))
@@ -44,13 +47,13 @@ bool TerminalRecovery::has_scans() const {
   return std::ranges::any_of(scans_, [](const auto& entry) { return !entry.second.empty(); });
 }
 
-std::vector<std::pair<RegionId, wire::LedgerScan>> TerminalRecovery::take_due_scans(Time now) {
+DueScans TerminalRecovery::take_due_scans(Time now) {
   resume_overdue_requests(now);
   for (std::size_t index = 0; index < network_.regions.size(); ++index) {
     if (network_.regions[index].first_epoch != Region::inactive)
       scans_.try_emplace(to_id<RegionId>(index), initial_scans_);
   }
-  std::vector<std::pair<RegionId, wire::LedgerScan>> due_scans;
+  DueScans due_scans;
   for (auto& [region, scans] : scans_) {
     for (auto& [first_user, scan] : scans | std::views::take(max_queries_per_region)) {
       if (now < scan.due_time || due_scans.size() == max_scans_per_exchange) continue;
@@ -61,12 +64,20 @@ std::vector<std::pair<RegionId, wire::LedgerScan>> TerminalRecovery::take_due_sc
       message.set_includes_entries(scan.includes_entries);
     }
   }
+  positions_.append_due_scans(now, due_scans);
   return due_scans;
+}
+
+void TerminalRecovery::verify_all_terminals() {
+  if (std::exchange(has_completed_, true)) return;
+  for (const wire::ExternalTerminal& settings : external_terminals_.list_settings(0, UINT32_MAX))
+    verify_terminal(to_id<UserId>(settings.user()));
 }
 
 bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
                                      const std::vector<Answer>& entries) {
   const auto region = to_id<RegionId>(answer.region());
+  positions_.handle_answer(answer, entries);
   if (!scans_.contains(region)) return false;
   Scans& scans = scans_[region];
   const auto found = scans.find(answer.scan().first_user());
@@ -118,7 +129,9 @@ void TerminalRecovery::compare_copies(const wire::LedgerAnswer& answer) {
 }
 
 void TerminalRecovery::verify_terminal(UserId user) {
-  if (unverified_users_.erase(user) > 0) terminals_.resume_request(user);
+  if (unverified_users_.erase(user) == 0) return;
+  terminals_.resume_request(user);
+  terminals_.resume_reports(user);
 }
 
 void TerminalRecovery::resume_overdue_requests(Time now) {
@@ -133,11 +146,15 @@ void TerminalRecovery::resume_overdue_requests(Time now) {
   }
 }
 
+bool TerminalRecovery::is_verified(UserId user) const {
+  return has_completed_ ||
+         (external_terminals_.find_settings(user) != nullptr && !unverified_users_.contains(user));
+}
+
 bool TerminalRecovery::can_apply_change(const wire::TerminalChange& change) const {
   if (has_completed_) return true;
   // A terminal that is not rebuilt yet can have this identifier, or the new name.
-  const auto user = to_id<UserId>(change.user());
-  return external_terminals_.find_settings(user) != nullptr && !unverified_users_.contains(user) &&
+  return is_verified(to_id<UserId>(change.user())) &&
          std::ranges::all_of(change.commands(), [](const wire::HostQuery& command) {
            return command.set_name().empty();
          });

@@ -6,14 +6,15 @@
 #include <set>
 
 #include "terminal_host/external_terminals.hpp"
+#include "terminal_host/position_verifier.hpp"
 
 namespace skylease::terminal_host {
 
 /// Nothing on a host's disk shows that it is empty by loss, or an older copy. A restarted host
 /// therefore scans every region for the terminals, settings and admissions that it lacks. Until a
 /// stored terminal's copy is known to be no newer, or has replaced it, the terminal is
-/// *unverified*: it sends no request or release, because that would override the ledgers. Only
-/// its request does not wait for a region that stays silent while others answer.
+/// *unverified*: it is not shown, and sends no request or release, because that would override the
+/// ledgers. Only its request does not wait for a region that stays silent while others answer.
 class TerminalRecovery {
  public:
   /// `ranges` are the identifiers that can have external terminals.
@@ -22,7 +23,9 @@ class TerminalRecovery {
                    const std::vector<terminal::UserRange>& ranges);
 
   /// Returns the scans that must be sent or repeated, without their digests.
-  std::vector<std::pair<RegionId, wire::LedgerScan>> take_due_scans(Time now);
+  DueScans take_due_scans(Time now);
+  /// Call if the host's disk is known to be current. The scans continue.
+  void verify_all_terminals();
   /// Returns false unless `answer`, whose rows are `entries`, is that of an unfinished scan.
   bool handle_answer(const wire::LedgerAnswer& answer, const std::vector<Answer>& entries);
   /// Once all scans have ended, rebuilds some terminals and returns their users.
@@ -31,6 +34,10 @@ class TerminalRecovery {
   std::uint32_t count_recovered_regions() const {
     return has_scans() || !findings_.empty() ? 0 : scans_.size();
   }
+  /// Whether the host has all of its terminals and names, in their confirmed state.
+  bool has_completed() const { return has_completed_; }
+  /// Whether the settings of `user`, or their absence, are known to be current.
+  bool is_verified(UserId user) const;
   /// Whether `change` cannot conflict with anything that the regions have and this host lacks.
   bool can_apply_change(const wire::TerminalChange& change) const;
 
@@ -60,6 +67,7 @@ class TerminalRecovery {
   const Network& network_;
   terminal::TerminalGroup& terminals_;
   ExternalTerminals& external_terminals_;
+  PositionVerifier positions_{terminals_};
   Scans initial_scans_;
   /// For the admissions of outdated terminals. They follow all other scans.
   Scans entry_scans_;

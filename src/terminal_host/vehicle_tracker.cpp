@@ -136,14 +136,8 @@ void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const 
   double step_km = std::numeric_limits<double>::infinity();
   // An external terminal can leave a cell without crossing its margin, and must report that.
   vehicle.near_cell = vehicle.is_external;
-  if (vehicle.has_moved && epoch >= vehicle.move_epoch) {
-    const Vec3 previous_position = world_.get_position(vehicle.user, vehicle.move_epoch - 1);
-    const auto is_entered = [&](const GroundCell& cell) {
-      return cell.covers_point(vehicle.position) && !cell.covers_point(previous_position);
-    };
-    if (std::ranges::any_of(network_.cells, is_entered))
-      vehicle.cell_entry_epoch = vehicle.move_epoch;
-  }
+  if (vehicle.is_external && epoch >= vehicle.next_entry_epoch)
+    vehicle.cell_entry_epoch = vehicle.next_entry_epoch;
   if (vehicle.speed_km_per_epoch > 0) {
     const Vec3& position = get_position(vehicle, epoch);
     for (const GroundCell& cell : network_.cells) {

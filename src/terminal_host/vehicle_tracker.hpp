@@ -20,6 +20,7 @@ struct Vehicle {
   Epoch tile_expiry_epoch = expired;
   Epoch fade_expiry_epoch = expired;
   Epoch cell_entry_epoch = 0;  ///< When it last moved into the coverage of a cell.
+  Epoch next_entry_epoch = 0;  ///< Becomes `cell_entry_epoch` of an external terminal then.
   Epoch cell_expiry_epoch = expired;
   Vec3 position;
   Epoch position_epoch = expired;
@@ -29,7 +30,8 @@ struct Vehicle {
   float speed_km_per_epoch = 0;  ///< An upper bound.
   bool near_cell = false;        ///< Set for moving vehicles only.
   bool is_external = false;
-  bool has_moved = false;  ///< An external terminal has moved since it requested its admission.
+  bool has_moved = false;     ///< An external terminal has moved since it requested its admission.
+  bool is_recovered = false;  ///< See `terminal::Observation`.
 
   bool is_moving() const { return speed_km_per_epoch > 0 || has_moved; }
   void expire_at(Epoch epoch) {

@@ -53,6 +53,21 @@ void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
   vehicle.has_moved = has_moved;
 }
 
+void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch,
+                                  bool is_recovered) {
+  Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
+  vehicle.cell_entry_epoch = previous_epoch;
+  vehicle.next_entry_epoch = entry_epoch;
+  vehicle.is_recovered = is_recovered;
+}
+
+bool WorldRadio::enters_tile_or_cell(const Vec3& origin, const Vec3& destination) const {
+  return get_tile(origin) != get_tile(destination) ||
+         std::ranges::any_of(network_.cells, [&](const GroundCell& cell) {
+           return cell.covers_point(destination) && !cell.covers_point(origin);
+         });
+}
+
 void WorldRadio::handle_network_change() {
   for (Vehicle& vehicle : vehicles_) {
     if (vehicle.is_moving()) vehicle.expiry_epoch = vehicle.cell_expiry_epoch = Vehicle::expired;
@@ -128,7 +143,8 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
           .faded = vehicle.fade != Fade{},
           .near_cell = vehicle.near_cell,
           .expiry_epoch = vehicle.expiry_epoch,
-          .moves_on_command = vehicle.is_external};
+          .moves_on_command = vehicle.is_external,
+          .is_recovered = vehicle.is_recovered};
 }
 
 BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {

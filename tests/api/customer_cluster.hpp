@@ -137,7 +137,13 @@ run = { duration_s = 100 }
     throw std::runtime_error("user " + std::to_string(user) + " awaits its recovery after 5 s");
   }
 
-  wire::UserSnapshot get_terminal(std::uint32_t user) { return change_terminal(user, {}); }
+  /// Returns the present state, also during a recovery, and takes no longer than a disk write.
+  wire::UserSnapshot get_terminal(std::uint32_t user) {
+    wire::HostQuery query;
+    query.set_user(user);
+    query.set_get_user(true);
+    return send_query(query).snapshots(0);
+  }
 
   std::uint32_t create_terminal(const LatLon& position, Commands commands = {}) {
     wire::TerminalCreation& creation =

@@ -17,6 +17,21 @@ TEST_F(CustomerRequestTest, RequestWithAMoveIsDecidedAtTheNewPosition) {
   }
 }
 
+TEST_F(CustomerRequestTest, MovesInEveryEpochDoNotStarveAFirstRequest) {
+  for (Duration offset = 0ms; offset < 12ms; offset += 3ms) {
+    const std::uint32_t user = create_terminal(west);
+    change_terminal(user, {make_move({0, 1e-5}), make_request()});
+    for (int step = 2; step < 22; ++step) {
+      run_for(get_epoch_start(get_epoch(cluster.get_time()) + 1) - 1ms - cluster.get_time());
+      // Requests that follow another one wait for the next uplink instant.
+      dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2);
+      run_for(1ms + offset);
+      change_terminal(user, {make_move({0, step * 1e-5})});
+    }
+    EXPECT_EQ(get_terminal(user).state(), "admitted") << offset / 1ms << " ms";
+  }
+}
+
 TEST_F(CustomerRequestTest, CellAdmitsStationaryCustomers) {
   const std::uint32_t created = admit_terminal(cell);
   const std::uint32_t moved = admit_terminal(west);

@@ -19,7 +19,7 @@ constexpr Time fault_end = 40s;
 /// In minimums of `large_rate_bps`, of which an area holds about 55. The count depends on the order
 /// of earlier requests, by up to 3 without any fault.
 constexpr int capacity_tolerance = 4;
-constexpr std::size_t max_overadmitted_count = 2;
+constexpr std::size_t area_capacity = 55;
 
 Deployment make_split_deployment(Random& random) {
   std::string toml = R"(
@@ -167,8 +167,8 @@ class FullAreaTest : public testing::TestWithParam<int> {
     for (const Roamer& roamer : roamers) {
       if (roamer.may_have_large_rate || roamer.is_deleted) continue;
       const wire::UserSnapshot snapshot = cluster.get_terminal(roamer.user);
-      if (is_admitted(snapshot) && snapshot.terms().min_rate_bps() == large_rate_bps)
-        overadmitted_users.insert(roamer.user);
+      if (!is_admitted(snapshot) || snapshot.terms().min_rate_bps() != large_rate_bps) continue;
+      if (roamer.area_index) admission_areas.try_emplace(roamer.user, *roamer.area_index);
     }
   }
 
@@ -218,13 +218,18 @@ class FullAreaTest : public testing::TestWithParam<int> {
   Random random{seed};
   CustomerCluster cluster{make_split_deployment(random), seed};
   std::vector<Roamer> roamers;
-  std::set<std::uint32_t> overadmitted_users;
+  /// The full area in which each roamer first had a large minimum that no open area admitted.
+  std::map<std::uint32_t, std::size_t> admission_areas;
 };
 
 TEST_P(FullAreaTest, CrashesAndMovesNeitherCreateNorRemoveCapacity) {
   std::vector<std::uint32_t> residents;
-  for (std::size_t index = 0; index < full_area_count; ++index)
-    std::ranges::copy(fill_area(cluster, areas[index]), std::back_inserter(residents));
+  std::array<std::size_t, full_area_count> admission_counts{};
+  for (std::size_t index = 0; index < full_area_count; ++index) {
+    const std::vector<std::uint32_t> users = fill_area(cluster, areas[index]);
+    admission_counts[index] = users.size();
+    std::ranges::copy(users, std::back_inserter(residents));
+  }
   ASSERT_GT(residents.size(), full_area_count * roamer_count);
   while (roamers.size() < roamer_count) add_roamer();
   run_with_faults();
@@ -237,7 +242,8 @@ TEST_P(FullAreaTest, CrashesAndMovesNeitherCreateNorRemoveCapacity) {
   }
   cluster.run_for(20s);
   record_overadmissions();
-  EXPECT_LE(overadmitted_users.size(), max_overadmitted_count);
+  for (const auto& [user, area_index] : admission_areas) ++admission_counts.at(area_index);
+  EXPECT_THAT(admission_counts, testing::Each(testing::Le(area_capacity)));
   auto rows = audit_leaders();
   for (std::uint32_t user = residents.front(); user <= roamers.back().user; ++user) {
     // A refused terminal repeats its request.

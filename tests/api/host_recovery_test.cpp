@@ -1,5 +1,6 @@
 // A host with an older disk overrides nothing that the regions have stored.
 #include "api/customer_cluster.hpp"
+#include "terminal_host/terminal_log.hpp"
 
 namespace skylease {
 namespace {
@@ -18,6 +19,7 @@ class OlderDiskTest : public CustomerClusterTest {
     cluster.execute_command({Operation::restart, customer_host});
     cluster.run_until(cluster.get_time() + 1ms);
     dynamic_cast<TerminalHost&>(get_node(customer_host)).start_reconciliation();
+    restored_disks.clear();
     cluster.run_until(cluster.get_time() + duration);
   }
 
@@ -27,6 +29,31 @@ class OlderDiskTest : public CustomerClusterTest {
     change.set_user(user);
     *change.add_commands() = command;
     return !send_query(query).results(0).awaits_recovery();
+  }
+
+  /// Restarts the customer host, and returns the epoch by which `user` ranks in a shortage.
+  std::uint32_t read_move_epoch(std::uint32_t user) {
+    const wire::TerminalLogRecord log = terminal_host::read_terminal_log(
+        back_up_nodes({customer_host}).at(customer_host),
+        terminal::get_host_users(deployment.network, customer_host.index));
+    return std::ranges::find(log.admissions().rbegin(), log.admissions().rend(), user,
+                             &wire::StoredAdmission::user)
+        ->move_epoch();
+  }
+
+  /// Waits as the API does after a change, and returns the duration.
+  Duration wait_for_copies(const std::vector<std::uint32_t>& users) {
+    const Time start = cluster.get_time();
+    wire::HostQuery query;
+    for (const std::uint32_t user : users)
+      query.mutable_wait_for_copies()->add_copies()->set_user(user);
+    for (std::optional<bool> is_pending = true; is_pending != false; run_for(20ms)) {
+      if (!std::exchange(is_pending, std::nullopt)) continue;
+      dynamic_cast<TerminalHost&>(get_node(customer_host))
+          .handle_query(query,
+                        [&](const auto& answer) { is_pending = answer.has_pending_copies(); });
+    }
+    return cluster.get_time() - start;
   }
 
   void command_replicas(RegionId region, Operation operation) {
@@ -141,6 +168,91 @@ TEST_F(OlderDiskTest, AnUnverifiedMinimumIsServed) {
   restore_host(back_up_nodes({customer_host}), 4s);
   const wire::UserSnapshot snapshot = get_terminal(user);
   EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
+}
+
+TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
+  const LatLon origin = get_region(west) == RegionId{1} ? west : east;
+  const LatLon destination{0, origin == west ? -30.0 : 50.0};
+  admit_terminal(destination);
+  const std::uint32_t user = create_terminal(origin, {make_request(10'000'000)});
+  run_for(2s);
+  const auto backup = back_up_nodes({customer_host});
+  change_terminal(user, {make_move(destination)});
+  run_for(3s);
+  for (int count = 0; count < 120; ++count) create_terminal(destination, {make_request(5'000'000)});
+  run_for(3s);
+  const std::uint32_t move_epoch = read_move_epoch(user);
+  const controller::LedgerEntry entry = *find_entry(RegionId{1}, user);
+  ASSERT_GT(get_node(customer_host).get_metrics().at("refused_users"), 0);
+  ASSERT_EQ(entry.tile, get_tile(to_position(destination)));
+  const auto check_entry = [&](Duration duration) {
+    for (const Time end = cluster.get_time() + duration; cluster.get_time() < end; run_for(20ms)) {
+      ASSERT_EQ(find_entry(RegionId{1}, user)->tile, entry.tile);
+      ASSERT_EQ(find_entry(RegionId{1}, user)->admission_epoch, entry.admission_epoch);
+    }
+  };
+  command_replicas(RegionId{0}, Operation::kill);
+  restore_host(backup, 1ms);
+  check_entry(5s);
+  std::vector<wire::HostQuery> reads(4);
+  reads[0].mutable_change_terminals()->add_changes()->set_user(user);
+  reads[1].set_watch_after_us(0);
+  reads[2].mutable_list_terminals();
+  reads[3].mutable_find_names();
+  for (wire::HostQuery& query : reads) {
+    query.set_user(user);
+    const wire::HostAnswer answer = send_query(query);
+    EXPECT_TRUE((answer.results().empty() ? answer : answer.results(0)).awaits_recovery());
+  }
+  command_replicas(RegionId{0}, Operation::restart);
+  check_entry(8s);
+  EXPECT_NEAR(get_terminal(user).position().lon_deg(), destination.lon_deg, 1e-5);
+  EXPECT_EQ(read_move_epoch(user), move_epoch);
+}
+
+TEST_F(OlderDiskTest, AnEntryIntoACellSurvivesACrashBeforeItsEpoch) {
+  LatLon inside = cell;
+  LatLon outside = cell;
+  while (deployment.network.cells[0].covers_point(to_position(outside)))
+    inside = std::exchange(outside, {outside.lat_deg + 1e-3, outside.lon_deg});
+  ASSERT_EQ(get_tile(to_position(inside)), get_tile(to_position(outside)));
+  const std::uint32_t user = admit_terminal(inside);
+  change_terminal(user, {make_move(outside)});
+  run_for(1s);
+  const Epoch entry_epoch = get_epoch(cluster.get_time()) + 1;
+  change_terminal(user, {make_move(inside)});
+  restart_nodes({customer_host});
+  run_for(1s);
+  EXPECT_EQ(read_move_epoch(user), entry_epoch);
+}
+
+TEST_F(OlderDiskTest, ABatchSurvivesTheLossOfTheDiskOnceItsWaitEnds) {
+  relays_queries = false;
+  std::vector<std::uint32_t> users(1000);
+  for (std::uint32_t& user : users) user = create_terminal(uncovered);
+  relays_queries = true;
+  wait_for_copies(users);
+  restore_host({{customer_host, {}}}, 1ms);
+  run_for(4s);
+  for (const std::uint32_t user : users) ASSERT_EQ(get_terminal(user).state(), "inactive");
+}
+
+TEST_F(OlderDiskTest, OnlyTheFirstChangeWaitsForARegionWithoutAQuorum) {
+  command_replicas(RegionId{0}, Operation::kill);
+  const Duration duration = wait_for_copies({create_terminal(west)});
+  EXPECT_GT(duration, 1500ms);
+  EXPECT_LT(duration, 2s);
+  EXPECT_LT(wait_for_copies({create_terminal(west)}), 50ms);
+}
+
+TEST_F(OlderDiskTest, OutageOfTheCopiesRegionDelaysNoReportOfACurrentPosition) {
+  const std::uint32_t user = admit_terminal(get_region(west) == RegionId{1} ? west : east);
+  command_replicas(RegionId{0}, Operation::kill);
+  run_for(2s);
+  restore_host({}, 1ms);
+  run_for(1s);
+  EXPECT_FALSE(try_change(user, make_release()));
+  EXPECT_GT(get_node(customer_host).get_metrics().at("reports_total"), 0);
 }
 
 TEST_F(OlderDiskTest, ADeletedTerminalReleasesAnAdmissionThatOnlyTheLedgerHas) {

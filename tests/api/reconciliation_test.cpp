@@ -105,6 +105,31 @@ TEST_F(ReconciliationTest, ChangeThatARestoredLedgerRefusesEndsNoAdmission) {
   EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, min_rate_bps);
 }
 
+/// The parameter states whether the host repeats its request because of a restart.
+class RevertedTermsTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RevertedTermsTest, RepeatedRequestKeepsTermsThatTheLedgerLost) {
+  const std::uint32_t user = admit_terminal(west);
+  const auto backup = back_up_nodes(list_nodes(Role::controller));
+  change_terminal(user, {make_request(300'000)});
+  run_for(3s);
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  if (GetParam()) {
+    cluster.execute_command({Operation::kill, customer_host});
+    cluster.run_until(cluster.get_time() + 100ms);
+    cluster.execute_command({Operation::restart, customer_host});
+    run_for(1ms);
+  } else {
+    dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2);
+  }
+  for (const Time end = cluster.get_time() + 8s; cluster.get_time() < end; run_for(20ms))
+    ASSERT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);
+  EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, 300'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(RunningOrRestartedHost, RevertedTermsTest, testing::Bool());
+
 /// The parameter states whether the host's disk is lost, instead of replaced by an older one.
 class HostRecoveryTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
 

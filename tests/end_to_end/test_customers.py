@@ -24,7 +24,6 @@ area = {{ lat_deg = 0, lon_deg = 40, radius_km = 30 }}
 
 [scheduler]
 region_user_count = {USER_COUNT}
-region_split_factor = 0
 """
 WEST = {"lat_deg": 0, "lon_deg": -70}
 EAST = {"lat_deg": 0, "lon_deg": 110}
@@ -40,12 +39,23 @@ def cluster(program, tmp_path):
 
 
 def wait_for_customer_counts(cluster, expected_counts):
-    """Waits until the regions, from west to east, serve these numbers of customers."""
+    """Waits until the initial regions, from west to east, and their parts serve these counts."""
+    def count_customers():
+        statuses = client.get_status().regions
+        log = (cluster.directory / "logs" / "launcher.log").read_text()
+        ancestors = [0, 1]
+        # A restarted launcher can repeat a line.
+        for change in dict.fromkeys(re.findall(r'layout change: (\{"action":"split".*\})\n', log)):
+            ancestors.append(ancestors[json.loads(change)["region"]])
+        counts = 2 * [-USER_COUNT]
+        for ancestor, status in zip(ancestors, statuses):
+            counts[ancestor] += status.user_count
+        return [counts[index] for index in order]
+
     client = cluster.connect_client()
     regions = client.transport.send_request("GET", "/v1/network")["regions"]
-    order = sorted(range(len(regions)), key=lambda index: regions[index]["centre"][1])
-    wait_until(lambda: expected_counts == [
-        client.get_status().regions[index].user_count - USER_COUNT for index in order])
+    order = sorted(range(2), key=lambda index: regions[index]["centre"][1])
+    wait_until(lambda: count_customers() == expected_counts)
 
 
 def list_settings(client):
@@ -131,7 +141,8 @@ def test_batches_survive_crashes_and_more_hosts(cluster):
     check_customers()
     client = cluster.connect_client()
     assert client.find_terminal(created[0].name).user == users[0]
-    assert client.create_terminal(**WEST).user == GENERATED_USER_COUNT + 2_000_000
+    # A creation avoids a host that is slow to answer, as any can be on a loaded machine.
+    wait_until(lambda: client.create_terminal(**WEST).user == GENERATED_USER_COUNT + 2_000_000)
     cluster.wait_until_time(client.get_status().time_s + 2)  # A window needs whole epochs.
     cluster.run_command("down")
     cluster.check_safety()

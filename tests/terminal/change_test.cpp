@@ -40,6 +40,21 @@ TEST_F(Change, AcknowledgementOfASupersededFirstRequestAdmitsTheTerminal) {
   EXPECT_EQ(get_admission().get_requested_terms(), new_terms);
 }
 
+TEST_F(Change, FrequentChangesDoNotStarveTheRedirectOfAFirstRequest) {
+  for (std::uint32_t step = 1; step <= 8; ++step) {
+    const std::uint32_t sequence = requests.empty() ? 0 : requests.back().row.sequence;
+    group.request_admission(user, {.min_rate_bps = 1000 * step});
+    run_until(context.get_time() + epoch_duration);
+    if (sequence == 0) continue;
+    send_answer({.user = user,
+                 .sequence = sequence,
+                 .kind = AnswerKind::redirected,
+                 .region = RegionId{1}});
+    ASSERT_TRUE(step > 2 || get_admission().region == RegionId{0});
+  }
+  EXPECT_EQ(requests.back().region, RegionId{1});
+}
+
 TEST_F(Change, StoredRowKeepsAnUndecidedChange) {
   admit_user(old_terms);
   group.request_admission(user, new_terms);

@@ -12,8 +12,7 @@ class Tokens : public GroupFixture {
 
   void send_token(std::uint32_t admission_epoch, Duration validity, AdmissionReason reason = {}) {
     const auto expiry_epoch = static_cast<std::uint32_t>(get_epoch(context.now + validity));
-    ServiceTerms terms = group.get_terminal(user).admission.terms;
-    terms.priority = 2;
+    const ServiceTerms terms = group.get_terminal(user).admission.terms;
     send_answer({.user = user,
                  .sequence = 1,
                  .reason = reason,
@@ -29,7 +28,7 @@ class Tokens : public GroupFixture {
 };
 
 TEST_F(Tokens, KeepsAndRecordsTheLatestRankUntilTheRelease) {
-  admit_user();
+  admit_user({.priority = 2});
   send_token(50, 29min, AdmissionReason::no_capacity);
   send_token(1, 30min);
   EXPECT_EQ(get_token().value().admission_epoch, 50);
@@ -47,14 +46,15 @@ TEST_F(Tokens, KeepsAndRecordsTheLatestRankUntilTheRelease) {
 }
 
 TEST_F(Tokens, AnswerWithoutATokenKeepsTheRecordedRank) {
-  admit_user();
+  admit_user({.priority = 2});
   send_token(50, token_lifetime);
-  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {{user, 1}}}));
+  const Answer answer{.user = user, .sequence = 1, .terms = {.priority = 2}};
+  deliver_message(make_downlink(AccessNodeId{0}, {.answers = {answer}}));
   EXPECT_EQ(context.admissions.back().admission_epoch, 50);
 }
 
 TEST_F(Tokens, RenewedTokenIsSavedAndIsRenewedWithinAMinuteOfARestart) {
-  admit_user();
+  admit_user({.priority = 2});
   group.get_change_tracker().close_batch();
   send_token(1, token_lifetime + 1s);
   EXPECT_THAT(group.get_change_tracker().close_batch(), testing::ElementsAre(user));
@@ -70,7 +70,7 @@ TEST_F(Tokens, RenewedTokenIsSavedAndIsRenewedWithinAMinuteOfARestart) {
 }
 
 TEST_F(Tokens, RenewalsAreSpreadAndLeaveMoreThan15Minutes) {
-  admit_user();
+  admit_user({.priority = 2});
   std::vector<Duration> delays;
   for (int index = 0; index < 100; ++index) {
     run_until(context.now + epoch_duration);
@@ -84,7 +84,7 @@ TEST_F(Tokens, RenewalsAreSpreadAndLeaveMoreThan15Minutes) {
 }
 
 TEST_F(Tokens, MinimumAsksBeforeItEntersAnotherTileAndAfterARedirect) {
-  admit_user({.min_rate_bps = 64'000});
+  admit_user({.min_rate_bps = 64'000, .priority = 2});
   EXPECT_EQ(count_token_requests(1s), 0);
   radio.observation.next_tile = TileId{5};
   EXPECT_GE(count_token_requests(300ms), 1);

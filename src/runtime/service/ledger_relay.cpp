@@ -28,10 +28,11 @@ bool LedgerRelay::has_recovered_terminals(NodeAddress host) const {
 Time LedgerRelay::poll_hosts() {
   const Time now = clock_.get_time();
   for (auto& [address, host] : hosts_) {
-    if (!supervisor_.is_running(address)) host = {};
+    if (!supervisor_.is_running(address)) host = {.settings_revision = host.settings_revision};
     if (host.is_polled || now < host.next_poll_time) continue;
     host.is_polled = true;
     host.next_poll_time = now + idle_poll_interval;
+    if (host.settings_revision) host.answers.set_last_settings_revision(*host.settings_revision);
     wire::NodeQuery query;
     *query.mutable_host()->mutable_exchange_ledger_queries() = std::exchange(host.answers, {});
     supervisor_.query_node(address, query, [this, node = address](const wire::NodeAnswer& answer) {
@@ -48,6 +49,8 @@ void LedgerRelay::handle_exchange(NodeAddress address, const wire::LedgerExchang
       [](const Region& region) { return region.first_epoch != Region::inactive; });
   Host& host = hosts_[address];
   host.is_recovered |= exchange.recovered_region_count() >= active_count;
+  host.settings_revision.reset();
+  if (exchange.has_settings_revision()) host.settings_revision = exchange.settings_revision();
   if (exchange.has_backlog()) host.next_poll_time = clock_.get_time();
   for (const wire::LedgerQuery& query : exchange.queries()) forward_query(address, query);
 }

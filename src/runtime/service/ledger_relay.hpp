@@ -28,6 +28,9 @@ class LedgerRelay {
     Time next_poll_time = Time::min();
     bool is_polled = false;  ///< The answer to a poll is outstanding.
     bool is_recovered = false;
+    /// Of the last exchange. It outlives the host's process, whose successor compares it with its
+    /// disk.
+    std::optional<std::int64_t> settings_revision;
   };
 
   struct Leader {

@@ -1,0 +1,13 @@
+# A recovered or restored ledger reverted acknowledged terms
+
+**Found by** two independent model testers. After `recover` from an older log, or `restore` of several machines, customers silently returned to earlier terms.
+
+**Cause.** A repeated request asks the ledger to keep its terms, because the terminal's disk can be old, and the terminal adopted any answer.
+The missing invariant is that the newer of the two holds.
+
+**Fix.** A terminal whose terms are known to be current ignores an acknowledgement with other terms, and requests its own as a change. They are current after
+an acknowledgement in this process, or if the stored settings are newer than their copy.
+
+**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused. A restarted host adopts older terms if its region's ledger lost the change but the region of its copy did not.
+
+**Test.** `RevertedTermsTest`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.

@@ -1,0 +1,84 @@
+"""A customer host restarts from its current logs, or from older ones."""
+
+import os
+import signal
+
+import pytest
+import skylease
+from process_cluster import find_node_processes, wait_until
+from region_cluster import start_regions
+
+CUSTOMER_HOSTS = ["terminal-host-1", "terminal-host-2"]
+
+
+@pytest.fixture
+def cluster(program, tmp_path):
+    with start_regions(program, tmp_path, (10, 70, 130)) as (cluster, _):
+        yield cluster
+
+
+def read_logs(cluster, host):
+    logs = {path: path.read_bytes() for path in cluster.directory.glob(f"*/{host}/terminals.log*")}
+    assert len(logs) == 2
+    return logs
+
+
+def restart_from_logs(cluster, host, logs):
+    pid = find_node_processes(cluster.directory)[host]
+    # SIGSTOP keeps the host from rewriting its logs.
+    os.kill(pid, signal.SIGSTOP)
+    for path, contents in logs.items():
+        path.unlink()
+        path.write_bytes(contents)
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: find_node_processes(cluster.directory).get(host) not in (None, pid))
+
+
+def call_when_available(call):
+    """Repeats `call` after each status 503, and returns its result."""
+    def try_call():
+        try:
+            results.append(call())
+        except skylease.ApiError as error:
+            assert error.status == 503
+        return results
+
+    results = []
+    wait_until(try_call)
+    return results[0]
+
+
+def list_names(client):
+    return call_when_available(
+        lambda: {state.user: state.name for state in client.list_terminals()})
+
+
+def test_outdated_host_shows_nothing_and_its_names_stay_unique(cluster):
+    client = cluster.connect_client()
+    first_user, second_user = [client.create_terminal(0, 10).user for _ in range(2)]
+    old_logs = read_logs(cluster, CUSTOMER_HOSTS[1])
+    client.get_terminal(second_user).set_name("ferry")
+    client.get_terminal(second_user).request_admission()
+    # A loaded machine can delay the copy for longer than a response waits for it.
+    cluster.wait_until_time(client.get_status().time_s + 3)
+    cluster.run_command("fault", "pause", "controller:2.*")
+    restart_from_logs(cluster, CUSTOMER_HOSTS[1], old_logs)
+    for call in (lambda: client.get_terminal(first_user).set_name("ferry"),
+                 client.get_terminal(second_user).get_state,
+                 lambda: list(client.list_terminals())):
+        with pytest.raises(skylease.ApiError, match="503"):
+            call()
+    cluster.run_command("fault", "heal", "*")
+    assert list_names(client) == {first_user: None, second_user: "ferry"}
+
+
+def test_current_host_needs_no_leader_after_a_crash(cluster):
+    client = cluster.connect_client()
+    terminal = client.create_terminal(0, 10, name="ferry")
+    for replica in ("controller:*.1", "controller:*.2"):
+        cluster.run_command("fault", "kill", replica)
+    client.update_terminals([{"user": terminal.user, "admission": {}}])
+    restart_from_logs(cluster, CUSTOMER_HOSTS[0], {})
+    assert list_names(client) == {terminal.user: "ferry"}
+    wait_until(lambda: call_when_available(terminal.get_state).admission == "refused")
+    assert call_when_available(terminal.get_state).reason == "commit_timeout"
