@@ -7,3 +7,4 @@
 - **Cost.** One more commit for a minimum's move to a tile in which it fits. The report's flags have 29 more bits, which older controllers reject.
 - **Limit.** A leader that learns of several moves at once reviews them in the order of their reports. A later arrival can then keep its committed rank, until its terminal lowers it on a contended beam.
 - **Test.** `ArrivalRankTest` and `ArrivalRank.DelayedSplitKeepsTheRanksOfMovedUsers`. `RankReviewerTest` told the leader's ranks from the terminal's by their inexact epochs. It now requires exact epochs of both, and tells them apart by the reason.
+- **Attempt to show the limit.** Two groups of 70 moved 2 s apart while the region had no leader. The new leader ranked them correctly, so that case is no test. Holding reviews until `LoadRecovery::has_own_loads` is an untested candidate fix.
