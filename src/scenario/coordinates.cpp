@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <boost/regex.hpp>
 
@@ -116,11 +117,29 @@ std::ptrdiff_t count_comma_majority(std::string_view angle) {
   return std::ranges::count(angle, ',') - std::ranges::count(angle, '.');
 }
 
+/// Returns `angle_deg` with the sign that the hemisphere field of `axis` gives it.
+double apply_hemisphere(const Record& record, Axis axis, double angle_deg) {
+  const auto [key, positive_name, negative_name] =
+      axis == Axis::latitude ? std::array{"lat_hemisphere", "North", "South"}
+                             : std::array{"lon_hemisphere", "East", "West"};
+  const std::string_view text = record.get_unchecked_text(key);
+  const bool is_letter = text.size() == 1 && boost::all(text, boost::is_alpha());
+  // The headings `NS` and `EW` also have other meanings.
+  if (!is_letter && !boost::iequals(text, positive_name) && !boost::iequals(text, negative_name))
+    return angle_deg;
+  if (boost::istarts_with(positive_name, record.get_text(key)) && angle_deg >= 0) return angle_deg;
+  if (boost::istarts_with(negative_name, text) &&
+      get_range_deg(axis).contains(-std::abs(angle_deg)))
+    return -std::abs(angle_deg);
+  record.reject_field(key, fmt::format("expected {:.1} or {:.1}, consistent with the angle {}",
+                                       positive_name, negative_name, angle_deg));
+}
+
 double read_coordinate(const Record& record, std::string_view key, Axis axis) {
   const std::optional<double> angle_deg = parse_coordinate(record.get_text(key), axis);
   if (!angle_deg)
     record.reject_field(key, "expected degrees " + describe_range(get_range_deg(axis)));
-  return *angle_deg;
+  return apply_hemisphere(record, axis, *angle_deg);
 }
 
 }  // namespace

@@ -18,11 +18,14 @@ namespace {
 constexpr std::size_t max_preamble_lines = 100;
 constexpr std::size_t max_lines_per_row = 100;
 constexpr std::size_t max_field_count = 16'384;
+constexpr const char* excess_fields_reason =
+    "has more fields than the first row; quote fields that contain the delimiter";
 
 struct Row {
   std::size_t line = 0;
   std::vector<std::string> fields;
   bool has_open_quote = false;
+  std::size_t line_count = 1;
 
   std::string_view get_field(std::optional<std::size_t> index) const {
     return index && *index < fields.size() ? fields[*index] : std::string_view();
@@ -48,15 +51,15 @@ class RowParser {
   /// Returns the next row that is not empty.
   std::optional<Row> read_row() {
     while (next_line_ <= line_count_) {
-      Row row = parse_row();
+      Row row = parse_row(max_lines_per_row);
       if (row.has_open_quote || !std::ranges::all_of(row.fields, &std::string::empty)) return row;
     }
     return std::nullopt;
   }
 
-  Row read_row_at(std::size_t line) {
+  Row read_row_at(std::size_t line, std::size_t max_line_count = max_lines_per_row) {
     next_line_ = line;
-    return parse_row();
+    return parse_row(max_line_count);
   }
 
  private:
@@ -81,9 +84,9 @@ class RowParser {
   }
 
   /// A row with an open quote consumes only its first line.
-  Row parse_row() {
+  Row parse_row(std::size_t max_line_count) {
     Row row{.line = next_line_, .has_open_quote = true};
-    const std::size_t end_line = std::min(row.line + max_lines_per_row, file_.get_line_count() + 1);
+    const std::size_t end_line = std::min(row.line + max_line_count, file_.get_line_count() + 1);
     csv_set_opts(&state_, CSV_REPALL_NL);
     while (row.has_open_quote && next_line_ < end_line && parse_line(next_line_++, row)) {
       // Otherwise a stray quotation mark would join all rows up to the next quoted field.
@@ -97,6 +100,7 @@ class RowParser {
       csv_fini(&state_, nullptr, nullptr, nullptr);
       next_line_ = row.line + 1;
     }
+    row.line_count = next_line_ - row.line;
     return row;
   }
 
@@ -133,6 +137,32 @@ bool has_coordinate(const Row& row, const Layout& layout) {
       return true;
   }
   return false;
+}
+
+bool has_required_coordinates(const Row& row, const Layout& layout) {
+  for (std::size_t index = 0; index < layout.columns.size(); ++index) {
+    const Column& column = layout.columns[index];
+    if (column.is_required && (column.is_small_number || column.is_position) &&
+        !is_coordinate(row.get_field(layout.field_indexes[index]), column))
+      return false;
+  }
+  return true;
+}
+
+/// Returns true if several lines of `row` are complete records. Two stray quotation marks, such as
+/// ditto marks, have the syntax of one multiline field.
+bool has_joined_records(const TextFile& file, const Row& row, const Layout& layout, char quote) {
+  if (row.line_count == 1) return false;
+  RowParser quoted_parser(file, layout.delimiter, quote, file.get_line_count());
+  RowParser unquoted_parser(file, layout.delimiter, no_quote, file.get_line_count());
+  std::size_t record_count = 0;
+  for (std::size_t line = row.line; line < row.line + row.line_count; ++line) {
+    const std::size_t field_count = std::ranges::count(file.get_line(line), layout.delimiter) + 1;
+    record_count += field_count >= row.fields.size() && field_count <= max_field_count &&
+                    (has_required_coordinates(unquoted_parser.read_row_at(line), layout) ||
+                     has_required_coordinates(quoted_parser.read_row_at(line, 1), layout));
+  }
+  return record_count > 1;
 }
 
 bool requires_header(std::span<const Column> columns) {
@@ -245,6 +275,16 @@ bool has_excess_fields(const Row& row, const Layout& layout) {
          !std::ranges::all_of(std::span(row.fields).subspan(expected_count), &std::string::empty);
 }
 
+/// If so, the empty last field of a long row cannot be the shifted value of the last column.
+bool is_last_column_required(const Layout& layout) {
+  for (std::size_t index = 0; index < layout.columns.size(); ++index) {
+    if (layout.columns[index].is_required &&
+        layout.field_indexes[index] == layout.first_row.fields.size() - 1)
+      return true;
+  }
+  return false;
+}
+
 /// Returns null unless `row` is something other than a record.
 const char* find_annotation_reason(const Row& row, bool is_last_row, const Layout& layout) {
   if (row.line < layout.first_row.line) return "precedes the table";
@@ -293,6 +333,8 @@ class SectionReader {
     }
   }
 
+  const Layout& get_layout() const { return layout_; }
+
   /// Returns the layout of the next section if `row` is another header.
   std::optional<Layout> match_header(const Row& row, std::span<const ColumnSet> column_sets) const {
     if (!layout_.has_header || row.line <= layout_.first_row.line || row.has_open_quote ||
@@ -339,16 +381,14 @@ class SectionReader {
       return records_.skip_annotation(row.line, reason);
     if (row.has_open_quote)
       return records_.skip_line(row.line, "has a quoted field that is not closed");
-    if (has_excess_fields(row, layout_)) {
-      return records_.skip_line(
-          row.line, "has more fields than the first row; quote fields that contain the delimiter");
-    }
+    if (has_excess_fields(row, layout_)) return records_.skip_line(row.line, excess_fields_reason);
     const std::size_t field_count = layout_.first_row.fields.size();
     if (has_coordinate(row, layout_)) {
       follows_header_ = false;
-      detector_.add_row(std::span(row.fields).first(std::min(row.fields.size(), field_count)));
-      if (row.fields.size() < field_count)
-        short_rows_.push_back({records_.get_records().size(), row.line});
+      if (row.fields.size() <= field_count) detector_.add_row(row.fields);
+      min_field_count_ = std::min(min_field_count_, row.fields.size());
+      if (row.fields.size() != field_count)
+        irregular_rows_.push_back({records_.get_records().size(), row.line, row.fields.size()});
     }
     Record record = records_.select_fields(
         file_.format_location(row.line), layout_.columns, layout_.field_indexes,
@@ -359,20 +399,26 @@ class SectionReader {
 
   /// Call after the last row.
   void remove_ambiguous_rows(char quote) {
-    if (short_rows_.empty()) return;
+    if (irregular_rows_.empty()) return;
     std::vector<Record>& records = records_.get_records();
     RowParser parser(file_, layout_.delimiter, quote, file_.get_line_count());
     const std::size_t used_field_count = std::ranges::max(layout_.field_indexes).value_or(0) + 1;
-    for (const ShortRow& row : short_rows_) {
-      if (!detector_.is_shifted(parser.read_row_at(row.line).fields, used_field_count)) continue;
-      records_.skip_line(
-          row.line,
-          "has fewer fields than other rows, and its values fit later columns; write "
-          "a delimiter for each empty field");
+    for (const IrregularRow& row : irregular_rows_) {
+      if (row.field_count > layout_.first_row.fields.size()) {
+        // Empty excess fields that every record has are trailing delimiters.
+        if (row.field_count == min_field_count_ || is_last_column_required(layout_)) continue;
+        records_.skip_line(row.line, excess_fields_reason);
+      } else {
+        if (!detector_.is_shifted(parser.read_row_at(row.line).fields, used_field_count)) continue;
+        records_.skip_line(
+            row.line,
+            "has fewer fields than other rows, and its values fit later columns; write "
+            "a delimiter for each empty field");
+      }
       records[row.record_index].fields.clear();
     }
     const auto section = std::ranges::subrange(
-        records.begin() + static_cast<std::ptrdiff_t>(short_rows_.front().record_index),
+        records.begin() + static_cast<std::ptrdiff_t>(irregular_rows_.front().record_index),
         records.end());
     records.erase(
         std::ranges::remove_if(section, [](const Record& each) { return each.fields.empty(); })
@@ -381,9 +427,11 @@ class SectionReader {
   }
 
  private:
-  struct ShortRow {
+  /// A record with fewer or more fields than the first row.
+  struct IrregularRow {
     std::size_t record_index = 0;
     std::size_t line = 0;
+    std::size_t field_count = 0;
   };
 
   bool is_header(const Row& row) const {
@@ -396,7 +444,8 @@ class SectionReader {
   bool has_uncertain_axes_ = false;
   bool follows_header_ = true;  ///< No record has been read since the header or its repetition.
   ShortRowDetector detector_;
-  std::vector<ShortRow> short_rows_;
+  std::vector<IrregularRow> irregular_rows_;
+  std::size_t min_field_count_ = max_field_count;  ///< Of the records.
 };
 
 }  // namespace
@@ -408,7 +457,9 @@ bool read_delimited_records(const TextFile& file, std::span<const ColumnSet> col
   std::optional<SectionReader> section(std::in_place, file, *layout, records);
   RowParser parser(file, layout->delimiter, quote, file.get_line_count());
   for (std::optional<Row> next_row = parser.read_row(); next_row;) {
-    const Row row = std::move(*next_row);
+    Row row = std::move(*next_row);
+    if (has_joined_records(file, row, section->get_layout(), quote))
+      row = parser.read_row_at(row.line, 1);
     next_row = parser.read_row();
     if (std::optional<Layout> next_layout = section->match_header(row, column_sets)) {
       section->remove_ambiguous_rows(quote);

@@ -159,9 +159,19 @@ std::vector<Column> make_site_columns() {
                                  "°", direction, direction.substr(0, 1)},
                   .is_small_number = true};
   };
+  const auto make_hemisphere_column = [](const std::string& axis_key, const std::string& axis_name,
+                                         std::vector<std::string> names) {
+    for (const char* suffix : {"_hemisphere", "_direction", "_dir", "_ref"})
+      names.insert(names.end(), {axis_key + suffix, axis_name + suffix});
+    return Column{.key = axis_key + "_hemisphere",
+                  .names = std::move(names),
+                  .qualifiers = {axis_name, axis_key, "gps", "indicator"}};
+  };
   return {make_axis_column("lat", {"lat_deg", "lat", "latitude", "latitude_deg"}, "y", "north"),
           make_axis_column("lon", {"lon_deg", "lon", "longitude", "longitude_deg", "lng", "long"},
                            "x", "east"),
+          make_hemisphere_column("lat", "latitude", {"n/s", "north/south"}),
+          make_hemisphere_column("lon", "longitude", {"e/w", "east/west"}),
           {.key = "position",
            .names = {"lat_lon", "lat_lng", "lat_long", "coordinates", "position", "wkt", "geometry",
                      "location"},

@@ -22,8 +22,10 @@ SiteFilter read_filter(const TableReader& entry) {
 
 std::vector<Column> read_columns(const TableReader& entry, FeatureUse use) {
   std::vector<Column> columns = make_site_columns();
-  if (use == FeatureUse::users)
-    std::ranges::find(columns, "name", &Column::key)->names.emplace_back("customer");
+  if (use == FeatureUse::users) {
+    std::vector<std::string>& names = std::ranges::find(columns, "name", &Column::key)->names;
+    names.insert(names.end(), {"customer", "site_name", "station_name", "customer_name"});
+  }
   const std::optional<TableReader> table = entry.read_table("columns");
   if (!table) return columns;
   KeyList keys;
