@@ -47,6 +47,7 @@ struct Request {
   std::vector<TimedTerms> changes;
   std::optional<ServiceTerms> admitted_terms;
   std::uint32_t peak_rate_bps = 0;  ///< The greatest minimum that the user requests.
+  bool has_refused_change = false;  ///< For lack of capacity, at any time.
 
   bool lacks_capacity() const { return verdict.reason == AdmissionReason::no_capacity; }
   /// A terminal does not repeat a refused change.
@@ -170,32 +171,72 @@ void remove_distant_requests(const Population& population, std::vector<Request>&
   });
 }
 
-/// Returns the times after `start` at which the demand can have a local maximum: those of the
-/// changes that release capacity, if a request has needed more since the previous such time.
-std::vector<Time> list_peak_times(std::span<const Request> requests, Time start) {
-  std::set<Time> increase_times;
-  std::set<Time> reduction_times;
+/// Returns the rate for which `terms` can need capacity that `previous` does not.
+std::uint64_t compute_increase_bps(const ServiceTerms& previous, const ServiceTerms& terms) {
+  if (!controller::is_increase(previous, terms)) return 0;
+  ServiceTerms rate_change = previous;
+  rate_change.min_rate_bps = terms.min_rate_bps;
+  return terms.min_rate_bps <= previous.min_rate_bps || controller::is_increase(rate_change, terms)
+             ? terms.min_rate_bps
+             : terms.min_rate_bps - previous.min_rate_bps;
+}
+
+/// The sums of the increases and of the reductions that were requested before `time`.
+struct DemandTotals {
+  Time time{};
+  std::uint64_t increase_bps = 0;
+  std::uint64_t reduction_bps = 0;
+};
+
+/// Returns the totals wherever the demand can have a local maximum after `start`: at each change
+/// that releases capacity, if a request has needed more since the previous one, and at the end.
+std::vector<DemandTotals> list_demand_peaks(std::span<const Request> requests, Time start) {
+  std::map<Time, std::pair<std::uint64_t, std::uint64_t>> steps_bps;
   for (const Request& request : requests) {
-    increase_times.insert(request.arrival);
+    steps_bps[request.arrival].first += request.load.terms.min_rate_bps;
     ServiceTerms previous = request.load.terms;
     for (const auto& [time, terms] : request.changes) {
-      if (controller::is_increase(previous, terms)) increase_times.insert(time);
-      if (time > start && controller::is_increase(terms, previous)) reduction_times.insert(time);
+      auto& [increase_bps, reduction_bps] = steps_bps[time];
+      increase_bps += compute_increase_bps(previous, terms);
+      reduction_bps += compute_increase_bps(terms, previous);
       previous = terms;
     }
   }
-  std::vector<Time> times;
-  for (const Time time : reduction_times) {
-    if (times.empty() ||
-        (time >= times.back() + get_epoch_start(retry_delay_epochs) &&
-         increase_times.lower_bound(times.back()) != increase_times.lower_bound(time)))
-      times.push_back(time);
+  std::vector<DemandTotals> peaks;
+  DemandTotals totals{infinite_time};
+  for (const auto& [time, step_bps] : steps_bps) {
+    const auto [increase_bps, reduction_bps] = step_bps;
+    if (time > start && reduction_bps > 0 &&
+        (peaks.empty() || peaks.back().increase_bps < totals.increase_bps))
+      peaks.push_back({time, totals.increase_bps, totals.reduction_bps});
+    totals.increase_bps += increase_bps;
+    totals.reduction_bps += reduction_bps;
   }
-  if (times.size() <= max_peak_count) return times;
-  std::vector<Time> sample;
-  for (std::size_t index = 0; index < max_peak_count; ++index)
-    sample.push_back(times[index * (times.size() - 1) / (max_peak_count - 1)]);
-  return sample;
+  peaks.push_back(totals);
+  return peaks;
+}
+
+/// Returns the times of at most `max_peak_count` peaks before the end, in order. In any area, a
+/// peak exceeds a later one by at most the reductions between them, and an earlier one by at most
+/// the increases. Each step selects the peak that can exceed those already selected the most.
+std::vector<Time> list_peak_times(std::span<const Request> requests, Time start) {
+  const std::vector<DemandTotals> peaks = list_demand_peaks(requests, start);
+  std::vector<std::uint64_t> excess_bps(peaks.size(), std::numeric_limits<std::uint64_t>::max());
+  std::vector<Time> times;
+  for (std::size_t selected_index = peaks.size() - 1; times.size() < max_peak_count;) {
+    const DemandTotals& selected = peaks[selected_index];
+    for (std::size_t index = 0; index < peaks.size(); ++index) {
+      excess_bps[index] =
+          std::min(excess_bps[index], index < selected_index
+                                          ? selected.reduction_bps - peaks[index].reduction_bps
+                                          : peaks[index].increase_bps - selected.increase_bps);
+    }
+    selected_index = std::ranges::max_element(excess_bps) - excess_bps.begin();
+    if (excess_bps[selected_index] == 0) break;
+    times.push_back(peaks[selected_index].time);
+  }
+  std::ranges::sort(times);
+  return times;
 }
 
 /// Removes the arrivals and changes at or after `end`, and then the users without a minimum.
@@ -283,6 +324,7 @@ class AdmissionReplay {
             ? forecast_.evaluate_request(request.load, epoch_)
             : AdmissionVerdict{true};
     if (request.verdict.admitted) request.admitted_terms = terms;
+    request.has_refused_change |= request.admitted_terms && request.lacks_capacity();
     update_forecast(&CapacityForecast::add_load);
   }
 
@@ -376,7 +418,7 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
     estimate.requested_rate_bps += request.peak_rate_bps;
     estimate.has_equal_minimums &=
         estimate.requested_rate_bps == request.peak_rate_bps * estimate.requested_count;
-    if (refused_users.contains(request.user))
+    if (request.has_refused_change || refused_users.contains(request.user))
       request.verdict = {false, AdmissionReason::no_capacity};
     if (request.verdict.admitted) {
       admitted_loads.push_back(request.load);

@@ -74,6 +74,24 @@ def test_capacity_is_limited_by_an_earlier_peak(query_scenario, count):
     assert actual == pytest.approx(expected, rel=0.03)
 
 
+@pytest.mark.parametrize("count, initial_kbps", [(1200, 100), (1200, 4000), (100, 4000)],
+                         ids=["refused_changes", "refused_arrivals", "with_headroom"])
+def test_small_reduction_hides_no_later_peak(query_scenario, count, initial_kbps):
+    scenario = (SHELL + GATEWAYS
+                + format_population("existing", 1000, "min_rate_kbps = 4000\narrival_s = [0, 2]",
+                                    SMALL_AREA)
+                + format_population("new", count,
+                                    f"min_rate_kbps = {initial_kbps}\narrival_s = [5, 11]",
+                                    SMALL_AREA)
+                + format_change("new", 12, 4001) + format_change("existing", 18, 100)
+                + format_change("new", 22, 4100))
+    expected, actual = (
+        query_scenario("capacity", scenario + changes, "--population", "new")["capacity"]
+        for changes in ("", format_change("existing", 5, 3999)))
+    # 3% of the 1,300 minimums that the area holds.
+    assert actual == pytest.approx(expected, abs=39)
+
+
 @pytest.mark.parametrize(
     "changed_kbps, peak_keys",
     [(1999, 'min_rate_kbps = 1999\nprotection = "dedicated"'), (100, "min_rate_kbps = 2000")],
