@@ -50,6 +50,15 @@ groups:
         annotations:
           summary: "Minimum-rate availability is below 99.9%"
 
+      - alert: SkyleaseMinimumsUnserved
+        expr: >-
+          sum by (job) (skylease_terminal_host_min_rate_users_served)
+          < 0.999 * sum by (job) (skylease_terminal_host_min_rate_users)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 0.1% of the minimums are unserved, including those without coverage"
+
       - alert: SkyleaseSlowRestores
         expr: >-
           sum by (job) (increase((skylease_restore_duration_seconds_count

@@ -92,6 +92,21 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: 'skylease_terminal_host_min_rate_users_served{job="skylease"}'
+        values: 9991x11 9989x60
+      - series: 'skylease_terminal_host_min_rate_users{job="skylease"}'
+        values: 10000x72
+    alert_rule_test:
+      - {alertname: SkyleaseMinimumsUnserved, eval_time: 115s, exp_alerts: []}
+      - alertname: SkyleaseMinimumsUnserved
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: warning}
+            exp_annotations:
+              summary: "Over 0.1% of the minimums are unserved, including those without coverage"
+
+  - interval: 5s
+    input_series:
       - series: 'skylease_restore_duration_seconds_count{job="skylease"}'
         values: 0+10x11 121+10x60
       - series: 'skylease_restore_duration_seconds_bucket{job="skylease", le="2"}'

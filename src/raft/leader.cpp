@@ -36,13 +36,13 @@ bool Leader::has_spare_voter(Time now) const {
   const Membership& membership = member_.get_membership();
   return std::ranges::all_of(membership.list_members(), [&](std::size_t failed_index) {
     Tally tally(membership);
-    const auto add_voter = [&](std::size_t index, const MemberStatus& status, Index durable_index) {
-      if (index != failed_index && durable_index >= overdue_index_) tally.add_member(index, status);
+    const auto add_voter = [&](std::size_t index, const MemberStatus& status, bool has_slow_syncs) {
+      if (index != failed_index && !has_slow_syncs) tally.add_member(index, status);
     };
-    add_voter(member_.options.member_index, member_.get_status(),
-              member_.storage.get_durable_index());
+    add_voter(member_.options.member_index, member_.get_status(), has_slow_syncs_);
     for (const Peer& peer : peers_) {
-      if (peer.is_responsive(now)) add_voter(peer.member_index, peer.status, peer.durable_index);
+      if (peer.is_responsive(now) && peer.durable_index >= overdue_index_)
+        add_voter(peer.member_index, peer.status, peer.has_slow_syncs);
     }
     return tally.get_majority_value() > 0;
   });
@@ -150,10 +150,7 @@ void Leader::handle_timer(Time now) {
   }
   advance_confirmed_round();
   if (!transfer_) advance_membership(now);
-  if (now >= next_sync_check_time_) {
-    overdue_index_ = std::exchange(checked_index_, member_.get_log().get_last_index());
-    next_sync_check_time_ = now + sync_check_interval;
-  }
+  if (now >= next_sync_check_time_) check_syncs(now);
 
   const bool heartbeat_due = now >= next_heartbeat_time_;
   if (heartbeat_due) {
@@ -179,6 +176,28 @@ Time Leader::get_next_timer() const {
 Leader::Peer* Leader::find_peer(std::size_t member_index) {
   const auto found = std::ranges::find(peers_, member_index, &Peer::member_index);
   return found == peers_.end() ? nullptr : &*found;
+}
+
+void Leader::check_syncs(Time now) {
+  const Index last_index = member_.get_log().get_last_index();
+  bool needs_probe = false;
+  std::size_t timely_count = 0;
+  const auto check_member = [&](bool& has_slow_syncs, Index durable_index) {
+    if (checked_index_ > overdue_index_) has_slow_syncs = durable_index < checked_index_;
+    needs_probe |= has_slow_syncs && durable_index == last_index;
+    timely_count += !has_slow_syncs;
+  };
+  check_member(has_slow_syncs_, member_.storage.get_durable_index());
+  for (Peer& peer : peers_) {
+    if (peer.is_responsive(now)) check_member(peer.has_slow_syncs, peer.durable_index);
+  }
+  const bool is_idle = last_index == checked_index_;
+  if (!is_idle) slow_majority_probe_time_ = now + slow_majority_probe_interval;
+  if (needs_probe && is_idle && !transfer_ &&
+      (2 * timely_count > peers_.size() + 1 || now >= slow_majority_probe_time_))
+    member_.storage.append_entry({member_.get_term(), {}});
+  overdue_index_ = std::exchange(checked_index_, member_.get_log().get_last_index());
+  next_sync_check_time_ = now + sync_check_interval;
 }
 
 void Leader::update_peers(Time now, Time contact_time) {

@@ -62,6 +62,7 @@ class Leader {
     Time newest_send_time = Time::min();  ///< Of the datagrams that it has acknowledged.
     bool declines_leadership = false;
     Index failed_transfer_index = 0;  ///< The last index when a transfer to it was abandoned.
+    bool has_slow_syncs = false;      ///< See `check_syncs`.
 
     bool can_succeed(Time now) const { return now < contact_time + leader_contact_timeout; }
     bool is_responsive(Time now) const { return now < contact_time + check_quorum_timeout; }
@@ -79,6 +80,9 @@ class Leader {
   void advance_membership(Time now);
   void append_membership(Membership membership, Time now);
   void adopt_incarnation(Peer& peer, const MemberStatus& status, Index matched_index, Time now);
+  /// Records which members have not synced the entries that became overdue. Such a member has slow
+  /// syncs until it syncs a later entry in time, so an idle group appends an empty one.
+  void check_syncs(Time now);
   bool needs_barrier() const;
   bool is_caught_up(Index durable_index, Index barrier_index) const;
   bool has_synced_log(const Peer& peer) const;
@@ -103,8 +107,10 @@ class Leader {
   Time next_heartbeat_time_;
   std::optional<Transfer> transfer_;
   Time next_sync_check_time_ = Time::min();
-  Index checked_index_ = 0;  ///< The last index at the latest sync check.
-  Index overdue_index_ = 0;  ///< The last index at the sync check before it.
+  Time slow_majority_probe_time_ = Time::min();
+  Index checked_index_ = 0;      ///< The last index at the latest sync check.
+  Index overdue_index_ = 0;      ///< The last index at the sync check before it.
+  bool has_slow_syncs_ = false;  ///< As `Peer::has_slow_syncs`, for this member.
 };
 
 }  // namespace skylease::raft

@@ -34,6 +34,8 @@ inline constexpr Duration first_contact_grace = 600ms;
 inline constexpr Duration transfer_timeout = 1s;
 /// A member that takes longer to sync an entry can stop counting as a spare voter.
 inline constexpr Duration sync_check_interval = 1s;
+/// A proposal waits behind a sync probe if most members are slow, so such a group probes rarely.
+inline constexpr Duration slow_majority_probe_interval = 30s;
 
 /// The shortest time between two disk writes, bursts, acknowledgements or confirmation rounds.
 inline constexpr Duration batch_interval = 4ms;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "raft/limits.hpp"
 #include "raft/test_group.hpp"
 
 namespace skylease::raft {
@@ -41,6 +42,30 @@ TEST_F(SpareVoterTest, AFollowerWithSlowSyncsDoesNotCount) {
 TEST_F(SpareVoterTest, ALeaderWithSlowSyncsDoesNotCount) {
   get_member(find_leader().value()).sync_delay = 5s;
   EXPECT_TRUE(keeps_spare_voter_state(false));
+}
+
+TEST_F(SpareVoterTest, SlowSyncsInAnIdleGroupCountOnlyAfterTheRepair) {
+  for (const std::size_t offset : {1, 0}) {
+    auto& member = get_member((find_leader().value() + offset) % 3);
+    const auto normal_delay = std::exchange(member.sync_delay, 5s);
+    start_load(1, 50ms);
+    run_for(200ms);
+    stop_load();
+    EXPECT_TRUE(keeps_spare_voter_state(false));
+    member.sync_delay = normal_delay;
+    run_for(7s);
+    EXPECT_TRUE(keeps_spare_voter_state(true));
+  }
+}
+
+TEST_F(SpareVoterTest, AnIdleGroupNoticesTheRepairOfMostDisks) {
+  for (std::size_t index = 0; index < 3; ++index) get_member(index).sync_delay = 5s;
+  run_for(200ms);
+  stop_load();
+  EXPECT_TRUE(keeps_spare_voter_state(false));
+  for (std::size_t index = 0; index < 3; ++index) get_member(index).sync_delay = 1ms;
+  run_for(slow_majority_probe_interval);
+  EXPECT_TRUE(keeps_spare_voter_state(true));
 }
 
 struct FiveVoterTest : SpareVoterTest {
