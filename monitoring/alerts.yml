@@ -18,6 +18,15 @@ groups:
         annotations:
           summary: "Region {{ $labels.region }} has no leader"
 
+      - alert: SkyleaseRegionUnreachable
+        expr: >-
+          max by (job, region) (skylease_controller_leader
+          * skylease_controller_gateways_unreachable) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The leader of region {{ $labels.region }} reaches no gateway"
+
       - alert: SkyleaseRegionLosesQuorumOnNextFailure
         expr: >-
           count by (job, region) (skylease_node_up{role="controller"})

@@ -52,6 +52,24 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: 'skylease_controller_leader{job="skylease", region="3", node="a"}'
+        values: 0x72
+      - series: 'skylease_controller_leader{job="skylease", region="3", node="b"}'
+        values: 1x72
+      - series: 'skylease_controller_gateways_unreachable{job="skylease", region="3", node="a"}'
+        values: 1x72
+      - series: 'skylease_controller_gateways_unreachable{job="skylease", region="3", node="b"}'
+        values: 0x11 1x60
+    alert_rule_test:
+      - {alertname: SkyleaseRegionUnreachable, eval_time: 65s, exp_alerts: []}
+      - alertname: SkyleaseRegionUnreachable
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: critical, region: "3"}
+            exp_annotations: {summary: "The leader of region 3 reaches no gateway"}
+
+  - interval: 5s
+    input_series:
       - series: 'skylease_controller_disk_failing{job="skylease", node="controller:3.0"}'
         values: 0x11 1x60
     alert_rule_test:

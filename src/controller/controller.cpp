@@ -131,6 +131,7 @@ class Controller final : public Node, private raft::Host {
             {"ready", replica_.is_ready() && leadership_},
             {"voting", replica_.is_voting() && replica_.is_member()},
             {"has_spare_voter", replica_.has_spare_voter()},
+            {"gateways_unreachable", gateways_.is_isolated()},
             {"non_member", !replica_.is_member()},
             {"has_leader", replica_.get_leader().has_value()},
             {"disk_failing", replica_.is_disk_failing()},

@@ -6,6 +6,7 @@ namespace skylease::controller {
 namespace {
 
 constexpr std::size_t search_probe_count = 6;
+constexpr Duration isolation_timeout = 3s;
 
 }  // namespace
 
@@ -58,6 +59,8 @@ bool GatewayMonitor::handle_response(GatewayId gateway, const wire::TimeResponse
 }
 
 bool GatewayMonitor::has_contact() const { return get_silence() < gateway_contact_timeout; }
+
+bool GatewayMonitor::is_isolated() const { return get_silence() >= isolation_timeout; }
 
 bool GatewayMonitor::is_reply_overdue() const { return get_silence() >= gateway_overdue_threshold; }
 

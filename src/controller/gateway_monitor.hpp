@@ -17,6 +17,8 @@ class GatewayMonitor {
 
   /// False after a silence that the failure of a single gateway cannot cause.
   bool has_contact() const;
+  /// True after a silence that is too long for a scheduling delay. Only monitoring uses it.
+  bool is_isolated() const;
   /// True from shortly before `has_contact()` turns false.
   bool is_reply_overdue() const;
   /// True if replies arrive now, and did not just resume after a failure of all gateways.

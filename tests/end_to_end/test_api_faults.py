@@ -116,6 +116,17 @@ def test_isolated_replica_is_no_spare_voter(ring):
                and not has_spare_voter())
 
 
+def test_region_without_gateway_contact_is_reported(ring):
+    def count_isolated_replicas():
+        return sum(read_samples(client, "skylease_controller_gateways_unreachable{"))
+
+    cluster, client = ring
+    wait_until(lambda: count_isolated_replicas() == 0)
+    client.inject_fault("cut", "controller:0.*", None, peer="gateway:*")
+    wait_until(lambda: count_isolated_replicas() == 3)
+    wait_until(lambda: cluster.get_status()["reason"] == "region 0's leader reaches no gateway")
+
+
 def test_apply_keeps_summed_counters(ring):
     cluster, client = ring
     name = "skylease_access_node_transport_sent_total"
