@@ -4,7 +4,7 @@
 
 **Cause.** Both only asked whether the region has a leader. The missing invariant is the checker's: a region has a quorum only if a replica also reaches a gateway.
 
-**Fix.** A replica reports `gateways_unreachable` after 3 s without a reply to its probes. On a leader, that fires `SkyleaseRegionUnreachable`, and `status` exits 1.
+**Fix.** A replica reports `gateways_unreachable` after 3 s without a reply to its probes. On a leader, that fires `SkyleaseRegionUnreachable`. `status` does not read it yet: `known_issues/test_unreachable_region.py`.
 The 300 ms after which a leader hands over are too short for an exit status.
 
 **Tests.** `test_region_without_gateway_contact_is_reported`, monitoring/alerts_test.yml.

@@ -81,11 +81,6 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
   const Nodes serving =
       filter_nodes(cluster.nodes, [](const NodeState& node) { return node.has_flag("serving"); });
   if (serving.empty()) return "no access node reaches a gateway";
-  for (const auto& [region, group] : group_by_region(cluster.nodes)) {
-    const NodeState* const leader = group.find_leader();
-    if (leader && leader->is_region_active && leader->has_flag("gateways_unreachable"))
-      return fmt::format("region {}'s leader reaches no gateway", to_index(region));
-  }
   if (cluster.is_resuming) return "users are reconnecting";
   if (sum_metric(cluster.nodes, "admitted_users") > 0 && sum_metric(serving, "links") == 0) {
     return "no admitted user has a link to an access node that reaches a gateway";

@@ -120,11 +120,10 @@ def test_region_without_gateway_contact_is_reported(ring):
     def count_isolated_replicas():
         return sum(read_samples(client, "skylease_controller_gateways_unreachable{"))
 
-    cluster, client = ring
+    _, client = ring
     wait_until(lambda: count_isolated_replicas() == 0)
     client.inject_fault("cut", "controller:0.*", None, peer="gateway:*")
     wait_until(lambda: count_isolated_replicas() == 3)
-    wait_until(lambda: cluster.get_status()["reason"] == "region 0's leader reaches no gateway")
 
 
 def test_apply_keeps_summed_counters(ring):
