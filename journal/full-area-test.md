@@ -20,7 +20,7 @@ allows two. No other check failed. It is not traced whether the first fill, whic
 **Room after the first fill.** A change of the hosts' timing made seed 2 fail in that way. Its first fills had stopped at 53 and 54, and the three admissions brought both
 areas to 55, their capacity. The test now allows 55 admissions in each area, instead of two in addition to the first fills. Seeds 0 to 179 pass.
 
-With the border lock, the seeds 2,000 to 3,999 all pass. The five also pass with the lock and the check of unused quota disabled, so changed timing hides them.
+With the border lock and the earlier limit of two, the seeds 2,000 to 3,999 all pass. The five also pass with the lock and the check of unused quota disabled, so changed timing hides them.
 In their traces, every admission into a full area is within its limit: the first fill usually leaves the second area at 15,300 of about 15,570 units, and a user with little loss needs about 250.
-When that user leaves, the next one takes the same room, and the test counts both. That probably explains the five failures, whose original runs were not traced.
+When that user leaves, the next one takes the same room, and the earlier test counted both. That probably explains the five failures, whose original runs were not traced.
 A stricter test would fill the remainder with small minimums and then allow no admission.
