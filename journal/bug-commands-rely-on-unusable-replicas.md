@@ -10,6 +10,9 @@
 | `drain` of a hung replica succeeded while another was drained | A silent target skipped the quorum check, which is right only for `restart` | The check applies whenever another replica is drained |
 | `restart` stopped a replica while another's syncs took 60 s, and nothing committed | Only failed writes counted | A replica reports `disk_stalled` once a write has lasted 2 s |
 
+Another model tester showed that `drain` polled until the next slow write began, and that `recover` chose a stalled replica. A write that closely follows a slow one
+now counts as stalled from its start, and `recover` prefers an equal log on another disk.
+
 **Limit.** A stalled disk without a write in progress cannot be seen.
 
 **Tests.** `tests/end_to_end/test_quorum_checks.py`.

@@ -86,8 +86,7 @@ void run_apply(const ApplyArguments& arguments) {
     record_files();
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
-        "the change is in force but not completely stored; free disk space and repeat this command "
-        "before `down`: {}",
+        "the change is in force but not completely stored; free disk space before `down`: {}",
         error.what()));
   }
   print_changes(arguments, update.first_epoch, changes);

@@ -120,7 +120,7 @@ void open_and_launch(const UpArguments& arguments, const std::function<void()>& 
 }
 
 /// Repeats the start while the disk is full, and after the launcher has found lost layout changes.
-void run_launcher(const UpArguments& arguments) {
+void run_launcher(UpArguments arguments) {
   const runtime::ClusterDirectory directory(arguments.state_directory);
   runtime::FileDescriptor pending_lock;
   const auto detach = [&] {
@@ -136,6 +136,7 @@ void run_launcher(const UpArguments& arguments) {
       });
     } catch (const runtime::LostLayoutError& error) {
       runtime::print_line(fmt::format("restarting: {}", error.what()));
+      arguments.scenario_path.clear();  // The input files can have changed since `up`.
     } catch (const std::runtime_error& error) {
       if (has_started || !runtime::is_disk_full_error(error)) throw;
       if (pending_lock.get() < 0) {

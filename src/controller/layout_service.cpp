@@ -91,8 +91,7 @@ wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
       environment_.ledger.get_entries().size() >= query.min_split_user_count()) {
     describe_bisection(*sweeper, query.min_split_user_count(), answer);
   }
-  if (query.has_proposal() && can_take_index(query.proposal()) &&
-      !follows_lost_change(query.proposal()) && replica.can_propose()) {
+  if (query.has_proposal() && can_take_index(query.proposal()) && replica.can_propose()) {
     wire::ChangeList list;
     *list.add_changes() = query.proposal();
     list.mutable_changes(0)->set_term(replica.get_term());
@@ -106,11 +105,6 @@ wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
 bool LayoutService::can_take_index(const wire::NumberedChange& change) const {
   const auto existing = changes_.find(change.index());
   return existing == changes_.end() || existing->second.previous_term() < change.previous_term();
-}
-
-bool LayoutService::follows_lost_change(const wire::NumberedChange& change) const {
-  const auto next = changes_.lower_bound(change.index());
-  return next != changes_.begin() && std::prev(next)->second.term() > change.previous_term();
 }
 
 std::string_view LayoutService::apply_changes(std::string_view bytes) {

@@ -28,7 +28,6 @@ class LayoutService {
  private:
   /// Whether `change` is the first of its index, or follows a newer change than that one does.
   bool can_take_index(const wire::NumberedChange& change) const;
-  bool follows_lost_change(const wire::NumberedChange& change) const;
 
   const Environment& environment_;
   std::map<std::uint32_t, wire::NumberedChange> changes_;

@@ -212,9 +212,10 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
                     "with `skylease restart` or `skylease up`",
                     to_index(region), group.get_majority_count(), describe_nodes(absent)));
   }
-  // A replica cannot vote without storing the term.
+  // A replica cannot vote without storing the term. A slow disk is no reason to lose entries.
   std::ranges::stable_sort(present, std::greater(), [](const NodeState& replica) {
-    return std::pair(!replica.has_flag("disk_failing"), get_log_position(replica));
+    return std::tuple(!replica.has_flag("disk_failing"), get_log_position(replica),
+                      !replica.has_flag("disk_stalled"));
   });
   const std::string risk = describe_recovery_risk(region, present, absent);
   if (!accepts_data_loss) throw InputError("recovery needs --accept-data-loss.\n" + risk);

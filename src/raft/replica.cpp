@@ -306,7 +306,7 @@ std::pair<Term, std::uint64_t> Replica::get_last_position() const {
 bool Replica::is_disk_failing() const { return state_->member.storage.is_failing(); }
 
 bool Replica::is_disk_stalled() const {
-  return state_->member.storage.get_write_delay(state_->last_event_time) > 2 * sync_check_interval;
+  return state_->member.storage.is_stalled(state_->last_event_time);
 }
 
 bool Replica::is_data_lost() const { return state_->member.storage.is_data_lost(); }

@@ -14,6 +14,7 @@ namespace {
 
 /// A small write that tests a failing disk, so that retries do not encode the whole state.
 constexpr const char* probe_file_name = "raft.probe";
+constexpr Duration stalled_write_duration = 2 * sync_check_interval;
 
 }  // namespace
 
@@ -96,6 +97,8 @@ Time Storage::get_next_timer() const {
 void Storage::handle_write_result(std::uint64_t write_id, bool succeeded, Time now) {
   if (!in_flight_ || write_id != write_id_) return;
   const Watermark written = *std::exchange(in_flight_, std::nullopt);
+  if (const Duration duration = now - write_time_; duration > stalled_write_duration)
+    stall_end_ = now + duration;
   if (!succeeded) {
     if (!failing_) spdlog::warn("a write to {} failed; retrying until it succeeds", log_file_name);
     const bool replacement_failed = failing_ && !needs_probe_;
@@ -106,6 +109,10 @@ void Storage::handle_write_result(std::uint64_t write_id, bool succeeded, Time n
     durable_ = written;
     failing_ = false;
   }
+}
+
+bool Storage::is_stalled(Time now) const {
+  return in_flight_ && (now < stall_end_ || now - write_time_ > stalled_write_duration);
 }
 
 Storage::Watermark Storage::get_watermark() const {

@@ -24,8 +24,8 @@ class Storage {
   bool is_data_lost() const { return state_.data_lost || durable_.data_lost; }
   /// True from a failed write until the file has been replaced.
   bool is_failing() const { return failing_; }
-  /// Returns the age of the write that is in progress, or 0.
-  Duration get_write_delay(Time now) const { return in_flight_ ? now - write_time_ : Duration{}; }
+  /// True during a write that has lasted `stalled_write_duration`, or closely follows such a write.
+  bool is_stalled(Time now) const;
 
   void set_term(Term term) { state_.term = term; }
   void clear_data_lost() { state_.data_lost = false; }
@@ -64,6 +64,7 @@ class Storage {
   std::optional<Watermark> in_flight_;
   std::uint64_t write_id_ = 0;
   Time write_time_{};  ///< Of `in_flight_`.
+  Time stall_end_ = Time::min();
   Time next_write_time_;
   bool needs_replacement_ = false;
   bool needs_probe_ = false;

@@ -29,5 +29,20 @@ TEST_F(LogEntryTest, NewLeaderHandlesAReleaseWhileALayoutChangeIsUnapplied) {
   EXPECT_EQ(answer_layout_query(successor, {}).next_change().text(), "change");
 }
 
+// Launchers can adopt a change from before a recovery while another of its index is committing.
+TEST_F(LogEntryTest, LayoutChangeCanFollowAnOlderOneThanTheLogHas) {
+  ASSERT_EQ(request_answer(make_request(0, 1)).kind, AnswerKind::admitted);
+  Node& leader = *cluster.find_process(find_leader())->get_node();
+  for (const std::uint32_t index : {0, 1}) {
+    wire::LayoutQuery query;
+    query.set_change_count(index);
+    query.mutable_proposal()->set_index(index);
+    query.mutable_proposal()->set_text("change");
+    answer_layout_query(leader, query);
+    run_for(1s);
+    EXPECT_GT(answer_layout_query(leader, query).next_change().term(), 0) << index;
+  }
+}
+
 }  // namespace
 }  // namespace skylease::controller

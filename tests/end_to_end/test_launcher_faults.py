@@ -255,6 +255,18 @@ def test_backup_omits_the_disk_of_a_removed_replica(cluster, tmp_path):
         "controller-0", "controller-1", "controller-3"]
 
 
+def test_element_catalog_of_an_earlier_version_may_lack_an_applied_file(cluster, tmp_path):
+    path = cluster.directory / "cluster/element_catalog.json"
+    catalog = json.loads(path.read_text())
+    old_text = json.dumps({key: catalog[key] for key in ("catalog_ids", "file_digests")})
+    path.write_text(old_text)
+    cluster.run_command("apply", "--add-satellites", "--elements",
+                        write_ring(tmp_path / "ring.csv", 0.1, SATELLITE_COUNT + 1))
+    cluster.run_command("down")
+    path.write_text(old_text)
+    cluster.start_cluster()
+
+
 def test_up_recreates_deleted_directories(cluster):
     cluster.run_command("down")
     for name in ("logs", "segments"):

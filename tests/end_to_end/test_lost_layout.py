@@ -34,7 +34,7 @@ def test_layouts_converge_after_a_recovery_of_region_0(make_hosts):
     wait_for_equal_layouts(hosts, ["controller:0.0", "controller:0.2", "controller:0.3"])
 
 
-def test_running_machine_discards_a_lost_split_and_its_replicas(make_hosts):
+def test_running_machine_discards_a_lost_split_and_its_replicas(make_hosts, tmp_path):
     hosts = make_hosts(time.time() + 8)
     start_hosts(hosts)
     edge, stale = hosts["edge"], hosts["c"]
@@ -54,6 +54,7 @@ def test_running_machine_discards_a_lost_split_and_its_replicas(make_hosts):
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         run_without_waiting(stale, "up", *stale.up_arguments)
+        (tmp_path / "ring.csv").unlink()  # The restart must not need the input files.
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)

@@ -47,3 +47,19 @@ def test_recover_chooses_voters_that_can_write(cluster):
     cluster.wait_until_time(cluster.get_status()["time_s"] + 5)
     cluster.run_command("recover", "--region", 0, "--accept-data-loss")
     assert cluster.get_region()["leader"] in REPLICAS[1:]
+
+
+def test_drain_does_not_count_a_replica_between_two_slow_writes(cluster):
+    cluster.run_command("fault", "slow_disk", "controller:0.1", "sync_ms=8000")
+    client = cluster.connect_client()
+    for _ in range(2):
+        client.create_terminal(lat_deg=0, lon_deg=10)
+        cluster.wait_until_time(cluster.get_status()["time_s"] + 3)
+    cluster.read_error("drain", "controller:0.2", "--timeout-s", 5, expected_status=3)
+
+
+def test_recover_prefers_an_equal_log_to_one_on_a_stalled_disk(cluster):
+    cluster.run_command("fault", "slow_disk", REPLICAS[1], "sync_ms=60000")
+    cluster.run_command("fault", "kill", *REPLICAS[1:], "disk=empty", "duration_s=0")
+    cluster.wait_until_time(cluster.get_status()["time_s"] + 6)
+    cluster.run_command("recover", "--region", 0, "--accept-data-loss", "--timeout-s", 30)

@@ -21,10 +21,12 @@ struct ElementCatalog {
   CatalogIds catalog_ids;              ///< Of all files.
   std::set<std::string> file_digests;  ///< Of the catalogue numbers of each file.
   std::set<std::string> record_digests;
+  bool has_all_records = false;  ///< An earlier version recorded none.
 
   bool operator==(const ElementCatalog&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementCatalog, catalog_ids, file_digests, record_digests)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ElementCatalog, catalog_ids, file_digests,
+                                                record_digests, has_all_records)
 
 fs::path get_catalog_path(const ClusterDirectory& directory) {
   return directory.get_cluster_path() / "element_catalog.json";
@@ -87,16 +89,22 @@ void store_catalog(const ClusterDirectory& directory, const ElementCatalog& cata
   store_private_file(get_catalog_path(directory), nlohmann::json(catalog).dump());
 }
 
-/// `find_scenario_edit` accepts any record that is older than a satellite's stored orbits.
-std::optional<std::string> find_replaced_record(ElementCatalog catalog, const ElementFiles& files,
-                                                const Scenario& stored) {
-  // An `apply` on a full disk can have failed to record its files.
+/// An `apply` on a full disk can have failed to record its files.
+void add_stored_orbits(const Scenario& stored, ElementCatalog& catalog) {
   for (const Satellite& satellite : stored.satellites) {
     const Orbit& orbit =
         satellite.updates.empty() ? satellite.orbit : satellite.updates.back().orbit;
-    if (const auto* const elements = std::get_if<ElementSet>(&orbit))
+    if (const auto* const elements = std::get_if<ElementSet>(&orbit)) {
+      catalog.catalog_ids.insert(elements->catalog_id);
       catalog.record_digests.insert(compute_record_digest(*elements));
+    }
   }
+}
+
+/// `find_scenario_edit` accepts any record that is older than a satellite's stored orbits.
+std::optional<std::string> find_replaced_record(const ElementCatalog& catalog,
+                                                const ElementFiles& files, const Scenario& stored) {
+  if (!catalog.has_all_records) return std::nullopt;
   std::map<std::string, bool> has_known_record;  // By satellite name.
   for (const std::vector<ElementRecord>& records : files) {
     for (const ElementRecord& record : records) {
@@ -127,7 +135,7 @@ std::vector<fs::path> list_element_files(const fs::path& scenario_path) {
 }
 
 void create_element_catalog(const ClusterDirectory& directory, const fs::path& scenario_path) {
-  store_catalog(directory, add_files({}, read_element_files(scenario_path)));
+  store_catalog(directory, add_files({.has_all_records = true}, read_element_files(scenario_path)));
 }
 
 void extend_element_catalog(const ClusterDirectory& directory, const ElementFiles& files) {
@@ -144,8 +152,9 @@ std::optional<std::string> find_catalog_edit(const ClusterDirectory& directory,
   const bool has_updates = std::ranges::any_of(stored.satellites, [](const Satellite& satellite) {
     return !satellite.updates.empty() || satellite.revision > 0;
   });
-  const std::optional<ElementCatalog> catalog = read_catalog(directory);
+  std::optional<ElementCatalog> catalog = read_catalog(directory);
   if (!catalog || !has_updates) return std::nullopt;
+  add_stored_orbits(stored, *catalog);
   const ElementFiles files = read_element_files(scenario_path);
   if (auto edit = find_replaced_record(*catalog, files, stored)) return edit;
   if (has_all_files(*catalog, files)) return std::nullopt;

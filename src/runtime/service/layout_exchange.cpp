@@ -299,8 +299,10 @@ void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGos
   has_lost_changes_ |= gossip.has_shared_change() && shared.index() < get_change_count() &&
                        shared.term() != get_change(shared.index()).term() &&
                        gossip.last_term() > make_gossip().last_term();
-  // A recovered log can lack the changes that the launchers have.
-  if (gossip.query().has_proposal() && gossip.query().proposal().index() >= get_change_count()) {
+  // A recovered log can lack the changes that the launchers have, or have one that none has
+  // adopted.
+  if (gossip.query().has_proposal() && gossip.query().proposal().index() >= get_change_count() &&
+      gossip.query().proposal().previous_term() >= make_gossip().last_term()) {
     wire::LayoutQuery query = gossip.query();
     // A joining machine has only its wall clock. A later time would count as a scheduled change.
     if (host_index == HostChannel::unknown_index)
