@@ -217,6 +217,10 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
     return std::tuple(!replica.has_flag("disk_failing"), get_log_position(replica),
                       !replica.has_flag("disk_stalled"));
   });
+  // Only the first voter's log matters.
+  std::stable_partition(present.begin() + 1, present.end(), [](const NodeState& replica) {
+    return !replica.has_flag("disk_failing") && !replica.has_flag("disk_stalled");
+  });
   const std::string risk = describe_recovery_risk(region, present, absent);
   if (!accepts_data_loss) throw InputError("recovery needs --accept-data-loss.\n" + risk);
   fmt::print(stderr, "{}", risk);

@@ -58,8 +58,10 @@ def test_drain_does_not_count_a_replica_between_two_slow_writes(cluster):
     cluster.read_error("drain", "controller:0.2", "--timeout-s", 5, expected_status=3)
 
 
-def test_recover_prefers_an_equal_log_to_one_on_a_stalled_disk(cluster):
+# Without downtime, the stalled replica can have entries in memory that the third lacks.
+@pytest.mark.parametrize("downtime_s", [0, 2])
+def test_recover_prefers_an_equal_log_to_one_on_a_stalled_disk(cluster, downtime_s):
     cluster.run_command("fault", "slow_disk", REPLICAS[1], "sync_ms=60000")
-    cluster.run_command("fault", "kill", *REPLICAS[1:], "disk=empty", "duration_s=0")
-    cluster.wait_until_time(cluster.get_status()["time_s"] + 6)
+    cluster.run_command("fault", "kill", *REPLICAS[1:], "disk=empty", f"duration_s={downtime_s}")
+    cluster.wait_until_time(cluster.get_status()["time_s"] + downtime_s + 6)
     cluster.run_command("recover", "--region", 0, "--accept-data-loss", "--timeout-s", 30)
