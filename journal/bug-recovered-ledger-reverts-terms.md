@@ -6,8 +6,11 @@
 The missing invariant is that the newer of the two holds.
 
 **Fix.** A terminal whose terms are known to be current ignores an acknowledgement with other terms, and requests its own as a change. They are current after
-an acknowledgement in this process, or if the stored settings are newer than their copy.
+an acknowledgement in this process, or once the stored settings are verified. The first version required settings *newer* than their copy, and a tester showed
+the bug again by recovering only the serving region.
 
-**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused. A restarted host adopts older terms if its region's ledger lost the change but the region of its copy did not.
+**Cost.** An older directory now undoes a change of terms that was confirmed without a copy, even if a ledger has it.
+
+**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused. A restarted host adopts older terms if the region of its copy is silent when a recovered ledger answers.
 
 **Test.** `RevertedTermsTest`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.

@@ -135,10 +135,7 @@ void LedgerReconciler::queue_missing_copies(const wire::LedgerAnswer& answer) {
         std::ranges::find(answer.copies(), settings.user(), &wire::TerminalCopy::user);
     if (to_index(get_copy_region(network_, settings.user())) == answer.region() &&
         (copy == answer.copies().end() || copy->revision() < settings.revision())) {
-      const auto user = to_id<UserId>(settings.user());
-      writer_.queue_copy(user);
-      // The host is ahead of the regions, so a ledger can lack its terms too.
-      terminals_.confirm_terms(user);
+      writer_.queue_copy(to_id<UserId>(settings.user()));
     }
   }
 }

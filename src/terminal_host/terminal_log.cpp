@@ -178,9 +178,9 @@ wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserR
   const LogCopy backup = read_copy(disk, backup_name, users, records);
   auto contents = merge_records(records);
   if (!contents || may_have_newer_tail(primary, backup) || may_have_newer_tail(backup, primary)) {
-    const bool is_backup_newer = !disk.contains(primary_name) ||
-                                 backup.last_revision > primary.last_revision ||
-                                 may_have_newer_tail(backup, primary);
+    const bool is_backup_newer =
+        !disk.contains(primary_name) || may_have_newer_tail(backup, primary) ||
+        (backup.last_revision > primary.last_revision && !may_have_newer_tail(primary, backup));
     throw InputError(fmt::format("{} is damaged, and its other copy is missing, older or damaged",
                                  is_backup_newer ? backup_name : primary_name));
   }

@@ -132,6 +132,7 @@ void TerminalRecovery::verify_terminal(UserId user) {
   if (unverified_users_.erase(user) == 0) return;
   terminals_.resume_request(user);
   terminals_.resume_reports(user);
+  terminals_.confirm_terms(user);
 }
 
 void TerminalRecovery::resume_overdue_requests(Time now) {

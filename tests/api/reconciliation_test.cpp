@@ -109,8 +109,9 @@ TEST_F(ReconciliationTest, ChangeThatARestoredLedgerRefusesEndsNoAdmission) {
 class RevertedTermsTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(RevertedTermsTest, RepeatedRequestKeepsTermsThatTheLedgerLost) {
-  const std::uint32_t user = admit_terminal(west);
-  const auto backup = back_up_nodes(list_nodes(Role::controller));
+  const RegionId region{1};  // Region 0 keeps the terminal's current copy.
+  const std::uint32_t user = admit_terminal(get_region(west) == region ? west : east);
+  const auto backup = back_up_nodes(list_replicas(region));
   change_terminal(user, {make_request(300'000)});
   run_for(3s);
   restore_nodes(backup);
@@ -125,7 +126,7 @@ TEST_P(RevertedTermsTest, RepeatedRequestKeepsTermsThatTheLedgerLost) {
   }
   for (const Time end = cluster.get_time() + 8s; cluster.get_time() < end; run_for(20ms))
     ASSERT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);
-  EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, 300'000);
+  EXPECT_EQ(find_entry(region, user)->terms.min_rate_bps, 300'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(RunningOrRestartedHost, RevertedTermsTest, testing::Bool());
