@@ -12,6 +12,7 @@ tells a restarted host the highest revision that it has relayed. A disk with tha
 
 **Cost.** After a restart of the launcher, or from an older disk, listings get 503 until every region has had a leader. A terminal whose last move had not
 reached its ledger reports only once the region of its copy answers.
+An independent model tester showed that best-effort customers then get no grant, after a move just before `down`. That regression is open.
 
 **What remains.** Until it is rebuilt, an outdated minimum claims floors at its old position.
 
