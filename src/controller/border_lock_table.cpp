@@ -83,12 +83,10 @@ void BorderLockTable::handle_reply(Peer& peer, const wire::BorderLoads& message)
   Acquisition& acquisition = peer.acquisition;
   acquisition.reply_deadline.reset();
   acquisition.is_timed_out = false;
+  const bool is_receipt = reply.end_tile() == 0;
+  if (is_receipt || reply.request_id() != peer.request_id || peer.is_held()) return;
   // The parts of repeated grants complement each other.
-  if (reply.request_id() != peer.request_id || reply.first_tile() > acquisition.end_tile ||
-      reply.end_tile() <= acquisition.end_tile) {
-    return;
-  }
-  acquisition.end_tile = reply.end_tile();
+  acquisition.granted_tiles.add_range(reply.first_tile(), reply.end_tile());
   acquisition.min_revision = std::min(acquisition.min_revision, message.revision());
   if (peer.is_held()) peer.known_revision = acquisition.min_revision;
 }

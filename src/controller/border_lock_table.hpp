@@ -7,6 +7,7 @@
 #include <map>
 
 #include "controller/forecast_worker.hpp"
+#include "controller/tile_coverage.hpp"
 #include "forecast/borders.hpp"
 
 namespace skylease::controller {
@@ -33,8 +34,8 @@ class BorderLockTable {
  private:
   /// The state of this leader's request for one lock.
   struct Acquisition {
-    /// The grant has arrived for the tiles below this index.
-    std::uint32_t end_tile = 0;
+    /// The tiles of the grant's parts that have arrived.
+    TileCoverage granted_tiles;
     std::uint64_t min_revision = std::numeric_limits<std::uint64_t>::max();  ///< Of those parts.
     std::optional<Time> reply_deadline;
     Time next_request_time = Time::min();
@@ -42,7 +43,7 @@ class BorderLockTable {
   };
 
   struct Peer {
-    bool is_held() const { return acquisition.end_tile >= tile_count; }
+    bool is_held() const { return acquisition.granted_tiles.is_complete(); }
     bool allows_admissions() const { return is_held() || acquisition.is_timed_out; }
     /// Gives up the lock, and invalidates grants in transit.
     void reset_acquisition();

@@ -11,8 +11,7 @@ void LoadRecovery::add_inherited_user(const LedgerEntry& entry) {
 }
 
 void LoadRecovery::handle_border_loads(RegionId source, const wire::BorderLoads& message) {
-  std::uint32_t& end_tile = end_tiles_[source];
-  if (message.first_tile() <= end_tile) end_tile = std::max(end_tile, message.end_tile());
+  published_tiles_[source].add_range(message.first_tile(), message.end_tile());
 }
 
 void LoadRecovery::update_state(Epoch epoch, bool has_registered_users) {
@@ -38,7 +37,8 @@ bool LoadRecovery::request_foreign_loads(Epoch epoch) {
   for (std::size_t index = 0; index < environment_.network.regions.size(); ++index) {
     const auto id = to_id<RegionId>(index);
     const bool can_have_users = environment_.can_have_users(id, epoch);
-    if (id == environment_.region || !can_have_users || end_tiles_[id] >= tile_count) continue;
+    if (id == environment_.region || !can_have_users || published_tiles_[id].is_complete())
+      continue;
     is_complete = false;
     if (is_due) environment_.send_to_region(id, request);
   }

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "controller/environment.hpp"
+#include "controller/tile_coverage.hpp"
 #include "scheduler/planner.hpp"
 
 namespace skylease::controller {
@@ -36,8 +37,8 @@ class LoadRecovery {
   const Environment& environment_;
   const scheduler::Planner& planner_;
   std::deque<UserId> unreported_users_;
-  /// In this term, each region has published all of its tiles below this index.
-  std::map<RegionId, std::uint32_t> end_tiles_;
+  /// The tiles that each region has published in this term.
+  std::map<RegionId, TileCoverage> published_tiles_;
   std::optional<Epoch> deadline_epoch_;
   Epoch next_request_epoch_ = std::numeric_limits<Epoch>::min();
   bool has_own_loads_ = false;

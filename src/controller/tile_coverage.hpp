@@ -1,0 +1,30 @@
+// Reassembles the tile ranges of border loads that span several datagrams.
+#pragma once
+
+#include <algorithm>
+#include <set>
+
+#include "topology/tiles.hpp"
+
+namespace skylease::controller {
+
+/// Accepts ranges in any order, also overlapping ones.
+class TileCoverage {
+ public:
+  /// Adds the tiles [first_tile, end_tile).
+  void add_range(std::uint32_t first_tile, std::uint32_t end_tile) {
+    pending_ranges_.emplace(first_tile, end_tile);
+    while (!pending_ranges_.empty() && pending_ranges_.begin()->first <= end_tile_) {
+      end_tile_ = std::max(end_tile_, pending_ranges_.begin()->second);
+      pending_ranges_.erase(pending_ranges_.begin());
+    }
+  }
+
+  bool is_complete() const { return end_tile_ >= tile_count; }
+
+ private:
+  std::uint32_t end_tile_ = 0;  ///< The first missing tile.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> pending_ranges_;
+};
+
+}  // namespace skylease::controller
