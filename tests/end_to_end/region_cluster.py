@@ -22,11 +22,11 @@ area = {{ lat_deg = 0, lon_deg = {lon_deg}, radius_km = 30 }}
 
 
 @contextlib.contextmanager
-def start_regions(program, directory, longitudes_deg):
+def start_regions(program, directory, longitudes_deg, suffix=""):
     """Yields a cluster with one region per longitude, and its client."""
     scenario = directory / "regions.toml"
     scenario.write_text(NETWORK + "".join(POPULATION.format(index=index, lon_deg=lon_deg)
-                                          for index, lon_deg in enumerate(longitudes_deg)))
+                                          for index, lon_deg in enumerate(longitudes_deg)) + suffix)
     with Cluster(program, directory / "state", scenario) as cluster:
         cluster.start_cluster()
         yield cluster, cluster.connect_client()
