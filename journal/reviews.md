@@ -220,3 +220,27 @@ A model that wrote none of these changes read them.
 | Two regressions became orthogonal | Accepted: their originals stayed as known failures. But the orthogonal `departures_leave_spare_units_in_rain` was later deleted, and fails 2 of 3 seeds | It is an expected failure |
 | `convoy` lost most of its shortage | Rejected | `convoy-orthogonal` runs in CI. It passed two seeds, at 99.6% availability |
 | Seed 1 of all realistic classes was omitted | Rejected | `no-fault` and `several` pass and run again. `single` is an expected failure |
+
+## Review of test changes after `c713709`
+
+A model that wrote none of these changes read their diffs. It ran no test, and none of the corrections below is applied.
+
+| Change | Verdict | Open correction |
+|---|---|---|
+| `9e36843`: the late `apply` test was replaced | Accepted. After the same failed write, the old node and its replacement must both run, now without a repair of the disk | |
+| `Restart.RejectsAnInvalidRow` accepts an unknown region | Accepted. A lost split leaves such a row. The new test requires region 0 and the admission, and an invalid user still throws | |
+| `968db1a`: `FullAreaTest` allows 55 per area | Eased. After seed 2 failed, its limit rose from 2 to 3 further admissions, and each one that the first fill lacks adds another. It is stricter only for an area that starts with 54 or more. A roamer that has the large minimum only outside coverage is no longer counted | Fill the remainder with small minimums and allow no admission, or keep the limit of 2 as an expected failure. Count roamers outside coverage |
+| `968db1a`: `test_customers.py` sums over the parts of a region | Accepted. The counts are exact, and splits are enabled again | |
+| `968db1a`: it repeats a creation until one reaches the new host | Eased. The first creation had to reach it. The cause of the failure, a slow host, was inferred from the code | Wait until all hosts answer, then assert on one creation |
+| `968db1a`: `token_test.cpp` requests priority 2 | Accepted. No assertion changed, and the old input acknowledged one sequence with two priorities | |
+| `968db1a`: the overfill test runs in virtual time | Partly eased. It checks one user's tile and rank every 20 ms, which is stricter, but no longer counts the area's admissions | Assert that their count does not grow |
+| `b65c3ad`: `idle_coverage_return` and the acknowledged `max_links` | Accepted. They count less, but the promise needs another link, and a user cannot use capacity beyond its link limit | |
+| `b65c3ad`: `coverage_return_in_shortage` | Outside the promise too, but wider than its reason: one epoch with a suspension or without a spare unit in the first 2 s excuses a wait of any length | Restart the 2 s when a unit is spare |
+| `b65c3ad`: `--gateways` | Too wide. A gateway counts as failed if its cut names any satellite, so cutting all gateways from one satellite excuses every access node | Compute the outages per access node |
+
+An independent model tester reviewed two changes of `src/checker`. A second reading of their diffs agrees.
+
+| Change | Verdict | Open correction |
+|---|---|---|
+| `8eb2961`: first units of later arrivals have precedence | Eased. The rule is right, but `add_first_units` infers one on every granted beam for 2 s after any drop, also for a fully served user. That can hide an `overcommit` (read, not observed). Both checkers gave equal counts on 539 simulated histories, of which none had an `overcommit` | For later arrivals, count only units that `FloorRecord::is_first_unit` confirms |
+| `bdb328c`: no row is judged by terms outside its window | Accepted, with two gaps. With a sequence above 1, `max_links` is unchecked until 0.5 s after the user's first row in a later window. A grant received before the window skips the entitlement check, which nothing makes if the previous window is missing, or with `--at` | List both under "Not checked" in `docs/history.md` |
