@@ -13,3 +13,12 @@ All three make it count less, and their author had read `src/checker`.
 **Rejected.** A restarted terminal could claim a first unit. That outranks every floor, so a host's idle users would preempt minimums.
 
 **Failed attempt.** Taking every unit beyond the minimums as spare left 1,083 of 3,145 cases in `single` 3100009, where other best-effort users held one each.
+
+## Two of those corrections excused too much
+
+**Found by** a model reviewer.
+
+| Excuse | Correction | Test |
+|---|---|---|
+| One epoch of shortage after a return of coverage excused a wait of any length | The 2 s restart when a unit is spare | `test_returning_user_is_owed_a_unit_two_seconds_after_a_shortage` |
+| With `--gateways`, cutting all gateways from one satellite excused every access node, and so did a node's own cut from one gateway excuse that node | Outages are computed per access node | `test_cut_from_all_gateways_excuses_only_its_access_nodes`, `test_cut_from_one_of_two_gateways_excuses_nothing` |

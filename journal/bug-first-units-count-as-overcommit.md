@@ -12,3 +12,12 @@ the checker left out all of their units, including the one that the restore prom
 **Test.** `DisplacementTest.PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit`. It also shows that a unit without a lost link, or a second unit, still counts.
 
 **Not explained.** `convoy` with seed 70913 already passed before this change, so its violation could not be traced. `no-fault` 1100128 has [another cause](bug-confirmation-blocks-a-replacement.md).
+
+## Inferred first units hid violations
+
+**Found by** a model reviewer of that fix. The checker inferred a first unit on every granted beam for 2 s after any lost link, also for a fully served minimum.
+Such units could fill a beam on paper, and so excuse an `overcommit` or a `displaced_minimum`.
+
+**Fix.** For `overcommit`, a first unit counts only if the access node recorded it in `floors`. For `preemption`, a served minimum's grant of several units contains none.
+
+**Tests.** The test above, and `DisplacementTest.FloorOfAServedMinimumContainsNoFirstUnit`.

@@ -311,6 +311,14 @@ TEST_F(DisplacementTest, OnlyTheUnitOfAUserThatLostALinkFillsTheBeam) {
   EXPECT_EQ(count_exemptions(), (Counts{{"preemption", 1}}));
 }
 
+TEST_F(DisplacementTest, FloorOfAServedMinimumContainsNoFirstUnit) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_successor(units_per_beam - min_rate_units, 1s);
+  add_link(1, cell_c, 1s, 9900ms, LinkEndReason::map_timeout);
+  EXPECT_EQ(count_violations(), one_displacement);
+}
+
 TEST_F(DisplacementTest, PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit) {
   constexpr int unit_count = units_per_beam - min_rate_units;
   revoke_grant();
@@ -322,6 +330,10 @@ TEST_F(DisplacementTest, PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit) 
   add_grant(2, cell_a, {100, 103}, 0, unit_count);
   EXPECT_EQ(count_violations()["overcommit"], 1);
   add_link(1, cell_c, 3s, 9900ms, LinkEndReason::map_timeout);
+  EXPECT_EQ(count_violations()["overcommit"], 1) << "cell A recorded no first unit";
+  floors = {{100, UserId{1}, AccessNodeId{cell_a}, 1, 0, granted_cqi, false}};
+  EXPECT_EQ(count_violations()["overcommit"], 1) << "the recorded floor is that of a minimum";
+  floors[0].is_first_unit = true;
   EXPECT_EQ(count_violations()["overcommit"], 0);
   grants.pop_back();
   add_grant(2, cell_a, {100, 103}, 0, unit_count - 1);

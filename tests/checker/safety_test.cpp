@@ -199,6 +199,27 @@ TEST_F(SafetyTest, TimeoutOfAReplacingRequestLeavesTheAdmissionUndecided) {
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
 }
 
+TEST_F(SafetyTest, RefusalOfAReplacedRequestLeavesTheAdmissionUndecided) {
+  add_grant(3, cell_b, {298, end_epoch});
+  add_event(3, 29s, request, 2);
+  add_event(3, 29'050ms, request, 3);
+  add_event(3, 29'100ms, refused, 2);
+  EXPECT_EQ(count_violations(), Counts{});
+}
+
+TEST_F(SafetyTest, RefusalAfterAReleaseDecidesNoEarlierRequest) {
+  add_event(3, 20s, request, 1);
+  add_event(3, 22s, refused, 1);
+  admissions.back().reason = AdmissionReason::commit_timeout;
+  add_grant(3, cell_b, {225, 232});
+  add_event(3, 23s, released, 2);
+  add_event(3, 24s, request, 3);
+  add_event(3, 24'100ms, refused, 3);
+  EXPECT_EQ(count_violations(), Counts{});
+  admissions[admissions.size() - 4].reason = AdmissionReason::no_capacity;
+  EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
+}
+
 TEST_F(SafetyTest, NewAdmissionThatDisplacesAMinimumIsAnOvercommit) {
   grants.front().end_epoch = 103;
   add_grant(0, cell_a, {100, 100}, 0, 0);

@@ -53,19 +53,28 @@ def is_idle(timeline, epochs):
     return not (timeline.min_rate_bps[epochs].any() or has_demand)
 
 
-def find_return_exemption(timeline, loads, return_epoch):
-    """A drop that leaves no usable node is outside the promise, and earns no first unit."""
-    epochs = slice(return_epoch, return_epoch + RESTORE_EPOCHS + 1)
-    if is_idle(timeline, epochs):
-        return "idle_coverage_return"
+def find_epochs_with_room(timeline, loads, start, end):
+    """Masks the epochs of [`start`, `end`) in which a returning user could get a unit."""
     has_room = timeline.make_array()
     for beam, unit_rates_bps in timeline.unit_rates_bps.items():
-        if unit_rates_bps[epochs].any():
+        if unit_rates_bps[start:end].any():
             has_room |= (unit_rates_bps > 0) & (loads.get_unshared_units(beam) > 0)
     # `unserved_minimum` judges a suspension.
-    if timeline.suspended[epochs].any() or not has_room[epochs].all():
-        return "coverage_return_in_shortage"
-    return None
+    return has_room & ~timeline.suspended
+
+
+def find_return_exemption(timeline, loads, start, end):
+    """A drop that leaves no usable node is outside the promise, and earns no first unit.
+
+    The user waits in epochs [`start`, `end`). Its 2 s restart whenever a unit becomes spare.
+    """
+    if is_idle(timeline, slice(start, start + RESTORE_EPOCHS + 1)):
+        return "idle_coverage_return"
+    has_room = find_epochs_with_room(timeline, loads, start, end)
+    for first, _ in find_long_runs(has_room[start:end], RESTORE_EPOCHS):
+        if not is_idle(timeline, slice(start + first, start + first + RESTORE_EPOCHS + 1)):
+            return None
+    return "coverage_return_in_shortage"
 
 
 def find_idle_exemption(timeline, network, link, drop_ms):

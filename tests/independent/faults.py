@@ -17,17 +17,30 @@ def get_fault_epochs(fault, extension_ms=0):
     return slice(get_epoch(fault.start_ms), get_next_epoch(fault.end_ms + extension_ms))
 
 
-def keeps_gateways(fault):
-    return isinstance(fault.peers, str) and "gateway:" not in fault.peers
+def keeps_gateways(fault, gateway_count):
+    """With `gateway_count`, `find_gateway_outages` judges the cuts from single gateways."""
+    return isinstance(fault.peers, str) and (gateway_count or "gateway:" not in fault.peers)
 
 
-def find_gateway_outages(faults, gateway_count):
-    """Yields faults that cover the times at which all of `gateway_count` gateways have failed."""
-    failures = [
-        fault for fault in faults.itertuples()
-        if fault.node.startswith("gateway:") and fault.action in ISOLATING_ACTIONS
-        and (not isinstance(fault.peers, str) or "satellite:" in fault.peers)
-    ]
+def list_peers(fault):
+    """Returns the names of the peers of a partial cut, and None for any other fault."""
+    return fault.peers.split(";") if isinstance(fault.peers, str) else None
+
+
+def list_gateway_failures(faults, node_name):
+    """Returns the faults between access node `node_name` and a gateway, named after the gateway."""
+    failures = []
+    for fault in faults:
+        peers = list_peers(fault)
+        if fault.node.startswith("gateway:") and (peers is None or node_name in peers):
+            failures.append(fault)
+        elif fault.node == node_name and peers:
+            failures += [fault._replace(node=peer) for peer in peers if peer.startswith("gateway:")]
+    return failures
+
+
+def find_gateway_outages(failures, gateway_count):
+    """Yields faults that cover the times at which `failures` hit all `gateway_count` gateways."""
     times_ms = sorted({time_ms for fault in failures for time_ms in (fault.start_ms, fault.end_ms)
                        if np.isfinite(time_ms)})
     for start_ms, end_ms in pairwise([*times_ms, np.nan]):
@@ -47,13 +60,10 @@ class Network:
         nodes = iterate_rows(history.access_nodes, "access_node", "kind", "name")
         indexes = {f"{kind}:{name}": index for index, kind, name in nodes}
         self.controller_cuts = defaultdict(list)  # By access node.
-        gateway_outages = list(find_gateway_outages(history.faults, gateway_count))
-        has_gateway = self.make_mask()
-        for outage in gateway_outages:
-            has_gateway[get_fault_epochs(outage)] = False
-        self.running_epochs = defaultdict(has_gateway.copy)  # It runs and reaches a gateway.
-        # Those that make the access node unusable.
-        self.node_faults = defaultdict(gateway_outages.copy)
+        self.running_epochs = defaultdict(self.make_mask)  # It runs and reaches a gateway.
+        self.node_faults = defaultdict(list)  # Those that make the access node unusable.
+        if gateway_count:
+            self.add_gateway_outages(history.faults, indexes, gateway_count)
         self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica can vote.
         for fault in history.faults.itertuples():
             node = indexes.get(fault.node)
@@ -61,13 +71,26 @@ class Network:
                 if fault.action in ISOLATING_ACTIONS + ["full_disk"]:
                     epochs = get_fault_epochs(fault, REPLICA_RECOVERY_MS * (fault.action == "kill"))
                     self.replica_epochs[fault.node][epochs] = False
-            elif node is not None and keeps_gateways(fault):
+            elif node is not None and keeps_gateways(fault, gateway_count):
                 self.controller_cuts[node].append(fault)
             elif node is not None and fault.action in ISOLATING_ACTIONS:
-                self.node_faults[node].append(fault)
-                self.running_epochs[node][get_fault_epochs(fault)] = False
+                self.add_node_fault(node, fault)
         self.get_quorum_epochs = cache(self.compute_quorum_epochs)
         self.get_term_epochs = cache(self.compute_term_epochs)
+
+    def add_node_fault(self, node, fault):
+        self.node_faults[node].append(fault)
+        self.running_epochs[node][get_fault_epochs(fault)] = False
+
+    def add_gateway_outages(self, faults, indexes, gateway_count):
+        """`indexes` maps the name of each access node to its index."""
+        faults = [
+            fault for fault in faults[faults.action.isin(ISOLATING_ACTIONS)].itertuples()
+            if fault.node.startswith("gateway:") or "gateway:" in str(fault.peers)
+        ]
+        for name, node in indexes.items():
+            for outage in find_gateway_outages(list_gateway_failures(faults, name), gateway_count):
+                self.add_node_fault(node, outage)
 
     def make_mask(self):
         return np.ones(self.epoch_count, bool)

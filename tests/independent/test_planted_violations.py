@@ -206,6 +206,26 @@ def test_no_service_is_owed_while_all_gateways_have_failed(run, excess):
     run.assert_counters("unserved_minimum", "displaced_minimum", is_broken=excess)
 
 
+@pytest.mark.parametrize("cuts_gateways", [False, True])
+@pytest.mark.parametrize("node_count", [1, 4])
+def test_cut_from_all_gateways_excuses_only_its_access_nodes(run, cuts_gateways, node_count):
+    run.parameters.gateway_count = 2
+    names = ["satellite:2", "satellite:0", "satellite:1", "cell:3"][:node_count]
+    sides = ["gateway:a", "gateway:b"], names
+    nodes, peers = sides if cuts_gateways else reversed(sides)
+    for node in nodes:
+        run.add_fault(node, 5000, 9000, "cut", ";".join(peers))
+    run.displace_minimum(40)
+    run.assert_counters("unserved_minimum", "displaced_minimum", is_broken=node_count == 1)
+
+
+def test_cut_from_one_of_two_gateways_excuses_nothing(run):
+    run.parameters.gateway_count = 2
+    run.add_fault("satellite:0", 5000, 9000, "cut", "gateway:a")
+    run.displace_minimum(1)
+    run.assert_counters("displaced_minimum")
+
+
 def interrupt_coverage(run, node_count):
     for row in run.coverage[4 * BEST_EFFORT_USER:][:node_count]:
         run.coverage.append(row | dict(start_ms=8000))
@@ -222,13 +242,24 @@ def test_only_an_idle_user_without_an_alternative_needs_no_grant(run, has_demand
                         exemption="idle_coverage_return")
 
 
-def test_returning_user_is_owed_a_unit_that_no_minimum_needs(run, excess):
+def plant_return_in_shortage(run, unit_count, end_epoch):
     interrupt_coverage(run, 4)
     standby_coverage = run.coverage[4 * BEST_EFFORT_USER + 1]
     run.keep_one_satellite()
     run.coverage.append(standby_coverage)
-    run.add_second_minimum(5500, 6000 - excess, END_EPOCH, start_epoch=55)
+    run.add_second_minimum(5500, unit_count, end_epoch, start_epoch=55)
     run.grants[-1]["first_unit"] = 4000
+
+
+def test_returning_user_is_owed_a_unit_that_no_minimum_needs(run, excess):
+    plant_return_in_shortage(run, 6000 - excess, END_EPOCH)
+    run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
+
+
+def test_returning_user_is_owed_a_unit_two_seconds_after_a_shortage(run, excess):
+    plant_return_in_shortage(run, 6000, 120)
+    run.add_event(NEW_USER, 12_000, "released", sequence=2)
+    run.add_grant(BEST_EFFORT_USER, 140 + excess, first_unit=4000)
     run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
 
 

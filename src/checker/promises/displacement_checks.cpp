@@ -178,12 +178,19 @@ std::optional<Exemption> find_exemption(const UserTimeline& user,
   return std::nullopt;
 }
 
-/// Whether `row` may preempt `rank`. Of the sorted `excluded_users`, only the first units may.
-bool has_precedence(const HeldUnits& row, const Rank& rank,
-                    std::span<const UserId> excluded_users) {
-  return row.rank.user != rank.user && row.rank.is_higher_than(rank) &&
-         (row.rank.priority == first_unit_priority ||
-          !std::ranges::binary_search(excluded_users, row.rank.user));
+/// Restricts the rows that can explain a displacement without a later arrival. Both are sorted.
+struct PrecedenceFilter {
+  std::vector<UserId> later_users;       ///< Their minimums do not count.
+  std::vector<UserId> first_unit_users;  ///< The access node recorded only these first units.
+};
+
+/// Whether `row` may preempt `rank`. `filter` can be null.
+bool has_precedence(const HeldUnits& row, const Rank& rank, const PrecedenceFilter* filter) {
+  if (row.rank.user == rank.user || !row.rank.is_higher_than(rank)) return false;
+  if (!filter) return true;
+  return row.rank.priority == first_unit_priority
+             ? std::ranges::binary_search(filter->first_unit_users, row.rank.user)
+             : !std::ranges::binary_search(filter->later_users, row.rank.user);
 }
 
 /// The most units that higher ranks and first units hold at once.
@@ -279,15 +286,14 @@ class DisplacementCheck {
     return std::ranges::equal_range(held_by_window_[key], beam, {}, &HeldUnits::beam);
   }
 
-  /// `excluded_users` is sorted.
   Occupancy find_occupancy(const Displacement& displacement, BeamId beam, EpochSpan epochs,
-                           std::span<const UserId> excluded_users = {}) {
+                           const PrecedenceFilter* filter = nullptr) {
     EpochVector<int> counts(epochs);
     for (Epoch epoch = epochs.start; epoch < epochs.end; epoch = get_window(epoch).end) {
       const EpochSpan part = epochs.clip_to(get_window(epoch));
       for (const HeldUnits& row : load_held_units(beam, epoch)) {
         const EpochSpan overlap = row.epochs.clip_to(part);
-        if (!overlap.is_empty() && has_precedence(row, displacement.rank, excluded_users)) {
+        if (!overlap.is_empty() && has_precedence(row, displacement.rank, filter)) {
           counts.add_value(overlap, row.unit_count);
         }
       }
@@ -298,9 +304,9 @@ class DisplacementCheck {
 
   /// Returns the units of higher ranks and first units in the first epoch of `displacement`, with
   /// the floors that their terminals could not record. Returns 0 if those floors do not fit beside
-  /// the recorded ones. `excluded_users` is sorted.
+  /// the recorded ones.
   int count_announced_units(const Displacement& displacement, BeamId beam,
-                            std::span<const UserId> excluded_users = {}) {
+                            const PrecedenceFilter* filter = nullptr) {
     const Epoch epoch = displacement.epochs.start;
     struct UnitCounts {
       int total = 0;
@@ -312,7 +318,7 @@ class DisplacementCheck {
         if (!row.epochs.contains(epoch)) continue;
         UnitCounts& counts = counts_by_user[row.rank.user];
         counts.total = std::max(counts.total, row.unit_count);
-        if (has_precedence(row, displacement.rank, excluded_users))
+        if (has_precedence(row, displacement.rank, filter))
           counts.of_higher_rank = std::max(counts.of_higher_rank, row.unit_count);
       }
     };
@@ -342,12 +348,13 @@ class DisplacementCheck {
     EpochVector<int> earlier_counts(epochs);
     EpochVector<int> later_counts(epochs);
     std::vector<const NeededUnits*> first_grants;
-    std::vector<UserId> later_users;
+    PrecedenceFilter filter{.first_unit_users =
+                                unobserved_.list_first_unit_users(lost.beam, epoch)};
     for (const NeededUnits& row : usage.get_rows()) {
       const bool is_later = row.arrival_epoch > arrival_epoch && row.rank.priority <= rank.priority;
       if (is_later && (row.arrival_epoch <= epoch || row.rank.is_higher_than(rank)) &&
           !row.epochs.clip_to({epoch, epoch + restore_timeout_epochs}).is_empty()) {
-        later_users.push_back(row.rank.user);
+        filter.later_users.push_back(row.rank.user);
       }
       if (row.epochs.clip_to(epochs).is_empty() || row.rank.user == rank.user) continue;
       (is_later ? later_counts : earlier_counts).add_value(row.epochs, row.unit_count);
@@ -355,7 +362,7 @@ class DisplacementCheck {
         first_grants.push_back(&row);
     }
     // Earlier arrivals also leave no room with floors that they hold ahead of a handover.
-    if (find_occupancy(displacement, lost.beam, {epoch, epoch + 1}, later_users).unit_count +
+    if (find_occupancy(displacement, lost.beam, {epoch, epoch + 1}, &filter).unit_count +
             lost.unit_count >
         units_per_beam) {
       return std::nullopt;
@@ -366,7 +373,7 @@ class DisplacementCheck {
           earlier_counts.begin(), earlier_counts.begin() + (row->epochs.start - epochs.start) + 1);
       const int remaining_count = units_per_beam - earlier_count - lost.unit_count;
       if (remaining_count >= 0 && remaining_count < later_counts[row->epochs.start] &&
-          count_announced_units(displacement, lost.beam, later_users) + lost.unit_count <=
+          count_announced_units(displacement, lost.beam, &filter) + lost.unit_count <=
               units_per_beam)
         return *row;
     }

@@ -39,7 +39,9 @@ void add_first_units(const UserTimeline& user, const std::vector<LinkDrop>& drop
   if (recovery.is_empty()) return;
   boost::container::flat_map<BeamId, EpochSet> epochs_by_beam;
   for (const GrantRecord& grant : user.records.grants) {
-    const EpochSet epochs = EpochSet(get_announced_epochs(user.context, grant)) & recovery;
+    EpochSet epochs = EpochSet(get_announced_epochs(user.context, grant)) & recovery;
+    // A user has one floor per access node, so that of a served minimum is no first unit.
+    if (grant.units.unit_count > 1) epochs = epochs - (user.guaranteed & user.served);
     if (!epochs.is_empty()) epochs_by_beam[get_beam(grant)] |= epochs;
   }
   const Rank rank{.user = user.id, .priority = first_unit_priority};

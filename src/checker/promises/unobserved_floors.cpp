@@ -129,4 +129,15 @@ std::vector<HeldUnits> UnobservedFloors::list_floors(BeamId beam, Epoch epoch) {
   return floors;
 }
 
+std::vector<UserId> UnobservedFloors::list_first_unit_users(BeamId beam, Epoch epoch) {
+  load_window(beam.node, epoch);
+  std::vector<UserId> users;
+  for (const FloorRecord& row :
+       std::ranges::equal_range(window_rows_, epoch, {}, &FloorRecord::epoch)) {
+    if (row.beam == beam.index && row.is_first_unit) users.push_back(row.user);
+  }
+  std::ranges::sort(users);
+  return users;
+}
+
 }  // namespace skylease::checker

@@ -30,6 +30,9 @@ class UnobservedFloors {
 
   /// Returns the floors of `beam` whose terminals have a gap in `epoch`, if that map preempted.
   std::vector<HeldUnits> list_floors(BeamId beam, Epoch epoch);
+  /// Returns the users, ascending, that have a first unit on `beam` in `epoch`, if that map
+  /// preempted.
+  std::vector<UserId> list_first_unit_users(BeamId beam, Epoch epoch);
 
  private:
   void load_window(AccessNodeId node, Epoch epoch);
