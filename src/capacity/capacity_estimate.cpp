@@ -130,13 +130,14 @@ std::vector<Request> list_requests(const World& world, const Network& network,
     const UserProfile profile = world.get_user(user);
     const Vec3 position = world.get_position(user, get_epoch(profile.arrival));
     // As in the ledger, the loss is quantized and excludes rain.
-    const AdmissionLoad load{get_tile(position), schedule.front().terms,
-                             round_up_loss(profile.shadowing_db)};
-    requests.push_back(
-        {.arrival = profile.arrival,
-         .user = user,
-         .load = profile.is_moving ? load : cells.assign_cell(load, to_lat_lon(position)),
-         .changes = {schedule.begin() + 1, schedule.end()}});
+    const AdmissionLoad load{.tile = get_tile(position),
+                             .terms = schedule.front().terms,
+                             .loss_db = round_up_loss(profile.shadowing_db),
+                             .is_moving = profile.is_moving};
+    requests.push_back({.arrival = profile.arrival,
+                        .user = user,
+                        .load = cells.assign_cell(load, to_lat_lon(position)),
+                        .changes = {schedule.begin() + 1, schedule.end()}});
     for (const TimedTerms& entry : schedule)
       requests.back().peak_rate_bps =
           std::max(requests.back().peak_rate_bps, entry.terms.min_rate_bps);

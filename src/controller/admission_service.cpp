@@ -51,7 +51,7 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   if (early_users_.erase(entry.user) > 0 && keeps_state) unregistered_users_.push_back(entry.user);
   if (keeps_state) changes_.apply_terms(entry);
   if (keeps_state && user->report_version == 0) relocate_user(entry);
-  if (keeps_state && user->tile != entry.tile) locations_.mark_moved(entry.user);
+  if (keeps_state) locations_.handle_change(entry.make_report(), *user);
   if (!keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
   if (entry.is_served()) recovery_.add_inherited_user(entry);
@@ -135,13 +135,12 @@ void AdmissionService::register_load(UserId id) {
 
 void AdmissionService::update_load(UserId id) {
   if (const scheduler::UserState* user = planner_.find_user(id))
-    loads_.update_user(id, user->tile, user->satellite_loss_db);
+    loads_.update_user(make_location_report(*user));
 }
 
 void AdmissionService::relocate_user(const LedgerEntry& entry) {
   planner_.relocate_user(entry.make_report());
   update_load(entry.user);
-  loads_.update_cell(entry);
 }
 
 void AdmissionService::send_redirect(const LedgerEntry& entry, std::uint32_t sequence,
@@ -338,11 +337,17 @@ void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t 
   const scheduler::UserState& user = *planner_.find_user(report.user);
   if (version <= user.report_version) return;
   if (user.has_minimum()) ranks_.handle_report(report, epoch_);
-  if (report.tile != user.tile || report.moving != user.moving) locations_.mark_moved(user.id);
-  const bool changes_load =
-      report.tile != user.tile || report.satellite_loss_db != user.satellite_loss_db;
+  const TerminalReport previous = make_location_report(user);
   planner_.apply_report(report, version, node);
-  if (changes_load) update_load(user.id);
+  if (report.tile != previous.tile || report.satellite_loss_db != previous.satellite_loss_db) {
+    loads_.update_user(report);
+  } else if (report.moving || previous.moving || report.lat_deg != previous.lat_deg ||
+             report.lon_deg != previous.lon_deg) {
+    loads_.update_position(report);
+  } else {
+    return;
+  }
+  locations_.handle_change(previous, user);
 }
 
 void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t version,
@@ -402,7 +407,6 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     // A user has no load that a report could move while the forecast evaluates its increase.
     update_load(entry.user);
   }
-  if (proposal.is_change || proposal.is_location_update) loads_.update_cell(entry);
   ranks_.handle_commit(entry.user);
   if (proposal.is_location_update) return;
   const bool is_review =

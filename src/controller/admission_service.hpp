@@ -89,7 +89,7 @@ class AdmissionService {
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   /// Moves a planned user to the location of `entry`, which is newer than the planner's.
   void relocate_user(const LedgerEntry& entry);
-  /// Charges a planned user at the planner's tile.
+  /// Charges a planned user at the planner's location.
   void update_load(UserId id);
   /// Queues a new admission or an increase for the forecast, or passes it to the tile's owner.
   void start_evaluation(Proposal proposal, const ServiceTerms& terms);
@@ -130,7 +130,7 @@ class AdmissionService {
   Random random_;
   RankReviewer ranks_{environment_, loads_, proposals_};
   ChangeService changes_{environment_, planner_, loads_, proposals_};
-  LocationRecorder locations_{environment_, planner_, proposals_, transfers_, ranks_};
+  LocationRecorder locations_{environment_, planner_, loads_, proposals_, transfers_, ranks_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;

@@ -246,7 +246,7 @@ void Leadership::begin_epoch(Epoch epoch) {
   record_.missed = epoch > epoch_ + 1;
   epoch_ = epoch;
   planner_.begin_epoch(epoch);
-  loads_.reassign_cells(environment_.ledger, epoch, environment_.get_limits());
+  loads_.reassign_cells(environment_.ledger, planner_, epoch, environment_.get_limits());
   admissions_.begin_epoch(epoch);
   transfers_.begin_epoch(epoch);
   if (users_loaded_) sweeper_.begin_epoch(epoch);

@@ -4,6 +4,16 @@ namespace skylease::controller {
 
 using Kind = ForecastCommand::Kind;
 
+TerminalReport make_location_report(const scheduler::UserState& user) {
+  return {.user = user.id,
+          .tile = user.tile,
+          .lat_deg = user.lat_deg,
+          .lon_deg = user.lon_deg,
+          .satellite_loss_db = user.satellite_loss_db,
+          .cell_loss_db = user.cell_loss_db,
+          .moving = user.moving};
+}
+
 LoadRegistry::LoadRegistry(const Environment& environment, ForecastWorker& forecast)
     : forecast_(forecast), cells_(environment.network) {
   for (const TileSubscribers& entry : environment.network.subscribers) {
@@ -18,13 +28,24 @@ void LoadRegistry::mark_populated(TileId tile) {
   is_group_populated_.set(group);
 }
 
-AdmissionLoad LoadRegistry::make_load(const LedgerEntry& entry) {
-  const AdmissionLoad load{entry.tile, entry.terms, entry.loss_db};
-  return entry.moving ? load : cells_.assign_cell(load, {entry.lat_deg, entry.lon_deg});
+AdmissionLoad LoadRegistry::make_load(const TerminalReport& location, const ServiceTerms& terms,
+                                      float loss_db) {
+  return cells_.assign_cell({.tile = location.tile,
+                             .terms = terms,
+                             .loss_db = loss_db,
+                             .rain_loss_db = location.satellite_loss_db - loss_db,
+                             .is_moving = location.moving},
+                            {location.lat_deg, location.lon_deg});
+}
+
+bool LoadRegistry::have_same_cells(const TerminalReport& first, const TerminalReport& second) {
+  const AdmissionLoad first_load = make_load(first, {}, 0);
+  const AdmissionLoad second_load = make_load(second, {}, 0);
+  return first_load.cell == second_load.cell && first_load.backup_cell == second_load.backup_cell;
 }
 
 void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_loss_db) {
-  AdmissionLoad load = make_load(entry);
+  AdmissionLoad load = make_load(entry.make_report(), entry.terms, entry.loss_db);
   load.rain_loss_db = satellite_loss_db - load.loss_db;
   ForecastCommand command{Kind::admit, entry.user, load};
   if (loads_.contains(entry.user)) {
@@ -53,23 +74,25 @@ std::optional<ForecastCommand> LoadRegistry::take_verdict() {
 
 void LoadRegistry::add_user(const LedgerEntry& entry) {
   if (loads_.contains(entry.user)) return;
-  const AdmissionLoad load = make_load(entry);
+  const AdmissionLoad load = make_load(entry.make_report(), entry.terms, entry.loss_db);
   loads_.insert_value(entry.user, load);
   push_command(Kind::add, entry.user, load);
   mark_populated(load.tile);
 }
 
-void LoadRegistry::update_user(UserId user, TileId tile, float satellite_loss_db) {
-  if (!loads_.contains(user)) return;
-  AdmissionLoad& load = loads_.get_value(user);
-  const float rain_loss_db = satellite_loss_db - load.loss_db;
-  if (load.tile == tile && load.rain_loss_db == rain_loss_db) return;
-  push_command(Kind::remove, user, load);
-  if (load.tile != tile) load.cell.reset();
-  load.tile = tile;
-  load.rain_loss_db = rain_loss_db;
-  push_command(Kind::add, user, load);
+void LoadRegistry::update_user(const TerminalReport& location) {
+  if (!loads_.contains(location.user)) return;
+  AdmissionLoad& load = loads_.get_value(location.user);
+  const AdmissionLoad located = make_load(location, load.terms, load.loss_db);
+  if (located == load) return;
+  push_command(Kind::remove, location.user, load);
+  load = located;
+  push_command(Kind::add, location.user, load);
   mark_populated(load.tile);
+}
+
+void LoadRegistry::update_position(const TerminalReport& location) {
+  if (find_tile(location.user) == location.tile) update_user(location);
 }
 
 void LoadRegistry::change_terms(UserId user, const ServiceTerms& terms) {
@@ -84,29 +107,15 @@ void LoadRegistry::remove_user(UserId user) {
   if (loads_.contains(user)) push_command(Kind::remove, user, loads_.take_value(user));
 }
 
-void LoadRegistry::reassign_cells(const Ledger& ledger, Epoch epoch, const LoadLimits& limits) {
+void LoadRegistry::reassign_cells(const Ledger& ledger, const scheduler::Planner& planner,
+                                  Epoch epoch, const LoadLimits& limits) {
   if (cells_.set_epoch(epoch) && loads_.size() > 0) users_to_reassign_ = ledger.list_users();
   for (int count = 0; count < limits.reassigned_users_per_epoch && !users_to_reassign_.empty();
        ++count) {
-    const LedgerEntry* const entry = ledger.find_entry(users_to_reassign_.back());
+    const scheduler::UserState* const user = planner.find_user(users_to_reassign_.back());
     users_to_reassign_.pop_back();
-    if (entry) update_cell(*entry);
+    if (user) update_position(make_location_report(*user));
   }
-}
-
-void LoadRegistry::update_cell(const LedgerEntry& entry) {
-  if (!loads_.contains(entry.user)) return;
-  AdmissionLoad& load = loads_.get_value(entry.user);
-  const AdmissionLoad located = make_load(entry);
-  if (located.tile != load.tile ||
-      (located.cell == load.cell && located.backup_cell == load.backup_cell))
-    return;
-  push_command(Kind::remove, entry.user, load);
-  load.cell = located.cell;
-  load.cell_snr_db = located.cell_snr_db;
-  load.backup_cell = located.backup_cell;
-  load.backup_cell_snr_db = located.backup_cell_snr_db;
-  push_command(Kind::add, entry.user, load);
 }
 
 }  // namespace skylease::controller

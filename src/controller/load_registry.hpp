@@ -6,8 +6,12 @@
 #include "controller/forecast_worker.hpp"
 #include "controller/user_table.hpp"
 #include "forecast/cells.hpp"
+#include "scheduler/planner.hpp"
 
 namespace skylease::controller {
+
+/// Returns the position and the losses of the user's latest report.
+TerminalReport make_location_report(const scheduler::UserState& user);
 
 class LoadRegistry {
  public:
@@ -22,14 +26,17 @@ class LoadRegistry {
   std::optional<ForecastCommand> take_verdict();
   void add_user(const LedgerEntry& entry);
   /// These four have no effect on a user without a load.
-  void update_user(UserId user, TileId tile, float satellite_loss_db);
-  /// Charges the cell at the position of `entry`, if the load is in that tile.
-  void update_cell(const LedgerEntry& entry);
+  void update_user(const TerminalReport& location);
+  /// The same, unless a review has charged the user to the tile that it is about to enter.
+  void update_position(const TerminalReport& location);
   void change_terms(UserId user, const ServiceTerms& terms);
   void remove_user(UserId user);
 
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
-  void reassign_cells(const Ledger& ledger, Epoch epoch, const LoadLimits& limits);
+  void reassign_cells(const Ledger& ledger, const scheduler::Planner& planner, Epoch epoch,
+                      const LoadLimits& limits);
+  bool has_cells(TileId tile) { return !cells_.find_cells(tile).empty(); }
+  bool have_same_cells(const TerminalReport& first, const TerminalReport& second);
 
   std::optional<TileId> find_tile(UserId user) {
     return loads_.contains(user) ? std::optional(loads_.get_value(user).tile) : std::nullopt;
@@ -41,7 +48,7 @@ class LoadRegistry {
   ForecastWorker& get_forecast() const { return forecast_; }
 
  private:
-  AdmissionLoad make_load(const LedgerEntry& entry);
+  AdmissionLoad make_load(const TerminalReport& location, const ServiceTerms& terms, float loss_db);
   void mark_populated(TileId tile);
   void push_command(ForecastCommand::Kind kind, UserId user, const AdmissionLoad& load) {
     forecast_.push_command({kind, user, load});

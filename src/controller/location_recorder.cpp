@@ -2,14 +2,14 @@
 
 namespace skylease::controller {
 
-TerminalReport make_location_report(const scheduler::UserState& user) {
-  return {.user = user.id,
-          .tile = user.tile,
-          .lat_deg = user.lat_deg,
-          .lon_deg = user.lon_deg,
-          .satellite_loss_db = user.satellite_loss_db,
-          .cell_loss_db = user.cell_loss_db,
-          .moving = user.moving};
+bool LocationRecorder::has_moved(const TerminalReport& previous, const TerminalReport& current) {
+  return current.tile != previous.tile || current.moving != previous.moving ||
+         !loads_.have_same_cells(previous, current);
+}
+
+void LocationRecorder::handle_change(const TerminalReport& previous,
+                                     const scheduler::UserState& user) {
+  if (has_moved(previous, make_location_report(user))) moved_users_.insert(user.id);
 }
 
 void LocationRecorder::propose_locations() {
@@ -25,7 +25,7 @@ bool LocationRecorder::try_propose_location(UserId id) {
   const TerminalReport report = make_location_report(*user);
   if (!transfers_.owns_tile(report.tile)) {
     transfers_.handle_report(report);
-  } else if (report.tile != committed->tile || report.moving != committed->moving) {
+  } else if (has_moved(committed->make_report(), report)) {
     Proposal proposal{.entry = *committed, .is_location_update = true};
     proposal.entry.set_report(report);
     proposals_.submit_proposal(proposal);

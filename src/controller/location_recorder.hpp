@@ -1,5 +1,5 @@
-// Keeps the ledger's tile of each admitted user equal to its last reported one, so that a new
-// leader charges and ranks the user there.
+// Keeps the ledger's tile and cells of each admitted user equal to its last reported ones, so that
+// a new leader charges and ranks the user there.
 #pragma once
 
 #include <set>
@@ -10,29 +10,31 @@
 
 namespace skylease::controller {
 
-/// Returns the position and the losses of the user's latest report.
-TerminalReport make_location_report(const scheduler::UserState& user);
-
 class LocationRecorder {
  public:
   LocationRecorder(const Environment& environment, const scheduler::Planner& planner,
-                   ProposalQueue& proposals, TransferService& transfers, const RankReviewer& ranks)
+                   LoadRegistry& loads, ProposalQueue& proposals, TransferService& transfers,
+                   const RankReviewer& ranks)
       : environment_(environment),
         planner_(planner),
+        loads_(loads),
         proposals_(proposals),
         transfers_(transfers),
         ranks_(ranks) {}
 
-  void mark_moved(UserId user) { moved_users_.insert(user); }
+  /// Marks `user` if a new leader would charge it differently at the location `previous`.
+  void handle_change(const TerminalReport& previous, const scheduler::UserState& user);
   /// Proposes each marked user's location, or its transfer if another region owns the tile.
   void propose_locations();
 
  private:
+  bool has_moved(const TerminalReport& previous, const TerminalReport& current);
   /// Returns false if the user must first finish a proposal or a rank review.
   bool try_propose_location(UserId id);
 
   const Environment& environment_;
   const scheduler::Planner& planner_;
+  LoadRegistry& loads_;
   ProposalQueue& proposals_;
   TransferService& transfers_;
   const RankReviewer& ranks_;

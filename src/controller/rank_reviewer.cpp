@@ -37,7 +37,10 @@ void RankReviewer::handle_report(const TerminalReport& report, Epoch epoch) {
   // A review commits its tile, so any leader can tell whether a move has had one.
   const bool is_unreviewed =
       tile != entry->admission_tile && get_arrival_epoch(report, epoch) > entry->admission_epoch;
-  if (is_unreviewed || loads_.find_tile(report.user).value_or(entry->tile) != tile)
+  // The ledger does not record the cells of a review, so each such report has one.
+  const bool can_change_cells = report.moving && loads_.has_cells(tile);
+  if (is_unreviewed || can_change_cells ||
+      loads_.find_tile(report.user).value_or(entry->tile) != tile)
     queue_review(report);
 }
 
@@ -64,11 +67,12 @@ std::optional<UserId> RankReviewer::start_next_review() {
   const TerminalReport report = reports_.extract(queue_.front()).mapped();
   queue_.pop_front();
   const UserId user = report.user;
-  const TileId tile = get_destination_tile(report);
   const LedgerEntry* committed = find_stable_entry(user);
   defer_review(report);
   if (!committed) return user;
-  loads_.update_user(user, tile, report.satellite_loss_db);
+  TerminalReport destination = report;
+  destination.tile = get_destination_tile(report);
+  loads_.update_user(destination);
   if (!loads_.request_review(user)) return user;
   started_reviews_.push_back({report, committed->admission_epoch});
   reviewed_users_.insert(user);

@@ -17,7 +17,7 @@ class RankReviewer {
       : environment_(environment), loads_(loads), proposals_(proposals) {}
 
   /// Queues a review if a minimum's latest report, which the forecast does not reflect yet, asks
-  /// for a token for another tile, or after a move that no leader has reviewed.
+  /// for a token for another tile, after a move that no leader has reviewed, or near a cell.
   void handle_report(const TerminalReport& report, Epoch epoch);
   /// Queues the review that waited for the user's proposal, if there is one.
   void handle_commit(UserId user);

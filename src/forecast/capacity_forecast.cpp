@@ -185,6 +185,7 @@ class CapacityForecast::Implementation {
     return entry->second;
   }
 
+  /// Returns true if `load` is stationary, and its cell carries all such users of its tile.
   bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
     forecast::CellBudget* const cell = load.cell ? &get_cell_budget(*load.cell) : nullptr;
     if (load.cell && load.backup_cell && load.terms.min_rate_bps > 0) {
@@ -193,7 +194,16 @@ class CapacityForecast::Implementation {
       get_cell_budget(*load.backup_cell).backup_units[*load.cell] +=
           sign * unit_costs_.get_user_cost(backup).cell_units;
     }
-    return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
+    const forecast::UserCost cost = unit_costs_.get_user_cost(load);
+    if (cell && load.is_moving)
+      cell->moving_units.select_class(load.terms) += sign * cost.cell_units;
+    return account.demand.update_user(load.terms, cost, load.is_moving ? nullptr : cell, sign);
+  }
+
+  /// True if the cell of `load` carries it without satellites. `fits_cell` is from `update_demand`.
+  bool fits_cell_alone(const AdmissionLoad& load, bool fits_cell) {
+    return load.cell && (fits_cell || load.is_moving) &&
+           get_cell_budget(*load.cell).fits_moving_users(load.terms);
   }
 
   void update_user_count(int sign) {
@@ -243,7 +253,7 @@ class CapacityForecast::Implementation {
     // Where satellites can be absent or down to one, a cell's user depends on the cell alone.
     const bool needs_cell = load.cell && satellite_count < 2;
     const bool needs_satellites = !load.cell || satellite_count > 0;
-    if ((needs_cell && !fits_cell) ||
+    if ((needs_cell && !fits_cell_alone(load, fits_cell)) ||
         !(needs_satellites ? fits_link_limit(account, load) : fits_cell_failure(load))) {
       return {false, AdmissionReason::no_capacity};
     }
@@ -262,9 +272,11 @@ class CapacityForecast::Implementation {
 
   AdmissionVerdict evaluate_best_effort(std::uint32_t index, const AdmissionLoad& load,
                                         bool fits_cell) {
-    if (fits_cell || (try_reserve(index, Constraint::floors) && accounts_[index].is_covered)) {
+    const bool has_cell_room = fits_cell_alone(load, fits_cell);
+    if (fits_cell && has_cell_room) return {true, AdmissionReason::none};
+    const bool fits_satellites = try_reserve(index, Constraint::floors);
+    if (accounts_[index].is_covered ? fits_cell || fits_satellites : has_cell_room)
       return {true, AdmissionReason::none};
-    }
     const bool is_covered = load.cell || accounts_[index].is_covered;
     return {false, is_covered ? AdmissionReason::best_effort_floor : AdmissionReason::no_coverage};
   }

@@ -19,11 +19,15 @@ struct AdmissionLoad {
   TileId tile{};
   ServiceTerms terms;
   float loss_db = 0;                     ///< The user's lasting loss on all links.
-  std::optional<AccessNodeId> cell;      ///< The nearest cell that covers a stationary user.
+  std::optional<AccessNodeId> cell;      ///< The nearest cell that covers the user.
   float cell_snr_db = cell_edge_snr_db;  ///< `get_cell_snr_db` at the user's position.
   float rain_loss_db = 0;  ///< The further loss on satellite links that the user reports now.
   std::optional<AccessNodeId> backup_cell;  ///< The second nearest. It counts only beside `cell`.
   float backup_cell_snr_db = cell_edge_snr_db;
+  /// The user can leave its cells at any time, so they take none of its load off satellites.
+  bool is_moving = false;
+
+  bool operator==(const AdmissionLoad&) const = default;
 };
 
 struct AdmissionVerdict {

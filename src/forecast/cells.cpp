@@ -16,17 +16,22 @@ bool CellLocator::set_epoch(Epoch epoch) {
   return true;
 }
 
-AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& position) {
-  const auto [cells, inserted] = cells_by_tile_.try_emplace(load.tile);
+std::span<const AccessNodeId> CellLocator::find_cells(TileId tile) {
+  const auto [cells, inserted] = cells_by_tile_.try_emplace(tile);
   if (inserted) {
-    std::ranges::set_intersection(index_.find_cells(load.tile), usable_cells_,
+    std::ranges::set_intersection(index_.find_cells(tile), usable_cells_,
                                   std::back_inserter(cells->second));
   }
-  if (cells->second.empty()) return load;
+  return cells->second;
+}
+
+AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& position) {
+  const std::span<const AccessNodeId> cells = find_cells(load.tile);
+  if (cells.empty()) return load;
   const Vec3 point = to_position(position);
   double nearest_km = std::numeric_limits<double>::infinity();
   double backup_km = nearest_km;
-  for (const AccessNodeId id : cells->second) {
+  for (const AccessNodeId id : cells) {
     const GroundCell& cell = network_.get_cell(id);
     const double distance_km = get_length(cell.position - point);
     if (distance_km >= std::min(cell.radius_km, backup_km)) continue;

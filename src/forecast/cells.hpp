@@ -7,7 +7,7 @@
 
 namespace skylease::forecast {
 
-/// Finds the ground cell that admission control charges a stationary user to.
+/// Finds the ground cell that admission control charges a user to.
 class CellLocator {
  public:
   /// `network` must outlive this object.
@@ -19,6 +19,8 @@ class CellLocator {
   /// changed.
   bool set_epoch(Epoch epoch);
 
+  /// Returns the selected cells that can cover a point of `tile`, until the next call.
+  std::span<const AccessNodeId> find_cells(TileId tile);
   /// Returns `load` with the two nearest cells that cover `position`, as far as there are any.
   AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
 

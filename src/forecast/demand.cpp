@@ -27,8 +27,14 @@ const UnitProfile& get_units_per_kbps() {
 
 bool CellBudget::fits_backups() const {
   return std::ranges::all_of(backup_units, [&](const auto& backup) {
-    return used.minimum + backup.second <= capacity + negligible_units;
+    return used.minimum + moving_units.minimum + backup.second <= capacity + negligible_units;
   });
+}
+
+bool CellBudget::fits_moving_users(const ServiceTerms& terms) const {
+  const double best_effort =
+      terms.min_rate_bps > 0 ? 0 : used.best_effort + moving_units.best_effort;
+  return used.minimum + moving_units.minimum + best_effort <= capacity + negligible_units;
 }
 
 CellBudget make_cell_budget(const Network& network, AccessNodeId cell, RegionId region) {

@@ -22,9 +22,13 @@ struct PerClass {
 struct CellBudget {
   /// True if the cell can carry its own minimums and those of any one failed cell.
   bool fits_backups() const;
+  /// True if the cell has room for `moving_units` beside `used`, in the class of `terms`.
+  bool fits_moving_users(const ServiceTerms& terms) const;
 
   double capacity = units_per_beam;
-  PerClass<double> used;
+  PerClass<double> used;  ///< By stationary users.
+  /// Satellites are charged for these users too. They count here where satellites do not suffice.
+  PerClass<double> moving_units;
   /// The minimums that move here when another cell fails, by that cell.
   std::map<AccessNodeId, double> backup_units;
 };

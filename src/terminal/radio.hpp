@@ -42,6 +42,7 @@ struct Observation {
   bool moves_on_command = false;
   /// A change of `tile` corrects an outdated position. The last move was in `cell_entry_epoch`.
   bool is_recovered = false;
+  std::uint32_t cell_set_hash = 0;  ///< Of the cells that cover a terminal that can move.
 };
 
 class Radio {

@@ -18,6 +18,11 @@ void update_location(Terminal& terminal, const Observation& observation, Epoch e
        get_length(observation.position - report.position) >= position_report_distance_km)) {
     terminal.mark_changed(Priority::routine);
   }
+  if (std::exchange(report.cell_set_hash, observation.cell_set_hash) != observation.cell_set_hash &&
+      observation.moving) {
+    terminal.mark_changed(Priority::routine);
+    terminal.admission.handle_move();
+  }
   const TileId destination = observation.next_tile.value_or(observation.tile);
   if (destination != report.next_tile.value_or(report.tile)) terminal.admission.handle_move();
   const std::optional<TileId> previous = std::exchange(terminal.admission.move_tile, destination);

@@ -131,6 +131,7 @@ struct ReportState {
   std::optional<TileId> next_tile;
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
+  std::uint32_t cell_set_hash = 0;    ///< In the last observation.
   Priority pending = Priority::none;  ///< Of the changes since the last transmission.
   Priority queued = Priority::none;   ///< Of the transmission that waits in an uplink queue.
   std::uint8_t queue_mask = 0;        ///< The uplink queues that hold the terminal.

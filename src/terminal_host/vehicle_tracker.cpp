@@ -5,6 +5,7 @@
 #include <ranges>
 #include <span>
 
+#include "core/random.hpp"
 #include "core/timing.hpp"
 #include "topology/tiles.hpp"
 
@@ -31,6 +32,17 @@ Epoch get_travel_epochs(double distance_km, double speed_km_per_epoch) {
 }
 
 Epoch round_up_to_epoch(Time time) { return get_epoch(time - 1us) + 1; }
+
+std::uint32_t hash_covering_cells(const Network& network, const Vec3& position) {
+  std::uint64_t hash = 0;
+  for (std::size_t index = 0; index < network.cells.size(); ++index) {
+    const GroundCell& cell = network.cells[index];
+    // The chord is a lower bound of the distance, and cheaper.
+    if (get_length(position - cell.position) <= cell.radius_km && cell.covers_point(position))
+      hash ^= mix_bits(index + 1);
+  }
+  return static_cast<std::uint32_t>(hash);
+}
 
 }  // namespace
 
@@ -138,6 +150,8 @@ void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const 
   vehicle.near_cell = vehicle.is_external;
   if (vehicle.is_external && epoch >= vehicle.next_entry_epoch)
     vehicle.cell_entry_epoch = vehicle.next_entry_epoch;
+  if (vehicle.is_external || vehicle.is_moving())
+    vehicle.cell_set_hash = hash_covering_cells(network_, get_position(vehicle, epoch));
   if (vehicle.speed_km_per_epoch > 0) {
     const Vec3& position = get_position(vehicle, epoch);
     for (const GroundCell& cell : network_.cells) {

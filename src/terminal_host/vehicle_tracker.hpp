@@ -27,8 +27,9 @@ struct Vehicle {
   Epoch move_epoch = expired;  ///< An external terminal's position is constant from then on.
   UserId user{};               ///< Any of its users.
   TileId tile{};
-  float speed_km_per_epoch = 0;  ///< An upper bound.
-  bool near_cell = false;        ///< Set for moving vehicles only.
+  float speed_km_per_epoch = 0;     ///< An upper bound.
+  std::uint32_t cell_set_hash = 0;  ///< See `terminal::Observation`.
+  bool near_cell = false;           ///< Set for moving vehicles only.
   bool is_external = false;
   bool has_moved = false;     ///< An external terminal has moved since it requested its admission.
   bool is_recovered = false;  ///< See `terminal::Observation`.

@@ -144,7 +144,8 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
           .near_cell = vehicle.near_cell,
           .expiry_epoch = vehicle.expiry_epoch,
           .moves_on_command = vehicle.is_external,
-          .is_recovered = vehicle.is_recovered};
+          .is_recovered = vehicle.is_recovered,
+          .cell_set_hash = vehicle.cell_set_hash};
 }
 
 BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {

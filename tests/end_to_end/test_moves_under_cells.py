@@ -2,7 +2,7 @@
 
 import time
 
-from expected_failure import assert_promise, mark_known_issue, poll_condition, require_precondition
+from process_cluster import wait_until
 from region_cluster import count_admissions, start_regions
 from ring_cluster import list_users, move_users
 
@@ -18,7 +18,7 @@ def request_admissions(client, count, lat_deg, **terms):
 
 def admit_and_move_user(client, first_lat_deg, second_lat_deg):
     users = request_admissions(client, 1, first_lat_deg, min_rate_bps=100_000)
-    require_precondition(users, "the user was not admitted")
+    assert users, "the user was not admitted"
     time.sleep(1)
     move_users(client, users, second_lat_deg, 10)
     time.sleep(2)
@@ -29,32 +29,29 @@ def get_terminal(client, user):
     return client.transport.send_request("GET", f"/v1/terminals/{user}")
 
 
-@mark_known_issue("a customer that has moved is not charged to its cells")
 def test_moved_customers_keep_their_cells_full(program, tmp_path):
     with start_regions(program, tmp_path, (10,), CELLS) as (_, client):
         users = request_admissions(client, 250, 80, **PROTECTED_TERMS)
-        require_precondition(0 < len(users) < 250, f"expected full cells, admitted {len(users)}")
+        assert 0 < len(users) < 250, f"expected full cells, admitted {len(users)}"
         client.delete_terminals(list_users(client, "refused"))
         move_users(client, users, 80.003, 10)
         time.sleep(3)
         request_admissions(client, 100, 80, **PROTECTED_TERMS)
         final_count = count_admissions(client)
-        assert_promise(final_count <= len(users) + 5, f"admitted {len(users)}, then {final_count}")
+        assert final_count <= len(users) + 5, f"admitted {len(users)}, then {final_count}"
 
 
-@mark_known_issue("cells do not count as coverage for a customer that has moved")
 def test_moved_customer_can_raise_its_minimum(program, tmp_path):
     with start_regions(program, tmp_path, (10,), CELLS) as (_, client):
         user = admit_and_move_user(client, 80, 80.00001)
         client.update_terminals([{"user": user, "admission": {"min_rate_bps": 200_000}}])
-        refusal = poll_condition(lambda: get_terminal(client, user)["change_refusal"], 8)
-        assert_promise(refusal is None, f"change_refusal is {refusal}")
+        client.wait_for_answers(timeout_s=60)
+        refusal = get_terminal(client, user)["change_refusal"]
+        assert refusal is None, f"change_refusal is {refusal}"
 
 
-@mark_known_issue("a move within a tile does not update the protection")
 def test_move_out_of_the_second_cell_is_unprotected(program, tmp_path):
     with start_regions(program, tmp_path, (10,), CELLS) as (_, client):
         user = admit_and_move_user(client, 80.133, 80.138)
-        poll_condition(lambda: get_terminal(client, user)["reason"], 3)
-        reason = get_terminal(client, user)["reason"]
-        assert_promise(reason == "unprotected", f"reason is {reason}")
+        wait_until(lambda: get_terminal(client, user)["reason"])
+        assert get_terminal(client, user)["reason"] == "unprotected"
