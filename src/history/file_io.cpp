@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "core/errors.hpp"
+#include "history/file_error.hpp"
 
 namespace skylease::history {
 
@@ -25,8 +26,8 @@ std::string read_file(const std::filesystem::path& path) {
 void write_file(const std::filesystem::path& path, std::string_view contents) {
   std::ofstream file(path, std::ios::binary);
   if (!file.write(contents.data(), std::ssize(contents)).flush()) {
-    throw InputError(
-        fmt::format("cannot write {}: {}", path.string(), std::generic_category().message(errno)));
+    const std::error_code code(errno, std::generic_category());
+    throw FileError("cannot write " + path.string(), code);
   }
 }
 

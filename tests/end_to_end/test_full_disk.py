@@ -37,6 +37,15 @@ def test_up_continues_once_the_disk_has_space(program, tmp_path):
                 launcher.terminate()
 
 
+def test_first_up_can_be_repeated_after_a_full_disk(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        with start_on_full_disk(cluster, "--timeout-s", "1") as command:
+            assert "the launcher waits for disk space" in command.communicate()[1]
+        assert cluster.run_command("down")["was_running"]
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+
+
 def test_down_ends_an_up_that_waits_for_disk_space(program, tmp_path):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
         cluster.start_cluster()

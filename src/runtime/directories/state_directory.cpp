@@ -8,7 +8,7 @@
 #include "deployment/deployment.hpp"
 #include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
-#include "history/segments.hpp"
+#include "runtime/directories/first_start.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/network/keys.hpp"
 #include "runtime/node_key.hpp"
@@ -29,20 +29,6 @@ constexpr const char* state_name = "state.bin";
 constexpr const char* token_key_name = "token.key";
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
-
-/// Removes what a first start left that failed before any node ran.
-void discard_failed_start(const ClusterDirectory& directory) {
-  if (!history::is_state_directory(directory.get_root())) return;
-  for (const auto& entry : fs::recursive_directory_iterator(directory.get_root() / "data")) {
-    if (!entry.is_regular_file()) continue;
-    throw InputError(fmt::format("{} is missing, but {} exists; a first start would discard it",
-                                 (directory.get_cluster_path() / state_name).string(),
-                                 entry.path().string()));
-  }
-  for (const char* name : {"cluster", "history", "data", "logs", "scenario.bin", "segments"}) {
-    fs::remove_all(directory.get_root() / name);
-  }
-}
 
 }  // namespace
 
@@ -106,12 +92,8 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
       state_.add_changed_tunables(key);
     if (scenario.radio.frequency_plan != RadioSpec{}.frequency_plan)
       state_.add_changed_tunables(frequency_plan_key);
-    discard_failed_start(directory_);
-    directory_.create_exclusively(text);
-    fs::create_directory(history::get_segments_path(root));
+    create_state_layout(directory_, text);
     create_element_catalog(directory_, scenario_path);
-    sync_path(directory_.get_scenario_path());
-    sync_path(root);
   }
   writer_.emplace(directory_.get_cluster_path());
 }

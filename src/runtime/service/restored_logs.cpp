@@ -1,14 +1,9 @@
 #include "runtime/service/restored_logs.hpp"
 
 #include "raft/log_file.hpp"
+#include "runtime/directories/first_start.hpp"
 
 namespace skylease::runtime {
-
-void create_empty_log(const std::filesystem::path& path) {
-  std::filesystem::create_directory(path);
-  sync_path(path.parent_path());
-  store_private_file(path / raft::log_file_name, raft::encode_file({}));
-}
 
 void create_restored_logs(const StateDirectory& state, const ClusterDirectory& directory,
                           const Network& previous, const Network& next,

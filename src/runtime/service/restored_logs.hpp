@@ -7,9 +7,6 @@
 
 namespace skylease::runtime {
 
-/// Durably stores a log without entries in the data directory `path`.
-void create_empty_log(const std::filesystem::path& path);
-
 /// Gives an empty log to each of `nodes` that is a replica of a region which was split off after
 /// the backup of `state`. Without a file, its log would count as lost, although it is as old as
 /// the rest of the backup. Call before `next` replaces `previous` in `state`; no node of `nodes`

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/directories/first_start.hpp"
 #include "runtime/service/lost_layout.hpp"
 
 namespace skylease::runtime {
@@ -83,6 +84,8 @@ void Service::start_nodes() {
     throw std::runtime_error(failures.front());
   }
   if (setup_.is_first_start) {
+    // The replicas have read their empty directories, so they still start as voters.
+    create_initial_logs(directory_, deployment_.network, supervisor_.list_nodes());
     wait_for_start_time();
   } else if (options_.host) {
     // Grant versions are epochs, so time must not move back. A machine that joined for controllers

@@ -8,7 +8,6 @@ from expected_failure import assert_promise, mark_known_issue, poll_condition
 from host_backups import create_backups, restore_backups
 from lasting_cluster import Cluster, start_hosts, write_scenario
 from layout_recovery import run_without_waiting
-from process_cluster import find_node_processes, wait_until
 
 
 @mark_known_issue("a write that hangs blocks the launcher's main loop")
@@ -44,18 +43,3 @@ def test_restore_serves_after_most_replicas_moved_between_backups(make_hosts):
     for host in hosts.values():
         run_without_waiting(host, "up", *host.up_arguments)
     assert_promise(poll_condition(lambda: edge.get_region()["leader"], 15), edge.get_region())
-
-
-@mark_known_issue("a crash during the first up leaves every log missing")
-def test_up_serves_after_a_crash_before_the_first_write_of_any_replica(program, tmp_path):
-    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
-        state_path = cluster.directory / "cluster/state.bin"
-        with subprocess.Popen([program, "up", *cluster.up_arguments, "--foreground", "--state",
-                               cluster.directory]) as launcher:
-            # The replicas write their logs within milliseconds of this file.
-            while launcher.poll() is None and not state_path.exists():
-                os.sched_yield()
-            launcher.kill()
-        wait_until(lambda: not find_node_processes(cluster.directory))
-        run_without_waiting(cluster, "up")
-        assert_promise(poll_condition(lambda: cluster.get_region()["leader"], 15), "no leader")
