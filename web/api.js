@@ -8,7 +8,7 @@
  *   access_nodes: string[], gateways: {name: string, zone: string, position: Position}[],
  *   populations: Population[], regions: {centre: Position, tiles: number[][]}[]}} Network
  * @typedef {{region: number, leader: ?string, term: number, user_count: number,
- *   has_leader: ?boolean, has_spare_voter: ?boolean,
+ *   has_leader: ?boolean, has_spare_voter: ?boolean, has_gateway_contact: ?boolean,
  *   replicas: {name: string, site: string, state: string, term: number}[]}} RegionStatus
  * @typedef {{time_s: number, admitted_users: number, refused_users: number, min_rate_users: number,
  *   min_rate_users_served: number, gateway_count: number, down_nodes: string[],

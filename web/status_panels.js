@@ -42,6 +42,8 @@ export function showHealth(status, nodes, faults) {
   const unservedShare = unservedCount / Math.max(status.min_rate_users, 1);
   const problems = Object.entries({
     "regions without a leader": leaderlessCount,
+    "leaders that reach no gateway":
+      status.regions.filter(region => region.has_gateway_contact === false).length,
     "gateways down": gatewayCount,
     "controllers down": controllerCount,
     "terminal hosts down": hostCount,

@@ -636,7 +636,7 @@ components:
 
     RegionStatus:
       type: object
-      required: [region, leader, has_leader, has_spare_voter, term, user_count, replicas]
+      required: [region, leader, has_leader, has_spare_voter, has_gateway_contact, term, user_count, replicas]
       properties:
         region: {type: integer}
         leader: {type: string, nullable: true, description: Null unless it runs on this machine}
@@ -646,6 +646,10 @@ components:
           nullable: true
         has_spare_voter:
           description: Whether a quorum remains after any one failure. Null if `leader` is
+          type: boolean
+          nullable: true
+        has_gateway_contact:
+          description: Whether a gateway has answered the leader within 3 s. Null if `leader` is
           type: boolean
           nullable: true
         term: {type: integer, format: int64}

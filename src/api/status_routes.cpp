@@ -28,6 +28,7 @@ Json describe_regions(const Network& network, const std::vector<NodeSample>& sam
                        {"leader", nullptr},
                        {"has_leader", nullptr},
                        {"has_spare_voter", nullptr},
+                       {"has_gateway_contact", nullptr},
                        {"term", 0},
                        {"user_count", 0},
                        {"replicas", Json::array()}});
@@ -44,11 +45,15 @@ Json describe_regions(const Network& network, const std::vector<NodeSample>& sam
       region["has_leader"] = region["has_leader"] == true || sample.get_metric("has_leader") > 0;
     // A deposed leader that is cut off claims to lead in a lower term.
     if (term > region["term"])
-      region.update(
-          {{"leader", nullptr}, {"has_spare_voter", nullptr}, {"term", term}, {"user_count", 0}});
+      region.update({{"leader", nullptr},
+                     {"has_spare_voter", nullptr},
+                     {"has_gateway_contact", nullptr},
+                     {"term", term},
+                     {"user_count", 0}});
     if (term == region["term"] && sample.get_metric("leader") > 0) {
       region.update({{"leader", replica.name},
                      {"has_spare_voter", sample.get_metric("has_spare_voter") > 0},
+                     {"has_gateway_contact", sample.get_metric("gateways_unreachable") == 0},
                      {"user_count", get_count(sample, "served_users")}});
     }
   }

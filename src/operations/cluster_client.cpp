@@ -45,6 +45,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "disk_failing",
                           "disk_stalled",
                           "draining",
+                          "gateways_unreachable",
                           "has_leader",
                           "last_log_index",
                           "last_log_term",

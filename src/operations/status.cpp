@@ -77,6 +77,11 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
   if (lacks_clock) return clock_cause;
   if (gateways.empty()) return "no gateway is running";
   if (sum_metric(gateways, "clock_synchronized") == 0) return "no gateway has a synchronized clock";
+  for (const auto& [region, group] : group_by_region(cluster.nodes)) {
+    if (group.replicas.front().is_region_active &&
+        group.find_leader()->has_flag("gateways_unreachable"))
+      return fmt::format("the leader of region {} reaches no gateway", to_index(region));
+  }
   // An access node without links sleeps, and so does not notice that it has lost its gateways.
   const Nodes serving =
       filter_nodes(cluster.nodes, [](const NodeState& node) { return node.has_flag("serving"); });

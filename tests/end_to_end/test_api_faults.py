@@ -120,10 +120,14 @@ def test_region_without_gateway_contact_is_reported(ring):
     def count_isolated_replicas():
         return sum(read_samples(client, "skylease_controller_gateways_unreachable{"))
 
-    _, client = ring
+    cluster, client = ring
     wait_until(lambda: count_isolated_replicas() == 0)
     client.inject_fault("cut", "controller:0.*", None, peer="gateway:*")
     wait_until(lambda: count_isolated_replicas() == 3)
+    reason = "the leader of region 0 reaches no gateway"
+    wait_until(lambda: cluster.get_status()["reason"] == reason)
+    cluster.run_command("fault", "heal", "controller:0.*")
+    wait_until(lambda: cluster.get_status()["serving"])
 
 
 def test_apply_keeps_summed_counters(ring):

@@ -58,6 +58,14 @@ def test_health_shows_suspended_minimums(dashboard):
     wait_for_text(page, "health", "^(Degraded|Outage): .*minimums unserved")
 
 
+def test_health_shows_a_leader_without_gateway_contact(dashboard):
+    page, cluster, client = dashboard
+    client.inject_fault("cut", "controller:0.*", None, peer="gateway:*")
+    wait_for_text(page, "health", "^(Degraded|Outage): .*leaders that reach no gateway 1")
+    cluster.run_command("fault", "heal", "controller:0.*")
+    wait_for_text(page, "health", "^Healthy$")
+
+
 def test_availability_names_the_seconds_that_a_restarted_host_lost(dashboard):
     page, cluster, _ = dashboard
     cluster.wait_until_time(15)
