@@ -20,5 +20,4 @@ One run each, on two overloaded cores. The launcher was killed directly after th
 | Time to create them | 2.2 s | 3.3 s |
 | Median duration of one change | 6 ms | 102 ms |
 
-A waiting request holds one of 64 connections. An independent model tester measured 137 ms per change, and a quarter of 600 single changes per second
-got 503, where all had succeeded. Polling the host as soon as a change or an answer arrives was not tried.
+The wait first [limited the rate of single changes](bug-copy-wait-limits-single-changes.md).

@@ -94,7 +94,8 @@ void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& co
   statistics_.emplace(control->get_time());
   registry_ =
       std::make_unique<TerminalRegistry>(runtime::ClusterDirectory(directory_).get_cluster_path());
-  server_->start_serving(std::bind_front(&ApiServer::handle_request, this));
+  server_->start_serving(std::bind_front(&ApiServer::handle_request, this),
+                         registry_->copy_wait_count);
   publish_endpoint();
 }
 

@@ -112,7 +112,9 @@ wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   wire::NodeQuery node_query;
   *node_query.mutable_host() = query;
   const TerminalHostId host = get_network().get_terminal_host(to_id<UserId>(query.user()));
-  wire::HostAnswer answer = query_node(to_address(host), node_query, host_query_interval).host();
+  // The wait for copies follows a change, which was paced.
+  const Duration interval = query.has_wait_for_copies() ? Duration::zero() : host_query_interval;
+  wire::HostAnswer answer = query_node(to_address(host), node_query, interval).host();
   if (!answer.storage_error().empty()) {
     throw runtime::UnavailableError(get_node_name(get_network(), to_address(host)) + " " +
                                     answer.storage_error());
@@ -133,7 +135,7 @@ wire::NodeAnswer ClusterView::query_node(NodeAddress node, const wire::NodeQuery
   const Time start = std::max(now, next_query_times_[node]);
   next_query_times_[node] = start + interval;
   lock.unlock();
-  std::this_thread::sleep_for(start - now);
+  if (interval > Duration::zero()) std::this_thread::sleep_for(start - now);
 
   wire::NodeAnswer answer =
       std::move(control_->query_nodes({&node, 1}, query, query_timeout).front());

@@ -15,6 +15,9 @@ namespace skylease::api {
 using Json = nlohmann::ordered_json;
 
 inline constexpr std::size_t max_connection_count = 64;
+/// Further connections whose single change only waits for its copy. A commit across zones takes 40
+/// to 150 ms, so `max_connection_count` alone would limit the rate of changes.
+inline constexpr std::size_t max_exempt_connection_count = 320;
 /// A stream occupies a connection for long, so streams may take only a part of them.
 inline constexpr std::size_t max_stream_count = max_connection_count / 2;
 inline constexpr std::size_t max_header_bytes = 1 << 16;

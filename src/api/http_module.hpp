@@ -5,6 +5,7 @@
 
 #include <prometheus/metric_family.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -21,8 +22,9 @@ class HttpServer {
   /// Returns the bound port, which the system chooses if `port` is 0, or nothing on failure.
   virtual std::optional<std::uint16_t> bind_port(const std::string& address,
                                                  std::uint16_t port) = 0;
-  /// Accepts connections on other threads from now on.
-  virtual void start_serving(HttpHandler handler) = 0;
+  /// Accepts connections on other threads from now on. `exempt_count` of them, up to
+  /// `max_exempt_connection_count`, do not count toward `max_connection_count`.
+  virtual void start_serving(HttpHandler handler, const std::atomic<std::size_t>& exempt_count) = 0;
 };
 
 struct HttpModule {
@@ -37,4 +39,4 @@ const HttpModule& get_http_module();
 }  // namespace skylease::api
 
 /// The suffix is the version of this header and of http.hpp.
-extern "C" const skylease::api::HttpModule skylease_http_module_1;
+extern "C" const skylease::api::HttpModule skylease_http_module_2;

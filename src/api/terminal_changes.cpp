@@ -14,6 +14,10 @@ namespace {
 constexpr Duration retry_interval = epoch_duration / 2;
 /// With a host's query timeout, this is below the Python client's default timeout.
 constexpr Duration retry_timeout = 5s;
+/// Longer than a host waits for a region that commits no copy. Only a backlog of copies exceeds it.
+constexpr Duration copy_timeout = 15s;
+constexpr const char* copy_timeout_message =
+    "the change has taken effect, but no region has committed its copy within 15 s";
 constexpr const char* recovery_message =
     "a terminal host has restarted, and must read a region that has no leader for a newer state; "
     "the terminal is unchanged, so send the request again";
@@ -78,6 +82,18 @@ void retry_read(const std::function<bool()>& try_read) {
   }
 }
 
+/// Adds 1 to `count` for its lifetime.
+class ScopedCount {
+ public:
+  explicit ScopedCount(std::atomic<std::size_t>& count) : count_(count) { ++count_; }
+  ScopedCount(const ScopedCount&) = delete;
+  ScopedCount& operator=(const ScopedCount&) = delete;
+  ~ScopedCount() { --count_; }
+
+ private:
+  std::atomic<std::size_t>& count_;
+};
+
 /// Its functions can run concurrently for disjoint indexes.
 struct ChangeSender {
   /// Sends changes of one host, or creations of one population.
@@ -108,9 +124,13 @@ struct ChangeSender {
       copy.set_revision(*copy_revisions[index]);
       host_indexes.push_back(index);
     }
+    const auto deadline = std::chrono::steady_clock::now() + copy_timeout;
     for (const auto& [query, host_indexes] : queries | std::views::values) {
       try {
-        while (view.query_host(query).has_pending_copies()) continue;
+        while (view.query_host(query).has_pending_copies()) {
+          if (std::chrono::steady_clock::now() >= deadline)
+            throw runtime::UnavailableError(copy_timeout_message);
+        }
       } catch (const runtime::UnavailableError& error) {
         fail_changes(host_indexes, HttpError(HttpStatus::unavailable, error.what()));
       }
@@ -298,6 +318,12 @@ std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& reg
             ? change.commands(0).create_terminal().population_index()
             : to_index(view.get_network().get_terminal_host(to_id<UserId>(change.user())));
     groups[{is_creation(change), population_or_host}].push_back(index);
+  }
+  if (changes.size() == 1 && !groups.empty()) {
+    sender.send_changes({0});
+    const ScopedCount wait(registry.copy_wait_count);
+    sender.wait_for_copies({0});
+    return std::move(sender.results);
   }
   // Concurrent queries share the disk writes of a host, and wait for a silent host only once.
   std::vector<std::future<void>> completions;

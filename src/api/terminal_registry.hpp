@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <map>
@@ -75,6 +76,8 @@ struct TerminalRegistry {
   IssuedUsers issued_users;
   NameLocks name_locks;
   HostMutexes retry_mutexes;  ///< Held while throttled changes are sent again.
+  /// The requests with a single change that only wait for its copy.
+  std::atomic<std::size_t> copy_wait_count = 0;
 };
 
 }  // namespace skylease::api

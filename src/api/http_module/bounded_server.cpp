@@ -81,7 +81,7 @@ class BoundedServer final : public HttpServer, private httplib::Server {
   ~BoundedServer() override;
 
   std::optional<std::uint16_t> bind_port(const std::string& address, std::uint16_t port) override;
-  void start_serving(HttpHandler handler) override;
+  void start_serving(HttpHandler handler, const std::atomic<std::size_t>& exempt_count) override;
 
  private:
   struct Connection {
@@ -93,6 +93,10 @@ class BoundedServer final : public HttpServer, private httplib::Server {
     }
   };
 
+  bool is_at_connection_limit() const {
+    return connections_.size() >=
+           max_connection_count + std::min(exempt_count_->load(), max_exempt_connection_count);
+  }
   void accept_connections();
   void remove_closed_connections();
   void add_connection(socket_t socket);
@@ -101,6 +105,7 @@ class BoundedServer final : public HttpServer, private httplib::Server {
   /// Set when a part of this thread's request stays unread. The next bytes are no request.
   static inline thread_local bool has_unread_input = false;
 
+  const std::atomic<std::size_t>* exempt_count_ = nullptr;
   std::thread acceptor_;
   std::list<Connection> connections_;  ///< Belongs to `acceptor_` while that runs.
 };
@@ -152,7 +157,9 @@ std::optional<std::uint16_t> BoundedServer::bind_port(const std::string& address
   return bound_port;
 }
 
-void BoundedServer::start_serving(HttpHandler handler) {
+void BoundedServer::start_serving(HttpHandler handler,
+                                  const std::atomic<std::size_t>& exempt_count) {
+  exempt_count_ = &exempt_count;
   const Handler forward_request = [handler = std::move(handler)](const httplib::Request& request,
                                                                  httplib::Response& response) {
     // The library does not limit a chunked body. The error handler completes the response.
@@ -195,7 +202,7 @@ void BoundedServer::remove_closed_connections() {
   const auto now = std::chrono::steady_clock::now();
   connections_.remove_if(
       [&](const Connection& connection) { return connection.has_ended_by(now); });
-  if (connections_.size() < max_connection_count) return;
+  if (!is_at_connection_limit()) return;
   connections_.remove_if([&](const Connection& connection) {
     return BoundedStream(connection.socket.get()).wait_for_disconnect(0s) &&
            connection.has_ended_by(now + 1s);
@@ -205,7 +212,7 @@ void BoundedServer::remove_closed_connections() {
 void BoundedServer::add_connection(socket_t socket) {
   runtime::FileDescriptor descriptor(socket);
   remove_closed_connections();
-  if (connections_.size() == max_connection_count) return reject_connection(socket);
+  if (is_at_connection_limit()) return reject_connection(socket);
   try {
     connections_.push_back(
         {std::move(descriptor),

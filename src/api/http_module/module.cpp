@@ -10,5 +10,5 @@ std::string serialize_metrics(const std::vector<prometheus::MetricFamily>& famil
 
 }  // namespace
 
-const skylease::api::HttpModule skylease_http_module_1 = {skylease::api::make_bounded_server,
+const skylease::api::HttpModule skylease_http_module_2 = {skylease::api::make_bounded_server,
                                                           serialize_metrics};

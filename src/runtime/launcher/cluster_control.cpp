@@ -83,6 +83,7 @@ std::vector<wire::NodeAnswer> ClusterControl::query_nodes(std::span<const NodeAd
       for (; index < end; ++index) {
         supervisor_.query_node(nodes[index], query,
                                std::bind_front(&AnswerCollector::store_answer, collector, index));
+        if (query_observer_) query_observer_(nodes[index], query);
       }
     });
   }

@@ -40,6 +40,8 @@ struct DeploymentSnapshot {
 /// `close`, calls that need the launcher throw UnavailableError.
 class ClusterControl {
  public:
+  using QueryObserver = std::function<void(NodeAddress, const wire::NodeQuery&)>;
+
   ClusterControl(asio::io_context& io, const RunClock& clock, Supervisor& supervisor,
                  FaultExecutor& executor)
       : io_(io), clock_(clock), supervisor_(supervisor), executor_(executor) {}
@@ -67,6 +69,8 @@ class ClusterControl {
   /// Call before any other thread has this object, and after each change of `deployment`.
   void publish_deployment(const Deployment& deployment);
   void set_unavailable_hosts(const NodeSet& hosts);
+  /// `observer` is called on the launcher's thread after `query_nodes` has sent a query.
+  void set_query_observer(QueryObserver observer) { query_observer_ = std::move(observer); }
   bool has_tasks() const;
   void run_pending_tasks();
   void close();
@@ -76,6 +80,7 @@ class ClusterControl {
   const RunClock clock_;
   Supervisor& supervisor_;
   FaultExecutor& executor_;
+  QueryObserver query_observer_;
   mutable std::mutex mutex_;
   NodeSet unavailable_hosts_;
   std::shared_ptr<const DeploymentSnapshot> snapshot_;

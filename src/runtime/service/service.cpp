@@ -39,6 +39,8 @@ void Service::run_cluster() {
   start_nodes();
   layout_.start_polling();
   ledger_relay_.start_polling();
+  if (control_)
+    control_->set_query_observer(std::bind_front(&LedgerRelay::observe_query, &ledger_relay_));
   const auto should_stop = [this] { return interrupt_.is_interrupted() || is_stop_requested_; };
   while (!should_stop() && !layout_.has_lost_changes()) {
     run_step("handle an event", [this] { wait_for_work(); });
