@@ -153,14 +153,30 @@ class RunAnalysis {
   std::vector<AccessNodeId> find_unrecorded_access_nodes() const {
     std::set<NodeAddress> recorded;
     for (const RecordFile& file : context_.history.files) recorded.insert(file.node);
+    const auto& periods = context_.history.missing_file_periods;
     std::vector<AccessNodeId> nodes;
     for (std::uint32_t index = 0; index < context_.network.get_access_node_count(); ++index) {
       const auto node = to_id<AccessNodeId>(index);
-      if (!recorded.contains(to_address(node)) && !list_window_keys(holdings_, node).empty()) {
-        nodes.push_back(node);
+      TimeSet unrecorded;
+      if (!recorded.contains(to_address(node))) unrecorded = to_times(context_.epochs);
+      if (const auto entry = periods.find(to_address(node)); entry != periods.end()) {
+        for (const auto& [start, end] : entry->second) unrecorded.add_span({start, end});
       }
+      // A node that is dead at a rotation has no file in the new segment, but its grants can last.
+      unrecorded = unrecorded & context_.connectivity.get_running_times(to_address(node));
+      if (has_granted_units(node, get_contained_epochs(unrecorded) & context_.epochs))
+        nodes.push_back(node);
     }
     return nodes;
+  }
+
+  bool has_granted_units(AccessNodeId node, const EpochSet& epochs) const {
+    return !epochs.is_empty() &&
+           std::ranges::any_of(list_window_keys(holdings_, node), [&](PartitionKey key) {
+             return std::ranges::any_of(holdings_.read_rows(key), [&](const Holding& row) {
+               return epochs.overlaps_span({row.start_epoch, row.end_epoch});
+             });
+           });
   }
 
   const RunContext& context_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -30,6 +31,8 @@ struct RunHistory {
   std::vector<std::uint32_t> unrecorded_hosts;
   /// The start and end of each period in which their terminals can have held floors.
   std::vector<std::pair<Time, Time>> unobserved_periods;
+  /// For a node that is in `files`, the start and end of each segment that lacks its file.
+  std::map<NodeAddress, std::vector<std::pair<Time, Time>>> missing_file_periods;
 };
 
 }  // namespace skylease

@@ -250,10 +250,14 @@ RunSummary summarize_window(const Window& window) {
   return summary;
 }
 
-void append_files(const Segments& segments, std::vector<RecordFile>& files) {
+void append_files(const Segments& segments, RunHistory& history) {
+  std::vector<RecordFile>& files = history.files;
   std::map<NodeAddress, std::size_t> last_indexes;
+  std::vector<std::set<NodeAddress>> nodes_by_segment;
   for (const Segment& segment : segments) {
+    std::set<NodeAddress>& nodes = nodes_by_segment.emplace_back();
     for (RecordFile& file : segment.directory.list_record_files()) {
+      nodes.insert(file.node);
       const auto [entry, is_first] = last_indexes.try_emplace(file.node);
       if (!is_first && file.node.role == Role::terminal_host) {
         files[entry->second].continuation_paths.push_back(std::move(file.path));
@@ -264,16 +268,35 @@ void append_files(const Segments& segments, std::vector<RecordFile>& files) {
       files.push_back(std::move(file));
     }
   }
-  for (const auto& [node, index] : last_indexes) {
-    if (node.role != Role::terminal_host ||
-        files[index].continuation_paths.size() + 1 == segments.size()) {
-      continue;
+  for (const auto& [node, file_index] : last_indexes) {
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      if (nodes_by_segment[index].contains(node)) continue;
+      if (node.role == Role::terminal_host) {
+        throw InputError(fmt::format("the record file of {} is missing in a segment from {} to {}",
+                                     get_file_stem(node),
+                                     segments.front().directory.get_root().string(),
+                                     segments.back().directory.get_root().string()));
+      }
+      const RunSummary& summary = segments[index].summary;
+      history.missing_file_periods[node].emplace_back(summary.start, summary.end);
     }
-    throw InputError(fmt::format("the record file of {} is missing in a segment from {} to {}",
-                                 get_file_stem(node),
-                                 segments.front().directory.get_root().string(),
-                                 segments.back().directory.get_root().string()));
   }
+}
+
+/// Adds an empty file for each access node that has none, and whose machine lacks history in part
+/// of `window`.
+void add_unrecorded_access_nodes(const Window& window, RunHistory& history) {
+  std::map<NodeAddress, std::vector<std::pair<Time, Time>>> periods_by_node;
+  for (const FaultRecord& outage : window.outages) {
+    if (outage.node.value().role != Role::access_node) continue;
+    auto& periods = periods_by_node[*outage.node];
+    if (periods.empty()) periods.emplace_back(window.start, infinite_time);
+    periods.back().second = outage.start;
+    periods.emplace_back(outage.end, infinite_time);
+  }
+  for (const RecordFile& file : history.files) periods_by_node.erase(file.node);
+  for (const auto& [node, periods] : periods_by_node) history.files.push_back({node});
+  history.missing_file_periods.merge(periods_by_node);
 }
 
 /// Adds an empty file for each terminal host whose machine has no segment in `window`.
@@ -383,13 +406,10 @@ bool is_retained(const Window& window) {
 
 RunHistory load_window(const Window& window) {
   RunHistory history{summarize_window(window)};
-  for (const Segments& segments : window.segments) append_files(segments, history.files);
+  for (const Segments& segments : window.segments) append_files(segments, history);
   add_unrecorded_hosts(window, history);
+  add_unrecorded_access_nodes(window, history);
   history.unobserved_periods = window.unobserved_periods;
-  // A node that was dead or paused at a rotation has no file in the new segment.
-  for (const FaultRecord& fault : history.summary.faults) {
-    if (fault.node && fault.node->role == Role::access_node) history.files.push_back({*fault.node});
-  }
   return history;
 }
 

@@ -76,9 +76,9 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
                     lag_ms, *run.max_generator_lag_ms));
   }
   if (const std::vector<AccessNodeId>& nodes = findings.unrecorded_access_nodes; !nodes.empty()) {
-    invalid_reasons.push_back(
-        fmt::format("{} and {} other access nodes granted units but have no record file",
-                    context.describe_access_node(nodes.front()), nodes.size() - 1));
+    invalid_reasons.push_back(fmt::format(
+        "{} and {} other access nodes granted units in a period for which they have no record file",
+        context.describe_access_node(nodes.front()), nodes.size() - 1));
   }
   if (const std::uint64_t count = findings.violations.get_count(Exemption::unrecorded_users)) {
     invalid_reasons.push_back(fmt::format(
