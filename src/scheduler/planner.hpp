@@ -145,7 +145,7 @@ class Planner {
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
   void plan_reservation(UserState& user);
-  bool has_disconnected_node(const TileTable& tile);
+  bool has_unreachable_node(const TileTable& tile);
   /// Returns true if it kept an old link, which a later pass must remove.
   bool keep_links_until_confirmed(const UserState& user, std::span<const Candidate> candidates,
                                   PlannedLinks& links) const;

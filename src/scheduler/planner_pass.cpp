@@ -11,6 +11,11 @@ constexpr std::size_t prefetch_distance = 4;
 constexpr int max_unmet_reservation_count = 3;
 /// The next epoch opens a session, and the fence and the lease report take one round trip each.
 constexpr Epoch session_setup_epochs = 7;
+/// The reservation's own plan can be the first to show that a node is unresponsive.
+constexpr Epoch unreachable_node_wait_epochs =
+    unresponsive_timeout / epoch_duration + 1 + session_setup_epochs;
+static_assert((reservation_timeout_epochs - unreachable_node_wait_epochs - 1) * epoch_duration >
+              max_round_trip);
 
 bool is_served(const UserState& user) {
   return std::ranges::any_of(user.links, &PlannedLink::carries_traffic);
@@ -209,15 +214,16 @@ void Planner::plan_reservation(UserState& user) {
                               });
   if (awaits_replies) return;
   const auto candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
-  if (candidates.empty() && !has_disconnected_node(*user.tile_table))
+  if (candidates.empty() && !has_unreachable_node(*user.tile_table))
     return finish_reservation(UserEvent::Kind::reservation_failed);
   if (std::ranges::none_of(candidates, &Candidate::responsive)) return;
 
   Allocation allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
-  // The leader has no sessions over an area without users.
+  // The leader has no sessions over an area without users, and a node that changes its gateway is
+  // briefly unresponsive.
   if ((!allocation.minimum_met || allocation.links.size() < 2) &&
-      epoch_ < user.last_move_epoch + session_setup_epochs &&
-      has_disconnected_node(*user.tile_table)) {
+      epoch_ < user.last_move_epoch + unreachable_node_wait_epochs &&
+      has_unreachable_node(*user.tile_table)) {
     return;
   }
   if (!allocation.minimum_met) return finish_reservation(UserEvent::Kind::reservation_failed);
@@ -226,12 +232,12 @@ void Planner::plan_reservation(UserState& user) {
   user.reserved_link_count = user.links.size();
 }
 
-bool Planner::has_disconnected_node(const TileTable& tile) {
-  const auto is_disconnected = [this](AccessNodeId node) {
-    return get_node(node).status == NodeStatus::disconnected;
+bool Planner::has_unreachable_node(const TileTable& tile) {
+  const auto is_unreachable = [this](AccessNodeId node) {
+    return get_node(node).status != NodeStatus::responsive;
   };
-  return std::ranges::any_of(tile.get_passes(), is_disconnected, &TilePass::node) ||
-         std::ranges::any_of(tile.get_cells(), is_disconnected);
+  return std::ranges::any_of(tile.get_passes(), is_unreachable, &TilePass::node) ||
+         std::ranges::any_of(tile.get_cells(), is_unreachable);
 }
 
 void Planner::mark_unconfirmed_links(UserState& user, PlannedLinks& links) const {

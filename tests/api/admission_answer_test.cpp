@@ -29,6 +29,28 @@ TEST_F(AdmissionAnswerTest, FirstMinimumInAnEmptyAreaIsProtected) {
   }
 }
 
+TEST_F(AdmissionAnswerTest, MinimumIsProtectedWhileAGatewayFails) {
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    const NodeAddress gateway{Role::gateway, index};
+    std::vector<std::uint32_t> users;
+    for (int step = 0; step < 16; ++step) {
+      if (step == 6) kill_nodes({gateway});
+      for (const double lon_deg : {10, 100, -120}) {
+        for (const wire::HostQuery& request : {make_request(), make_protected_request()})
+          users.push_back(create_terminal({0, lon_deg}, {request}));
+      }
+      run_for(80ms);
+    }
+    run_for(3s);
+    for (const std::uint32_t user : users) {
+      EXPECT_EQ(get_reason(user), AdmissionReason::none) << "gateway " << index;
+      change_terminal(user, {make_release()});
+    }
+    cluster.execute_command({Operation::restart, gateway});
+    run_for(3s);
+  }
+}
+
 TEST_F(AdmissionAnswerTest, ProtectionMarkFollowsAMove) {
   constexpr LatLon equator{0, 70};
   constexpr LatLon edge{12.6, 70};
