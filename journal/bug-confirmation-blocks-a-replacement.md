@@ -1,4 +1,4 @@
-# A pending confirmation blocks the replacement of a preempted floor (open)
+# A pending confirmation blocks the replacement of a preempted floor
 
 **Found by** the fault search: `overcommit` in the scenario of `no-fault` 1100128, with `run.seed` 6.
 
@@ -6,12 +6,13 @@
 A terminal makes one replacement per notice, and took the confirmation for that. It claimed nothing before the next map, and a later arrival took
 the free units. The missing invariant is that only a claim that adds units counts as a replacement.
 
-**Test.** `known_failures/notice_follows_a_confirmation`, an expected failure.
+**Fix.** In `FloorSearcher::claim_parts`, a guaranteed claim blocks another only if it adds units to the held floor.
 
-**Attempt.** In `FloorSearcher::claim_parts`, a guaranteed claim blocked only if it had more units than the held floor. That scenario then passed, but
-`cases/convoy-orthogonal` had one `overcommit`, at 1656.9 s. Its victim lost a floor of 40 units to a preemption. In the same map it lost 7 units
-on another beam, which it had held for one epoch without a claim, and a later arrival got units there 4 epochs later. The checker judges each lost beam
-separately, even if that loss alone would not have cost the minimum. That rule needs a review before this fix can be applied.
+**Tests.** `Floors.NoticeThatFollowsAConfirmationStartsAReplacement` and `full_beams/notice_follows_a_confirmation`. Both fail without the fix.
+
+**A false verdict.** With only this fix, `cases/convoy-orthogonal` had one `overcommit`, at 1656.9 s. Its victim lost a floor of 40 units to a
+preemption. In the same map its best-effort units on another beam fell from 14 to 7, and a later arrival got units there 4 epochs later. Keeping
+those 7 units would not have served the minimum, and losing only them would not have cost it. Another change has since shifted that run's timing.
 
 **Related failures that remain.**
 

@@ -18,6 +18,10 @@ a whole core, and the run had `unserved_minimum` and `displaced_minimum`. The si
 code. The first searches of the rain still take about 0.7 s. The remaining examples of `unserved_minimum` count other waiters' first
 units as spare, in addition to the epochs of that onset.
 
+**Retention behind a backlog.** Most remaining `displaced_minimum` had one cause: a new copy carried the minimum for one epoch, and ended before the
+terminal's review could retain it. Units that a map adds outside a floor are now retained ahead of all reviews and searches. On a loaded machine, two runs had
+791 and 13 before, and three had 1, 4 and 40 after. The test is `BacklogTest.CopyThatCarriesAMinimumIsRetainedAheadOfABacklog`.
+
 **Failed attempt.** Letting searches wait up to 200 ms for reviews gave 3,704 `unserved_minimum` in one run. They wait 40 ms.
 
 **Test.** `BacklogTest`. `known_issues/test_rain_shortage.py` shows what remains.

@@ -159,7 +159,7 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
   const bool is_simultaneous = std::ranges::none_of(parts, &FloorPart::needs_lead);
   if (is_simultaneous && floors.is_served()) return;
   // A notice can change with every claim of another terminal. Following it with several claims
-  // would leave the terminal with more floors than it can use.
+  // would leave the terminal with more floors than it can use. A confirmation adds no units.
   const auto is_new = [&](const FloorPart& part) {
     const FloorView* view = floors.find_floor(part.node);
     return !view || view->floor != part.floor;
@@ -167,7 +167,8 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
   if (is_simultaneous && floors.is_served_by_maps() &&
       (std::ranges::count_if(parts, is_new) > 1 ||
        std::ranges::any_of(floors, [](const FloorView& view) {
-         return view.is_guaranteed && view.floor != view.held_floor;
+         return view.is_guaranteed &&
+                view.floor.unit_count > view.held_floor.get_units_on_beam(view.floor.beam);
        }))) {
     return;
   }

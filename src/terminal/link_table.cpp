@@ -24,6 +24,13 @@ bool has_free_slot(const Terminal& terminal) {
          std::min(terminal.admission.terms.max_links, terminal.admission.replaced_max_links);
 }
 
+/// True if `grant` has units that a minimum of `min_rate_bps` can need, beyond its floor.
+bool has_unretained_units(const Grant& grant, std::uint32_t min_rate_bps) {
+  if (min_rate_bps == 0 || grant.cqi == 0) return false;
+  const int floor_units = grant.floor.kind == FloorKind::copy ? 0 : grant.floor.unit_count;
+  return floor_units < std::min(count_units(grant), get_beam_units(min_rate_bps, grant.cqi));
+}
+
 void set_version(Link& link, const MapHeader& map, Grant grant, Term term, Time now) {
   link.grant = std::move(grant);
   link.version = map.epoch;
@@ -181,6 +188,8 @@ void LinkTable::apply_grant(const MapHeader& map, Grant grant, Term term) {
   reviews_.request_review(terminal.user, Priority::routine);
 
   if (grant.floor.preempted) reviews_.note_preemption(terminal.user, map.epoch);
+  if (has_unretained_units(grant, terminal.admission.terms.min_rate_bps))
+    reviews_.note_unretained_units(terminal.user);
   recorder_.record_discarded_renewal(terminal, link, map.epoch);
   const LinkEndReason end_reason = find_end_reason(terminal, link);
   if (link.held && end_reason != LinkEndReason::none) drop_link(terminal, link, end_reason);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "terminal/terminal.hpp"
@@ -49,6 +50,11 @@ class ReviewQueue {
     return std::move(preempted_users_.extract(first).mapped());
   }
 
+  /// Notes that a map gave `user` units outside a floor. The next map can end them, so a backlog
+  /// must not delay their retention.
+  void note_unretained_units(UserId user) { unretained_users_.push_back(user); }
+  std::vector<UserId> take_unretained_users() { return std::exchange(unretained_users_, {}); }
+
   void prefetch_user(UserId user) const { timers_.prefetch_timer(users_.get_index(user)); }
   bool has_backlog() const { return timers_.has_backlog(); }
   bool has_due_minimums() const { return timers_.has_priority_backlog(); }
@@ -58,6 +64,7 @@ class ReviewQueue {
   UserRange users_;
   TimerWheel timers_;
   std::map<Epoch, std::vector<UserId>> preempted_users_;
+  std::vector<UserId> unretained_users_;
 };
 
 }  // namespace skylease::terminal

@@ -315,6 +315,15 @@ void TerminalGroup::suspend_preempted_users() {
   });
 }
 
+void TerminalGroup::retain_mapped_units() {
+  if (is_between_maps(clock_.get_time())) return;
+  const std::vector<UserId> users = reviews_.take_unretained_users();
+  terminals_.visit_terminals(users, [&](const Terminal& terminal) {
+    if (terminal.is_admitted()) floor_claimer_.update_floors(terminal);
+  });
+  if (!users.empty()) claims_.flush_requests();
+}
+
 void TerminalGroup::run_searches() {
   // A review confirms an offered floor, which the search of a lower rank could otherwise preempt.
   if (!reviews_.has_due_minimums()) search_deadline_ = clock_.get_time() + max_search_delay;
@@ -333,6 +342,7 @@ void TerminalGroup::handle_timer() {
   maps_.handle_timer();
   if (clock_.get_time() >= maps_.get_detection_start()) beacons_.handle_timer();
   suspend_preempted_users();
+  retain_mapped_units();
   if (floor_searcher_.is_searching()) return review_terminals();
   if (congestion_.yields_to_maps()) return;
   if (clock_.get_time() >= next_review_slice_) review_terminals();

@@ -147,6 +147,8 @@ class TerminalGroup : public Node {
   void review_terminals();
   /// Records the notices that are due, ahead of any backlog of reviews and searches.
   void suspend_preempted_users();
+  /// Claims the new units of the last maps that minimums depend on, also ahead of any backlog.
+  void retain_mapped_units();
   void run_searches();
   void update_demand(Terminal& terminal);
   void review_terminal(Terminal& terminal);

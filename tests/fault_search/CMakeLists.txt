@@ -56,8 +56,8 @@ foreach(class IN ITEMS no-fault several)
     COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1)
 endforeach()
 # Former failures of the search.
-set(classes small no-fault single several several)
-set(seeds 12000350 640186 1100197 640030 640086)
+set(classes small no-fault no-fault single several several)
+set(seeds 12000350 640186 1100128 1100197 640030 640086)
 foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)

@@ -62,5 +62,23 @@ TEST_F(BacklogTest, MinimumIsNotReviewedBehindIdleUsers) {
   EXPECT_THAT(std::span(reviewed_users).first(2), testing::Contains(UserId{user_count - 1}));
 }
 
+TEST_F(BacklogTest, CopyThatCarriesAMinimumIsRetainedAheadOfABacklog) {
+  admit_users(0);
+  constexpr UserId last_user{user_count - 1};
+  Grant copy = make_grant({0, 1}, 1, last_user);
+  copy.origin = GrantOrigin::protection;
+  send_map(0, 11, {{copy}});
+  run_until(get_end_of_maps(context.now) - 10ms);
+  // At 100 microseconds each, the reviews of all users take 4 epochs.
+  group.set_review_observer([&](const Terminal& /*terminal*/) { context.now += 100us; });
+  for (std::uint32_t index = 0; index < user_count; ++index)
+    group.request_review(to_id<UserId>(index));
+  claims.clear();
+  run_until(get_epoch_start(11) + 20ms);
+  ASSERT_THAT(claims, testing::Not(testing::IsEmpty()));
+  EXPECT_THAT(claims[0], IsClaim(0, ClaimKind::minimum));
+  EXPECT_EQ(claims[0].row.user, last_user);
+}
+
 }  // namespace
 }  // namespace skylease::terminal

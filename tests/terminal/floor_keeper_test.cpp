@@ -265,6 +265,23 @@ TEST_F(Floors, NoticeMovesTheFloorBeforeItsPreemption) {
   EXPECT_EQ(get_last_event(), AdmissionEvent::admitted);
 }
 
+TEST_F(Floors, NoticeThatFollowsAConfirmationStartsAReplacement) {
+  admit_user({.min_rate_bps = min_rate_bps});
+  Grant offer = make_floor_grant(planned_floor, GrantOrigin::plan, FloorKind::offered);
+  offer.floor.contended = true;
+  send_map(0, 1, {{offer}});
+  run_until(get_epoch_start(1) + 5ms);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(0, minimum)));
+  rooms.fill(make_room(0));
+  rooms[1] = make_room(claimed_floor.unit_count);
+  rooms[1]->is_reassignable = true;
+  claim_outcome = ClaimOutcome::guaranteed;
+  send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::guaranteed}});
+  send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::preempted, 0, 0}});
+  run_until(get_epoch_start(1) + first_map_offset - 1ms);
+  EXPECT_THAT(claims, testing::Contains(IsClaim(1, replacement)));
+}
+
 TEST_F(Floors, PreemptionSuspendsAtOnceAndAClaimOfFreedUnitsResumes) {
   start_minimum();
   rooms.fill(make_room(0));

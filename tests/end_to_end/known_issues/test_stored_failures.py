@@ -9,7 +9,6 @@ from expected_failure import assert_promise, mark_known_issue
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
-    "no-fault": (1100128,),
     "several": (640041, 640178, 920005, 1100053, 1100141),
     "low-limits": (1237, 2155, 3866),
 }
