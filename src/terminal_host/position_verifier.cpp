@@ -10,8 +10,12 @@ constexpr std::uint32_t users_per_scan = 24;
 
 }  // namespace
 
-void PositionVerifier::add_terminal(UserId user, RegionId region, TileId tile) {
+void PositionVerifier::add_terminal(UserId user, RegionId region, TileId tile, Epoch entry_epoch) {
   terminals_.defer_reports(user);
+  // A minimum asks for a token after each move, and stores it within an epoch.
+  const std::optional<AdmissionToken> token = terminals_.get_terminal(user).get_token();
+  if (token && token->expiry_epoch - token_lifetime / epoch_duration < entry_epoch)
+    unanswered_moves_.insert(user);
   regions_[region].tiles[user] = tile;
 }
 
@@ -52,7 +56,15 @@ void PositionVerifier::handle_answer(const wire::LedgerAnswer& answer,
     } else if (kind != AnswerKind::admitted ||
                answer.tiles(static_cast<int>(entry - entries.begin())) == to_index(tile)) {
       terminals_.resume_reports(user);
+    } else if (entry->terms.min_rate_bps == 0 || unanswered_moves_.contains(user)) {
+      resumable_users_.push_back(user);
     }
+  }
+}
+
+void PositionVerifier::resume_overdue_reports(const std::function<bool(UserId)>& is_overdue) {
+  for (const UserId user : std::exchange(resumable_users_, {})) {
+    if (is_overdue(user)) terminals_.resume_reports(user);
   }
 }
 

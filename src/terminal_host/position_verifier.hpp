@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -17,11 +18,15 @@ class PositionVerifier {
  public:
   explicit PositionVerifier(terminal::TerminalGroup& terminals) : terminals_(terminals) {}
 
-  /// `region` gets the next report or request of `user`, whose stored position is in `tile`.
-  void add_terminal(UserId user, RegionId region, TileId tile);
+  /// `region` gets the next report or request of `user`, whose stored position is in `tile`, which it
+  /// entered in `entry_epoch`.
+  void add_terminal(UserId user, RegionId region, TileId tile, Epoch entry_epoch);
   void append_due_scans(Time now, DueScans& scans);
   /// `entries` are the rows of `answer`, which can be that of any query.
   void handle_answer(const wire::LedgerAnswer& answer, const std::vector<Answer>& entries);
+  /// Resumes the reports of the users that `is_overdue` selects, and whose ledger has another tile,
+  /// if they have no minimum or no leader had answered their last move.
+  void resume_overdue_reports(const std::function<bool(UserId)>& is_overdue);
 
  private:
   struct RegionState {
@@ -31,6 +36,8 @@ class PositionVerifier {
 
   terminal::TerminalGroup& terminals_;
   std::map<RegionId, RegionState> regions_;
+  std::set<UserId> unanswered_moves_;  ///< Minimums whose stored token precedes their last move.
+  std::vector<UserId> resumable_users_;
   std::set<std::pair<UserId, RegionId>> followed_redirects_;  ///< Detects a cycle.
 };
 

@@ -31,7 +31,7 @@ TerminalRecovery::TerminalRecovery(const Network& network, terminal::TerminalGro
       if (settings.is_deleted()) continue;
       const TileId tile = get_position_tile(settings.position());
       positions_.add_terminal(
-          user, admission.is_bound ? admission.region : network.get_tile_region(tile), tile);
+          user, admission.is_bound ? admission.region : network.get_tile_region(tile), tile, settings.entry_epoch());
     }
     std::uint32_t unused_user = first_user;
     while (unused_user < end_user && external_terminals.find_settings(to_id<UserId>(unused_user)))
@@ -139,10 +139,13 @@ void TerminalRecovery::resume_overdue_requests(Time now) {
   if (answering_regions_.empty()) return;
   if (!deferral_end_) deferral_end_ = now + max_request_deferral;
   if (now < *deferral_end_) return;
-  deferral_end_ = infinite_time;
+  const auto is_overdue = [this](UserId user) {
+    return !answering_regions_.contains(get_copy_region(network_, to_index(user)));
+  };
+  positions_.resume_overdue_reports(is_overdue);
+  if (std::exchange(has_resumed_requests_, true)) return;
   for (const UserId user : unverified_users_) {
-    if (terminals_.get_terminal(user).is_active() &&
-        !answering_regions_.contains(get_copy_region(network_, to_index(user))))
+    if (terminals_.get_terminal(user).is_active() && is_overdue(user))
       terminals_.resume_request(user);
   }
 }

@@ -20,7 +20,8 @@ def test_change_does_not_wait_for_regular_polls(program, tmp_path):
     # Adjacent gateways in one zone commit in a few milliseconds.
     longitudes_deg = iter((9.9, 10, 10.1))
     scenario.write_text(re.sub(
-        r'zone = ".", [^}]*', lambda _: f'zone = "a", lat_deg = 0, lon_deg = {next(longitudes_deg)}',
+        r'zone = ".", [^}]*',
+        lambda _: f'zone = "a", lat_deg = 0, lon_deg = {next(longitudes_deg)}',
         scenario.read_text()))
     with Cluster(program, tmp_path / "state", scenario) as cluster:
         cluster.start_cluster()
