@@ -37,6 +37,7 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   }
   admission.token = token;
   if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
+  if (admission.has_unreported_move) admission.handle_move();
   return true;
 }
 
@@ -181,10 +182,15 @@ void AdmissionClient::start_request(Terminal& terminal) {
   terminal.admission.next_transmission = clock_.get_time();
 }
 
-void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
+void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms,
+                                   bool enters_new_area) {
   AdmissionState& admission = terminal.admission;
   admission.change_refusal = AdmissionReason::none;
-  if (terms != admission.get_requested_terms() || terminal.is_refused() || admission.is_postponed)
+  const bool awaits_outdated_answer =
+      (admission.is_changing || !terminal.is_admitted()) &&
+      (enters_new_area || (admission.awaits_answer && admission.has_unreported_move));
+  if (terms != admission.get_requested_terms() || terminal.is_refused() || admission.is_postponed ||
+      awaits_outdated_answer)
     start_change(terminal, terms);
 }
 
@@ -264,8 +270,13 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
 AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
-  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer)
+  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer) {
     admission.first_transmission = clock_.get_time();
+    // The decision on a first minimum is for the position of this transmission.
+    if (admission.transmitted_sequence != admission.sequence &&
+        (!terminal.is_admitted() || admission.terms.min_rate_bps == 0))
+      admission.has_unreported_move = false;
+  }
   admission.last_transmission = clock_.get_time();
   admission.transmitted_sequence = admission.sequence;
   admission.next_transmission = clock_.get_time() + request_repeat_interval;

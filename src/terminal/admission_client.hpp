@@ -28,9 +28,9 @@ class AdmissionClient {
   /// Makes a request due now: the same one again, or a new one if the last was refused or released.
   /// After a release, that waits until no region holds the user.
   void start_request(Terminal& terminal);
-  /// Makes the active terminal request `terms`, unless it has them or awaits their answer. An
-  /// admitted one keeps its terms until the answer.
-  void change_terms(Terminal& terminal, const ServiceTerms& terms);
+  /// Makes the active terminal request `terms`, unless it has them or awaits their answer for its
+  /// present area. An admitted one keeps its terms until the answer.
+  void change_terms(Terminal& terminal, const ServiceTerms& terms, bool enters_new_area);
   /// Makes the admitted terminal request the terms in force as a change.
   void restate_terms(Terminal& terminal);
   void start_release(Terminal& terminal);

@@ -89,6 +89,9 @@ struct AdmissionState {
   /// The lowest link limit of the undecided requests that `terms` has replaced. Any can be
   /// admitted.
   std::uint8_t replaced_max_links = max_links_per_user;
+  /// The terminal has moved since a request first stated its position, and no report has asked for
+  /// a token since. A token that arrives meanwhile does not cover the move.
+  bool has_unreported_move = false;
   bool last_answer_refused = false;
   bool suspended = false;
   /// `region`, or one that it redirects to, can hold the user, so all rows go there. This ends with
@@ -99,6 +102,7 @@ struct AdmissionState {
   std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, arrival_epoch); }
   /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
   void handle_move() {
+    has_unreported_move = true;
     if (terms.min_rate_bps > 0) token_renewal_time = initial_time;
   }
   std::uint32_t get_owed_rate_bps(Epoch epoch) const {

@@ -114,13 +114,14 @@ Terminal& TerminalGroup::begin_update(UserId user) {
   return terminals_.get_terminal(user);
 }
 
-void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch) {
+void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch,
+                                      bool enters_new_area) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
   Terminal& terminal = begin_update(user);
   AdmissionState& admission = terminal.admission;
   const std::uint32_t previous_sequence = admission.sequence;
   if (terminal.is_active()) {
-    admissions_.change_terms(terminal, terms);
+    admissions_.change_terms(terminal, terms, enters_new_area);
   } else {
     admission.terms = terms;
     admissions_.start_request(terminal);

@@ -46,8 +46,10 @@ class TerminalGroup : public Node {
 
   /// Requests admission until it is granted. If the user has requested already and
   /// has not released since, this changes its terms. A new request leaves in `first_epoch` at the
-  /// earliest, so it is decided at the position of that epoch.
-  void request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch = 0);
+  /// earliest, so it is decided at the position of that epoch. `enters_new_area` states that this
+  /// position has another tile or other cells.
+  void request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch = 0,
+                         bool enters_new_area = false);
   /// Makes `user` send no request before the positive `first_epoch`.
   void delay_requests(UserId user, Epoch first_epoch) {
     begin_update(user).admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);

@@ -34,7 +34,11 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   }
   const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   if (is_request) {
-    priority = std::max(priority, Priority::routine);
+    // A request that has waited for a move leaves before the next move can delay it again.
+    const Epoch epoch = terminal.admission.min_request_epoch;
+    const bool has_waited = epoch > 0 && epoch == clock_.get_current_epoch() &&
+                            terminal.admission.next_transmission < get_epoch_start(epoch);
+    priority = std::max(priority, has_waited ? Priority::urgent : Priority::routine);
   } else if (!terminal.admission.awaits_answer) {
     reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   }
@@ -217,6 +221,7 @@ void UplinkSender::append_terminal(Terminal& terminal) {
     request = admissions_.transmit_request(terminal, report);
     schedule_repeat(terminal, terminal.admission.next_transmission);
   }
+  if (!is_request && report.needs_token) terminal.admission.has_unreported_move = false;
   ++(is_request ? request_count_ : report_count_);
 
   const Destination destination{*node, terminal.admission.region};

@@ -323,10 +323,15 @@ void ExternalTerminals::request_admission(const wire::ExternalTerminal& terminal
   const auto user = to_id<UserId>(terminal.user());
   const ExternalUsers& users = world_.get_external_users();
   const ExternalRecord& last = *users.find_last_record(user);
-  const bool has_pending_move =
-      get_lat_lon(*users.find_record(user, get_epoch(context_.get_time()))) != get_lat_lon(last);
+  const LatLon position = get_lat_lon(*users.find_record(user, get_epoch(context_.get_time())));
+  const bool has_pending_move = position != get_lat_lon(last);
+  const Vec3 origin = to_position(position);
+  const Vec3 destination = to_position(get_lat_lon(last));
+  const bool enters_new_area =
+      has_pending_move && (radio_.enters_tile_or_cell(origin, destination) ||
+                           radio_.enters_tile_or_cell(destination, origin));
   terminals_.request_admission(user, to_service_terms(terminal.terms()),
-                               has_pending_move ? last.epoch : 0);
+                               has_pending_move ? last.epoch : 0, enters_new_area);
 }
 
 bool ExternalTerminals::requests_admission(UserId user) const {

@@ -18,8 +18,8 @@ class PositionVerifier {
  public:
   explicit PositionVerifier(terminal::TerminalGroup& terminals) : terminals_(terminals) {}
 
-  /// `region` gets the next report or request of `user`, whose stored position is in `tile`, which it
-  /// entered in `entry_epoch`.
+  /// `region` gets the next report or request of `user`, whose stored position is in `tile`, which
+  /// it entered in `entry_epoch`.
   void add_terminal(UserId user, RegionId region, TileId tile, Epoch entry_epoch);
   void append_due_scans(Time now, DueScans& scans);
   /// `entries` are the rows of `answer`, which can be that of any query.

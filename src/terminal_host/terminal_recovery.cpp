@@ -30,8 +30,9 @@ TerminalRecovery::TerminalRecovery(const Network& network, terminal::TerminalGro
       if (!admission.awaits_answer) terminals.defer_request(user);
       if (settings.is_deleted()) continue;
       const TileId tile = get_position_tile(settings.position());
-      positions_.add_terminal(
-          user, admission.is_bound ? admission.region : network.get_tile_region(tile), tile, settings.entry_epoch());
+      positions_.add_terminal(user,
+                              admission.is_bound ? admission.region : network.get_tile_region(tile),
+                              tile, settings.entry_epoch());
     }
     std::uint32_t unused_user = first_user;
     while (unused_user < end_user && external_terminals.find_settings(to_id<UserId>(unused_user)))

@@ -75,7 +75,7 @@ class TerminalRecovery {
   std::set<RegionId> answering_regions_;
   std::optional<Time> deferral_end_;  ///< Counts from the first answer of any region.
   bool has_resumed_requests_ = false;
-  bool has_completed_ = false;        ///< Stays true while a region that is added later is scanned.
+  bool has_completed_ = false;  ///< Stays true while a region that is added later is scanned.
   std::map<RegionId, Scans> scans_;
   std::map<UserId, Finding> findings_;
 };
