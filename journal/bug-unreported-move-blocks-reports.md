@@ -14,4 +14,4 @@ Ledger entries have no epoch of their position, so the epochs of the two moves c
 **Cost.** If the directory is outdated and the region of the copy is down as well, a best-effort load returns to its old tile until the terminal is rebuilt. So
 does a minimum whose directory was copied between its move and the leader's answer.
 
-**Test.** `OlderDiskTest.OutageOfTheCopiesRegionDelaysNoMoveThatTheLedgerLacks`.
+**Test.** `CopyOutageTest.OutageOfTheCopiesRegionDelaysNoMoveThatTheLedgerLacks`.
