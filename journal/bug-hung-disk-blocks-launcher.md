@@ -1,12 +1,20 @@
-# A hung disk blocks the launcher (open)
+# A hung disk blocked the launcher
 
-**Found by** an independent model tester, with `fsfreeze`. Nodes keep serving, but `status`, the API, restarts and other machines' queries wait for the disk.
+**Found by** an independent model tester, with `fsfreeze`. Nodes kept serving, but `status`, the API, restarts and other machines' queries waited for the disk.
 It showed at a layout change, and at `replace` of a replica whose own disk hung.
 
-**Cause.** The main loop itself stores the scenario, erases data directories and waits for killed processes.
+**Cause.** The main loop itself stored the scenario, rotated the history, wrote its log, opened nodes' logs, erased data directories and waited for killed processes.
 
-**Missing invariant.** The main loop makes no call that waits for a disk.
+**Missing invariant.** The launcher's thread makes no call that waits for a disk.
 
-**Not fixed.** A timeout on storing the scenario would not suffice: the launcher's log, the history rotation and the opening of a node's log block in the same way. All of them need a worker thread.
+**Fix.**
 
-**Test.** `test_launcher_answers_while_a_write_hangs` in `tests/end_to_end/known_issues/test_open_launcher_issues.py` is an expected failure.
+- The supervisor keeps a backlog for each node: its killed process, then its disk tasks on another thread, then its next process. That process counts as loading, and its commands wait in its channel.
+- A node opens its own log, and the launcher writes its log on another thread.
+- `Service::run_disk_task` runs each access to the state directory on another thread. Meanwhile the launcher answers queries and the requests that need no disk, restarts nodes and executes faults.
+  The other steps keep their order, so no change needed a state machine.
+- A drain waits at most 2 s for its record, and the write continues in the background.
+
+**Limits.** A node that restarts on the hung disk waits for it. A terminal host restarts only after the disk has returned, because it needs a new history segment. `down` waits for the disk too.
+
+**Tests.** `tests/end_to_end/test_hung_disk.py`. On a frozen ext4 file system, `status` answered in 0.07 s.

@@ -101,7 +101,7 @@ std::string describe_nodes(std::span<const NodeState> nodes) {
 
 void ClusterClient::lock_operations() {
   get_time();  // Reports a directory without a cluster before a file is created in it.
-  lock_ = runtime::try_lock_file(directory_ / "operation.lock");
+  lock_ = runtime::try_lock_file(directory_ / runtime::operation_lock_name);
   if (lock_.get() < 0) {
     throw InputError(
         fmt::format("--state {}: another operation is in progress", directory_.string()));

@@ -1,5 +1,6 @@
 #include "runtime/directories/state_directory.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -27,6 +28,7 @@ namespace fs = std::filesystem;
 constexpr std::uint32_t state_version = 4;
 constexpr const char* state_name = "state.bin";
 constexpr const char* token_key_name = "token.key";
+constexpr Duration drain_write_timeout = 2s;
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
 
@@ -95,6 +97,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     create_state_layout(directory_, text);
     create_element_catalog(directory_, scenario_path);
   }
+  open_file(root / operation_lock_name, O_RDONLY | O_CREAT);
   writer_.emplace(directory_.get_cluster_path());
 }
 
@@ -235,9 +238,9 @@ void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained) {
   }
   write_state();
   try {
-    wait_until_synced();
+    writer_->wait_until_idle(drain_write_timeout);
   } catch (const std::runtime_error& error) {
-    // A machine with a full disk must still be drained. `record_time` repeats the write.
+    // A machine with a full or hung disk must still be drained. `record_time` repeats the write.
     print_line(fmt::format("warning: the drains are not stored yet: {}", error.what()));
   }
 }

@@ -15,6 +15,8 @@ namespace skylease::runtime {
 
 /// Distinguishes a backup from a state directory.
 inline constexpr const char* backup_manifest_name = "backup.json";
+/// Held by a command that changes nodes. The launcher creates it, so that `drain` needs no write.
+inline constexpr const char* operation_lock_name = "operation.lock";
 
 /// Whether a launcher is using the state directory `root`.
 bool is_launcher_running(const std::filesystem::path& root);
@@ -65,7 +67,7 @@ class StateDirectory {
   /// Returns once the record is durable.
   void record_start(const std::string& host_name, UtcTime start_time);
   NodeSet get_drained_nodes() const;
-  /// Returns once the record is durable.
+  /// Returns once the record is durable, or with a warning if the write fails or stalls.
   void record_drains(const NodeSet& nodes, bool is_drained);
   /// Records in the background that the cluster has reached `time`.
   void record_time(Time time);

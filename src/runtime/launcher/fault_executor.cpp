@@ -28,21 +28,14 @@ void FaultExecutor::drain_replicas() {
 }
 
 void FaultExecutor::execute_steps(Time time) {
-  // The schedule issues each command once, so a disk error must not skip the later ones.
-  std::exception_ptr disk_error;
   while (schedule_.get_next_time() <= time) {
     const Time now = clock_.get_time();
     for (const FaultCommand& command : take_local_commands(now)) {
-      try {
-        apply_disk_command(command);
-      } catch (const std::runtime_error&) {
-        disk_error = std::current_exception();
-      }
+      apply_disk_command(command);
       apply_process_command(command);
     }
     if (journal_) journal_->record_step(now);
   }
-  if (disk_error) std::rethrow_exception(disk_error);
 }
 
 NodeSet FaultExecutor::inject_fault(const FaultSpec& fault) {
@@ -113,13 +106,12 @@ void FaultExecutor::apply_disk_command(const FaultCommand& command) {
   const auto data_path = directory_.get_data_path(command.node);
   const auto copy_path = directory_.get_disk_copy_path(command.node, command.copy_id);
   if (command.operation == Operation::copy_disk) {
-    copy_data_directory(data_path, copy_path);
+    supervisor_.submit_disk_task(command.node, [=] { copy_data_directory(data_path, copy_path); });
   } else if (command.operation == Operation::revert_disk) {
-    supervisor_.wait_for_killed_node(command.node);
-    revert_data_directory(data_path, copy_path);
+    supervisor_.submit_disk_task(command.node,
+                                 [=] { revert_data_directory(data_path, copy_path); });
   } else if (command.operation == Operation::erase_disk) {
-    supervisor_.wait_for_killed_node(command.node);
-    erase_data_directory(data_path);
+    supervisor_.submit_disk_task(command.node, [=] { erase_data_directory(data_path); });
   }
 }
 

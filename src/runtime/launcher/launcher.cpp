@@ -171,6 +171,7 @@ std::vector<FaultRecord> Launcher::list_local_faults() const {
 
 std::vector<std::string> Launcher::list_invalid_reasons(Duration elapsed) const {
   std::vector<std::string> reasons = supervisor_.get_failures();
+  for (const auto& [node, error] : supervisor_.get_disk_errors()) reasons.push_back(error);
   // A machine that rejoined has not observed the cluster at the time of every fault.
   if (setup_.is_first_start) {
     const std::size_t host_index = setup_.host ? setup_.host->host_index : 0;

@@ -4,7 +4,31 @@
 
 #include <span>
 
+#include "runtime/system/task_thread.hpp"
+
 namespace skylease::runtime {
+namespace {
+
+constexpr TaskThread::Sequence max_backlog_line_count = 10'000;
+/// Unless standard error blocks, a line is written when `print_line` returns.
+constexpr Duration line_timeout = 100ms;
+
+std::mutex printing_mutex;
+std::optional<TaskThread> printing_thread;
+TaskThread::Sequence last_line = 0;
+
+}  // namespace
+
+BackgroundPrinting::BackgroundPrinting() {
+  const std::lock_guard lock(printing_mutex);
+  printing_thread.emplace();
+  last_line = 0;
+}
+
+BackgroundPrinting::~BackgroundPrinting() {
+  const std::lock_guard lock(printing_mutex);
+  printing_thread.reset();
+}
 
 std::string abbreviate_names(std::span<const std::string_view> names) {
   constexpr std::size_t max_name_count = 3;
@@ -14,7 +38,16 @@ std::string abbreviate_names(std::span<const std::string_view> names) {
                      hidden_count > 0 ? fmt::format(" and {} more", hidden_count) : "");
 }
 
-void print_line(std::string_view text) { std::fputs(fmt::format("{}\n", text).c_str(), stderr); }
+void print_line(std::string_view text) {
+  const auto write_line = [line = fmt::format("{}\n", text)] { std::fputs(line.c_str(), stderr); };
+  const std::lock_guard lock(printing_mutex);
+  if (!printing_thread) return write_line();
+  if (!printing_thread->is_complete(last_line - std::min(last_line, max_backlog_line_count)))
+    return;
+  const bool is_idle = printing_thread->is_complete(last_line);
+  last_line = printing_thread->submit_task(text.size(), write_line);
+  if (is_idle) printing_thread->wait_for_task(last_line, line_timeout);
+}
 
 void ProgressPrinter::request_status_line() {
   if (missing_answer_count_ > 0) return;

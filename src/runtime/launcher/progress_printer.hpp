@@ -13,6 +13,16 @@ namespace skylease::runtime {
 
 /// Writes one line to standard error.
 void print_line(std::string_view text);
+/// While it exists, `print_line` does not wait for a standard error that blocks, and drops the
+/// lines beyond a backlog limit. Its destructor waits for the backlog.
+class BackgroundPrinting {
+ public:
+  BackgroundPrinting();
+  BackgroundPrinting(const BackgroundPrinting&) = delete;
+  BackgroundPrinting& operator=(const BackgroundPrinting&) = delete;
+  ~BackgroundPrinting();
+};
+
 /// Returns the first `names`, and how many follow.
 std::string abbreviate_names(std::span<const std::string_view> names);
 

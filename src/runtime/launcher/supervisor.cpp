@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <asio/post.hpp>
 #include <map>
 
 #include "core/errors.hpp"
@@ -13,7 +14,6 @@
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node/node_process.hpp"
 #include "runtime/system/child_process.hpp"
-#include "runtime/system/daemon.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -34,11 +34,13 @@ void deliver_answer(const AnswerHandler& handler, wire::NodeAnswer answer) try {
 }  // namespace
 
 struct Supervisor::Process {
-  Process(asio::io_context& io, NodeAddress address, pid_t id, FileDescriptor socket)
-      : node(address), pid(id), channel(std::move(socket)), watcher(io, channel.get_descriptor()) {}
+  Process(asio::io_context& io, NodeAddress address, FileDescriptor socket)
+      : node(address), channel(std::move(socket)), watcher(io, channel.get_descriptor()) {}
 
   NodeAddress node;
-  pid_t pid;
+  std::optional<pid_t> pid;  ///< Absent while the node has a backlog. Commands wait in `channel`.
+  std::vector<std::string> arguments;
+  FileDescriptor node_socket;  ///< The node's end of `channel`, until it has a `pid`.
   ControlChannel channel;
   DescriptorWatcher watcher;
   std::map<std::uint64_t, AnswerHandler> answer_handlers;  ///< By `query_id`.
@@ -91,43 +93,98 @@ void Supervisor::clear_failures() {
 }
 
 void Supervisor::spawn_node(NodeAddress node, bool first_start) {
-  wait_for_killed_node(node);
+  kill_node(node);
+  move_killed_process_to_backlog(node);
   try {
-    spawn_process(node, first_start);
+    create_process(node, first_start);
   } catch (const std::exception& error) {
-    report_failure(node, fmt::format("could not be started: {}", error.what()));
+    kill_node(node);
+    return report_failure(node, fmt::format("could not be started: {}", error.what()));
   }
+  advance_backlog(node);
 }
 
-void Supervisor::spawn_process(NodeAddress node, bool first_start) {
-  std::vector<std::string> arguments{std::string(node_command_names[to_index(node.role)]),
-                                     std::filesystem::absolute(directory_.get_root()), "--index",
-                                     std::to_string(node.index), "--supervised"};
-  if (first_start) arguments.emplace_back("--first-start");
-  if (file_source_) arguments.emplace_back("--receive-files");
-
-  const FileDescriptor input = open_file("/dev/null", O_RDONLY);
-  const FileDescriptor log = open_log_file(directory_.get_log_path(node));
+void Supervisor::create_process(NodeAddress node, bool first_start) {
   auto [launcher_end, node_end] = ControlChannel::create_socket_pair();
-  std::array<int, 5> descriptors{input.get(), log.get(), log.get()};
+  auto process = std::make_unique<Process>(io_, node, std::move(launcher_end));
+  process->node_socket = std::move(node_end);
+  process->arguments = {std::string(node_command_names[to_index(node.role)]),
+                        std::filesystem::absolute(directory_.get_root()), "--index",
+                        std::to_string(node.index), "--supervised"};
+  if (first_start) process->arguments.emplace_back("--first-start");
+  if (file_source_) process->arguments.emplace_back("--receive-files");
+  ++loading_count_;
+  watch_events(*(processes_[node] = std::move(process)));
+  send_files(node);
+}
+
+void Supervisor::fork_process(Process& process) try {
+  const NodeAddress node = process.node;
+  // The node opens its log itself, because that can wait for the disk.
+  const FileDescriptor null_device = open_file("/dev/null", O_RDWR);
+  std::array<int, 5> descriptors{null_device.get(), null_device.get(), STDERR_FILENO};
   descriptors[inherited_socket_descriptor] = sockets_.at(node).get();
-  descriptors[inherited_channel_descriptor] = node_end.get();
+  descriptors[inherited_channel_descriptor] = process.node_socket.get();
 
   // These roles access large heaps at random, so transparent huge pages save many TLB misses.
   std::vector<std::string> variables;
   if (node.role == Role::controller || node.role == Role::terminal_host) {
     variables.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
   }
-  const pid_t pid = spawn_child(std::move(arguments), descriptors, std::move(variables));
+  const pid_t pid = spawn_child(std::move(process.arguments), descriptors, std::move(variables));
+  process.pid = pid;
+  process.node_socket = {};
   nodes_by_pid_[pid] = node;
   if (const auto cpus = cpu_placement_.find(node); cpus != cpu_placement_.end()) {
     // If this fails, the node still runs, on all allowed CPUs.
     ::sched_setaffinity(pid, sizeof cpus->second, &cpus->second);
   }
-  ++loading_count_;
-  watch_events(
-      *(processes_[node] = std::make_unique<Process>(io_, node, pid, std::move(launcher_end))));
-  send_files(node);
+  if (process.is_paused) ::kill(pid, SIGSTOP);
+} catch (const std::exception& error) {
+  report_failure(process.node, fmt::format("could not be started: {}", error.what()));
+  kill_node(process.node);
+}
+
+void Supervisor::submit_disk_task(NodeAddress node, std::function<void()> task) {
+  move_killed_process_to_backlog(node);
+  backlogs_[node].tasks.push_back(std::move(task));
+  advance_backlog(node);
+}
+
+void Supervisor::move_killed_process_to_backlog(NodeAddress node) {
+  if (const Process* const process = find_process(node); process && process->is_killed)
+    backlogs_[node].killed_process = std::move(processes_.extract(node).mapped());
+}
+
+void Supervisor::advance_backlog(NodeAddress node) {
+  Backlog& backlog = backlogs_[node];
+  if (backlog.killed_process || backlog.task_thread.joinable()) return;
+  if (!backlog.tasks.empty()) {
+    backlog.task_thread =
+        std::jthread([this, node, task = backlog.tasks.front()] { run_disk_task(node, task); });
+    return backlog.tasks.pop_front();
+  }
+  backlogs_.erase(node);
+  if (Process* const process = find_process(node); process && !process->pid) fork_process(*process);
+}
+
+/// Runs on the task's thread.
+void Supervisor::run_disk_task(NodeAddress node, const std::function<void()>& task) {
+  std::optional<std::string> failure;
+  try {
+    task();
+  } catch (const std::exception& error) {
+    failure = error.what();
+  }
+  asio::post(io_, [this, node, failure] {
+    backlogs_.at(node).task_thread.join();
+    disk_errors_.erase(node);
+    if (failure) {
+      print_line(disk_errors_[node] = fmt::format("cannot change the disk of {}: {}",
+                                                  get_node_name(network_, node), *failure));
+    }
+    advance_backlog(node);
+  });
 }
 
 void Supervisor::send_files(NodeAddress node) {
@@ -141,24 +198,18 @@ void Supervisor::send_files(NodeAddress node) {
   }
 }
 
-void Supervisor::wait_for_killed_node(NodeAddress node) {
-  if (const Process* const process = find_process(node)) {
-    kill_node(node);
-    reap_child(process->pid, 0);
-  }
-}
-
 void Supervisor::kill_node(NodeAddress node) {
-  if (Process* const process = find_process(node)) {
-    process->is_killed = true;
-    ::kill(process->pid, SIGKILL);
-  }
+  Process* const process = find_process(node);
+  if (!process) return;
+  if (!process->pid) return finish_process(std::move(processes_.extract(node).mapped()));
+  process->is_killed = true;
+  ::kill(*process->pid, SIGKILL);
 }
 
 void Supervisor::set_paused(NodeAddress node, bool is_paused) {
   if (Process* const process = find_process(node)) {
     process->is_paused = is_paused;
-    ::kill(process->pid, is_paused ? SIGSTOP : SIGCONT);
+    if (process->pid) ::kill(*process->pid, is_paused ? SIGSTOP : SIGCONT);
   }
 }
 
@@ -193,6 +244,7 @@ void Supervisor::stop_nodes() {
   // Terminals would record the end of any other node as an outage.
   stop_matching_nodes([](NodeAddress node) { return node.role == Role::terminal_host; });
   stop_matching_nodes([](NodeAddress) { return true; });
+  run_until(io_, stop_timeout, [this] { return backlogs_.empty(); });
 }
 
 void Supervisor::remove_node(NodeAddress node) {
@@ -202,21 +254,20 @@ void Supervisor::remove_node(NodeAddress node) {
 
 void Supervisor::request_stop(Process& process) {
   process.is_stopping = true;
-  if (process.is_paused || !process.is_loaded) {
+  if (!process.pid || process.is_paused || !process.is_loaded) {
     kill_node(process.node);
   } else {
-    ::kill(process.pid, SIGTERM);
-    ::kill(process.pid, SIGCONT);  // Another program can have stopped it.
+    ::kill(*process.pid, SIGTERM);
+    ::kill(*process.pid, SIGCONT);  // Another program can have stopped it.
   }
 }
 
 void Supervisor::stop_matching_nodes(const std::function<bool(NodeAddress)>& matches) {
   std::vector<NodeAddress> nodes;
   for (const auto& [node, process] : processes_) {
-    if (!matches(node)) continue;
-    nodes.push_back(node);
-    request_stop(*process);
+    if (matches(node)) nodes.push_back(node);
   }
+  for (const NodeAddress node : nodes) request_stop(*processes_.at(node));
   run_until(io_, stop_timeout, [&] {
     while (!nodes.empty() && !processes_.contains(nodes.back())) nodes.pop_back();
     return nodes.empty();
@@ -251,7 +302,7 @@ Supervisor::Process* Supervisor::find_process(NodeAddress node) {
 void Supervisor::watch_child_exits() {
   child_exit_signal_.async_wait([this](std::error_code error, int /*signal*/) {
     if (error) return;
-    while (reap_child(-1, WNOHANG)) {
+    while (reap_child()) {
     }
     watch_child_exits();
   });
@@ -291,25 +342,33 @@ void Supervisor::read_events(Process& process) {
   }
 }
 
-bool Supervisor::reap_child(pid_t pid, int wait_options) {
+bool Supervisor::reap_child() {
   int status = 0;
   rusage usage{};
-  const pid_t reaped_pid = TEMP_FAILURE_RETRY(::wait4(pid, &status, wait_options, &usage));
+  const pid_t reaped_pid = TEMP_FAILURE_RETRY(::wait4(-1, &status, WNOHANG, &usage));
   const auto entry = nodes_by_pid_.extract(reaped_pid);
   if (entry.empty()) return reaped_pid > 0;
 
   const NodeAddress node = entry.mapped();
-  const std::unique_ptr<Process> process = std::move(processes_.extract(node).mapped());
-  read_events(*process);
-  for (const auto& [query_id, handler] : process->answer_handlers) deliver_answer(handler, {});
-  if (!process->is_loaded) --loading_count_;
+  const auto backlog = backlogs_.find(node);
+  const bool is_replaced = backlog != backlogs_.end() && backlog->second.killed_process;
+  std::unique_ptr<Process> process = is_replaced ? std::move(backlog->second.killed_process)
+                                                 : std::move(processes_.extract(node).mapped());
   exited_cpu_times_[to_index(node.role)] +=
       to_duration(usage.ru_utime) + to_duration(usage.ru_stime);
 
   const bool was_killed = process->is_killed && WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
   const bool was_stopped = process->is_stopping && status == 0;
+  finish_process(std::move(process));
   if (!was_killed && !was_stopped) report_failure(node, describe_wait_status(status));
+  if (is_replaced) advance_backlog(node);
   return true;
+}
+
+void Supervisor::finish_process(std::unique_ptr<Process> process) {
+  read_events(*process);
+  for (const auto& [query_id, handler] : process->answer_handlers) deliver_answer(handler, {});
+  if (!process->is_loaded) --loading_count_;
 }
 
 void Supervisor::report_failure(NodeAddress node, std::string_view description) {

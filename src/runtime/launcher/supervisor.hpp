@@ -2,10 +2,12 @@
 
 #include <array>
 #include <asio/signal_set.hpp>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "core/node.hpp"
@@ -46,11 +48,17 @@ class Supervisor {
   void remove_node(NodeAddress node);
 
   /// Starts the process, which loads its files and then waits for a `start` command. If that is
-  /// impossible, the node counts as failed.
+  /// impossible, the node counts as failed. Until the previous process has exited and the node's
+  /// disk tasks are complete, the new one counts as loading.
   void spawn_node(NodeAddress node, bool first_start);
   bool are_all_loaded() const { return loading_count_ == 0; }
-  /// Returns once the process can no longer change its files.
-  void wait_for_killed_node(NodeAddress node);
+  /// Runs `task` on another thread, after the earlier tasks of `node` and the exit of its killed
+  /// process. A disk that hangs can delay either indefinitely.
+  void submit_disk_task(NodeAddress node, std::function<void()> task);
+  /// Whether `node` has a disk task, or a replaced process that has not exited.
+  bool has_backlog(NodeAddress node) const { return backlogs_.contains(node); }
+  /// Describes the failure of each node's last disk task.
+  const std::map<NodeAddress, std::string>& get_disk_errors() const { return disk_errors_; }
 
   // These have no effect on a node without a process.
   void kill_node(NodeAddress node);
@@ -89,15 +97,27 @@ class Supervisor {
  private:
   struct Process;
 
+  /// What the next process of a node waits for.
+  struct Backlog {
+    std::unique_ptr<Process> killed_process;
+    std::deque<std::function<void()>> tasks;
+    std::jthread task_thread;  ///< Joinable while a task runs.
+  };
+
   Process* find_process(NodeAddress node);
-  void spawn_process(NodeAddress node, bool first_start);
+  void create_process(NodeAddress node, bool first_start);
+  void fork_process(Process& process);
+  void move_killed_process_to_backlog(NodeAddress node);
+  void advance_backlog(NodeAddress node);
+  void run_disk_task(NodeAddress node, const std::function<void()>& task);
+  void finish_process(std::unique_ptr<Process> process);
   void send_files(NodeAddress node);
   void watch_child_exits();
   void watch_events(Process& process);
   void watch_unsent_commands(Process& process);
   void read_events(Process& process);
   /// Returns false if no child has exited.
-  bool reap_child(pid_t pid, int wait_options);
+  bool reap_child();
   void report_failure(NodeAddress node, std::string_view description);
   void request_stop(Process& process);
   void stop_matching_nodes(const std::function<bool(NodeAddress)>& matches);
@@ -110,6 +130,8 @@ class Supervisor {
   asio::signal_set child_exit_signal_;
   std::map<NodeAddress, std::unique_ptr<Process>> processes_;
   std::map<pid_t, NodeAddress> nodes_by_pid_;
+  std::map<NodeAddress, std::string> disk_errors_;
+  std::map<NodeAddress, Backlog> backlogs_;
   std::size_t loading_count_ = 0;
   std::function<void(const wire::HeldDatagram&)> held_datagram_handler_;
   std::function<void(NodeAddress, wire::NodeAnswer&)> answer_annotator_;

@@ -63,9 +63,12 @@ std::vector<WriteResult> DiskWriter::take_results() {
   return std::exchange(results_, {});
 }
 
-void DiskWriter::wait_until_idle() {
+void DiskWriter::wait_until_idle(std::optional<Duration> timeout) {
   for (pollfd results{get_descriptor(), POLLIN}; !is_idle();) {
-    ::poll(&results, 1, -1);
+    if (::poll(&results, 1, timeout ? static_cast<int>(*timeout / 1ms) : -1) == 0) {
+      throw std::system_error(make_error_code(std::errc::timed_out),
+                              "cannot write to " + directory_.string());
+    }
     if (!std::ranges::all_of(take_results(), &WriteResult::succeeded)) {
       const std::lock_guard lock(mutex_);
       throw std::system_error(last_error_ ? last_error_ : make_error_code(std::errc::io_error),

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <thread>
 #include <vector>
@@ -41,8 +42,9 @@ class DiskWriter {
   std::vector<WriteResult> take_results();
   /// Whether the results of all writes have been taken.
   bool is_idle() const { return pending_count_ == 0; }
-  /// Takes the results of all writes. Throws `std::runtime_error` if one has failed.
-  void wait_until_idle();
+  /// Takes the results of all writes. Throws `std::runtime_error` if one has failed, or
+  /// if none completes within `timeout`.
+  void wait_until_idle(std::optional<Duration> timeout = std::nullopt);
   void set_faults(DiskFaults faults);
 
  private:

@@ -20,6 +20,7 @@
 #include "runtime/node/node_file_reader.hpp"
 #include "runtime/node/node_loop.hpp"
 #include "runtime/node_key.hpp"
+#include "runtime/system/daemon.hpp"
 #include "runtime/system/output_lock.hpp"
 #include "terminal_host/terminal_host.hpp"
 
@@ -124,10 +125,11 @@ void run_node_process(const NodeProcessOptions& options) {
   ::prctl(PR_SET_NAME,
           fmt::format("skylease-{}", node_command_names[to_index(address.role)]).c_str());
 
+  const ClusterDirectory directory(options.output_directory);
+  if (options.supervised) redirect_output_to_log(directory.get_log_path(address));
   TaskThread output_thread(max_output_backlog_bytes);
   const BackgroundLogging logging(output_thread);
 
-  const ClusterDirectory directory(options.output_directory);
   std::unique_ptr<ControlChannel> launcher;
   if (options.supervised)
     launcher = std::make_unique<ControlChannel>(FileDescriptor(inherited_channel_descriptor));

@@ -20,8 +20,9 @@ constexpr Duration rotation_lead = 500ms;
 /// A full disk costs segments of the history, but must not stop the cluster.
 void Service::rotate_history() {
   next_rotation_ = clock_.get_time() + options_.retention.segment_s * 1s - rotation_lead;
-  segments_.delete_expired_segments(clock_.get_time());  // A new segment needs free space.
   try {
+    // A new segment needs free space.
+    run_disk_task([this, now = clock_.get_time()] { segments_.delete_expired_segments(now); });
     rotate_segment();
   } catch (const std::exception& error) {
     progress_.print_timed_line(fmt::format("cannot rotate the history: {}", error.what()));
@@ -30,14 +31,18 @@ void Service::rotate_history() {
     for (const Responder& respond : std::exchange(flush_responders_, {}))
       respond([] { return Json(); });
   }
-  rotate_log(directory_.get_launcher_log_path(), options_.retention);
-  for (const NodeAddress node : supervisor_.list_nodes()) {
-    rotate_log(directory_.get_log_path(node), options_.retention);
-  }
+  run_step("rotate the logs", [this] {
+    run_disk_task([this, nodes = supervisor_.list_nodes()] {
+      rotate_log(directory_.get_launcher_log_path(), options_.retention);
+      for (const NodeAddress node : nodes)
+        rotate_log(directory_.get_log_path(node), options_.retention);
+    });
+  });
 }
 
 void Service::rotate_segment() {
-  const std::uint64_t number = segments_.open_segment();
+  std::uint64_t number = 0;
+  run_disk_task([&] { number = segments_.open_segment(); });
   Rotation& rotation = rotation_.emplace(
       Rotation{.number = number,
                .summary = {.end = clock_.get_time()},
@@ -89,12 +94,15 @@ void Service::finish_rotation(bool are_files_complete) {
 std::map<NodeAddress, wire::LauncherCommand> Service::create_record_files() {
   std::map<NodeAddress, wire::LauncherCommand> commands;
   for (const NodeAddress node : supervisor_.list_nodes()) {
-    if (!supervisor_.is_running(node)) continue;
-    const std::filesystem::path path = directory_.find_unused_history_path(node);
-    std::ofstream(path).close();  // The node reports a failure.
-    commands[node].set_next_history_path(path);
-    io_.poll();
+    if (supervisor_.is_running(node)) commands.try_emplace(node);
   }
+  run_disk_task([&] {
+    for (auto& [node, command] : commands) {
+      const std::filesystem::path path = directory_.find_unused_history_path(node);
+      std::ofstream(path).close();  // The node reports a failure.
+      command.set_next_history_path(path);
+    }
+  });
   return commands;
 }
 
@@ -131,10 +139,11 @@ RunSummary Service::summarize_segment() {
 void Service::finish_segment(std::uint64_t number, const RunSummary& summary, bool is_complete) {
   run_step("finish a history segment", [&] {
     // The segment would be checked against the stored scenario.
-    if (is_complete && is_scenario_stored_) return segments_.complete_segment(number, summary);
+    if (is_complete && is_scenario_stored_)
+      return run_disk_task([&] { segments_.complete_segment(number, summary); });
     // The next complete segment reports the first failure instead.
     if (!summary.invalid_reasons.empty()) segment_failures_ = {summary.invalid_reasons.front()};
-    segments_.abandon_segment(number, summary.end);
+    run_disk_task([&] { segments_.abandon_segment(number, summary.end); });
   });
 }
 

@@ -10,13 +10,20 @@ namespace skylease::runtime {
 
 nlohmann::json Service::rotate_token(const Json& request) {
   if (!options_.rotate_token) throw InputError("the cluster was started with --no-http");
-  return options_.rotate_token(request.at("is_read_only"), from_seconds(request.at("grace_s")));
+  std::filesystem::path path;
+  run_disk_task([&] {
+    path = options_.rotate_token(request.at("is_read_only"), from_seconds(request.at("grace_s")));
+  });
+  return path;
 }
 
 nlohmann::json Service::rotate_keys(const Json& /*request*/) {
   KeyRing keys = setup_.keys;
-  const Key run_key =
-      options_.host ? derive_run_key(options_, state_.get_scenario_digest()) : generate_key();
+  Key run_key{};
+  run_disk_task([&] {
+    run_key =
+        options_.host ? derive_run_key(options_, state_.get_scenario_digest()) : generate_key();
+  });
   if (keys.is_newest_key(run_key)) {
     if (keys.is_rotating()) return {};
     throw InputError(fmt::format("--key-file {} holds the key in use; write a new one to it first",
@@ -24,8 +31,10 @@ nlohmann::json Service::rotate_keys(const Json& /*request*/) {
   }
   keys.begin_rotation(run_key, derive_token_key(run_key));
   // In this order, a crash or a failed write loses neither token key.
-  directory_.store_previous_keys(keys.get_previous_keys());
-  if (!options_.host) state_.store_token_key(derive_token_key(run_key));
+  run_disk_task([&] {
+    directory_.store_previous_keys(keys.get_previous_keys());
+    if (!options_.host) state_.store_token_key(derive_token_key(run_key));
+  });
   setup_.keys = std::move(keys);
   publish_keys();
   return {};
@@ -41,7 +50,8 @@ void Service::advance_key_rotation() {
       peers.push_back(host_channel_->get_key_status(host_index));
     KeyRing keys = setup_.keys;
     const bool has_changed = keys.advance_rotation(peers, now);
-    if (has_changed) directory_.store_previous_keys(keys.get_previous_keys());
+    if (has_changed)
+      run_disk_task([&] { directory_.store_previous_keys(keys.get_previous_keys()); });
     setup_.keys = std::move(keys);
     if (!has_changed) return;
     publish_keys();

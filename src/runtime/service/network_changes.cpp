@@ -65,14 +65,16 @@ void Service::deploy_scenario(const Scenario& updated, bool has_deadline) {
   std::vector<NodeAddress> added;
   for (const auto& [node, socket] : sockets) added.push_back(node);
   try {
-    create_restored_logs(state_, directory_, deployment_.network, next.network, added);
-    if (!has_deadline) state_.store_scenario(updated);
+    run_disk_task([&] {
+      create_restored_logs(state_, directory_, deployment_.network, next.network, added);
+      if (!has_deadline) state_.store_scenario(updated);
+    });
   } catch (const std::runtime_error&) {
     // The sockets close, so the next attempt must bind them again.
     for (const NodeAddress node : added) setup_.endpoints.erase(node);
     setup_.local_node_count -= added.size();
     // The write can have failed after it had replaced the file.
-    if (state_.read_scenario().revision != scenario.revision) is_scenario_stored_ = false;
+    if (read_stored_scenario().revision != scenario.revision) is_scenario_stored_ = false;
     run_step("store the scenario", [this] { store_deployed_scenario(); });
     throw;
   }
@@ -104,15 +106,23 @@ void Service::postpone_late_update(UnloadedUpdate& update) {
                                          first_epoch));
 }
 
-Scenario Service::read_deployed_scenario() const {
-  Scenario scenario = state_.read_scenario();
+Scenario Service::read_stored_scenario() {
+  Scenario scenario;
+  run_disk_task([&] { scenario = state_.read_scenario(); });
+  return scenario;
+}
+
+Scenario Service::read_deployed_scenario() {
+  Scenario scenario = read_stored_scenario();
   // A failed attempt can have stored changes that the deployment lacks.
   copy_changeable_parts(deployment_.scenario, scenario);
   return scenario;
 }
 
 void Service::store_deployed_scenario() {
-  if (!is_scenario_stored_) state_.store_scenario(read_deployed_scenario());
+  if (is_scenario_stored_) return;
+  const Scenario scenario = read_deployed_scenario();
+  run_disk_task([&] { state_.store_scenario(scenario); });
   is_scenario_stored_ = true;
 }
 
@@ -155,7 +165,7 @@ void Service::confirm_replacements() {
       if (network.get_slot(region, index) == network.get_slot(region, member_index))
         successors.push_back(to_address(region.replicas[index]));
     }
-    query_nodes(successors, [this, node](const Answers& answers) {
+    query_nodes(gatherer_, successors, [this, node](const Answers& answers) {
       for (const auto& [successor, answer] : answers) {
         if (get_metric(answer, "voting") > 0) replaced_replicas_.insert(node);
       }

@@ -7,6 +7,7 @@
 #include <asio/local/stream_protocol.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "core/errors.hpp"
@@ -103,7 +104,7 @@ struct OperatorSocket::Listener {
   }
 
   Protocol::acceptor acceptor;
-  std::vector<std::shared_ptr<Connection>> requests;
+  std::deque<std::shared_ptr<Connection>> requests;
 };
 
 OperatorSocket::OperatorSocket(asio::io_context& io, const std::filesystem::path& state_directory)
@@ -118,7 +119,10 @@ OperatorSocket::~OperatorSocket() = default;
 bool OperatorSocket::has_requests() const { return !listener_->requests.empty(); }
 
 void OperatorSocket::answer_requests(const Handler& handler) {
-  for (const auto& connection : std::exchange(listener_->requests, {})) {
+  // A handler that waits for the disk calls this function again, for the remaining requests.
+  for (std::size_t count = listener_->requests.size(); count > 0 && has_requests(); --count) {
+    const std::shared_ptr<Connection> connection = std::move(listener_->requests.front());
+    listener_->requests.pop_front();
     const Responder respond = [connection](const std::function<json()>& get_result) {
       connection->buffer = encode_message(make_response(get_result));
       asio::async_write(

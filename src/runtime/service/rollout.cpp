@@ -97,9 +97,11 @@ void Service::write_rollout_files(Rollout& rollout) try {
 }
 
 void Service::write_node_files(bool writes_peers, bool writes_network) {
-  if (writes_peers) write_peer_files(deployment_, options_, setup_, supervisor_.list_nodes());
-  // A node that restarts loads the network at once, so no write that can fail follows this one.
-  if (writes_network) directory_.write_network(deployment_.network);
+  run_disk_task([&, nodes = supervisor_.list_nodes()] {
+    if (writes_peers) write_peer_files(deployment_, options_, setup_, nodes);
+    // A node that restarts loads the network at once, so no write that can fail follows this one.
+    if (writes_network) directory_.write_network(deployment_.network);
+  });
 }
 
 void Service::flush_deployment() try {

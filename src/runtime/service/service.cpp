@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <asio/post.hpp>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "runtime/directories/first_start.hpp"
@@ -21,6 +23,8 @@ constexpr Duration max_restart_delay = 60s;
 constexpr Duration observation_lifetime = 5s;
 /// A terminal host that leaves a query unanswered for this long gets no new terminals.
 constexpr Duration host_silence_timeout = 3s;
+/// A disk task that takes longer counts as failing.
+constexpr Duration stalled_task_duration = 5s;
 
 }  // namespace
 
@@ -42,16 +46,18 @@ void Service::run_cluster() {
   if (control_)
     control_->set_query_observer(std::bind_front(&LedgerRelay::observe_query, &ledger_relay_));
   const auto should_stop = [this] { return interrupt_.is_interrupted() || is_stop_requested_; };
+  const BackgroundPrinting printing;
+  is_serving_ = true;
   while (!should_stop() && !layout_.has_lost_changes()) {
     run_step("handle an event", [this] { wait_for_work(); });
-    run_step("restart failed nodes", [this] { restart_failed_nodes(); });
-    run_completions();
-    socket_.answer_requests(std::bind_front(&Service::dispatch_request, this));
+    run_diskless_work();
+    run_completions(gatherer_);
+    for (const auto& dispatch : std::exchange(disk_requests_, {})) dispatch();
     if (clock_.get_time() >= next_tick_) handle_tick();
     if (!rotation_ && !flush_responders_.empty()) rotate_history();
     run_step("bring a change into force", [this] { advance_rollout(); });
-    run_step("execute a fault", [this] { run_due_work(clock_.get_time()); });
   }
+  is_serving_ = false;
   stop_nodes();
   if (!should_stop()) throw LostLayoutError();
 }
@@ -65,14 +71,47 @@ void Service::run_step(std::string_view description, const std::function<void()>
 
 void Service::wait_for_work() {
   run_until(io_, std::min(schedule_.get_next_time(), next_tick_) - clock_.get_time(), [this] {
-    return interrupt_.is_interrupted() || !supervisor_.get_failures().empty() ||
-           control_->has_tasks() || socket_.has_requests() || gatherer_.has_completions() ||
-           can_advance_rollout();
+    return interrupt_.is_interrupted() || has_diskless_work() || gatherer_.has_completions() ||
+           !disk_requests_.empty() || can_advance_rollout();
   });
 }
 
-void Service::run_completions() {
-  for (const auto& completion : gatherer_.take_completions())
+bool Service::has_diskless_work() const {
+  return !supervisor_.get_failures().empty() || control_->has_tasks() || socket_.has_requests() ||
+         request_gatherer_.has_completions();
+}
+
+void Service::run_diskless_work() {
+  run_step("restart failed nodes", [this] { restart_failed_nodes(); });
+  run_completions(request_gatherer_);
+  socket_.answer_requests(std::bind_front(&Service::accept_request, this));
+  run_step("execute a fault", [this] { run_due_work(clock_.get_time()); });
+}
+
+void Service::run_disk_task(const std::function<void()>& task) {
+  if (!is_serving_) return task();
+  std::packaged_task<void()> packaged_task(task);
+  std::future<void> result = packaged_task.get_future();
+  const std::jthread thread([&] {
+    packaged_task();
+    asio::post(io_, [] {});  // Ends the wait below.
+  });
+  const auto is_complete = [&] { return result.wait_for(0s) == std::future_status::ready; };
+  const Time stall_time = clock_.get_time() + stalled_task_duration;
+  while (!is_complete()) {
+    run_step("handle an event", [&] {
+      const Time now = clock_.get_time();
+      if (now >= stall_time && layout_.has_unapplied_retirement()) executor_.drain_replicas();
+      run_until(io_, std::min(schedule_.get_next_time(), now + tick_interval) - now,
+                [&] { return is_complete() || has_diskless_work(); });
+    });
+    if (!is_complete()) run_diskless_work();
+  }
+  result.get();
+}
+
+void Service::run_completions(AnswerGatherer& gatherer) {
+  for (const auto& completion : gatherer.take_completions())
     run_step("handle the answers of nodes", completion);
 }
 
@@ -134,7 +173,8 @@ void Service::stop_nodes() {
   control_->close();
   while (rotation_) {
     run_until(io_, command_timeout, [this] { return gatherer_.has_completions(); });
-    run_completions();
+    run_completions(gatherer_);
+    run_completions(request_gatherer_);
   }
   RunSummary summary = summarize_segment();
   supervisor_.stop_nodes();
@@ -200,15 +240,16 @@ void Service::poll_service_state() {
   std::vector<NodeAddress> nodes = list_terminal_hosts();
   std::ranges::copy_if(deployment_.nodes, std::back_inserter(nodes),
                        [](NodeAddress node) { return node.role == Role::controller; });
-  query_nodes(nodes, [this, failure_count = host_failure_count_](const Answers& answers) {
-    is_polling_service_ = false;
-    if (failure_count != host_failure_count_) return;
-    if (has_service_resumed(answers) && !segment_start_) {
-      segment_start_ = clock_.get_time();
-      progress_.print_timed_line("service has resumed");
-    }
-    control_->set_unavailable_hosts(list_unavailable_hosts());
-  });
+  query_nodes(gatherer_, nodes,
+              [this, failure_count = host_failure_count_](const Answers& answers) {
+                is_polling_service_ = false;
+                if (failure_count != host_failure_count_) return;
+                if (has_service_resumed(answers) && !segment_start_) {
+                  segment_start_ = clock_.get_time();
+                  progress_.print_timed_line("service has resumed");
+                }
+                control_->set_unavailable_hosts(list_unavailable_hosts());
+              });
 }
 
 bool Service::has_service_resumed(const Answers& answers) {
@@ -286,8 +327,9 @@ std::vector<NodeAddress> Service::list_terminal_hosts() const {
   return hosts;
 }
 
-void Service::query_nodes(const std::vector<NodeAddress>& nodes, AnswerGatherer::Handler handler) {
-  gatherer_.gather_answers(
+void Service::query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddress>& nodes,
+                          AnswerGatherer::Handler handler) {
+  gatherer.gather_answers(
       nodes, query_timeout,
       [this, query_time = clock_.get_time(), handler = std::move(handler)](const Answers& answers) {
         for (const auto& [node, answer] : answers) {

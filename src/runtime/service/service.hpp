@@ -67,7 +67,12 @@ class Service : private LauncherBase {
 
   void run_step(std::string_view description, const std::function<void()>& step);
   void wait_for_work();
-  void run_completions();
+  bool has_diskless_work() const;
+  void run_diskless_work();
+  /// Runs `task` on another thread, and rethrows its exception. Meanwhile, this thread continues
+  /// with `run_diskless_work`, so `task` must not use the supervisor, the schedule or the drains.
+  void run_disk_task(const std::function<void()>& task);
+  void run_completions(AnswerGatherer& gatherer);
   void start_nodes();
   void record_first_start();
   void stop_nodes();
@@ -81,7 +86,8 @@ class Service : private LauncherBase {
   Duration advance_backoff(NodeAddress node);
   void sleep_until(Time time);
   std::vector<NodeAddress> list_terminal_hosts() const;
-  void query_nodes(const std::vector<NodeAddress>& nodes, AnswerGatherer::Handler handler);
+  void query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddress>& nodes,
+                   AnswerGatherer::Handler handler);
   void record_voting(NodeAddress replica, Time query_time);
 
   // These are in history_rotation.cpp.
@@ -113,6 +119,7 @@ class Service : private LauncherBase {
                           const std::function<void(NodeAddress)>& action);
 
   // These are in service_requests.cpp.
+  void accept_request(const Json& request, const Responder& respond);
   void dispatch_request(const Json& request, const Responder& respond);
   Json handle_request(const Json& request);
   void flush_history(const Json& request, const Responder& respond);
@@ -122,7 +129,8 @@ class Service : private LauncherBase {
   Json inject_fault(const Json& request);
   Json end_faults(const Json& request);
   Json drain_nodes(const Json& request);
-  Json restart_nodes(const Json& request);
+  void restart_nodes(const Json& request, const Responder& respond);
+  void require_erased_disk(NodeAddress node) const;
   void recover_replicas(const Json& request, const Responder& respond);
   Json retire_replicas(const Json& request);
   NodeSet select_nodes(const Json& request);
@@ -145,7 +153,8 @@ class Service : private LauncherBase {
   Json describe_scenario(const Json& request);
   void postpone_late_update(UnloadedUpdate& update);
   /// Returns the stored scenario, with the network and layout of `deployment_`.
-  Scenario read_deployed_scenario() const;
+  Scenario read_deployed_scenario();
+  Scenario read_stored_scenario();
   void store_deployed_scenario();
   void check_remote_revisions();
   bool may_be_member(NodeAddress node) const;
@@ -170,6 +179,9 @@ class Service : private LauncherBase {
   LedgerRelay ledger_relay_{io_, clock_, deployment_, supervisor_, observer_};
   bool is_stop_requested_ = false;
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
+  AnswerGatherer request_gatherer_{io_, supervisor_, observer_};  ///< Its handlers use no disk.
+  std::deque<std::function<void()>> disk_requests_;  ///< Only the main loop dispatches these.
+  bool is_serving_ = false;
   std::optional<Rollout> rollout_;
   bool is_scenario_stored_ = true;
   std::string write_error_;  ///< Of the last `flush_deployment`, or empty.

@@ -34,14 +34,26 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 
 }  // namespace
 
+void Service::accept_request(const Json& request, const Responder& respond) {
+  static const std::set<std::string> diskless_commands = {
+      "describe", "drain", "end_faults", "inject_fault", "recover", "restart", "retire", "stop"};
+  if (diskless_commands.contains(request.at("command").get<std::string>()))
+    return dispatch_request(request, respond);
+  disk_requests_.emplace_back([=, this] {
+    try {
+      dispatch_request(request, respond);
+    } catch (const std::exception&) {
+      respond([]() -> Json { throw; });
+    }
+  });
+}
+
 void Service::dispatch_request(const Json& request, const Responder& respond) {
   // These wait for nodes, so they respond in a later iteration of the main loop.
   static const std::map<std::string, void (Service::*)(const Json&, const Responder&)> handlers = {
-      {"describe", &Service::query_cluster},
-      {"recover", &Service::recover_replicas},
-      {"update_network", &Service::update_network},
-      {"await_rollout", &Service::await_rollout},
-      {"rotate_history", &Service::flush_history}};
+      {"describe", &Service::query_cluster},      {"recover", &Service::recover_replicas},
+      {"restart", &Service::restart_nodes},       {"update_network", &Service::update_network},
+      {"await_rollout", &Service::await_rollout}, {"rotate_history", &Service::flush_history}};
   observer_.set_step_time(clock_.get_time());
   const auto handler = handlers.find(request.at("command").get<std::string>());
   if (handler == handlers.end()) return respond([&] { return handle_request(request); });
@@ -53,7 +65,6 @@ Json Service::handle_request(const Json& request) {
       {"inject_fault", &Service::inject_fault},
       {"end_faults", &Service::end_faults},
       {"drain", &Service::drain_nodes},
-      {"restart", &Service::restart_nodes},
       {"retire", &Service::retire_replicas},
       {"rotate_keys", &Service::rotate_keys},
       {"rotate_token", &Service::rotate_token},
@@ -81,9 +92,10 @@ void Service::flush_history(const Json& /*request*/, const Responder& respond) {
 
 void Service::query_cluster(const Json& request, const Responder& respond) {
   const NodeSet selected = select_nodes(request);
-  query_nodes({selected.begin(), selected.end()}, [=, this](const Answers& answers) {
-    respond([&] { return describe_cluster(request, answers); });
-  });
+  query_nodes(request_gatherer_, {selected.begin(), selected.end()},
+              [=, this](const Answers& answers) {
+                respond([&] { return describe_cluster(request, answers); });
+              });
 }
 
 void Service::add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const {
@@ -172,17 +184,38 @@ Json Service::drain_nodes(const Json& request) {
       schedule_.inject_fault({.action = FaultAction::drain}, nodes, clock_.get_time()));
 }
 
-Json Service::restart_nodes(const Json& request) {
+void Service::restart_nodes(const Json& request, const Responder& respond) {
   const NodeSet nodes = select_local_nodes(request);
   const RestartDisk disk = request.at("erases_disk") ? RestartDisk::empty : RestartDisk::kept;
   schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, clock_.get_time());
   executor_.execute_steps(clock_.get_time());
-  return list_names(schedule_.end_faults(
+  schedule_.end_faults(
       nodes,
       [](FaultAction action) {
         return action == FaultAction::kill || action == FaultAction::pause;
       },
-      clock_.get_time()));
+      clock_.get_time());
+  executor_.execute_steps(clock_.get_time());
+  if (disk == RestartDisk::kept) return respond([] { return Json(); });
+  // A new process answers only after its disk is erased.
+  request_gatherer_.gather_answers({nodes.begin(), nodes.end()}, command_timeout,
+                                   [=, this](const Answers&) {
+                                     respond([&] {
+                                       for (const NodeAddress node : nodes)
+                                         require_erased_disk(node);
+                                       return Json();
+                                     });
+                                   });
+}
+
+void Service::require_erased_disk(NodeAddress node) const {
+  if (supervisor_.has_backlog(node)) {
+    throw std::runtime_error(fmt::format(
+        "the disk of {} does not respond; the launcher erases it and starts the node once it does",
+        get_node_name(deployment_.network, node)));
+  }
+  if (const auto& errors = supervisor_.get_disk_errors(); errors.contains(node))
+    throw std::runtime_error(errors.at(node));
 }
 
 void Service::recover_replicas(const Json& request, const Responder& respond) {
@@ -197,10 +230,10 @@ void Service::recover_replicas(const Json& request, const Responder& respond) {
     throw InputError("only controllers can be recovered");
   }
   for (const NodeAddress node : replicas) supervisor_.send_command(node, command);
-  gatherer_.gather_answers({replicas.begin(), replicas.end()}, command_timeout,
-                           [respond, command](const Answers&) {
-                             respond([&] { return Json(command.force_recovery().min_term()); });
-                           });
+  request_gatherer_.gather_answers(
+      {replicas.begin(), replicas.end()}, command_timeout, [respond, command](const Answers&) {
+        respond([&] { return Json(command.force_recovery().min_term()); });
+      });
 }
 
 /// Stops the replicas and sets their disks aside. A failed disk stays in place, which is safe: a
@@ -211,15 +244,16 @@ Json Service::retire_replicas(const Json& request) {
   schedule_.inject_fault({.action = FaultAction::kill}, replicas, now);
   executor_.execute_steps(now);
   for (const NodeAddress node : replicas) {
-    supervisor_.wait_for_killed_node(node);
     const std::filesystem::path path = directory_.get_data_path(node);
     const std::string archive = directory_.get_archive_path(node, get_epoch(now));
-    try {
-      if (std::filesystem::exists(path)) archive_data_directory(path, archive);
-    } catch (const std::exception& error) {
-      progress_.print_timed_line(fmt::format("cannot move {} to {}, continuing the recovery: {}",
-                                             path.string(), archive, error.what()));
-    }
+    supervisor_.submit_disk_task(node, [path, archive] {
+      try {
+        if (std::filesystem::exists(path)) archive_data_directory(path, archive);
+      } catch (const std::exception& error) {
+        print_line(fmt::format("cannot move {} to {}, continuing the recovery: {}", path.string(),
+                               archive, error.what()));
+      }
+    });
   }
   return list_names(replicas);
 }

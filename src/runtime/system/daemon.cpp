@@ -21,6 +21,13 @@ void redirect_output(const FileDescriptor& file) {
   check_system_call(::dup2(file.get(), STDERR_FILENO), "dup2");
 }
 
+FileDescriptor open_log_file(const std::filesystem::path& path) try {
+  return open_file(path, O_WRONLY | O_APPEND | O_CREAT);
+} catch (const std::system_error& error) {
+  std::fprintf(stderr, "warning: discarding the output for the log %s\n", error.what());
+  return open_file("/dev/null", O_WRONLY);
+}
+
 }  // namespace
 
 DaemonStart fork_daemon() {
@@ -47,11 +54,8 @@ DaemonStart fork_daemon() {
   return {.exit_status = WEXITSTATUS(status)};
 }
 
-FileDescriptor open_log_file(const std::filesystem::path& path) try {
-  return open_file(path, O_WRONLY | O_APPEND | O_CREAT);
-} catch (const std::system_error& error) {
-  std::fprintf(stderr, "warning: discarding the output for the log %s\n", error.what());
-  return open_file("/dev/null", O_WRONLY);
+void redirect_output_to_log(const std::filesystem::path& path) {
+  redirect_output(open_log_file(path));
 }
 
 void detach_daemon(const std::filesystem::path& log_path) {

@@ -20,7 +20,8 @@ DaemonStart fork_daemon();
 /// Called by the daemon, once or more. Its further output is appended to `log_path`.
 void detach_daemon(const std::filesystem::path& log_path);
 
-/// Opens `path` for appending. If that fails, it prints a warning and opens /dev/null.
-FileDescriptor open_log_file(const std::filesystem::path& path);
+/// Appends the further output of this process to `path`. If that cannot be opened, it prints a
+/// warning and discards the output.
+void redirect_output_to_log(const std::filesystem::path& path);
 
 }  // namespace skylease::runtime

@@ -32,7 +32,8 @@ void store_private_file(const std::filesystem::path& path, std::string_view byte
 }
 
 FileDescriptor try_lock_file(const std::filesystem::path& path) {
-  FileDescriptor file = open_file(path, O_RDWR | O_CREAT);
+  // O_CREAT waits for a frozen file system even if the file exists.
+  FileDescriptor file = open_file(path, std::filesystem::exists(path) ? O_RDWR : O_RDWR | O_CREAT);
   struct flock lock = {.l_type = F_WRLCK};
   const int result = ::fcntl(file.get(), F_OFD_SETLK, &lock);
   if (result < 0 && errno == EAGAIN) return {};

@@ -1,0 +1,104 @@
+"""A launcher keeps working while a disk operation or the exit of a node does not complete."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import subprocess
+
+import pytest
+
+from lasting_cluster import USER_COUNT, Cluster, write_scenario
+from process_cluster import find_node_processes, wait_until
+
+PTRACE_SEIZE = 0x4206
+
+
+@pytest.fixture
+def cluster(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as started:
+        started.start_cluster()
+        started.wait_until_healthy()
+        yield started
+
+
+@contextlib.contextmanager
+def block_writes(path):
+    """Opening a FIFO without a reader blocks, as any write to a frozen file system does."""
+    path.unlink(missing_ok=True)
+    os.mkfifo(path)
+    try:
+        yield
+    finally:
+        fifo_path = path.rename(path.with_name("fifo"))
+        os.close(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK))
+        fifo_path.unlink()
+
+
+@contextlib.contextmanager
+def block_exit(pid):
+    """A parent cannot reap a traced process before its tracer has, as if it waited for a disk."""
+    if ctypes.CDLL(None).ptrace(PTRACE_SEIZE, pid, None, None) != 0:
+        pytest.skip("ptrace is not permitted")
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+            pass
+
+
+def start_command(cluster, name, *arguments):
+    return subprocess.Popen([cluster.program, name, "--state", cluster.directory, *arguments])
+
+
+def wait_for_log(cluster, text):
+    wait_until(lambda: text in (cluster.directory / "logs/launcher.log").read_text())
+
+
+def check_launcher_works(cluster):
+    assert cluster.get_status()["launcher_pid"]
+    wait_until(lambda: cluster.connect_client().get_status().admitted_users == USER_COUNT)
+    old_pid = find_node_processes(cluster.directory)["gateway-2"]
+    os.kill(old_pid, signal.SIGKILL)
+    wait_until(
+        lambda: find_node_processes(cluster.directory).get("gateway-2") not in (None, old_pid))
+    cluster.run_command("fault", "pause", "satellite:40", "duration_s=0.1")
+
+
+def test_launcher_works_while_storing_the_scenario_hangs(cluster):
+    with block_writes(cluster.directory / ".replacement"):
+        command = start_command(cluster, "move", "0.2")
+        wait_for_log(cluster, "layout change")
+        check_launcher_works(cluster)
+    assert command.wait() == 0
+    cluster.wait_until_healthy()
+
+
+def test_launcher_works_while_opening_the_log_of_a_node_hangs(cluster):
+    with block_writes(cluster.directory / "logs/gateway-1.log"):
+        cluster.run_command("fault", "kill", "gateway:b", "duration_s=0")
+        check_launcher_works(cluster)
+        assert "gateway:b" in cluster.get_status()["nodes_down"]
+
+
+def test_launcher_works_while_a_killed_replica_does_not_exit(cluster):
+    old_pid = find_node_processes(cluster.directory)["controller-2"]
+    marker_path = cluster.directory / "data/controller-2/marker"
+    marker_path.touch()
+    with block_exit(old_pid):
+        cluster.run_command("fault", "kill", "controller:0.2", "duration_s=0", "disk=empty")
+        check_launcher_works(cluster)
+        assert marker_path.exists()
+        assert find_node_processes(cluster.directory).get("controller-2") in (None, old_pid)
+    cluster.wait_until_healthy()
+    assert not marker_path.exists()
+
+
+def test_replace_reports_a_disk_that_it_cannot_erase(cluster):
+    path = cluster.directory / "data/controller-2"
+    cluster.run_command("fault", "kill", "controller:0.2")
+    path.rename(path.with_suffix(".old"))
+    path.symlink_to(path)
+    assert "cannot change the disk of controller:0.2" in cluster.read_error(
+        "replace", "controller:0.2", expected_status=3)
