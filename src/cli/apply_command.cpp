@@ -71,24 +71,22 @@ void run_apply(const ApplyArguments& arguments) {
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
   const Network network = client.read_network();
   const NetworkChanges changes = update_scenario(scenario, network, update, now);
-  const auto record_files = [&] {
-    runtime::extend_element_catalog(directory, changes.element_files);
-  };
-  // Other machines keep the epoch, so no failed write may prevent the update of this one.
-  if (scenario.hosts.size() <= 1) record_files();
-  if (scenario.revision != network.revision) {
+  const std::string element_files = runtime::encode_element_files(changes.element_files);
+  const bool changes_network = scenario.revision != network.revision;
+  // Other machines keep the epoch, so no failed write may prevent the update of this one. Its
+  // launcher then records the files.
+  const bool has_deadline = scenario.hosts.size() > 1;
+  if (!has_deadline) runtime::extend_element_catalog(directory, element_files);
+  if (changes_network) {
     fmt::print(stderr, "reloading the network in all nodes\n");
-    client.update_network(scenario, update.first_epoch);
+    client.update_network(scenario, update.first_epoch, element_files);
   }
-  try {
-    if (const std::string error = client.query_write_error(); !error.empty())
-      throw std::runtime_error(error);
-    record_files();
-  } catch (const std::runtime_error& error) {
+  if (const std::string error = client.query_write_error(); !error.empty()) {
     throw std::runtime_error(fmt::format(
-        "the change is in force but not completely stored; free disk space before `down`: {}",
-        error.what()));
+        "the change is in force but not completely stored; free disk space before `down`{}: {}",
+        changes_network ? "" : ", and repeat this command", error));
   }
+  if (has_deadline) runtime::extend_element_catalog(directory, element_files);
   print_changes(arguments, update.first_epoch, changes);
 }
 

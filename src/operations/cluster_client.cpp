@@ -178,9 +178,11 @@ void ClusterClient::await_rollout() const try {
   throw std::runtime_error(fmt::format("this command has no effect: {}", error.what()));
 }
 
-void ClusterClient::update_network(const Scenario& scenario, Epoch first_epoch) const {
+void ClusterClient::update_network(const Scenario& scenario, Epoch first_epoch,
+                                   const std::string& element_files) const {
   send_operator_request(directory_, {{"command", "update_network"},
                                      {"epoch", first_epoch},
+                                     {"element_files", element_files},
                                      {"scenario", serialize_scenario(scenario)}});
 }
 

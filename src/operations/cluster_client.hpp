@@ -92,7 +92,9 @@ class ClusterClient {
                       const std::vector<std::size_t>& members) const;
   /// Stops the replicas, and sets their disks aside.
   void retire_replicas(std::span<const NodeState> replicas) const;
-  void update_network(const Scenario& scenario, Epoch first_epoch) const;
+  /// `element_files` is a result of `runtime::encode_element_files`.
+  void update_network(const Scenario& scenario, Epoch first_epoch,
+                      const std::string& element_files) const;
   /// Returns once the rotation is complete, or with the hosts on which it must still be started.
   std::vector<std::string> rotate_keys() const;
   /// Returns the path of the token's file.

@@ -99,3 +99,17 @@ def test_apply_on_several_machines_replaces_all_access_nodes_on_a_full_disk(make
     edge.crash_launcher()
     edge.wait_until_healthy()
     assert edge.get_status()["host_differences"] == []
+
+
+def test_up_accepts_a_file_with_a_skipped_record_after_apply_on_a_full_disk(make_hosts, tmp_path):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    launcher_pid = edge.get_status()["launcher_pid"]
+    set_disk_full(launcher_pid, True)
+    apply_on_all_hosts(hosts, "--elements",
+                       write_ring(tmp_path / "ring.csv", 0.02, SATELLITE_COUNT + 1))
+    set_disk_full(launcher_pid, False)
+    wait_until(lambda: "stored the network" in (edge.directory / "logs/launcher.log").read_text())
+    edge.run_command("down")
+    assert edge.start_cluster()["serving"]

@@ -138,11 +138,19 @@ void create_element_catalog(const ClusterDirectory& directory, const fs::path& s
   store_catalog(directory, add_files({.has_all_records = true}, read_element_files(scenario_path)));
 }
 
-void extend_element_catalog(const ClusterDirectory& directory, const ElementFiles& files) {
+std::string encode_element_files(const ElementFiles& files) {
+  return nlohmann::json(add_files({}, files)).dump();
+}
+
+void extend_element_catalog(const ClusterDirectory& directory, std::string_view encoded_files) {
   const std::optional<ElementCatalog> catalog = read_catalog(directory);
   if (!catalog) return;
-  if (const ElementCatalog extended = add_files(*catalog, files); extended != *catalog)
-    store_catalog(directory, extended);
+  ElementCatalog added = nlohmann::json::parse(encoded_files);
+  ElementCatalog extended = *catalog;
+  extended.catalog_ids.merge(added.catalog_ids);
+  extended.file_digests.merge(added.file_digests);
+  extended.record_digests.merge(added.record_digests);
+  if (extended != *catalog) store_catalog(directory, extended);
 }
 
 std::optional<std::string> find_catalog_edit(const ClusterDirectory& directory,

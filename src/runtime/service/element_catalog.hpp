@@ -16,9 +16,11 @@ std::vector<std::filesystem::path> list_element_files(const std::filesystem::pat
 /// Records the element files of the first start.
 void create_element_catalog(const ClusterDirectory& directory,
                             const std::filesystem::path& scenario_path);
+/// Returns what `extend_element_catalog` needs to know about the files of an `apply`.
+std::string encode_element_files(const ElementFiles& files);
 /// Records the files of an `apply`. This and `find_catalog_edit` do nothing in a directory that an
 /// earlier version created without a catalogue.
-void extend_element_catalog(const ClusterDirectory& directory, const ElementFiles& files);
+void extend_element_catalog(const ClusterDirectory& directory, std::string_view encoded_files);
 
 /// Names a record that was added, removed or replaced by an older one in the element files of
 /// `scenario_path`.

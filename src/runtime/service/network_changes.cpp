@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/errors.hpp"
+#include "runtime/service/element_catalog.hpp"
 #include "runtime/service/restored_logs.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/network_update.hpp"
@@ -36,6 +37,8 @@ void Service::update_network(const Json& request, const Responder& respond) {
   updated.hosts = deployment_.scenario.hosts;
   UnloadedUpdate update{deployment_.scenario, epoch};
   deploy_scenario(updated, /*has_deadline=*/has_other_hosts());
+  if (!is_scenario_stored_ && request.contains("element_files"))
+    unrecorded_element_files_.push_back(request["element_files"]);
   if (rollout_ && !has_other_hosts()) rollout_->update = std::move(update);
   await_rollout(request, [=, this](const std::function<Json()>& get_result) {
     respond([&] {
@@ -120,10 +123,18 @@ Scenario Service::read_deployed_scenario() {
 }
 
 void Service::store_deployed_scenario() {
-  if (is_scenario_stored_) return;
-  const Scenario scenario = read_deployed_scenario();
-  run_disk_task([&] { state_.store_scenario(scenario); });
-  is_scenario_stored_ = true;
+  if (!is_scenario_stored_) {
+    const Scenario scenario = read_deployed_scenario();
+    run_disk_task([&] { state_.store_scenario(scenario); });
+    is_scenario_stored_ = true;
+  }
+  for (; !unrecorded_element_files_.empty(); unrecorded_element_files_.pop_front()) {
+    try {
+      run_disk_task([&] { extend_element_catalog(directory_, unrecorded_element_files_.front()); });
+    } catch (const InputError& error) {
+      progress_.print_timed_line(error.what());  // A retry cannot repair a damaged catalogue.
+    }
+  }
 }
 
 nlohmann::json Service::describe_scenario(const Json& /*request*/) {

@@ -184,7 +184,8 @@ class Service : private LauncherBase {
   bool is_serving_ = false;
   std::optional<Rollout> rollout_;
   bool is_scenario_stored_ = true;
-  std::string write_error_;  ///< Of the last `flush_deployment`, or empty.
+  std::deque<std::string> unrecorded_element_files_;  ///< Stored with the scenario.
+  std::string write_error_;                           ///< Of the last `flush_deployment`, or empty.
   Time network_reload_time_{};
   std::optional<Rotation> rotation_;
   std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
