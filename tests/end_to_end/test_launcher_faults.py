@@ -279,3 +279,18 @@ def test_up_refuses_an_expired_directory(cluster):
     with (cluster.directory / "cluster/state.bin").open("ab") as file:
         file.write(b"\x20\x00")  # Overrides `ServiceState.start_time_us` with 0.
     assert "expired at 1976" in cluster.read_error("up")
+
+
+def test_up_accepts_applied_elements_if_the_program_reads_another_file_differently(cluster,
+                                                                                   tmp_path):
+    cluster.run_command("apply", "--elements", write_ring(tmp_path / "ring.csv", 0.02))
+    cluster.run_command("down")
+    path = cluster.directory / "scenario.bin"
+    stored = json.loads(path.read_bytes())
+    stored["populations"][0]["name"] = "as-read-by-an-earlier-version"
+    path.write_text(json.dumps(stored))
+    assert cluster.start_cluster()["serving"]
+    cluster.run_command("down")
+    path = tmp_path / "ring.toml"
+    path.write_text(path.read_text().replace("min_rate_kbps = 128", "min_rate_kbps = 64"))
+    assert "populations/0/" in cluster.read_error("up", path)

@@ -85,7 +85,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     directory_.create_temporary_directories();
   } else {
     Scenario scenario = load_scenario(scenario_path, find_start_time(host));
-    state_.set_input_digest(compute_input_digest(scenario_path));
+    record_input_digests(scenario_path);
     print_input_notices(scenario);
     scenario.run.duration = unlimited_duration;
     const std::string text = serialize_scenario(scenario);
@@ -110,27 +110,39 @@ void StateDirectory::check_scenario_file(const fs::path& path) {
       throw InputError(
           fmt::format("--state {} holds scenario {}, not {}", root, name, path.stem().string()));
     }
-    const std::string digest = compute_input_digest(path);
     try {
-      if (digest != state_.input_digest()) reject_edits(path);
+      if (compute_input_digest(path) != state_.input_digest()) reject_edits(path);
     } catch (const InputError& error) {
-      // Without a digest, an edit cannot be distinguished from a change of the program.
-      if (!state_.input_digest().empty()) throw;
+      // Without these digests, an edit cannot be distinguished from a change of the program.
+      if (!state_.part_digests().empty()) throw;
       fmt::print(stderr, "warning: resuming the scenario that an earlier version stored: {}\n",
                  error.what());
     }
-    state_.set_input_digest(digest);
+    record_input_digests(path);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}\n`skylease up --state {}` resumes the stored scenario",
                                  error.what(), root));
   }
 }
 
+void StateDirectory::record_input_digests(const fs::path& path) {
+  state_.set_input_digest(compute_input_digest(path));
+  for (const auto& [part, digest] : compute_part_digests(path))
+    (*state_.mutable_part_digests())[part] = digest;
+}
+
 void StateDirectory::reject_edits(const fs::path& path) const {
   const auto& keys = state_.changed_tunables();
   const Scenario stored = read_scenario();
-  std::optional<std::string> edit = find_scenario_edit(path, stored, {keys.begin(), keys.end()});
-  if (!edit) edit = find_catalog_edit(directory_, path, stored);
+  std::set<std::string> unchanged_parts;
+  for (const auto& [part, digest] : compute_part_digests(path)) {
+    if (state_.part_digests().contains(part) && state_.part_digests().at(part) == digest)
+      unchanged_parts.insert(part);
+  }
+  std::optional<std::string> edit =
+      find_scenario_edit(path, stored, {keys.begin(), keys.end()}, unchanged_parts);
+  if (!edit && !unchanged_parts.contains("satellites"))
+    edit = find_catalog_edit(directory_, path, stored);
   if (edit) {
     throw InputError(
         fmt::format("{} or its input files differ from the scenario in --state {}: {}\n"

@@ -75,6 +75,7 @@ class StateDirectory {
 
  private:
   void check_scenario_file(const std::filesystem::path& path);
+  void record_input_digests(const std::filesystem::path& path);
   void reject_edits(const std::filesystem::path& path) const;
   void lock_identity();
   void write_state();

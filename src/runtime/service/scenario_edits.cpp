@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "history/file_io.hpp"
 #include "runtime/network/keys.hpp"
 #include "runtime/service/element_catalog.hpp"
 #include "scenario/customers.hpp"
+#include "scenario/documents.hpp"
 #include "scenario/network_update.hpp"
 
 namespace skylease::runtime {
@@ -156,8 +158,30 @@ std::string compute_input_digest(const std::filesystem::path& path) {
   return compute_digest(digests);
 }
 
+std::map<std::string, std::string> compute_part_digests(const std::filesystem::path& path) {
+  const input::Documents documents(input::read_text_file(path), path.parent_path());
+  const auto compute_part_digest = [&](std::initializer_list<const char*> sections) {
+    std::ostringstream inputs;
+    for (const std::filesystem::path& file : documents.get_included_paths())
+      inputs << compute_digest(history::read_file(file));
+    for (const char* section : sections) {
+      inputs << section << toml::node_view(documents.get_root().get_node(section));
+      for (const input::TableReader& table : documents.get_entries(section)) {
+        if (const auto name = table.read_string("path"))
+          inputs << compute_digest(history::read_file(table.resolve_path(*name)));
+      }
+    }
+    return compute_digest(inputs.str());
+  };
+  return {{"satellites", compute_part_digest({"shells", "element_files"})},
+          {"gateways", compute_part_digest({"gateways"})},
+          {"ground_cells", compute_part_digest({"ground_cells"})},
+          {"populations", compute_part_digest({"populations", "service_changes"})}};
+}
+
 std::optional<std::string> find_scenario_edit(const std::filesystem::path& path, Scenario stored,
-                                              std::set<std::string> changed_tunables) {
+                                              std::set<std::string> changed_tunables,
+                                              const std::set<std::string>& unchanged_parts) {
   const bool has_applied_orbits =
       std::ranges::any_of(stored.satellites, [](const Satellite& satellite) {
         return !satellite.updates.empty() || satellite.lifetime != Lifetime{};
@@ -165,7 +189,8 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
   Scenario loaded = has_applied_orbits ? load_scenario_with_elements(path, stored)
                                        : load_scenario(path, stored.run.start);
   std::optional<std::string> element_edit;
-  if (has_applied_orbits) element_edit = find_element_edit(path, stored);
+  if (has_applied_orbits && !unchanged_parts.contains("satellites"))
+    element_edit = find_element_edit(path, stored);
   loaded.revision = stored.revision;
   loaded.run.duration = stored.run.duration;
   set_customer_host_count(loaded, get_customer_host_count(stored));
@@ -186,6 +211,7 @@ std::optional<std::string> find_scenario_edit(const std::filesystem::path& path,
 
   const Json expected = encode_scenario(stored);
   Json actual = encode_scenario(loaded);
+  for (const std::string& part : unchanged_parts) actual[part] = expected.at(part);
   changed_tunables.merge(list_changed_tunables(loaded.tunables));
   for (const auto& [key, value] : expected.at("tunables").items()) {
     if (!changed_tunables.contains(key)) actual["tunables"][key] = value;
