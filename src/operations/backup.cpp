@@ -7,6 +7,7 @@
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
+#include "operations/unreadable_replicas.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "scenario/utc_time.hpp"
@@ -41,12 +42,12 @@ std::set<fs::path> list_removed_directories(const ClusterDirectory& state) {
 
 /// Access nodes and gateways store nothing, and a name with a dot is a disk that was set aside.
 std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
-                                              const std::set<fs::path>& removed_paths) {
+                                              const std::set<fs::path>& omitted_paths) {
   std::vector directories{state.get_root(), state.get_cluster_path()};
   for (const fs::path& parent : {state.get_cluster_path(), state.get_root() / "data"}) {
     for (const fs::directory_entry& entry : fs::directory_iterator(parent)) {
       const std::string name = entry.path().filename();
-      if (!removed_paths.contains(entry) && entry.is_directory() &&
+      if (!omitted_paths.contains(entry) && entry.is_directory() &&
           !state.is_derived_entry(entry) && !entry.path().has_extension() &&
           !name.starts_with("access-node-") && !name.starts_with("gateway-")) {
         directories.push_back(entry);
@@ -131,14 +132,22 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
     if (path.parent_path() == state.get_root()) return path == state.get_scenario_path();
     return path.extension() != ".new" && !state.is_derived_entry(path);
   };
-  const std::set<fs::path> removed_paths = list_removed_directories(state);
-  runtime::visit_consistent_files([&] { return list_stored_directories(state, removed_paths); },
+  std::set<fs::path> omitted_paths = list_removed_directories(state);
+  UnreadableReplicas unreadable = find_unreadable_replicas(state);
+  std::erase_if(unreadable,
+                [&](const auto& entry) { return !omitted_paths.insert(entry.first).second; });
+  runtime::visit_consistent_files([&] { return list_stored_directories(state, omitted_paths); },
                                   is_stored, timeout,
                                   [&](const fs::path& path, std::string_view contents) {
                                     const fs::path name = path.lexically_relative(state.get_root());
                                     store_file(backup_directory, name, contents, summary);
                                     manifest.digests[name] = runtime::compute_digest(contents);
                                   });
+  check_omitted_replicas(state, ClusterDirectory(backup_directory), unreadable);
+  for (const auto& [path, error] : unreadable) {
+    fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its region have its data\n",
+               path.string(), error);
+  }
   // An interrupted backup has no manifest.
   runtime::store_private_file(backup_directory / runtime::backup_manifest_name,
                               nlohmann::json(manifest).dump(2));
