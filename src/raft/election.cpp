@@ -52,10 +52,11 @@ void Election::handle_request(std::size_t member_index, const wire::Message& mes
   const wire::VoteRequest& request = message.vote_request();
   const LogPosition candidate_position{request.last_term(), request.last_index()};
   const bool has_leader = now < contact_time_ + leader_contact_timeout || expects_to_win(now);
+  const bool is_behind = candidate_position < member_.get_log().get_last_position();
   bool granted = false;
   if (message.term() < member_.get_term() || (request.pre_vote() && has_leader)) {
     // The refusal still tells the candidate this member's term and status.
-  } else if (candidate_position < member_.get_log().get_last_position()) {
+  } else if (is_behind) {
     // The candidate may be unable to win, so waiting for it by rank would only add delay.
     if (request.pre_vote() && !vote_) {
       deadline_ =
@@ -71,14 +72,17 @@ void Election::handle_request(std::size_t member_index, const wire::Message& mes
   } else {
     granted = cast_vote_ && cast_vote_->sent && cast_vote_->ballot_id == request.ballot_id();
   }
-  send_response(member_index, request.ballot_id(), granted);
+  send_response(member_index, request.ballot_id(), granted, is_behind);
 }
 
 void Election::handle_response(std::size_t member_index, const MemberStatus& status,
                                const wire::VoteResponse& response, Time now) {
   if (vote_ && vote_->id == response.ballot_id())
     vote_->first_response_time = std::min(vote_->first_response_time, now);
-  if (const auto slot = member_.find_own_slot(); slot && response.has_membership()) {
+  // The answer to an earlier ballot can have a membership that a forced recovery has lost.
+  const bool is_current = (pre_vote_ && pre_vote_->id == response.ballot_id()) ||
+                          (vote_ && vote_->id == response.ballot_id());
+  if (const auto slot = member_.find_own_slot(); slot && is_current && response.has_membership()) {
     member_.replaced = response.membership().slots(*slot) > member_.options.member_index;
   }
   if (!response.granted()) return;
@@ -209,7 +213,7 @@ void Election::send_cast_vote(Time now) {
   cast_vote_->sent = true;
   contact_time_ = now;
   restart_timeout(now);
-  send_response(cast_vote_->candidate_index, cast_vote_->ballot_id, true);
+  send_response(cast_vote_->candidate_index, cast_vote_->ballot_id, true, /*is_behind=*/false);
 }
 
 void Election::send_requests(Ballot& ballot, bool pre_vote, Time now) {
@@ -230,12 +234,14 @@ void Election::send_requests(Ballot& ballot, bool pre_vote, Time now) {
   }
 }
 
-void Election::send_response(std::size_t member_index, std::uint64_t ballot_id, bool granted) {
+void Election::send_response(std::size_t member_index, std::uint64_t ballot_id, bool granted,
+                             bool is_behind) {
   wire::Message message;
   message.mutable_vote_response()->set_ballot_id(ballot_id);
   message.mutable_vote_response()->set_granted(granted);
+  // A replaced member lacks the entry that removed it. A newer log follows a forced recovery.
   if (const Membership& committed = member_.get_committed_membership();
-      !committed.contains(member_index)) {
+      is_behind && !committed.contains(member_index)) {
     *message.mutable_vote_response()->mutable_membership() = encode_membership(committed);
   }
   member_.send_message(member_index, std::move(message));

@@ -75,7 +75,9 @@ class Election {
   bool has_quorum(const Grants& grants, const Grants& earlier_grants) const;
   void send_cast_vote(Time now);
   void send_requests(Ballot& ballot, bool pre_vote, Time now);
-  void send_response(std::size_t member_index, std::uint64_t ballot_id, bool granted);
+  /// `is_behind` says that the candidate's log is older than this member's.
+  void send_response(std::size_t member_index, std::uint64_t ballot_id, bool granted,
+                     bool is_behind);
 
   LocalMember& member_;
   std::optional<std::size_t> last_leader_index_;

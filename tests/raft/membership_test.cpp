@@ -104,6 +104,23 @@ TEST(MembershipTest, ReplacementsDuringTheCreationOfAGroupLeaveOneLog) {
   }
 }
 
+TEST(MembershipTest, DelayedVoteResponseWithALostMembershipReplacesNoMember) {
+  TestGroup lost_group({.member_count = 3});
+  std::optional<Datagram> response;
+  lost_group.set_filter([&](const Datagram& datagram) {
+    if (datagram.parse_payload().vote_response().has_membership()) response = datagram;
+    return true;
+  });
+  lost_group.replace_member(2);
+  ASSERT_TRUE(lost_group.run_until([&] { return response.has_value(); }, 10s));
+
+  TestGroup group({.member_count = 3});
+  ASSERT_TRUE(group.run_until_converged());
+  group.deliver_datagram(*response);
+  group.run_for(1s);
+  EXPECT_TRUE(group.get_replica(2).is_member());
+}
+
 TEST(MembershipTest, ForcedRecoveryRestoresAMembershipThatAllDisksLost) {
   TestGroup group({.member_count = 3});
   for (std::size_t slot = 0; slot < 3; ++slot) group.replace_member(slot);
