@@ -9,3 +9,13 @@ invariant is that minimums hear of a cut after two silent epochs on any relay.
 **Fix.** `probe_missed` follows two silent epochs on such a relay.
 
 **Test.** `full_beams/copy_is_withdrawn`.
+
+## Reordered replies
+
+**Found by** the fault search, `several` 5187. On a relay that delays a fifth of all datagrams by up to 0.5 s, terminals heard of a cut after 0.85 s.
+
+**Cause.** A lossy relay gets eight probes per round. Each late reply to the last round before the cut restarted the silence.
+
+**Fix.** A late reply counts only if it is the first to its round, and `probe_missed` ignores the others too.
+
+**Test.** `GatewayPathTest.LateRepliesToAnAnsweredRoundDoNotDelayTheDetectionOfACut`.

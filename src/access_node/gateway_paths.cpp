@@ -112,13 +112,16 @@ void GatewayPaths::detect_past_cut(Duration round_trip, Time gateway_time) {
   last_reply_time_ = now;
 }
 
+bool GatewayPaths::is_late(Duration round_trip) const {
+  return round_trip - min_round_trip_ > max_round_trip;
+}
+
 // A lossy relay delays only some replies. Overloaded gateways delay all of them, and redundant
 // probes would prolong the overload.
 void GatewayPaths::detect_overload(Duration round_trip) {
   const Time now = self_.context.get_time();
   min_round_trip_ = std::min(min_round_trip_, round_trip);
-  const bool is_late = round_trip - min_round_trip_ > max_round_trip;
-  lateness_start_ = is_late ? std::min(lateness_start_, now) : infinite_time;
+  lateness_start_ = is_late(round_trip) ? std::min(lateness_start_, now) : infinite_time;
   if (now - max_reorder_delay > lateness_start_) overload_expiry_ = now + loss_memory;
 }
 
@@ -137,7 +140,12 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
   const Time sent = self_.context.get_time() - round_trip;
   const bool is_stale =
       is_delayed && is_connected() && self_.context.get_time() >= overload_expiry_;
-  if (!is_stale && sent + epoch_duration / 2 > newest_answered_probe_) total_silence_.reset();
+  // The probes of one round leave together, so a late reply to an answered round adds nothing.
+  const Duration min_advance = is_late(round_trip) ? epoch_duration / 2 : -epoch_duration / 2;
+  if (!is_stale && sent - min_advance > newest_answered_probe_) {
+    total_silence_.reset();
+    liveness_time_ = self_.context.get_time();
+  }
   newest_answered_probe_ = std::max(newest_answered_probe_, sent);
   if (get_rank(gateway) <= get_rank(active_)) {
     activate_gateway(gateway);
@@ -177,7 +185,7 @@ bool GatewayPaths::has_missed_probe() const {
   const Epoch epoch_count = is_reliable ? 1 : gateway_overdue_epochs;
   // After a stall, two rounds of probes can be less than a round trip apart.
   return total_silence_.get_count() >= epoch_count &&
-         self_.context.get_time() - last_reply_time_ >= epoch_count * epoch_duration;
+         self_.context.get_time() - liveness_time_ >= epoch_count * epoch_duration;
 }
 
 Epoch GatewayPaths::get_disconnect_epochs() const {

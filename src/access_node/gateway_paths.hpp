@@ -53,6 +53,7 @@ class GatewayPaths {
 
   Epoch get_disconnect_epochs() const;
   void detect_past_cut(Duration round_trip, Time gateway_time);
+  bool is_late(Duration round_trip) const;
   void detect_overload(Duration round_trip);
   void update_ranking();
   std::size_t get_rank(GatewayId gateway) const;
@@ -75,6 +76,7 @@ class GatewayPaths {
   std::vector<Time> unanswered_rounds_;
   Time newest_answered_probe_ = Time::min();  ///< When it was sent.
   Time last_reply_time_{};
+  Time liveness_time_{};  ///< When a reply last reset `total_silence_`.
   Time last_gateway_time_ = infinite_time;
   bool has_unannounced_cut_ = false;
   bool announces_past_cut_ = false;

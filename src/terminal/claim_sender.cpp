@@ -116,6 +116,14 @@ void ClaimSender::set_transmission_count(AccessNodeId node, int min_count) {
   count = std::max(count, min_count);
 }
 
+void ClaimSender::add_rank_claim(UserId user, AccessNodeId node) {
+  std::vector<RankClaim>& rank_claims = states_[user].rank_claims;
+  const bool is_repeat =
+      std::erase_if(rank_claims, [&](const RankClaim& claim) { return claim.node == node; }) > 0;
+  if (!is_repeat) add_redundancy(node);
+  rank_claims.push_back({node, get_next_request_time(), clock_.get_time() + rank_claim_timeout});
+}
+
 ClaimState ClaimSender::update_state(const Terminal& terminal) {
   const auto stored = states_.find(terminal.user);
   if (stored == states_.end()) return {};
@@ -137,13 +145,17 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
     return get_last_mapped_epoch(clock_.get_time()) >= notice.epoch || !link ||
            state.get_held_floor(*link).unit_count <= notice.kept_units;
   });
+  erase_rows(state.rank_claims, [&](const RankClaim& claim) {
+    const Link* link = terminal.find_link(claim.node);
+    return !state.find_claim(claim.node) && (!link || state.get_held_floor(*link).is_empty());
+  });
   for (const PendingClaim& pending : state.claims) {
     reviews_.schedule_review(terminal.user, pending.expiry);
   }
   for (const PreemptionNotice& notice : state.notices) {
     reviews_.schedule_review(terminal.user, get_epoch_start(notice.epoch));
   }
-  if (!state.claims.empty() || !state.notices.empty()) return state;
+  if (!state.claims.empty() || !state.notices.empty() || !state.rank_claims.empty()) return state;
   states_.erase(stored);
   shrink_if_sparse(states_);
   return {};
@@ -185,6 +197,11 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
   }
   const auto stored = states_.find(result.user);
   if (stored == states_.end()) return;
+  if (result.outcome == ClaimOutcome::granted || result.outcome == ClaimOutcome::guaranteed) {
+    erase_rows(stored->second.rank_claims, [&](const RankClaim& claim) {
+      return claim.node == node && claim.request_time <= Time{reply.request_us()};
+    });
+  }
   for (PendingClaim& pending : stored->second.claims) {
     if (pending.node != node || pending.request_time > Time{reply.request_us()}) continue;
     // The node repeats a notice that still holds after the claim.

@@ -34,11 +34,22 @@ struct PreemptionNotice {
   Epoch epoch = 0;
 };
 
+/// Exceeds `claim_result_timeout`, because a node with a backlog omits results.
+inline constexpr Duration rank_claim_timeout = 300ms;
+
+/// A claim that stated a new rank to `node`, and has no result yet. No map shows a rank.
+struct RankClaim {
+  AccessNodeId node{};
+  Time request_time{};
+  Time expiry{};
+};
+
 /// What a terminal knows about its links beyond the maps.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector does not allocate.
 struct ClaimState {
   boost::container::small_vector<PendingClaim, 1> claims;  ///< At most one per access node.
   std::vector<PreemptionNotice> notices;
+  std::vector<RankClaim> rank_claims;
   /// Of the latest notice, also if the terminal has since released that floor.
   Epoch preemption_epoch = initial_epoch;
 
@@ -50,7 +61,7 @@ struct ClaimState {
 };
 
 /// Sends the claims and room queries of a host in batches, and tracks each claim until a map shows
-/// it or it expires. It repeats nothing: a terminal decides again from its maps, which also
+/// it or it expires. It repeats nothing itself: a terminal decides again from its maps, which also
 /// corrects any lost or replayed message.
 class ClaimSender {
  public:
@@ -69,6 +80,8 @@ class ClaimSender {
   void send_claim(const Terminal& terminal, AccessNodeId node, Claim claim);
   /// Sends the next requests to `node` several times, because a repeat would be too late.
   void add_redundancy(AccessNodeId node) { set_transmission_count(node, 3); }
+  /// Notes that the queued claim on `node` states a new rank, which must reach the node.
+  void add_rank_claim(UserId user, AccessNodeId node);
   /// Forgets what maps show or has expired, schedules the next review, and returns the rest.
   ClaimState update_state(const Terminal& terminal);
   /// Returns false if `reply` is malformed.

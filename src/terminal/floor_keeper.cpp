@@ -56,7 +56,7 @@ void FloorKeeper::update_ranks(Terminal& terminal) {
         is_current(pending.claim.arrival_epoch))
       continue;
     claims_.send_claim(terminal, pending.node, pending.claim);
-    claims_.add_redundancy(pending.node);
+    claims_.add_rank_claim(terminal.user, pending.node);
   }
   for (Link& link : terminal.links) {
     const Floor floor = claims.get_held_floor(link);
@@ -64,7 +64,21 @@ void FloorKeeper::update_ranks(Terminal& terminal) {
         claims.find_claim(link.node))
       continue;
     claimer_.claim_floor(terminal, link.node, floor);
-    claims_.add_redundancy(link.node);
+    claims_.add_rank_claim(terminal.user, link.node);
+  }
+}
+
+void FloorKeeper::repeat_rank_claims(const Terminal& terminal) {
+  const ClaimState claims = claims_.update_state(terminal);
+  for (const RankClaim& claim : claims.rank_claims) {
+    const bool is_due = clock_.get_time() >= claim.expiry;
+    reviews_.schedule_review(terminal.user,
+                             is_due ? clock_.get_time() + rank_claim_timeout : claim.expiry);
+    if (!is_due || claims.find_claim(claim.node) || !nodes_.get_node(claim.node).is_announcing())
+      continue;
+    claimer_.claim_floor(terminal, claim.node,
+                         claims.get_held_floor(*terminal.find_link(claim.node)));
+    claims_.add_rank_claim(terminal.user, claim.node);
   }
 }
 
@@ -184,7 +198,10 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   reviews_.set_has_minimum(terminal.user, has_minimum);
   if (!has_minimum) return searcher_.end_search(terminal.user);
   if (terminal.has_contended_floor()) admissions_.rank_by_arrival(terminal);
-  if (terminal.admission.arrival_epoch > 0 && terminal.get_token()) update_ranks(terminal);
+  if (terminal.admission.arrival_epoch > 0 && terminal.get_token()) {
+    update_ranks(terminal);
+    repeat_rank_claims(terminal);
+  }
   const ClaimState claims = claims_.update_state(terminal);
   FloorSet floors = claimer_.read_floors(terminal, claims);
   if ((terminal.get_token() &&

@@ -26,6 +26,8 @@ class FloorKeeper {
  private:
   /// Claims every floor again that its access node knows with a higher rank.
   void update_ranks(Terminal& terminal);
+  /// Repeats each claim of `update_ranks` until its access node has granted it.
+  void repeat_rank_claims(const Terminal& terminal);
   /// Returns true if it sent a claim.
   bool accept_plans(Terminal& terminal, const ClaimState& claims, const FloorSet& floors);
   /// Returns true if it sent a claim.

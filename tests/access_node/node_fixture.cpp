@@ -102,7 +102,10 @@ void AccessNodeTest::answer_probe(NodeAddress gateway, const wire::TimeRequest& 
   reply.mutable_time_response()->set_time_us((reply_time + gateway_clock_error).count());
   reply.mutable_time_response()->set_synchronized(true);
   reply.mutable_time_response()->set_calibrating(gateways_calibrating);
-  arrivals_.emplace(reply_time + draw_delay() + extra_reply_delay, std::pair(gateway, reply));
+  Duration extra_delay = extra_reply_delay;
+  if (probe_reorder > 0 && random.draw_bernoulli(probe_reorder))
+    extra_delay += from_seconds(random.draw_uniform(0, to_seconds(max_reorder_delay)));
+  arrivals_.emplace(reply_time + draw_delay() + extra_delay, std::pair(gateway, reply));
 }
 
 void AccessNodeTest::receive_at_leader(ScriptedLeader& receiver, const wire::Message& message) {

@@ -103,6 +103,7 @@ class AccessNodeTest : public testing::Test {
   double max_gateway_delay_s = 0.08;
   Duration extra_reply_delay{};  ///< Of the gateways' time responses.
   double probe_loss = 0;         ///< Of the round trips to gateways.
+  double probe_reorder = 0;      ///< The share of replies that are up to `max_reorder_delay` late.
   bool gateways_calibrating = false;
   double radio_loss = 0;
   std::map<std::uint32_t, ScriptedHost> hosts;

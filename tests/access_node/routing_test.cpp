@@ -139,6 +139,18 @@ TEST_F(GatewayPathTest, LossyRelayDropsNoLinkAndDoesNotDelayTheDetectionOfACut) 
   EXPECT_TRUE(hosts[0].maps.back().no_gateway());
 }
 
+TEST_F(GatewayPathTest, LateRepliesToAnAnsweredRoundDoNotDelayTheDetectionOfACut) {
+  probe_reorder = 1.0 / 3;
+  for (int cut_index = 0; cut_index < 20; ++cut_index) {
+    probe_loss = 0;
+    run_with_leader(5s);
+    probe_loss = 1;
+    run_with_leader(480ms);
+    const wire::GrantMap& map = hosts[0].maps.back();
+    EXPECT_TRUE(map.probe_missed() || map.gateway_overdue() || map.no_gateway()) << cut_index;
+  }
+}
+
 TEST_F(GatewayPathTest, RedundantProbesEndAfterTheLoss) {
   const auto count_probes = [&](double loss) {
     probe_loss = loss;

@@ -471,5 +471,26 @@ TEST_F(Floors, RejectsAReplyAboutAUserOfAnotherHost) {
   EXPECT_THAT(claims, IsEmpty());
 }
 
+TEST_F(Floors, NewPriorityIsClaimedUntilTheNodeGrantsIt) {
+  start_minimum();
+  const ServiceTerms terms{.min_rate_bps = min_rate_bps, .priority = 1};
+  group.request_admission(user, terms);
+  renew_links({0, 1}, 6, 7);
+  AdmissionToken token = group.get_terminal(user).admission.token;
+  token.sequence = 2;
+  token.priority = terms.priority;
+  claim_outcome.reset();
+  send_answer({.user = user, .sequence = 2, .terms = terms, .token = token});
+  renew_links({0, 1}, 8, 25);
+  claim_outcome = ClaimOutcome::granted;
+  claims.clear();
+  renew_links({0, 1}, 26, 30);
+  ASSERT_THAT(claims, testing::Not(IsEmpty()));
+  EXPECT_THAT(claims, testing::Each(IsClaim(0, minimum)));
+  claims.clear();
+  renew_links({0, 1}, 31, 50);
+  EXPECT_THAT(claims, IsEmpty());
+}
+
 }  // namespace
 }  // namespace skylease::terminal
