@@ -99,11 +99,25 @@ double TileAccount::get_required(Constraint constraint, const SatelliteLoad& loa
   return std::max(load.minimum, outlook.surviving_fraction * (load.minimum + copies + backup));
 }
 
+TileLoad TileAccount::get_own_load(const SnrHistogram& links) const {
+  const auto to_kbps = [](double units) {
+    constexpr double max_kbps = std::numeric_limits<std::uint32_t>::max();
+    return static_cast<std::uint32_t>(
+        std::llround(std::min(units * reference_unit_rate_kbps, max_kbps)));
+  };
+  const SatelliteLoad load = demand.get_own_satellite_load();
+  const double minimum = has_outlook() ? get_required(Constraint::minimums, load)
+                                       : load.minimum + load.dedicated_copies + load.cell_backup;
+  // Copies beyond `minimum` need room only without a failure, as best effort does.
+  const double excess_copies =
+      std::max(0.0, get_required(Constraint::floors, load) - load.best_effort - minimum);
+  const double ratio = demand.compute_capacity_ratio(links);
+  return {tile, to_kbps(ratio * minimum), to_kbps(load.best_effort + ratio * excess_copies)};
+}
+
 double TileAccount::get_shortfall() const {
   const SatelliteLoad load = demand.get_satellite_load();
-  const bool has_outlook =
-      quotas[to_index(Constraint::minimums)].survey_epoch != Quota{}.survey_epoch;
-  double shortfall = has_outlook ? 0 : load.minimum + load.cell_backup;
+  double shortfall = has_outlook() ? 0 : load.minimum + load.cell_backup;
   for (const Constraint constraint : all_constraints) {
     shortfall =
         std::max(shortfall, get_required(constraint, load) - quotas[to_index(constraint)].reserved);

@@ -57,6 +57,12 @@ struct TileAccount {
   double get_required(Constraint constraint) const {
     return get_required(constraint, demand.get_satellite_load());
   }
+  bool has_outlook() const {
+    return get_quota(Constraint::minimums).survey_epoch != Quota{}.survey_epoch;
+  }
+  /// Returns the load to report to other regions, without the foreign load. Under each constraint,
+  /// its clear-sky rates take the same share of the beams in `links` as the tile's own users.
+  TileLoad get_own_load(const SnrHistogram& links) const;
   /// Returns the most by which `demand` may exceed a quota, or 0.
   double get_shortfall() const;
   /// Returns the held load beyond the demand and its largest chunk.

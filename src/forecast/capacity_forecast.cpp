@@ -116,7 +116,7 @@ class CapacityForecast::Implementation {
     std::vector<TileLoad> loads;
     loads.reserve(border_accounts.size());
     for (const TileAccount* account : border_accounts) {
-      loads.push_back(account->demand.get_own_load(account->tile, get_typical_links(*account)));
+      loads.push_back(account->get_own_load(get_typical_links(*account)));
     }
     return loads;
   }

@@ -1,7 +1,5 @@
 #include "forecast/demand.hpp"
 
-#include <limits>
-
 namespace skylease::forecast {
 namespace {
 
@@ -110,17 +108,12 @@ double TileDemand::compute_capacity_ratio(const SnrHistogram& links) const {
   return own_capacity > 0 ? clear_sky_capacity / own_capacity : 1;
 }
 
-TileLoad TileDemand::get_own_load(TileId tile, const SnrHistogram& links) const {
-  const auto to_own_kbps = [](double units, double foreign_kbps, double scale = 1) {
-    constexpr double max_kbps = std::numeric_limits<std::uint32_t>::max();
-    return static_cast<std::uint32_t>(std::llround(
-        std::clamp(scale * (units * reference_unit_rate_kbps - foreign_kbps), 0.0, max_kbps)));
-  };
-  const SatelliteLoad load = get_satellite_load();
-  return {tile,
-          to_own_kbps(load.minimum + load.dedicated_copies + load.cell_backup,
-                      foreign_kbps_.minimum, compute_capacity_ratio(links)),
-          to_own_kbps(load.best_effort, foreign_kbps_.best_effort)};
+SatelliteLoad TileDemand::get_own_satellite_load() const {
+  SatelliteLoad load = get_satellite_load();
+  load.minimum = drop_residue(load.minimum - foreign_kbps_.minimum / reference_unit_rate_kbps);
+  load.best_effort =
+      drop_residue(load.best_effort - foreign_kbps_.best_effort / reference_unit_rate_kbps);
+  return load;
 }
 
 TileDemand::CellShare& TileDemand::find_cell_share(CellBudget* cell) {

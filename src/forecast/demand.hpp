@@ -54,10 +54,10 @@ class TileDemand {
 
   /// Includes the foreign load.
   SatelliteLoad get_satellite_load() const;
+  SatelliteLoad get_own_satellite_load() const;
   const PerClass<UnitProfile>& get_profiles() const { return profiles_; }
-  /// Returns the load to report to other regions, without the foreign load. Its clear-sky rate
-  /// takes the same share of the beams in `links` as the minimums, with their losses and rounding.
-  TileLoad get_own_load(TileId tile, const SnrHistogram& links) const;
+  /// Returns the reference units of clear-sky load that `links` carry, over those of own minimums.
+  double compute_capacity_ratio(const SnrHistogram& links) const;
 
  private:
   struct CellShare {
@@ -67,8 +67,6 @@ class TileDemand {
     PerClass<double> carried_units;
   };
 
-  /// Returns the reference units of clear-sky load that `links` carry, over those of own minimums.
-  double compute_capacity_ratio(const SnrHistogram& links) const;
   CellShare& find_cell_share(CellBudget* cell);
   static void fill_cell(CellShare& share);
 

@@ -237,6 +237,21 @@ TEST(CapacityForecast, ChargesAForeignMinimumLikeAnOwnOne) {
   }
 }
 
+TEST(CapacityForecast, ChargesAForeignDedicatedCopyLikeAnOwnOne) {
+  BorderFixture border;
+  AdmissionLoad load = make_load({.min_rate_bps = 5'000'000, .protection = Protection::dedicated});
+  const int capacity = Fixture().admit_until_refused(load);
+  for (int count = 0; count < capacity * 3 / 4; ++count) {
+    border.west.forecast.add_load(load);
+    border.single_region.forecast.add_load(load);
+  }
+  border.west.advance_epochs(30);
+  BorderFixture::publish_loads(border.west, border.east, BorderFixture::eastern_town);
+  load.tile = get_tile(to_position(BorderFixture::eastern_town));
+  EXPECT_NEAR(border.east.admit_until_refused(load), border.single_region.admit_until_refused(load),
+              0.03 * capacity);
+}
+
 TEST(CapacityForecast, UnusedQuotaAdmitsNobodyAfterANeighbourHasFilledItsBeams) {
   BorderFixture border;
   const AdmissionLoad load = make_load({1'000'000});

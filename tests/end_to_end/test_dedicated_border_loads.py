@@ -1,6 +1,5 @@
 """Three towns that share beams request minimums with dedicated copies until all are refused."""
 
-from expected_failure import assert_promise, mark_known_issue
 from region_cluster import count_admissions, start_regions
 
 LONGITUDES_DEG = (8.6, 10, 11.4)
@@ -17,9 +16,7 @@ def measure_capacity(program, directory, region_longitudes_deg):
         return count_admissions(client)
 
 
-@mark_known_issue("a region charges its neighbours' dedicated copies as minimums")
 def test_three_regions_admit_as_many_dedicated_minimums_as_one(program, tmp_path):
     single_region_count = measure_capacity(program, tmp_path / "one", (10,))
     three_region_count = measure_capacity(program, tmp_path / "three", LONGITUDES_DEG)
-    assert_promise(three_region_count >= 0.85 * single_region_count,
-                   (single_region_count, three_region_count))
+    assert three_region_count >= 0.85 * single_region_count, (single_region_count, three_region_count)
