@@ -1,7 +1,8 @@
-# A new leader does not charge the rain over silent users
+# A new leader did not charge the rain over silent users
 
-- **Status:** open.
-- **Found** by reading the code, then shown in virtual time: 50 minimums of 5 Mbit/s get 6 dB of rain and leave coverage. Their area then admits 5 more, and 16 after a restart of the region.
-- **Cause.** A ledger row keeps only the lasting part of the reported loss.
-- **Unfinished attempt.** Committing the rain in the row's `satellite_loss_db` whenever its charged part changes by 0.5 dB, and charging it until the user reports, lowered the 16 to 9. The rest was not traced.
-- **Test.** `known_issues/test_rain_over_silent_users.py`, on real processes: the area admits none before a leader crash and 20 after it. It passes without the crash.
+- **Found by** a model that read the code. 50 minimums of 5 Mbit/s got 6 dB of rain and left coverage. On real processes, their area admitted none before a leader crash and 20 after it.
+- **Cause.** A ledger row kept only the lasting part of the reported loss.
+- **Invariant and fix.** The ledger has everything by which a user is charged. A minimum's row keeps its rain in `satellite_loss_db`, and the leader commits each change that involves more than the fade margin. Older programs read the lower of the row's two losses, as before. Best effort keeps no rain, because such a user need not tell a new leader that it has ended.
+- **Cost.** One row per minimum and change of rain, at most 1,024 per epoch and region. A new leader also plans a minimum with its committed rain until it reports.
+- **Measuring it.** Headroom in rain depends on the newcomers' own losses: one leader admitted 14, 8, 9 and 5 of four successive groups. An earlier attempt compared such groups, which may explain the remainder that it could not trace. The test compares the same group in two clusters.
+- **Tests.** `BorderLoad.NewLeaderChargesTheRainOverSilentUsers` and `test_rain_over_silent_users.py`.

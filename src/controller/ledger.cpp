@@ -95,15 +95,17 @@ void LedgerEntry::set_report(const TerminalReport& report) {
   lon_deg = report.lon_deg;
   // Rain affects satellite links only, so this is the lasting part of the loss.
   loss_db = std::min(report.satellite_loss_db, report.cell_loss_db);
+  rain_loss_db = report.satellite_loss_db - loss_db;
   moving = report.moving;
 }
 
 TerminalReport LedgerEntry::make_report() const {
+  // A best-effort user in clear sky need not report to a new leader, so its rain would never end.
   return {.user = user,
           .tile = tile,
           .lat_deg = lat_deg,
           .lon_deg = lon_deg,
-          .satellite_loss_db = loss_db,
+          .satellite_loss_db = loss_db + (terms.min_rate_bps > 0 ? rain_loss_db : 0),
           .cell_loss_db = loss_db,
           .moving = moving};
 }

@@ -32,6 +32,7 @@ struct LedgerEntry {
   float lat_deg = 0;
   float lon_deg = 0;
   float loss_db = 0;
+  float rain_loss_db = 0;  ///< The further loss on satellite links. It counts only for a minimum.
   bool moving = false;
   /// Why the request `sequence` did not replace `terms`, or `none`.
   AdmissionReason change_refusal = AdmissionReason::none;

@@ -1,7 +1,9 @@
-// Keeps the ledger's tile and cells of each admitted user equal to its last reported ones, so that
-// a new leader charges and ranks the user there.
+// Keeps the ledger's tile, cells and rain of each admitted user equal to its last reported ones, so
+// that a new leader charges and ranks the user there.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 #include <set>
 
 #include "controller/rank_reviewer.hpp"
@@ -29,6 +31,7 @@ class LocationRecorder {
 
  private:
   bool has_moved(const TerminalReport& previous, const TerminalReport& current);
+  bool changes_charged_rain(const TerminalReport& previous, const scheduler::UserState& user) const;
   /// Returns false if the user must first finish a proposal or a rank review.
   bool try_propose_location(UserId id);
 
@@ -39,6 +42,8 @@ class LocationRecorder {
   TransferService& transfers_;
   const RankReviewer& ranks_;
   std::set<UserId> moved_users_;
+  std::deque<UserId> faded_user_queue_;            ///< Only their rain has changed.
+  boost::unordered_flat_set<UserId> faded_users_;  ///< Of `faded_user_queue_`.
 };
 
 }  // namespace skylease::controller

@@ -158,6 +158,34 @@ TEST_F(BorderLoadTest, ExclusionResumesAfterACut) {
   EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
 }
 
+/// Returns the headroom beside minimums that have left coverage in rain.
+int measure_headroom_in_rain(int rain_start_s, bool restarts_region) {
+  MinimumCluster cluster(fmt::format(R"([[fades]]
+start_s = {}
+loss_db = 6
+area = {{ lat_deg = 0, lon_deg = 70, radius_km = 50 }})",
+                                     rain_start_s));
+  const std::vector<std::uint32_t> users = cluster.request_minimums(distant_area, 45);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.count_admitted(users), users.size());
+  for (const std::uint32_t user : users)
+    cluster.change_terminal(user, {CustomerCluster::make_move(CustomerCluster::uncovered)});
+  cluster.run_for(3s);
+  if (restarts_region)
+    cluster.restart_nodes(cluster.list_replicas(cluster.get_region(distant_area)));
+  cluster.run_for(3s);
+  return cluster.measure_headroom(distant_area);
+}
+
+TEST(BorderLoad, NewLeaderChargesTheRainOverSilentUsers) {
+  // The rain begins before or after the admissions.
+  for (const int start_s : {0, 5}) {
+    EXPECT_NEAR(measure_headroom_in_rain(start_s, true), measure_headroom_in_rain(start_s, false),
+                2)
+        << "start_s = " << start_s;
+  }
+}
+
 TEST(BorderLoad, LeaderCrashAtTheEndOfASplitRemovesNoCapacity) {
   const RegionId parent = MinimumCluster().get_region(distant_area);
   MinimumCluster cluster(make_split_toml(parent, 8s));

@@ -2,7 +2,6 @@
 
 import time
 
-from expected_failure import assert_promise, mark_known_issue, require_precondition
 from region_cluster import start_regions
 from ring_cluster import create_users, move_users
 
@@ -21,7 +20,6 @@ def measure_headroom(client, resident_users):
     return count
 
 
-@mark_known_issue("a new leader does not charge the rain over silent users")
 def test_new_leader_charges_rain_over_silent_users(program, tmp_path):
     with start_regions(program, tmp_path, (10,), RAIN) as (cluster, client):
         users = create_users(client, 50, 70, min_rate_bps=MIN_RATE_BPS)
@@ -31,9 +29,8 @@ def test_new_leader_charges_rain_over_silent_users(program, tmp_path):
         initial_count = measure_headroom(client, users)
         time.sleep(2)
         leader = cluster.get_region()["leader"]
-        require_precondition(leader, "region 0 has no leader")
+        assert leader, "region 0 has no leader"
         client.inject_fault("kill", leader, None)
         time.sleep(3)
         final_count = measure_headroom(client, users)
-        assert_promise(final_count <= initial_count + 2,
-                       f"headroom: {initial_count}, then {final_count}")
+        assert final_count <= initial_count + 2, f"headroom: {initial_count}, then {final_count}"
