@@ -3,6 +3,8 @@
 // the terminals. SKYLEASE_FULL_AREA_SEEDS sets the number of runs.
 #include <fmt/format.h>
 
+#include <set>
+
 #include "api/customer_cluster.hpp"
 
 namespace skylease {
@@ -12,6 +14,7 @@ namespace {
 constexpr std::array<LatLon, 4> areas{{{0, 0}, {0, 20}, {0, -12}, {0, 32}}};
 constexpr std::size_t full_area_count = 2;
 constexpr std::uint32_t large_rate_bps = 8'000'000;
+constexpr std::uint32_t small_rate_bps = 1'000'000;
 constexpr std::array<std::uint32_t, 4> min_rates_bps{0, 64'000, large_rate_bps, large_rate_bps};
 constexpr std::size_t roamer_count = 32;
 constexpr Time fault_start = 10s;
@@ -19,7 +22,6 @@ constexpr Time fault_end = 40s;
 /// In minimums of `large_rate_bps`, of which an area holds about 55. The count depends on the order
 /// of earlier requests, by up to 3 without any fault.
 constexpr int capacity_tolerance = 4;
-constexpr std::size_t area_capacity = 55;
 
 Deployment make_split_deployment(Random& random) {
   std::string toml = R"(
@@ -58,14 +60,14 @@ wire::UserSnapshot wait_for_answer(CustomerCluster& cluster, std::uint32_t user)
   return cluster.get_terminal(user);
 }
 
-/// Requests large minimums in `area` until one is refused. Returns the admitted terminals.
-std::vector<std::uint32_t> fill_area(CustomerCluster& cluster, const LatLon& area) {
+/// Requests minimums in `area` until one is refused. Returns the admitted terminals.
+std::vector<std::uint32_t> fill_area(CustomerCluster& cluster, const LatLon& area, std::uint32_t rate_bps) {
   constexpr std::size_t batch_size = 16;
   std::vector<std::uint32_t> admitted_users;
   for (bool has_refusal = false; !has_refusal;) {
     std::array<std::uint32_t, batch_size> users{};
     for (std::uint32_t& user : users)
-      user = cluster.create_terminal(area, {CustomerCluster::make_request(large_rate_bps)});
+      user = cluster.create_terminal(area, {CustomerCluster::make_request(rate_bps)});
     for (const std::uint32_t user : users) {
       const wire::UserSnapshot snapshot = wait_for_answer(cluster, user);
       if (is_admitted(snapshot)) {
@@ -86,7 +88,7 @@ std::array<double, areas.size()> measure_headroom(CustomerCluster& cluster) {
   std::array<double, areas.size()> counts{};
   for (int round = 0; round < 3; ++round) {
     for (std::size_t index = 0; index < areas.size(); ++index)
-      counts[index] += fill_area(cluster, areas[index]).size();
+      counts[index] += fill_area(cluster, areas[index], large_rate_bps).size();
     cluster.run_for(5s);
   }
   return counts;
@@ -167,8 +169,8 @@ class FullAreaTest : public testing::TestWithParam<int> {
     for (const Roamer& roamer : roamers) {
       if (roamer.may_have_large_rate || roamer.is_deleted) continue;
       const wire::UserSnapshot snapshot = cluster.get_terminal(roamer.user);
-      if (!is_admitted(snapshot) || snapshot.terms().min_rate_bps() != large_rate_bps) continue;
-      if (roamer.area_index) admission_areas.try_emplace(roamer.user, *roamer.area_index);
+      if (is_admitted(snapshot) && snapshot.terms().min_rate_bps() == large_rate_bps)
+        overadmitted_users.insert(roamer.user);
     }
   }
 
@@ -218,17 +220,16 @@ class FullAreaTest : public testing::TestWithParam<int> {
   Random random{seed};
   CustomerCluster cluster{make_split_deployment(random), seed};
   std::vector<Roamer> roamers;
-  /// The full area in which each roamer first had a large minimum that no open area admitted.
-  std::map<std::uint32_t, std::size_t> admission_areas;
+  /// The roamers that have had a large minimum that no open area admitted.
+  std::set<std::uint32_t> overadmitted_users;
 };
 
 TEST_P(FullAreaTest, CrashesAndMovesNeitherCreateNorRemoveCapacity) {
   std::vector<std::uint32_t> residents;
-  std::array<std::size_t, full_area_count> admission_counts{};
   for (std::size_t index = 0; index < full_area_count; ++index) {
-    const std::vector<std::uint32_t> users = fill_area(cluster, areas[index]);
-    admission_counts[index] = users.size();
-    std::ranges::copy(users, std::back_inserter(residents));
+    // A roamer with little loss would fit in the room that large minimums leave.
+    for (const std::uint32_t rate_bps : {large_rate_bps, small_rate_bps})
+      std::ranges::copy(fill_area(cluster, areas[index], rate_bps), std::back_inserter(residents));
   }
   ASSERT_GT(residents.size(), full_area_count * roamer_count);
   while (roamers.size() < roamer_count) add_roamer();
@@ -242,8 +243,7 @@ TEST_P(FullAreaTest, CrashesAndMovesNeitherCreateNorRemoveCapacity) {
   }
   cluster.run_for(20s);
   record_overadmissions();
-  for (const auto& [user, area_index] : admission_areas) ++admission_counts.at(area_index);
-  EXPECT_THAT(admission_counts, testing::Each(testing::Le(area_capacity)));
+  EXPECT_THAT(overadmitted_users, testing::IsEmpty());
   auto rows = audit_leaders();
   for (std::uint32_t user = residents.front(); user <= roamers.back().user; ++user) {
     // A refused terminal repeats its request.
