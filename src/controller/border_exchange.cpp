@@ -9,7 +9,7 @@ auto RowCodec<TileLoad>::encode_row(const TileLoad& row) -> Values {
 }
 
 std::optional<TileLoad> RowCodec<TileLoad>::decode_row(const Values& values) {
-  if (values[0] >= tile_count) return std::nullopt;
+  if (values[0] >= end_row_key) return std::nullopt;
   return TileLoad{to_id<TileId>(values[0]), values[1], values[2]};
 }
 
@@ -23,7 +23,25 @@ bool is_about_to_serve(const Region& region, Epoch epoch) {
          std::cmp_less(remaining_epochs, repair_interval_epochs);
 }
 
+/// Moves the last rows, those of cells, to a field that older programs skip.
+void move_cell_rows(wire::BorderLoads& message) {
+  constexpr int row_size = std::tuple_size_v<RowCodec<TileLoad>::Values>;
+  PackedValues& values = *message.mutable_tile_loads();
+  int index = values.size();
+  while (index > 0 && values[index - row_size] >= first_cell_row_key) index -= row_size;
+  message.mutable_cell_loads()->Add(values.begin() + index, values.end());
+  values.Truncate(index);
+}
+
 }  // namespace
+
+std::optional<std::vector<TileLoad>> decode_border_loads(const wire::BorderLoads& message) {
+  auto loads = decode_rows<TileLoad>(message.tile_loads());
+  const auto cell_loads = decode_rows<TileLoad>(message.cell_loads());
+  if (!loads || !cell_loads) return std::nullopt;
+  loads->insert(loads->end(), cell_loads->begin(), cell_loads->end());
+  return loads;
+}
 
 std::vector<RegionMessage> BorderPublisher::make_messages(Epoch epoch,
                                                           const PublicationRequests& requests) {
@@ -78,7 +96,7 @@ void BorderPublisher::append_messages(RegionId region, std::uint64_t known_revis
     sent_count += body.tile_loads_size() / std::tuple_size_v<RowCodec<TileLoad>::Values>;
     if (complete) advance_range(body);
     if (lock_reply) advance_range(*body.mutable_lock_reply());
-    messages.emplace_back(region, message);
+    move_cell_rows(*messages.emplace_back(region, message).second.mutable_border_loads());
   };
   split_rows(rows, *body.mutable_tile_loads(), append_message);
   if ((complete || lock_reply) && rows.empty()) append_message();

@@ -16,6 +16,9 @@ namespace controller {
 
 using RegionMessage = std::pair<RegionId, wire::Message>;
 
+/// Returns the rows of tiles and cells, or nothing if one is malformed.
+std::optional<std::vector<TileLoad>> decode_border_loads(const wire::BorderLoads& message);
+
 /// The regions that get loads out of turn.
 struct PublicationRequests {
   std::set<RegionId> for_all_loads;

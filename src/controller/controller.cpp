@@ -292,7 +292,7 @@ class Controller final : public Node, private raft::Host {
   }
 
   bool handle_border_loads(RegionId source, const wire::BorderLoads& message) {
-    const auto loads = decode_rows<TileLoad>(message.tile_loads());
+    const auto loads = decode_border_loads(message);
     if (!loads) return false;
     const std::vector<TileLoad> merged = foreign_loads_.merge_loads(source, message, *loads);
     if (!leadership_) return true;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "controller/ledger.pb.h"
+#include "controller/tile_coverage.hpp"
 
 namespace skylease {
 namespace {
@@ -37,9 +38,11 @@ namespace {
 
 void append_load(wire::ForeignLoadBatch& batch, const SourcedLoad& load,
                  const std::pair<Term, std::uint64_t>& version) {
-  append_row(*batch.mutable_loads(), load);
-  batch.add_versions(version.first);
-  batch.add_versions(version.second);
+  const bool is_cell = to_index(load.load.tile) >= first_cell_row_key;
+  append_row(is_cell ? *batch.mutable_cell_loads() : *batch.mutable_loads(), load);
+  auto& versions = is_cell ? *batch.mutable_cell_versions() : *batch.mutable_versions();
+  versions.Add(version.first);
+  versions.Add(version.second);
 }
 
 }  // namespace
@@ -70,7 +73,7 @@ std::vector<TileLoad> ForeignLoadTable::merge_loads(RegionId source,
     entry.version = version;
   };
   for (const TileLoad& load : loads) store_load(get_entry({source, load.tile}), load);
-  const Key end_key{source, to_id<TileId>(message.end_tile())};
+  const Key end_key{source, to_id<TileId>(decode_end_key(message.end_tile()))};
   for (auto next = entries_.lower_bound({source, to_id<TileId>(message.first_tile())});
        next != entries_.end() && next->first < end_key; ++next) {
     store_load(next->second, {next->first.second});
@@ -80,9 +83,10 @@ std::vector<TileLoad> ForeignLoadTable::merge_loads(RegionId source,
 
 std::vector<TileLoad> ForeignLoadTable::apply_batch(std::string_view batch) {
   wire::ForeignLoadBatch message;
-  const auto rows = message.ParseFromArray(batch.data(), static_cast<int>(batch.size()))
-                        ? decode_rows<SourcedLoad>(message.loads())
-                        : std::nullopt;
+  const bool is_parsed = message.ParseFromArray(batch.data(), static_cast<int>(batch.size()));
+  message.mutable_loads()->MergeFrom(message.cell_loads());
+  message.mutable_versions()->MergeFrom(message.cell_versions());
+  const auto rows = is_parsed ? decode_rows<SourcedLoad>(message.loads()) : std::nullopt;
   if (!rows || (!message.versions().empty() && message.versions_size() != 2 * std::ssize(*rows))) {
     throw std::runtime_error(
         fmt::format("cannot decode the foreign loads in a batch of {} bytes", batch.size()));

@@ -29,6 +29,9 @@ BeamReach::BeamReach(const Network& network) : network_(network) { handle_networ
 void BeamReach::handle_network_change() {
   max_beam_diameter_km_ = get_max_beam_diameter_km(network_);
   min_dot_product_ = get_min_dot_product(max_beam_diameter_km_);
+  max_shared_distance_km_ = max_beam_diameter_km_;
+  for (const GroundCell& cell : network_.cells)
+    max_shared_distance_km_ = std::max(max_shared_distance_km_, 2 * cell.radius_km);
   regions_.assign(network_.regions.size(), {});
 }
 
@@ -48,7 +51,7 @@ bool BeamReach::is_near_region(TileId tile, RegionId region) {
   if (inserted) {
     const Vec3 group_centre = get_tile_group_centre(entry->first);
     const double min_dot_product = get_min_dot_product(
-        max_beam_diameter_km_ + max_tile_group_radius_km + max_sample_distance_km);
+        max_shared_distance_km_ + max_tile_group_radius_km + max_sample_distance_km);
     entry->second = std::ranges::any_of(index.sampled_centres, [&](const Vec3& centre) {
       return dot(centre, group_centre) >= min_dot_product;
     });

@@ -20,8 +20,8 @@ class BeamReach {
   bool can_share_beam(const Vec3& first, const Vec3& second) const {
     return dot(first, second) >= min_dot_product_;
   }
-  /// Returns true for every tile that can share a beam with a tile of `region`, and for some that
-  /// are a few hundred kilometres farther.
+  /// Returns true for every tile that can share a beam or cell with a tile of `region`, and for
+  /// some that are a few hundred kilometres farther.
   bool is_near_region(TileId tile, RegionId region);
 
  private:
@@ -34,6 +34,7 @@ class BeamReach {
 
   const Network& network_;
   double max_beam_diameter_km_ = 0;
+  double max_shared_distance_km_ = 0;  ///< The diameter of the widest beam or cell.
   double min_dot_product_ = 0;
   std::vector<RegionIndex> regions_;
 };

@@ -73,7 +73,7 @@ class CapacityForecast::Implementation {
     TileAccount& account = accounts_[index];
     const bool fits_cell = update_demand(account, load, 1);
     const AdmissionVerdict verdict = load.terms.min_rate_bps > 0
-                                         ? evaluate_minimum(index, load, fits_cell)
+                                         ? evaluate_minimum(index, load)
                                          : evaluate_best_effort(index, load, fits_cell);
     const bool is_decided = request_work_ < max_request_work && !rebuilds_.is_urgent();
     if (is_decided && verdict.admitted && evaluation == Evaluation::admission) {
@@ -91,10 +91,6 @@ class CapacityForecast::Implementation {
   }
 
   void advance_epoch(Epoch epoch) {
-    if (std::exchange(region_count_, network_.regions.size()) != network_.regions.size()) {
-      for (auto& [cell, budget] : cell_budgets_)
-        budget.capacity = forecast::make_cell_budget(network_, cell, region_).capacity;
-    }
     if (!advance_window(epoch)) return;
     std::size_t work = 0;
     while (work < max_work_per_epoch / 2 && !backlog_.is_empty()) {
@@ -118,10 +114,18 @@ class CapacityForecast::Implementation {
     for (const TileAccount* account : border_accounts) {
       loads.push_back(account->get_own_load(get_typical_links(*account)));
     }
+    for (const auto& [cell, budget] : cell_budgets_) {
+      if (budget.is_shared &&
+          beam_reach_.is_near_region(get_tile(network_.get_cell(cell).position), neighbour))
+        std::ranges::copy(budget.make_rows(cell), std::back_inserter(loads));
+    }
     return loads;
   }
 
   void set_foreign_load(const TileLoad& load) {
+    // This region need not know the cell yet.
+    if (to_index(load.tile) >= first_cell_row_key && to_index(load.tile) < end_row_key)
+      return cell_budgets_[forecast::get_row_cell(load)].set_foreign_row(load);
     if (to_index(load.tile) >= tile_count) return;
     const auto set_total = [&](const TileLoad& total) {
       const std::uint32_t index = find_account(total.tile);
@@ -179,31 +183,60 @@ class CapacityForecast::Implementation {
     return entry->second;
   }
 
+  /// A user who awaits a transfer loads a tile that its new region reports. After a split, both
+  /// regions report their users of a tile.
+  bool publishes_tile(TileId tile) const {
+    return network_.descends_from(network_.get_tile_region(tile), region_);
+  }
+
   forecast::CellBudget& get_cell_budget(AccessNodeId cell) {
-    const auto [entry, inserted] = cell_budgets_.try_emplace(cell);
-    if (inserted) entry->second = forecast::make_cell_budget(network_, cell, region_);
-    return entry->second;
+    forecast::CellBudget& budget = cell_budgets_[cell];
+    if (!budget.is_divided) forecast::divide_cell(network_, cell, region_, budget);
+    return budget;
+  }
+
+  void divide_cells() {
+    bool has_change = false;
+    for (auto& [cell, budget] : cell_budgets_) {
+      const double capacity = budget.capacity;
+      if (budget.is_divided) forecast::divide_cell(network_, cell, region_, budget);
+      has_change |= budget.capacity != capacity;
+    }
+    for (std::uint32_t index = 0; has_change && index < accounts_.size(); ++index) {
+      accounts_[index].demand.refill_cells();
+      handle_demand_change(index);
+    }
+  }
+
+  /// Requires that `load` has a cell.
+  void update_cell_demand(const AdmissionLoad& load, int sign) {
+    const auto update_cell = [&](AccessNodeId cell, float snr_db, auto select_units) {
+      AdmissionLoad located = load;
+      located.cell_snr_db = snr_db;
+      const double units = sign * unit_costs_.get_user_cost(located).cell_units;
+      forecast::CellBudget& budget = get_cell_budget(cell);
+      *select_units(budget.demand) += units;
+      if (publishes_tile(load.tile)) *select_units(budget.published_demand) += units;
+    };
+    update_cell(*load.cell, load.cell_snr_db, [&](forecast::CellDemand& demand) {
+      return &demand.units.select_class(load.terms);
+    });
+    if (!load.backup_cell || load.terms.min_rate_bps == 0) return;
+    update_cell(*load.backup_cell, load.backup_cell_snr_db,
+                [&](forecast::CellDemand& demand) { return &demand.backup_units[*load.cell]; });
   }
 
   /// Returns true if `load` is stationary, and its cell carries all such users of its tile.
   bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
-    forecast::CellBudget* const cell = load.cell ? &get_cell_budget(*load.cell) : nullptr;
-    if (load.cell && load.backup_cell && load.terms.min_rate_bps > 0) {
-      AdmissionLoad backup = load;
-      backup.cell_snr_db = load.backup_cell_snr_db;
-      get_cell_budget(*load.backup_cell).backup_units[*load.cell] +=
-          sign * unit_costs_.get_user_cost(backup).cell_units;
-    }
-    const forecast::UserCost cost = unit_costs_.get_user_cost(load);
-    if (cell && load.is_moving)
-      cell->moving_units.select_class(load.terms) += sign * cost.cell_units;
-    return account.demand.update_user(load.terms, cost, load.is_moving ? nullptr : cell, sign);
+    if (load.cell) update_cell_demand(load, sign);
+    forecast::CellBudget* const cell =
+        load.cell && !load.is_moving ? &get_cell_budget(*load.cell) : nullptr;
+    return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
   }
 
-  /// True if the cell of `load` carries it without satellites. `fits_cell` is from `update_demand`.
-  bool fits_cell_alone(const AdmissionLoad& load, bool fits_cell) {
-    return load.cell && (fits_cell || load.is_moving) &&
-           get_cell_budget(*load.cell).fits_moving_users(load.terms);
+  /// True if the cell of `load` carries its users of all regions without satellites.
+  bool fits_cell_alone(const AdmissionLoad& load) {
+    return load.cell && get_cell_budget(*load.cell).fits_demand(load.terms);
   }
 
   void update_user_count(int sign) {
@@ -220,12 +253,8 @@ class CapacityForecast::Implementation {
   void handle_own_demand_change(std::uint32_t index, int sign) {
     update_user_count(sign);
     TileAccount& account = accounts_[index];
-    // A user who awaits a transfer loads a tile that its new region reports. After a split, both
-    // regions report their users of a tile.
-    if (!std::exchange(account.had_own_load, true) &&
-        network_.descends_from(network_.get_tile_region(account.tile), region_)) {
+    if (!std::exchange(account.had_own_load, true) && publishes_tile(account.tile))
       own_accounts_.push_back(&account);
-    }
     handle_demand_change(index);
   }
 
@@ -238,8 +267,7 @@ class CapacityForecast::Implementation {
                                               account.get_quota(Constraint::minimums).reserved;
   }
 
-  AdmissionVerdict evaluate_minimum(std::uint32_t index, const AdmissionLoad& load,
-                                    bool fits_cell) {
+  AdmissionVerdict evaluate_minimum(std::uint32_t index, const AdmissionLoad& load) {
     const bool fits_satellites = try_reserve(index, Constraint::minimums);
     const TileAccount& account = accounts_[index];
     if (!account.is_covered && !load.cell) {
@@ -253,7 +281,7 @@ class CapacityForecast::Implementation {
     // Where satellites can be absent or down to one, a cell's user depends on the cell alone.
     const bool needs_cell = load.cell && satellite_count < 2;
     const bool needs_satellites = !load.cell || satellite_count > 0;
-    if ((needs_cell && !fits_cell_alone(load, fits_cell)) ||
+    if ((needs_cell && !fits_cell_alone(load)) ||
         !(needs_satellites ? fits_link_limit(account, load) : fits_cell_failure(load))) {
       return {false, AdmissionReason::no_capacity};
     }
@@ -272,7 +300,7 @@ class CapacityForecast::Implementation {
 
   AdmissionVerdict evaluate_best_effort(std::uint32_t index, const AdmissionLoad& load,
                                         bool fits_cell) {
-    const bool has_cell_room = fits_cell_alone(load, fits_cell);
+    const bool has_cell_room = fits_cell_alone(load);
     if (fits_cell && has_cell_room) return {true, AdmissionReason::none};
     const bool fits_satellites = try_reserve(index, Constraint::floors);
     if (accounts_[index].is_covered ? fits_cell || fits_satellites : has_cell_room)
@@ -408,6 +436,8 @@ class CapacityForecast::Implementation {
 
   /// Returns false while the window is incomplete.
   bool advance_window(Epoch epoch) {
+    if (std::exchange(region_count_, network_.regions.size()) != network_.regions.size())
+      divide_cells();
     if (window_.is_outdated()) {
       is_window_complete_ = false;
       beam_reach_.handle_network_change();

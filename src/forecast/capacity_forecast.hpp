@@ -37,7 +37,13 @@ struct AdmissionVerdict {
   bool operator==(const AdmissionVerdict&) const = default;
 };
 
-/// A tile's load on satellites, as the rates that would take as many units in clear sky.
+/// The keys of `TileLoad` from here on belong to ground cells. `tile_count` itself is no key.
+inline constexpr std::uint32_t first_cell_row_key = tile_count + 1;
+inline constexpr std::uint32_t rows_per_cell = 2;
+inline constexpr std::uint32_t end_row_key = first_cell_row_key + (rows_per_cell << 16);
+
+/// A tile's load on satellites, as the rates that would take as many units in clear sky, or a row
+/// of `forecast::CellBudget::make_rows`.
 struct TileLoad {
   TileId tile{};
   std::uint32_t min_rate_kbps = 0;
@@ -84,8 +90,8 @@ class CapacityForecast {
   /// False while the samples are incomplete. Further calls of `advance_epoch` complete them sooner.
   bool is_window_complete() const;
 
-  /// Returns the region's own tiles that can share a beam with `neighbour`. A tile whose load has
-  /// returned to 0 stays listed.
+  /// Returns the region's own tiles that can share a beam with `neighbour`, and its use of border
+  /// cells near it. A load that has returned to 0 stays listed.
   std::vector<TileLoad> get_border_loads(RegionId neighbour) const;
   /// Replaces the load of each listed tile. Tiles of this region and invalid tiles are ignored.
   void set_foreign_loads(std::span<const TileLoad> loads);

@@ -23,30 +23,6 @@ const UnitProfile& get_units_per_kbps() {
 
 }  // namespace
 
-bool CellBudget::fits_backups() const {
-  return std::ranges::all_of(backup_units, [&](const auto& backup) {
-    return used.minimum + moving_units.minimum + backup.second <= capacity + negligible_units;
-  });
-}
-
-bool CellBudget::fits_moving_users(const ServiceTerms& terms) const {
-  const double best_effort =
-      terms.min_rate_bps > 0 ? 0 : used.best_effort + moving_units.best_effort;
-  return used.minimum + moving_units.minimum + best_effort <= capacity + negligible_units;
-}
-
-CellBudget make_cell_budget(const Network& network, AccessNodeId cell, RegionId region) {
-  const GroundCell& site = network.get_cell(cell);
-  double own_count = 1;
-  double total_count = 1;
-  for (const TileId tile : find_tiles_within(site.position, site.radius_km + max_tile_radius_km)) {
-    const std::uint32_t subscriber_count = network.get_subscriber_count(tile);
-    total_count += subscriber_count;
-    own_count += network.get_tile_region(tile) == region ? subscriber_count : 0;
-  }
-  return {.capacity = units_per_beam * own_count / total_count};
-}
-
 bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, CellBudget* cell,
                              int sign) {
   const double reference_units = sign * cost.satellite_units[reference_bin];
@@ -63,6 +39,8 @@ bool TileDemand::update_user(const ServiceTerms& terms, const UserCost& cost, Ce
   fill_cell(share);
   return share.carried_units.select_class(terms) >= share.requested_units.select_class(terms);
 }
+
+void TileDemand::refill_cells() { std::ranges::for_each(cell_shares_, fill_cell); }
 
 void TileDemand::set_foreign_load(const TileLoad& load) {
   const UnitProfile& units_per_kbps = get_units_per_kbps();

@@ -1,40 +1,11 @@
 // The admitted load of one tile, and the part of it that ground cells carry.
 #pragma once
 
-#include <map>
 #include <vector>
 
-#include "forecast/units.hpp"
+#include "forecast/cell_budget.hpp"
 
 namespace skylease::forecast {
-
-template <typename Value>
-struct PerClass {
-  Value minimum{};
-  Value best_effort{};
-
-  Value& select_class(const ServiceTerms& terms) {
-    return terms.min_rate_bps > 0 ? minimum : best_effort;
-  }
-};
-
-/// One region's use of a ground cell, over all tiles, in the cell's units.
-struct CellBudget {
-  /// True if the cell can carry its own minimums and those of any one failed cell.
-  bool fits_backups() const;
-  /// True if the cell has room for `moving_units` beside `used`, in the class of `terms`.
-  bool fits_moving_users(const ServiceTerms& terms) const;
-
-  double capacity = units_per_beam;
-  PerClass<double> used;  ///< By stationary users.
-  /// Satellites are charged for these users too. They count here where satellites do not suffice.
-  PerClass<double> moving_units;
-  /// The minimums that move here when another cell fails, by that cell.
-  std::map<AccessNodeId, double> backup_units;
-};
-
-/// A cell that reaches several regions is divided by their subscribers near it.
-CellBudget make_cell_budget(const Network& network, AccessNodeId cell, RegionId region);
 
 /// What a tile needs from satellites, in reference units.
 struct SatelliteLoad {
@@ -49,6 +20,8 @@ class TileDemand {
   /// Adds the user for `sign` 1 and removes it for -1. `cell` is null without a cell, and otherwise
   /// outlives this object. Returns true if the cell carries all its users of this tile and class.
   bool update_user(const ServiceTerms& terms, const UserCost& cost, CellBudget* cell, int sign);
+  /// Call after the capacity of cells has changed.
+  void refill_cells();
   /// Replaces the load that another region reported.
   void set_foreign_load(const TileLoad& load);
 

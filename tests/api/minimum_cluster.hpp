@@ -38,6 +38,7 @@ struct MinimumCluster : CustomerCluster {
 
   explicit MinimumCluster(const std::string& extra_toml = "")
       : CustomerCluster(make_minimum_deployment(extra_toml)) {}
+  explicit MinimumCluster(Deployment source) : CustomerCluster(std::move(source)) {}
 
   std::vector<std::uint32_t> request_minimums(const LatLon& position, std::size_t count) {
     std::vector<std::uint32_t> users(count);
