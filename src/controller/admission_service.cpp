@@ -389,8 +389,9 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
   Proposal& proposal = proposals_.get_proposal(environment_.network.get_reserving_user(event.user));
   LedgerEntry& entry = proposal.entry;
   if (event.kind == UserEvent::Kind::reservation_expired) return postpone_proposal(proposal);
-  if (event.kind == UserEvent::Kind::reservation_failed) {
-    if (proposal.is_change) return changes_.refuse_increase(proposal, AdmissionReason::no_capacity);
+  const bool is_reserved = event.kind != UserEvent::Kind::reservation_failed;
+  if (proposal.is_change && !changes_.try_confirm_reservation(proposal, is_reserved)) return;
+  if (!is_reserved) {
     stop_serving(entry.user);
     entry.state = LedgerState::refused;
     entry.reason = AdmissionReason::no_capacity;

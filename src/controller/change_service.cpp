@@ -26,13 +26,43 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
   if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
   // With its old rank, the added rate would preempt minimums that were admitted before it.
   entry.set_admission(std::max<Epoch>(epoch, entry.admission_epoch), entry.tile);
-  ServiceTerms added_terms = entry.terms;
-  if (added_terms.max_links > 1) added_terms.min_rate_bps -= current_bps;
+  reserve_rate(proposal, entry.terms.min_rate_bps - (entry.terms.max_links > 1 ? current_bps : 0));
+}
+
+void ChangeService::reserve_rate(const Proposal& proposal, std::uint32_t rate_bps) {
+  ServiceTerms terms = proposal.entry.terms;
+  terms.min_rate_bps = rate_bps;
   TerminalReport report = proposal.report;
-  report.user = environment_.network.get_reservation_id(entry.user);
+  report.user = environment_.network.get_reservation_id(proposal.entry.user);
   report.demand_bps = 0;
-  planner_.add_user(report, proposal.report_version, *proposal.uplink_node, added_terms,
+  planner_.remove_user(report.user);
+  planner_.add_user(report, proposal.report_version, *proposal.uplink_node, terms,
                     scheduler::UserPhase::reserving);
+}
+
+bool ChangeService::is_reserved_beside_floor(UserId id) const {
+  const scheduler::UserState* user = planner_.find_user(id);
+  const scheduler::UserState* reservation =
+      planner_.find_user(environment_.network.get_reservation_id(id));
+  const auto carries_minimum = &scheduler::PlannedLink::carries_minimum;
+  if (!user || !reservation || std::ranges::count_if(user->links, carries_minimum) != 1)
+    return false;
+  const scheduler::PlannedLink& floor = *std::ranges::find_if(user->links, carries_minimum);
+  const scheduler::PlannedLink* link = find_link(reservation->links, floor.node);
+  return link && link->lease.beam == floor.lease.beam;
+}
+
+bool ChangeService::try_confirm_reservation(Proposal& proposal, bool is_reserved) {
+  const LedgerEntry& entry = proposal.entry;
+  if (is_reserved && (!proposal.extends_floor || is_reserved_beside_floor(entry.user))) return true;
+  const std::uint32_t current_bps = environment_.ledger.find_entry(entry.user)->terms.min_rate_bps;
+  if (entry.terms.max_links == 1 && current_bps > 0 &&
+      !std::exchange(proposal.extends_floor, true)) {
+    reserve_rate(proposal, entry.terms.min_rate_bps - current_bps);
+  } else {
+    refuse_increase(proposal, AdmissionReason::no_capacity);
+  }
+  return false;
 }
 
 void ChangeService::refuse_increase(Proposal& proposal, AdmissionReason reason) {

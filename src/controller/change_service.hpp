@@ -20,12 +20,20 @@ class ChangeService {
 
   /// Continues the held `proposal` of an increase with the forecast's verdict.
   void decide_increase(Proposal& proposal, const AdmissionVerdict& verdict, Epoch epoch);
+  /// Takes the result of the increase's reservation. Returns false after a refusal, or after
+  /// another attempt: a single link that finds no room for its whole rate can still extend its
+  /// floor.
+  bool try_confirm_reservation(Proposal& proposal, bool is_reserved);
   /// Proposes the user's committed terms under the sequence number of the held `proposal`.
   void refuse_increase(Proposal& proposal, AdmissionReason reason);
   /// Makes the planner and the forecast use the terms of the committed `entry`.
   void apply_terms(const LedgerEntry& entry);
 
  private:
+  void reserve_rate(const Proposal& proposal, std::uint32_t rate_bps);
+  /// True if the user has one floor, and its reservation has a lease on the same beam.
+  bool is_reserved_beside_floor(UserId id) const;
+
   const Environment& environment_;
   scheduler::Planner& planner_;
   LoadRegistry& loads_;

@@ -18,6 +18,7 @@ struct Proposal {
   std::uint32_t redirected_sequence = 0;
   bool is_released = false;         ///< The terminal has sent a release since this request.
   bool is_change = false;           ///< An admitted user has requested other terms.
+  bool extends_floor = false;       ///< A single link reserves only its added rate.
   bool is_arrival = false;          ///< Another region transfers the user.
   bool is_location_update = false;  ///< `entry` differs from the committed one only in its report.
 };

@@ -51,6 +51,23 @@ TEST_F(AdmissionAnswerTest, MinimumIsProtectedWhileAGatewayFails) {
   }
 }
 
+TEST(AdmissionAnswer, SingleLinkCanRaiseAMinimumThatFillsMostOfItsCell) {
+  for (const char* second_cell : {"", "{ lat_deg = 50.01, lon_deg = 0 }"}) {
+    MinimumCluster cluster(
+        fmt::format("ground_cells = [{{ lat_deg = 50, lon_deg = 0 }}, {}]", second_cell));
+    const std::uint32_t user = cluster.create_terminal({50, 0});
+    for (const std::uint32_t rate_bps : {400'000'000, 410'000'000}) {
+      wire::HostQuery request = CustomerCluster::make_request(rate_bps);
+      request.mutable_request_admission()->set_max_links(1);
+      cluster.change_terminal(user, {request});
+      cluster.run_for(3s);
+      const wire::UserSnapshot snapshot = cluster.get_terminal(user);
+      EXPECT_EQ(snapshot.state(), "admitted");
+      EXPECT_EQ(snapshot.terms().min_rate_bps(), rate_bps) << second_cell;
+    }
+  }
+}
+
 TEST_F(AdmissionAnswerTest, ProtectionMarkFollowsAMove) {
   constexpr LatLon equator{0, 70};
   constexpr LatLon edge{12.6, 70};
