@@ -181,6 +181,16 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
   run_for(3s);
   for (int count = 0; count < 120; ++count) create_terminal(destination, {make_request(5'000'000)});
   run_for(3s);
+  // Smaller minimums take the room that a repeated request with little loss could still use.
+  for (int count = 0; count < 40; ++count) create_terminal(destination, {make_request(500'000)});
+  run_for(3s);
+  const auto count_large_minimums = [&] {
+    const auto& entries = get_replica_ledger(get_node(list_replicas(RegionId{1})[0])).get_entries();
+    return std::ranges::count_if(entries, [](const controller::LedgerEntry& each) {
+      return each.is_served() && each.terms.min_rate_bps >= 5'000'000;
+    });
+  };
+  const auto initial_count = count_large_minimums();
   const std::uint32_t move_epoch = read_move_epoch(user);
   const controller::LedgerEntry entry = *find_entry(RegionId{1}, user);
   ASSERT_GT(get_node(customer_host).get_metrics().at("refused_users"), 0);
@@ -206,6 +216,7 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
   }
   command_replicas(RegionId{0}, Operation::restart);
   check_entry(8s);
+  EXPECT_EQ(count_large_minimums(), initial_count);
   EXPECT_NEAR(get_terminal(user).position().lon_deg(), destination.lon_deg, 1e-5);
   EXPECT_EQ(read_move_epoch(user), move_epoch);
 }
