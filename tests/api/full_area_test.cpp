@@ -61,7 +61,8 @@ wire::UserSnapshot wait_for_answer(CustomerCluster& cluster, std::uint32_t user)
 }
 
 /// Requests minimums in `area` until one is refused. Returns the admitted terminals.
-std::vector<std::uint32_t> fill_area(CustomerCluster& cluster, const LatLon& area, std::uint32_t rate_bps) {
+std::vector<std::uint32_t> fill_area(CustomerCluster& cluster, const LatLon& area,
+                                     std::uint32_t rate_bps) {
   constexpr std::size_t batch_size = 16;
   std::vector<std::uint32_t> admitted_users;
   for (bool has_refusal = false; !has_refusal;) {

@@ -19,4 +19,4 @@ def measure_capacity(program, directory, region_longitudes_deg):
 def test_three_regions_admit_as_many_dedicated_minimums_as_one(program, tmp_path):
     single_region_count = measure_capacity(program, tmp_path / "one", (10,))
     three_region_count = measure_capacity(program, tmp_path / "three", LONGITUDES_DEG)
-    assert three_region_count >= 0.85 * single_region_count, (single_region_count, three_region_count)
+    assert three_region_count >= 0.85 * single_region_count
