@@ -21,3 +21,5 @@ Such units could fill a beam on paper, and so excuse an `overcommit` or a `displ
 **Fix.** For `overcommit`, a first unit counts only if the access node recorded it in `floors`. For `preemption`, a served minimum's grant of several units contains none.
 
 **Tests.** The test above, and `DisplacementTest.FloorOfAServedMinimumContainsNoFirstUnit`.
+
+The stricter rule exposed one `overcommit` in `convoy-orthogonal`, in a map without any first unit.

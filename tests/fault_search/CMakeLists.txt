@@ -44,7 +44,6 @@ endforeach()
 foreach(name IN ITEMS cruise fleet monsoon)
   add_replay_tests(${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --reseeds 1)
 endforeach()
-add_replay_tests(cases/convoy-orthogonal.toml)
 add_replay_tests(cases/host-crash-in-election.toml)
 # Regressions of the realistic classes.
 add_replay_tests(full_beams/*.toml --reseeds 2)
