@@ -22,3 +22,14 @@ All three make it count less, and their author had read `src/checker`.
 |---|---|---|
 | One epoch of shortage after a return of coverage excused a wait of any length | The 2 s restart when a unit is spare | `test_returning_user_is_owed_a_unit_two_seconds_after_a_shortage` |
 | With `--gateways`, cutting all gateways from one satellite excused every access node, and so did a node's own cut from one gateway excuse that node | Outages are computed per access node | `test_cut_from_all_gateways_excuses_only_its_access_nodes`, `test_cut_from_one_of_two_gateways_excuses_nothing` |
+
+## Two more errors of the independent check
+
+Both made it count a violation where the promises hold. Their corrections count less, and their author had read `src/checker`.
+
+| Seed | Trace | Correction | Test |
+|---|---|---|---|
+| `no-fault` 3200001 | A train lowered its rank to epoch 123. A leader's answer that was in flight then restated epoch 11, and the check took that as its rank | An admission epoch is never restored | `test_restated_admission_epoch_restores_no_rank` |
+| `no-fault` 3200020 | After a fade, a protection copy of 316 units alone carried the minimum. Higher ranks took 9,776 units, but the check assumed that the user needed none | The units of a serving copy count | `test_preemption_of_a_copy_that_carries_the_minimum`, `test_preemption_of_a_redundant_copy_excuses_no_other_loss` |
+
+`no-fault` 3200032 and `several` 3200044 no longer differed, so they could not be traced.

@@ -27,6 +27,19 @@ def would_carry_minimum(timeline, grants, epoch):
     return timeline.compute_rate_bps(renewed_grants)[epoch] >= timeline.min_rate_bps[epoch]
 
 
+def count_serving_copy_units(timeline, beam, epoch):
+    """Returns the units of a protection copy on `beam` that alone carries the minimum."""
+    grants = timeline.list_working_grants(epoch)
+    copies = [grant for grant in grants if grant.origin == "protection"]
+    min_rate_bps = timeline.min_rate_bps[epoch]
+    if sum(grant.rate_bps for grant in grants if grant not in copies) >= min_rate_bps:
+        return 0
+    copies = [grant for grant in copies if get_beam(grant) == beam]
+    if sum(grant.rate_bps for grant in copies) < max(min_rate_bps, 1):
+        return 0
+    return -(-min_rate_bps * copies[0].unit_count // copies[0].rate_bps)
+
+
 def is_missed_renewal(timeline, grant):
     """Returns whether `grant` ended without a newer version and without a removal of its link."""
     is_replaced = any(
@@ -111,12 +124,12 @@ class DisplacementChecker:
                 return "cpu_late_map"
         beams = set(map(get_beam, lost_grants)) if timeline.suspended[epoch] else set()
         if any(
-            self.is_filled_by_higher_ranks(timeline.user, beam, epoch, offset)
+            self.is_filled_by_higher_ranks(timeline, beam, epoch, offset)
             for beam in beams
             for offset in range(min(DISPLACEMENT_EPOCHS + 1, timeline.epoch_count - epoch))
         ):
             return "preemption"
-        if any(self.is_filled_by_announced_floors(timeline.user, beam, epoch) for beam in beams):
+        if any(self.is_filled_by_announced_floors(timeline, beam, epoch) for beam in beams):
             return "unobserved_preemption"
         if any(has_failed_replacement(timeline, self.network, grant) for grant in lost_grants):
             return "failed_replacement"
@@ -125,29 +138,32 @@ class DisplacementChecker:
             return "no_valid_token"
         return None
 
-    def count_remaining_units(self, user, beam, epoch, offset, excluded_users, hidden_units=None):
-        """Returns what `user` and higher ranks leave `offset` epochs after a loss in `epoch`."""
-        load = self.loads.get_load(beam)
+    def count_remaining_units(
+        self, timeline, beam, epoch, offset, excluded_users, hidden_units=None
+    ):
+        """Returns what the user and higher ranks leave `offset` epochs after a loss in `epoch`."""
+        load, user = self.loads.get_load(beam), timeline.user
         users, units = load.users, load.units[:, epoch + offset]
         if hidden_units is not None:
             users, units = np.append(users, hidden_units.index), np.append(units, hidden_units)
         is_higher = self.loads.ranks.is_higher(users, user, epoch, offset)
         held_units = units[is_higher & ~np.isin(users, [user, *excluded_users])].sum()
         held_units += self.loads.get_first_units(beam)[epoch + offset]
+        held_units += count_serving_copy_units(timeline, beam, epoch - 1)
         return UNITS_PER_BEAM - held_units - load.get_own_units(user, epoch - 1)
 
-    def is_filled_by_higher_ranks(self, user, beam, epoch, offset, excluded_users=()):
-        count_units = partial(self.count_remaining_units, user, beam, epoch, offset, excluded_users)
+    def is_filled_by_higher_ranks(self, timeline, beam, epoch, offset):
+        count_units = partial(self.count_remaining_units, timeline, beam, epoch, offset, ())
         return (
             count_units() < 0
             or count_units(self.floors.count_discarded_units(beam, epoch + offset)) < 0
         )
 
-    def is_filled_by_announced_floors(self, user, beam, epoch, excluded_users=()):
+    def is_filled_by_announced_floors(self, timeline, beam, epoch, excluded_users=()):
         units, first_unit_count = self.floors.get_unobserved_floors(beam, epoch)
         units = units.combine(self.floors.count_discarded_units(beam, epoch), max, 0)
-        remaining_units = self.count_remaining_units(user, beam, epoch, 0, excluded_users, units)
-        return remaining_units < first_unit_count
+        unit_count = self.count_remaining_units(timeline, beam, epoch, 0, excluded_users, units)
+        return unit_count < first_unit_count
 
     def find_overcommits(self, timeline):
         for start, end, grants in list_outages(timeline):
@@ -182,8 +198,8 @@ class DisplacementChecker:
         missing_units = lost_units - load.free_units[epochs]
         would_fit = (lost_units > 0) & (missing_units <= load.units[is_new, epochs].sum(axis=0))
         is_taken = would_fit[0] and np.any(would_fit & (missing_units > 0))
-        new_users = load.users[is_new]
-        return is_taken and not self.is_filled_by_announced_floors(user, beam, epoch, new_users)
+        users = load.users[is_new]
+        return is_taken and not self.is_filled_by_announced_floors(timeline, beam, epoch, users)
 
     def is_prolonged_by_arrivals(self, timeline, beam, epoch):
         """After a fade in `epoch`, later arrivals must still be the obstacle when the 2 s end."""

@@ -60,7 +60,12 @@ class Ranks:
 
     def __init__(self, history):
         rows = select_acknowledgements(history)
-        rows = select_changes(rows[rows.min_rate_bps > 0], "priority", "admission_epoch")
+        rows = rows[rows.min_rate_bps > 0]
+        # A leader can restate an epoch that the terminal has since replaced. It is never restored.
+        priority_runs = (rows.priority != rows.groupby("user").priority.shift()).groupby(rows.user)
+        latest_epochs = rows.admission_epoch.groupby([rows.user, priority_runs.cumsum()]).cummax()
+        rows = rows.assign(admission_epoch=latest_epochs)
+        rows = select_changes(rows, "priority", "admission_epoch")
         epochs = rows.time_ms // EPOCH_MS
         admission_epochs = rows.admission_epoch.where(rows.admission_epoch != 0, epochs)
         self.priorities = StepFunctions(rows.user, epochs, rows.priority)

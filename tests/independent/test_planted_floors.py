@@ -75,6 +75,36 @@ def test_preemption_needs_a_notice_and_a_beam_of_higher_ranks(
     run.assert_counters(*counters, is_broken=bool(counters), exemption="preemption")
 
 
+def test_preemption_of_a_copy_that_carries_the_minimum(run, excess):
+    revoke_minimum(run, 1)
+    run.minimum_grant["origin"] = "protection"
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(4900, 6001 - excess, END_EPOCH, priority=1)
+    run.assert_counters("displaced_minimum", is_broken=excess, exemption="preemption")
+
+
+def test_preemption_of_a_redundant_copy_excuses_no_other_loss(run):
+    revoke_minimum(run, 1)
+    run.minimum_grant["origin"] = "protection"
+    run.add_grant(MINIMUM_USER, 2, 4000, access_node=1, end_epoch=50)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(4900, 6001, END_EPOCH, priority=1)
+    run.assert_counters("displaced_minimum")
+
+
+@pytest.mark.parametrize("is_lowered", [False, True])
+def test_restated_admission_epoch_restores_no_rank(run, is_lowered):
+    revoke_minimum(run, 1)
+    run.admissions[1]["admission_epoch"] = 2
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(300, 6001, END_EPOCH)
+    if is_lowered:
+        run.move_user(MINIMUM_USER, 4000)
+        run.lower_rank(MINIMUM_USER, 4000)
+    run.admissions.append(run.admissions[1] | dict(time_ms=4200))
+    assert ("displaced_minimum" in run.check_promises().count_violations()) != is_lowered
+
+
 def test_replacement_that_fails_before_it_first_works(run, excess):
     revoke_minimum(run, 1)
     run.add_link(MINIMUM_USER, 2)
