@@ -33,3 +33,10 @@ Both made it count a violation where the promises hold. Their corrections count 
 | `no-fault` 3200020 | After a fade, a protection copy of 316 units alone carried the minimum. Higher ranks took 9,776 units, but the check assumed that the user needed none | The units of a serving copy count | `test_preemption_of_a_copy_that_carries_the_minimum`, `test_preemption_of_a_redundant_copy_excuses_no_other_loss` |
 
 `no-fault` 3200032 and `several` 3200044 no longer differed, so they could not be traced.
+
+Fresh seeds showed two more.
+
+| Seeds | Trace | Correction | Test |
+|---|---|---|---|
+| `several` 5200003, 5200018 | A host was killed within 2 s of a drop. Its idle users had no visible link left, but were owed a grant after the restart | A loss of all coverage after the drop counts like one at the drop | `test_idle_user_that_loses_its_alternative_after_a_drop_needs_no_grant` |
+| `several` 5200011 | It let a restarted replica vote after 2 s, although no quorum could bring it up to date | The 2 s run only beside a quorum. All replicas together are one too, which excuses less | `test_restarted_replica_votes_only_after_two_seconds_beside_a_quorum` |

@@ -87,7 +87,7 @@ class DeadlineChecker:
         for link, epoch, drop_ms in drops:
             find_waits = partial(find_slow_restore, link.access_node, epoch)
             for start, end, reason in apply_clock_exemptions(find_waits, timeline, self.network):
-                if not reason and timeline.usable_count[epoch] == 0:
+                if not reason and not timeline.usable_count[epoch:start + 1].all():
                     reason = find_return_exemption(timeline, self.loads, start, end)
                 reason = reason or find_idle_exemption(timeline, self.network, link, drop_ms)
                 yield start, end, reason

@@ -1,6 +1,5 @@
 """What the `faults` table implies for each epoch."""
 
-import re
 from collections import defaultdict
 from functools import cache
 from itertools import pairwise
@@ -10,11 +9,11 @@ import numpy as np
 from .tables import get_epoch, get_next_epoch, iterate_rows
 
 ISOLATING_ACTIONS = ["kill", "pause", "cut", "hold"]
-REPLICA_RECOVERY_MS = 2000
+REPLICA_RECOVERY_EPOCHS = 20
 
 
-def get_fault_epochs(fault, extension_ms=0):
-    return slice(get_epoch(fault.start_ms), get_next_epoch(fault.end_ms + extension_ms))
+def get_fault_epochs(fault):
+    return slice(get_epoch(fault.start_ms), get_next_epoch(fault.end_ms))
 
 
 def keeps_gateways(fault, gateway_count):
@@ -50,6 +49,11 @@ def find_gateway_outages(failures, gateway_count):
             yield active.popitem()[1]._replace(start_ms=start_ms, end_ms=end_ms, action="cut")
 
 
+def has_quorum(is_working, is_voting):
+    """A quorum is a majority of voters, or all replicas. The first axis is that of the replicas."""
+    return (is_voting.sum(axis=0) > len(is_voting) // 2) | is_working.all(axis=0)
+
+
 class Network:
     """The state of access nodes and regions. Masks have one element per epoch."""
 
@@ -64,17 +68,20 @@ class Network:
         self.node_faults = defaultdict(list)  # Those that make the access node unusable.
         if gateway_count:
             self.add_gateway_outages(history.faults, indexes, gateway_count)
-        self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica can vote.
+        self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica works.
+        self.alive_epochs = defaultdict(self.make_mask)  # By name: the replica is not killed.
         for fault in history.faults.itertuples():
             node = indexes.get(fault.node)
             if fault.node.startswith("controller:"):
                 if fault.action in ISOLATING_ACTIONS + ["full_disk"]:
-                    epochs = get_fault_epochs(fault, REPLICA_RECOVERY_MS * (fault.action == "kill"))
-                    self.replica_epochs[fault.node][epochs] = False
+                    self.replica_epochs[fault.node][get_fault_epochs(fault)] = False
+                if fault.action == "kill":
+                    self.alive_epochs[fault.node][get_fault_epochs(fault)] = False
             elif node is not None and keeps_gateways(fault, gateway_count):
                 self.controller_cuts[node].append(fault)
             elif node is not None and fault.action in ISOLATING_ACTIONS:
                 self.add_node_fault(node, fault)
+        self.get_voting_epochs = cache(self.compute_voting_epochs)
         self.get_quorum_epochs = cache(self.compute_quorum_epochs)
         self.get_term_epochs = cache(self.compute_term_epochs)
 
@@ -95,14 +102,30 @@ class Network:
     def make_mask(self):
         return np.ones(self.epoch_count, bool)
 
+    def list_replica_names(self, region):
+        return [f"controller:{region}.{rank}" for rank in range(self.replica_count)]
+
+    def compute_voting_epochs(self, region):
+        """Returns a mask per replica. A restarted one votes after 2 s in contact with a quorum."""
+        names = self.list_replica_names(region)
+        is_working = np.array([self.replica_epochs[name] for name in names])
+        is_alive = np.array([self.alive_epochs[name] for name in names])
+        is_voting = is_working.copy()
+        remaining_epochs = np.zeros(len(names), int)
+        for epoch in range(self.epoch_count if not is_alive.all() else 0):
+            remaining_epochs[~is_alive[:, epoch]] = REPLICA_RECOVERY_EPOCHS
+            is_voting[:, epoch] &= remaining_epochs == 0
+            if has_quorum(is_working[:, epoch], is_voting[:, epoch]):
+                remaining_epochs = (remaining_epochs - is_working[:, epoch]).clip(0)
+        return is_voting
+
     def compute_quorum_epochs(self, region, node=None):
-        """Returns when a majority of `region` works, without replicas that are cut from `node`."""
-        names = (f"controller:{region}.{rank}" for rank in range(self.replica_count))
-        masks = {name: self.replica_epochs[name].copy() for name in names}
+        """Returns when `region` has a quorum, without replicas that are cut from `node`."""
+        names = self.list_replica_names(region)
+        is_working = np.array([self.replica_epochs[name] for name in names])
         for cut in self.controller_cuts.get(node, []):
-            for name in masks.keys() & re.findall(r"controller:\d+\.\d+", cut.peers):
-                masks[name][get_fault_epochs(cut)] = False
-        return sum(masks.values()) > self.replica_count // 2
+            is_working[np.isin(names, list_peers(cut)), get_fault_epochs(cut)] = False
+        return has_quorum(is_working, is_working & self.get_voting_epochs(region))
 
     def get_path_epochs(self, region, node):
         """Returns when `node` runs and has a path to the quorum of `region`."""

@@ -242,6 +242,24 @@ def test_only_an_idle_user_without_an_alternative_needs_no_grant(run, has_demand
                         exemption="idle_coverage_return")
 
 
+@pytest.mark.parametrize("has_demand", [False, True])
+def test_idle_user_that_loses_its_alternative_after_a_drop_needs_no_grant(run, has_demand):
+    interrupt_coverage(run, 4)
+    run.add_fault("satellite:2", 4500)
+    run.add_link(BEST_EFFORT_USER, 2)
+    run.best_effort_grant["end_epoch"] = 45
+    run.demand[0].update(time_ms=8000 if has_demand else 12_000)
+    run.assert_counters("slow_restore", is_broken=has_demand, exemption="idle_coverage_return")
+
+
+def test_restarted_replica_votes_only_after_two_seconds_beside_a_quorum(run, excess):
+    run.add_fault("controller:0.0", 1000, 1100)
+    run.add_fault("controller:0.1", 500)
+    run.add_fault("controller:0.2", 3099 + excess)
+    run.add_grant(BEST_EFFORT_USER, 50, access_node=1, origin="restore")
+    run.assert_counters("unadopted_claim", is_broken=excess)
+
+
 def plant_return_in_shortage(run, unit_count, end_epoch):
     interrupt_coverage(run, 4)
     standby_coverage = run.coverage[4 * BEST_EFFORT_USER + 1]
