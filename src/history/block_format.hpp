@@ -29,7 +29,8 @@ enum class BlockType : std::uint8_t {
   names,
   floors,
   opening_marker = 128,  ///< The rows before it repeat the state that the previous file ended in.
-  closing_marker,  ///< The rows after it are still open, and the next file records them again.
+  closing_marker,     ///< The rows after it are still open, and the next file records them again.
+  checkpoint_marker,  ///< Only in a checkpoint file, as its first block.
 };
 
 /// Damaged content. The reader adds the file's name and rethrows it as an InputError.

@@ -60,6 +60,7 @@ class HistoryReader {
   struct Source {
     std::filesystem::path path;
     std::string_view contents;
+    std::uint64_t max_byte_count = UINT64_MAX;
     std::uint32_t file_version = 0;
 
     std::string read_bytes(std::uint64_t offset, std::size_t max_size) const;
@@ -76,8 +77,12 @@ class HistoryReader {
     std::string read_payload() const;
   };
 
-  void append_blocks(Source& source, bool must_be_closed);
-  void append_continuation(const std::filesystem::path& path);
+  /// Returns the number of bytes in the header and the complete blocks.
+  std::uint64_t append_blocks(Source& source, bool must_be_closed);
+  /// `checkpoint` can be null.
+  void append_file(Source source, const RecordFile::Checkpoint* checkpoint, bool must_be_closed);
+  void append_continuation(const std::filesystem::path& path,
+                           const RecordFile::Checkpoint* checkpoint);
 
   std::string name_;
   std::deque<Source> sources_;

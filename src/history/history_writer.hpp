@@ -12,6 +12,10 @@
 
 namespace skylease {
 
+/// An access node can hold a row for this long. Each flush wakes a thread, and wake-ups are most of
+/// its CPU time.
+inline constexpr Duration access_node_flush_interval = 1s;
+
 /// Writes the record file of one process incarnation, in the format of docs/history.md.
 ///
 /// Rows are encoded in small blocks, so no call takes long, and an idle writer holds no compression

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -13,12 +14,19 @@ namespace skylease {
 
 /// The output of one `HistoryWriter`: the file `path` or, if `path` is empty, `contents`.
 struct RecordFile {
+  /// Ends a file that its writer did not close.
+  struct Checkpoint {
+    std::uint64_t byte_count = 0;  ///< The prefix of the file that precedes `contents`.
+    std::string contents;          ///< Those of the checkpoint file.
+  };
+
   NodeAddress node;
   std::uint32_t incarnation = 0;  ///< How many times the node had been restarted.
   std::filesystem::path path;
   std::string contents;
   /// The files that the writer continued in after `path`, in order.
   std::vector<std::filesystem::path> continuation_paths;
+  std::optional<Checkpoint> checkpoint;  ///< Applies to the last of the paths.
 };
 
 /// Everything that was recorded in one run. Every terminal host has exactly one closed file; any

@@ -87,6 +87,7 @@ std::string serialize_run_summary(const RunSummary& summary) {
                        {"models_cpu_time", summary.models_cpu_time},
                        {"audited_regions", summary.audited_regions},
                        {"machine_names", summary.machine_names},
+                       {"terminal_host_count", summary.terminal_host_count},
                        {"policy", summary.policy},
                        {"invalid_reasons", summary.invalid_reasons},
                        {"process_count", summary.process_count},
@@ -120,6 +121,8 @@ RunSummary parse_run_summary(std::string_view text) {
       summary.audited_regions.push_back(RegionId{decode_integer<std::uint16_t>(region)});
     }
     object.value("machine_names", json::array()).get_to(summary.machine_names);
+    summary.terminal_host_count =
+        decode_integer<std::uint32_t>(object.value("terminal_host_count", json(0)));
     summary.clock_error_ms = object.value("clock_error_ms", 0.0);
     summary.start = decode_duration(object.value("start_us", json(0)));
     summary.session = decode_integer<std::uint64_t>(object.value("session", json(0)));

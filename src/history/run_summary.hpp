@@ -71,6 +71,7 @@ struct RunSummary {
   std::vector<RegionId> audited_regions;
   /// The `--host` of a segment's machine. A window has those of all passed machines.
   std::vector<std::string> machine_names;
+  std::uint32_t terminal_host_count = 0;  ///< Those of a segment's machine.
 };
 
 std::string serialize_run_summary(const RunSummary& summary);

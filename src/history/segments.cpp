@@ -24,30 +24,36 @@ constexpr std::uint64_t max_window_bytes = 512 << 20;
 // Running machines complete their segments one after another.
 constexpr Duration max_completion_skew = 2s;
 
-Segments read_complete_segments(const fs::path& state_directory) {
+Segments read_checkable_segments(const fs::path& state_directory) {
   if (!is_state_directory(state_directory)) {
     throw InputError(fmt::format("{} is not a state directory", state_directory.string()));
   }
   Segments segments;
-  std::uint64_t previous_number = 0;
   std::uint64_t first_contiguous_number = 0;
   for (const std::uint64_t number : list_segment_numbers(state_directory)) {
     const OutputDirectory directory = get_segment_directory(state_directory, number);
     std::optional<RunSummary> summary = read_segment_summary(directory);
-    if (!summary) continue;
-    // Files cannot be joined across a missing segment, so it ends the session.
-    if (std::exchange(previous_number, number) + 1 != number) first_contiguous_number = number;
+    std::shared_ptr<const SegmentCheckpoint> checkpoint;
+    if (!summary) {
+      std::optional<SegmentCheckpoint> stored = read_checkpoint(directory);
+      if (!stored) continue;
+      summary = stored->summary;
+      checkpoint = std::make_shared<const SegmentCheckpoint>(std::move(*stored));
+    }
+    // Files cannot be joined across a missing or incomplete segment, so it ends the session.
+    if (segments.empty() || segments.back().get_following_number() != number)
+      first_contiguous_number = number;
     summary->session = std::max(summary->session, first_contiguous_number);
-    segments.push_back({directory, std::move(*summary), number});
+    segments.push_back({directory, std::move(*summary), number, std::move(checkpoint)});
   }
   return segments;
 }
 
 bool has_terminal_hosts(const Segments& segments) {
-  return !segments.empty() && std::ranges::any_of(segments.back().directory.list_record_files(),
-                                                  [](const RecordFile& file) {
-                                                    return file.node.role == Role::terminal_host;
-                                                  });
+  return !segments.empty() &&
+         std::ranges::any_of(segments.back().list_record_files(), [](const RecordFile& file) {
+           return file.node.role == Role::terminal_host;
+         });
 }
 
 /// Joins segments from the newest on, so that the latest window is not a short remainder.
@@ -129,35 +135,34 @@ void remove_skew_windows(std::span<const Segments> terminal_machines,
   }
 }
 
-/// Returns why a machine has no complete segment after number `previous` and before number `next`.
-std::string describe_gap_cause(std::uint64_t previous, std::uint64_t next) {
-  if (previous + 1 == next) return "the machine was stopped, or its service had not resumed";
+/// Returns why a machine has no complete segment from number `first` to before number `next`.
+std::string describe_gap_cause(std::uint64_t first, std::uint64_t next) {
+  if (first == next) return "the machine was stopped, or its service had not resumed";
   return fmt::format("{} incomplete or deleted",
-                     previous + 2 == next
-                         ? fmt::format("segment {} is", previous + 1)
-                         : fmt::format("segments {} to {} are", previous + 1, next - 1));
+                     first + 1 == next ? fmt::format("segment {} is", first)
+                                       : fmt::format("segments {} to {} are", first, next - 1));
 }
 
 void add_recording_gaps(const fs::path& directory, const Window& recorded,
                         std::vector<RecordingGap>& gaps) {
   const std::vector<std::uint64_t> numbers = list_segment_numbers(directory);
-  const Segments segments = read_complete_segments(directory);
+  const Segments segments = read_checkable_segments(directory);
   const Segment* previous = nullptr;
   for (const Segment& segment : segments) {
     const Time start = segment.summary.start;
     if (previous && previous->summary.session != segment.summary.session) {
       gaps.push_back({directory, previous->summary.end, start,
-                      describe_gap_cause(previous->number, segment.number),
-                      previous->number + 1 != segment.number});
+                      describe_gap_cause(previous->get_following_number(), segment.number),
+                      previous->get_following_number() != segment.number});
     } else if (!previous && segment.number != numbers.front()) {
-      gaps.push_back({directory, Time::zero(), start, describe_gap_cause(0, segment.number), true});
+      gaps.push_back({directory, Time::zero(), start, describe_gap_cause(1, segment.number), true});
     } else if (!previous && recorded.start + max_completion_skew < start) {
-      gaps.push_back({directory, recorded.start, start, describe_gap_cause(0, segment.number)});
+      gaps.push_back({directory, recorded.start, start, describe_gap_cause(1, segment.number)});
     }
     previous = &segment;
   }
   const Time end = previous ? previous->summary.end : Time::zero();
-  if (const std::uint64_t next = previous ? previous->number + 1 : 1;
+  if (const std::uint64_t next = previous ? previous->get_following_number() : 1;
       !numbers.empty() && numbers.back() >= next) {
     gaps.push_back({directory, end, infinite_time,
                     fmt::format("segment {} is still open, or was open at a crash", next)});
@@ -197,7 +202,7 @@ void add_unobserved_periods(const Segments& segments, Window& window) {
       next != segments.end() ? next->number : list_segment_numbers(root).back() + 1;
   // Without an incomplete segment after it, `previous` ended with `down`.
   Time stop_time = previous ? previous->summary.end : Time::zero();
-  for (std::uint64_t number = previous ? previous->number + 1 : 1;
+  for (std::uint64_t number = previous ? previous->get_following_number() : 1;
        number < end_number && stop_time < window.end; ++number) {
     stop_time = find_recording_end(get_segment_directory(root, number), stop_time);
   }
@@ -212,7 +217,7 @@ void add_unobserved_periods(const Segments& segments, Window& window) {
 void add_outages(const Segments& overlapping, const Segment& newest, Window& window) {
   const auto add_outage = [&](Time start, Time end) {
     if (start >= end) return;
-    for (const RecordFile& file : newest.directory.list_record_files()) {
+    for (const RecordFile& file : newest.list_record_files()) {
       if (file.incarnation == 0)
         window.outages.push_back({start, end, "kill", get_file_stem(file.node), file.node});
     }
@@ -256,11 +261,12 @@ void append_files(const Segments& segments, RunHistory& history) {
   std::vector<std::set<NodeAddress>> nodes_by_segment;
   for (const Segment& segment : segments) {
     std::set<NodeAddress>& nodes = nodes_by_segment.emplace_back();
-    for (RecordFile& file : segment.directory.list_record_files()) {
+    for (RecordFile& file : segment.list_record_files()) {
       nodes.insert(file.node);
       const auto [entry, is_first] = last_indexes.try_emplace(file.node);
       if (!is_first && file.node.role == Role::terminal_host) {
         files[entry->second].continuation_paths.push_back(std::move(file.path));
+        files[entry->second].checkpoint = std::move(file.checkpoint);
         continue;
       }
       file.incarnation = is_first ? 0 : files[entry->second].incarnation + 1;
@@ -315,6 +321,18 @@ void add_unrecorded_hosts(const Window& window, RunHistory& history) {
 
 }  // namespace
 
+std::vector<RecordFile> Segment::list_record_files() const {
+  return checkpoint ? checkpoint->files : directory.list_record_files();
+}
+
+std::string Segment::read_serialized_scenario() const {
+  return checkpoint ? checkpoint->serialized_scenario : directory.read_serialized_scenario();
+}
+
+bool Segment::is_retained() const {
+  return checkpoint ? fs::exists(directory.get_root()) : directory.has_summary();
+}
+
 bool is_state_directory(const fs::path& directory) {
   std::error_code error;
   return fs::is_directory(get_segments_path(directory), error) &&
@@ -352,7 +370,7 @@ std::optional<RunSummary> read_segment_summary(const OutputDirectory& segment) {
 
 std::vector<Window> list_windows(std::span<const fs::path> state_directories) {
   std::vector<Segments> machines;
-  std::ranges::transform(state_directories, std::back_inserter(machines), read_complete_segments);
+  std::ranges::transform(state_directories, std::back_inserter(machines), read_checkable_segments);
   const std::span terminal_machines(
       machines.begin(),
       std::stable_partition(machines.begin(), machines.end(), has_terminal_hosts));
@@ -400,7 +418,7 @@ std::vector<RecordingGap> list_recording_gaps(std::span<const fs::path> state_di
 
 bool is_retained(const Window& window) {
   return std::ranges::all_of(window.segments, [](const Segments& segments) {
-    return segments.empty() || segments.front().directory.has_summary();
+    return segments.empty() || segments.front().is_retained();
   });
 }
 

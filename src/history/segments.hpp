@@ -3,12 +3,13 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "history/output_directory.hpp"
+#include "history/checkpoint.hpp"
 
 namespace skylease::history {
 
@@ -23,10 +24,19 @@ std::vector<std::uint64_t> list_segment_numbers(const std::filesystem::path& sta
 /// Returns nothing for a segment that is incomplete, or that a power loss or retention has hit.
 std::optional<RunSummary> read_segment_summary(const OutputDirectory& segment);
 
+/// A complete segment, or an incomplete one up to its checkpoint.
 struct Segment {
+  std::vector<RecordFile> list_record_files() const;
+  std::string read_serialized_scenario() const;
+  /// Returns false once a running cluster has begun to delete it.
+  bool is_retained() const;
+  /// Returns the lowest number of a segment that can have rows after `summary.end`.
+  std::uint64_t get_following_number() const { return checkpoint ? number : number + 1; }
+
   OutputDirectory directory;
   RunSummary summary;
   std::uint64_t number = 0;
+  std::shared_ptr<const SegmentCheckpoint> checkpoint;  ///< Null for a complete segment.
 };
 
 /// A period in which the same terminal hosts recorded, and that is short enough to be checked at
@@ -53,7 +63,7 @@ struct RecordingGap {
   bool has_lost_segment = false;  ///< A complete segment follows an incomplete one.
 };
 
-/// Returns the windows of the complete segments in order of time. `state_directories` has one
+/// Returns the windows of the checkable segments in order of time. `state_directories` has one
 /// entry per machine.
 std::vector<Window> list_windows(std::span<const std::filesystem::path> state_directories);
 /// Returns the gaps from the start of the first of `windows` on, or from time 0 if an incomplete

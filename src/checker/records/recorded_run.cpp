@@ -41,10 +41,10 @@ Scenario load_newest_scenario(const history::Window& window) {
   };
   for (const std::vector<history::Segment>& segments : window.segments) {
     if (segments.empty()) continue;
-    const OutputDirectory& last = segments.back().directory;
+    const history::Segment& last = segments.back();
     std::string text = last.read_serialized_scenario();
     if (newest && text == previous_text) continue;
-    Scenario scenario = parse_stored_scenario(last, text);
+    Scenario scenario = parse_stored_scenario(last.directory, text);
     if (!newest || get_version(scenario) > get_version(*newest)) newest = std::move(scenario);
     previous_text = std::move(text);
   }

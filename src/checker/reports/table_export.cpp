@@ -122,14 +122,21 @@ constexpr bool is_per_user =
     requires(Record row) { row.user; } && !std::is_same_v<Record, FloorRecord>;
 
 // A terminal host that outlives a gap keeps the start of its links and grants, whose earlier part
-// the closing rows before the gap have. These return false if nothing of `row` remains.
+// the closing rows before the gap have. It also repeats those that start in the gap. These return
+// false if nothing of `row` remains.
 bool try_remove_exported_part(const history::LinkedSegment& segment, LinkRecord& row) {
+  if (segment.precedes_gap && row.end == infinite_time) {
+    if (row.start >= segment.summary.end) return false;
+    row.end = segment.summary.end;
+  }
   if (row.start >= segment.gap_start.value_or(Time::min())) return true;
   row.start = segment.gap_end;
   return row.start < row.end;
 }
 
 bool try_remove_exported_part(const history::LinkedSegment& segment, GrantRecord& row) {
+  if (segment.precedes_gap && segment.checkpoint && row.received >= segment.summary.end)
+    return false;
   if (!row.adopted || row.received >= segment.gap_start.value_or(Time::min())) return true;
   row.start_epoch = std::max(row.start_epoch, get_epoch(segment.gap_end));
   return row.start_epoch < row.end_epoch;
@@ -164,11 +171,6 @@ void export_files(const ExportJob& job, std::span<const RecordFile* const> files
     reader->visit_rows<Record>(blocks.start, blocks.end, [&](Record row) {
       if constexpr (requires { row.user; }) {
         if (!job.users.contains(to_index(row.user))) return;
-      }
-      if constexpr (std::is_same_v<Record, LinkRecord>) {
-        if (segment && segment->precedes_gap && row.end == infinite_time) {
-          row.end = std::max(row.start, segment->summary.end);
-        }
       }
       if (segment && !try_remove_exported_part(*segment, row)) return;
       format_row(row, csv);
@@ -205,8 +207,8 @@ void export_records(const ExportJob& job) {
     export_selected_files<Record>(job, job.recording.latest.history.files, nullptr);
   }
   for (const history::LinkedSegment& segment : link_segments(job.recording.windows)) {
-    export_selected_files<Record>(job, segment.directory.list_record_files(), &segment);
-    if (!segment.directory.has_summary()) {
+    export_selected_files<Record>(job, segment.list_record_files(), &segment);
+    if (!segment.is_retained()) {
       throw InputError(fmt::format("{} was deleted by the retention limit during the export",
                                    segment.directory.get_root().string()));
     }

@@ -5,13 +5,16 @@
 
 #include <atomic>
 
+#include "history/checkpoint.hpp"
+#include "history/file_io.hpp"
 #include "runtime/system/posix.hpp"
 
 namespace skylease::runtime {
 namespace {
 
-/// Each flush wakes a thread, and wake-ups are most of an access node's CPU time.
-constexpr Duration access_node_flush_interval = 1s;
+constexpr Duration min_checkpoint_interval = 1s;
+/// A checkpoint costs as much as a rotation, so the interval grows with its size.
+constexpr std::size_t checkpoint_bytes_per_epoch = 2048;
 /// How long a reply waits for its row, so that a kill does not separate the two.
 constexpr Duration fencing_row_timeout = 2ms;
 
@@ -24,13 +27,31 @@ class HistoryRecorder::File {
 
   bool has_failed() const { return has_failed_; }
   const std::string& get_error() const { return error_; }
-  void close_descriptor() { descriptor_ = {}; }
+
+  void close_descriptor() {
+    descriptor_ = {};
+    std::error_code error;  // A remaining checkpoint of a closed file is ignored.
+    if (has_checkpoint_ && !has_failed_)
+      std::filesystem::remove(history::get_checkpoint_path(path_), error);
+  }
+
+  void store_checkpoint(Time time, std::string_view closing_blocks) {
+    if (has_failed_) return;
+    try {
+      history::replace_file(history::get_checkpoint_path(path_),
+                            history::encode_host_checkpoint(time, byte_count_, closing_blocks));
+      has_checkpoint_ = true;
+    } catch (const std::exception&) {
+      // The previous checkpoint stays valid.
+    }
+  }
 
   void append_bytes(std::string_view bytes) {
     if (has_failed_) return;
     try {
       if (descriptor_.get() < 0) descriptor_ = open_file(path_, O_WRONLY | O_CREAT | O_TRUNC);
       write_all(descriptor_, bytes);
+      byte_count_ += bytes.size();
     } catch (const std::system_error& error) {
       error_ = fmt::format("cannot write {}: {}", path_.string(), error.code().message());
       has_failed_ = true;
@@ -43,6 +64,8 @@ class HistoryRecorder::File {
   std::filesystem::path path_;
   FileDescriptor descriptor_;
   std::string error_;
+  std::uint64_t byte_count_ = 0;
+  bool has_checkpoint_ = false;
   std::atomic<bool> has_failed_ = false;
 };
 
@@ -52,7 +75,7 @@ HistoryRecorder::HistoryRecorder(TaskThread& thread, Role role, const std::files
 }
 
 void HistoryRecorder::write_due_rows(Time now, bool has_timer) {
-  // A terminal host's file is unusable without its end marker, so it writes only full blocks.
+  // A terminal host's rows are unusable without a checkpoint or the end marker, which flush them.
   if (role_ == Role::terminal_host) return submit_encoded_rows();
   const bool has_fencing_rows = writer_.has_fencing_rows();
   if (role_ == Role::access_node && has_timer && !has_fencing_rows && now < next_flush_time_)
@@ -72,6 +95,28 @@ void HistoryRecorder::rotate_file(std::filesystem::path path) {
   writer_ = HistoryWriter(&encoded_rows_);
 }
 
+bool HistoryRecorder::is_checkpoint_due(Time now) {
+  return now >= next_checkpoint_time_ && thread_.is_complete(checkpoint_sequence_);
+}
+
+void HistoryRecorder::write_checkpoint(Time now, const std::function<void()>& record_closing_rows) {
+  writer_.flush();
+  submit_encoded_rows();
+  writer_.add_marker(history::BlockType::closing_marker);
+  record_closing_rows();
+  writer_.close();
+  const std::size_t byte_count = encoded_rows_.size();
+  // At the start of an epoch, no grant map is due or in flight.
+  next_checkpoint_time_ =
+      get_epoch_start(get_epoch(now)) +
+      std::max<Duration>(min_checkpoint_interval,
+                         byte_count / checkpoint_bytes_per_epoch * epoch_duration);
+  checkpoint_sequence_ = thread_.submit_task(
+      byte_count, [file = file_, now, blocks = std::exchange(encoded_rows_, {})] {
+        file->store_checkpoint(now, blocks);
+      });
+}
+
 bool HistoryRecorder::is_failing() const {
   return file_->has_failed() || previous_file_->has_failed();
 }
@@ -79,7 +124,7 @@ bool HistoryRecorder::is_failing() const {
 void HistoryRecorder::close_file() {
   writer_.close();
   submit_encoded_rows();
-  thread_.wait_for_task(last_sequence_);
+  thread_.wait_for_task(thread_.submit_task(0, [file = file_] { file->close_descriptor(); }));
   if (file_->has_failed()) throw std::runtime_error(file_->get_error());
 }
 

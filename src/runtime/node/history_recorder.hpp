@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "history/history_writer.hpp"
@@ -24,6 +25,11 @@ class HistoryRecorder {
   void write_due_rows(Time now, bool has_timer);
   /// Ends the file and continues in a new one at `path`.
   void rotate_file(std::filesystem::path path);
+  /// Whether a terminal host should call `write_checkpoint`.
+  bool is_checkpoint_due(Time now);
+  /// Stores the rows that `record_closing_rows` adds beside the file, as the end that it has at
+  /// `now`.
+  void write_checkpoint(Time now, const std::function<void()>& record_closing_rows);
   /// Whether the previous file still lacks its end marker.
   bool is_rotating() { return !thread_.is_complete(rotation_sequence_); }
   /// Whether the current or the previous file has had an I/O error.
@@ -46,6 +52,8 @@ class HistoryRecorder {
   Time next_flush_time_ = Time::min();
   TaskThread::Sequence last_sequence_ = 0;
   TaskThread::Sequence rotation_sequence_ = 0;
+  Time next_checkpoint_time_ = Time::zero();
+  TaskThread::Sequence checkpoint_sequence_ = 0;
 };
 
 }  // namespace skylease::runtime

@@ -129,6 +129,10 @@ void NodeLoop::run_node(Node& node) {
       has_fired_timer = true;
       if (resources_.role == Role::access_node) trim_heap_if_due(node, now);
     }
+    if (resources_.writes_checkpoints && resources_.history.is_checkpoint_due(now)) {
+      resources_.history.write_checkpoint(
+          now, [&] { dynamic_cast<TerminalHost&>(node).record_closing_rows(); });
+    }
   }
   stop_node(node);
   // A host submits its unsaved state in `handle_stop`.

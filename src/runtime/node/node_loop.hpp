@@ -30,6 +30,7 @@ class NodeLoop final : public NodeContext {
     std::function<void()> reload_network;
     std::function<void(Node&)> reload_peers;  ///< Their endpoints and all keys.
     std::function<void(const wire::NodeFilesChunk&)> add_files_chunk;
+    bool writes_checkpoints = false;  ///< Only a terminal host of a state directory does.
   };
 
   NodeLoop(const Resources& resources, const wire::NodeConditions& conditions);

@@ -12,6 +12,7 @@
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
+#include "history/segments.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/network/key_ring.hpp"
@@ -187,7 +188,8 @@ void run_node_process(const NodeProcessOptions& options) {
   };
   NodeLoop loop(
       {address.role, network, clock, transport, history, signals.get(), disk.get(), launcher.get(),
-       reload_network, reload_peers, std::bind_front(&NodeFileReader::add_chunk, &files)},
+       reload_network, reload_peers, std::bind_front(&NodeFileReader::add_chunk, &files),
+       address.role == Role::terminal_host && history::is_state_directory(directory.get_root())},
       start.conditions());
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
   load_token_keys(std::exchange(credential, {}), *node);

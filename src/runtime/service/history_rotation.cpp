@@ -112,27 +112,41 @@ void Service::start_memory_sample() {
   memory_.start_sample(std::move(pids));
 }
 
+RunSummary Service::describe_segment() const {
+  RunSummary summary{
+      .end = clock_.get_time(),
+      .policy = options_.policy,
+      .invalid_reasons = segment_failures_,
+      .process_count = static_cast<std::uint32_t>(supervisor_.list_nodes().size()),
+      .clock_error_ms = get_clock_error_ms(),
+      .voting_replicas = segment_voting_replicas_,
+      .terminal_host_count = static_cast<std::uint32_t>(list_terminal_hosts().size())};
+  if (options_.host) summary.machine_names = {options_.host->name};
+  summary.start = segment_start_.value_or(summary.end);
+  std::ranges::copy_if(schedule_.get_records(), std::back_inserter(summary.faults),
+                       [&](const FaultRecord& fault) {
+                         return fault.end >= previous_segment_end_ && is_local_fault(fault);
+                       });
+  return summary;
+}
+
+void Service::write_checkpoint() {
+  if (!rotation_ && segment_start_ && is_segment_intact_ && is_scenario_stored_)
+    segments_.write_checkpoint(describe_segment());
+}
+
 RunSummary Service::summarize_segment() {
   start_memory_sample();
   const double memory_mib = memory_.take_peak_mib();
 
-  const Time end = clock_.get_time();
-  const Time previous_end = std::exchange(previous_segment_end_, end);
+  RunSummary summary = describe_segment();
+  segment_failures_.clear();
+  segment_voting_replicas_.clear();
+  const Time previous_end = std::exchange(previous_segment_end_, summary.end);
   const auto previous_cpu_times = std::exchange(segment_cpu_times_, supervisor_.read_cpu_times());
-  RunSummary summary{
-      .end = end,
-      .policy = options_.policy,
-      .invalid_reasons = std::exchange(segment_failures_, {}),
-      .process_count = static_cast<std::uint32_t>(supervisor_.list_nodes().size()),
-      .cpu_cores = get_cpu_cores(previous_cpu_times, segment_cpu_times_, end - previous_end),
-      .peak_memory_mib = memory_mib,
-      .clock_error_ms = get_clock_error_ms(),
-      .voting_replicas = std::exchange(segment_voting_replicas_, {})};
-  if (options_.host) summary.machine_names = {options_.host->name};
-  summary.start = segment_start_.value_or(end);
-  std::ranges::copy_if(
-      schedule_.get_records(), std::back_inserter(summary.faults),
-      [&](const FaultRecord& fault) { return fault.end >= previous_end && is_local_fault(fault); });
+  summary.cpu_cores =
+      get_cpu_cores(previous_cpu_times, segment_cpu_times_, summary.end - previous_end);
+  summary.peak_memory_mib = memory_mib;
   return summary;
 }
 

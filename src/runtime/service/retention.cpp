@@ -1,6 +1,7 @@
 #include "runtime/service/retention.hpp"
 
 #include <fstream>
+#include <functional>
 
 #include "history/segments.hpp"
 
@@ -20,6 +21,24 @@ std::uint64_t measure_directory(const fs::path& path) {
     block_count += error ? 1 : size / block_bytes + 1;
   }
   return block_count * block_bytes;
+}
+
+void store_checkpoint(const OutputDirectory& root, const OutputDirectory& segment,
+                      const RunSummary& summary) try {
+  if (segment.has_summary()) return;
+  const OutputDirectory directory = history::get_checkpoint_directory(segment);
+  fs::create_directory(directory.get_root());
+  // The stored scenario is only ever replaced, so a hard link keeps its contents.
+  if (std::error_code error;
+      !fs::equivalent(root.get_scenario_path(), directory.get_scenario_path(), error)) {
+    const fs::path temporary_path = directory.get_scenario_path().concat(".new");
+    fs::remove(temporary_path);
+    fs::create_hard_link(root.get_scenario_path(), temporary_path);
+    fs::rename(temporary_path, directory.get_scenario_path());
+  }
+  directory.write_summary(summary);
+} catch (const std::exception&) {
+  // The previous checkpoint stays valid.
 }
 
 }  // namespace
@@ -55,6 +74,15 @@ std::uint64_t SegmentStore::open_segment() {
   return current_number_++;
 }
 
+void SegmentStore::write_checkpoint(RunSummary summary) {
+  if (!checkpoint_thread_) checkpoint_thread_.emplace();
+  if (!checkpoint_thread_->is_complete(checkpoint_sequence_)) return;
+  summary.session = session_;
+  checkpoint_sequence_ = checkpoint_thread_->submit_task(
+      0,
+      std::bind_front(store_checkpoint, root_, get_segment(current_number_), std::move(summary)));
+}
+
 void SegmentStore::complete_segment(std::uint64_t number, RunSummary summary) {
   const OutputDirectory segment = get_segment(number);
   summary.session = session_;
@@ -66,6 +94,8 @@ void SegmentStore::complete_segment(std::uint64_t number, RunSummary summary) {
     abandon_segment(number, summary.end);  // The retention limits must still delete it.
     throw;
   }
+  std::error_code error;  // The checkpoint of a complete segment is ignored.
+  fs::remove_all(history::get_checkpoint_directory(segment).get_root(), error);
   retain_segment({number, summary.history_bytes, summary.end});
 }
 

@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <optional>
 
 #include "history/output_directory.hpp"
+#include "runtime/system/task_thread.hpp"
 
 namespace skylease::runtime {
 
@@ -26,6 +28,9 @@ class SegmentStore {
   /// Directs new record files to a new segment. Returns the number of the previous one.
   std::uint64_t open_segment();
   std::uint64_t get_current_number() const { return current_number_; }
+  /// Stores `summary` of the current segment so far, on another thread. Does nothing while the
+  /// previous call is unfinished, and ignores I/O errors.
+  void write_checkpoint(RunSummary summary);
   /// Makes segment `number` checkable. Its terminal hosts must have closed their files.
   void complete_segment(std::uint64_t number, RunSummary summary);
   /// Leaves segment `number` without a summary, and starts a new session.
@@ -55,6 +60,8 @@ class SegmentStore {
   std::uint64_t total_bytes_ = 0;
   std::uint64_t current_number_ = 0;
   std::uint64_t session_ = 0;
+  std::optional<TaskThread> checkpoint_thread_;  ///< Starts with the first checkpoint.
+  TaskThread::Sequence checkpoint_sequence_ = 0;
 };
 
 /// If the log at `path` exceeds the limit, moves its last part to `path`.1 and empties it. Its

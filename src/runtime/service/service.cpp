@@ -208,6 +208,7 @@ void Service::handle_tick() {
     run_step("store the scenario", [this] { store_deployed_scenario(); });
   restart_terminal_hosts(now);
   if (now >= next_rotation_ && !rotation_) rotate_history();
+  write_checkpoint();
   const NodeSet unavailable_hosts = list_unavailable_hosts();
   control_->set_unavailable_hosts(unavailable_hosts);
   if (!segment_start_ || state_.is_restored() || !unavailable_hosts.empty()) poll_service_state();

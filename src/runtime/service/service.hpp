@@ -97,6 +97,9 @@ class Service : private LauncherBase {
   void finish_rotation(bool are_files_complete);
   std::map<NodeAddress, wire::LauncherCommand> create_record_files();
   void start_memory_sample();
+  /// Describes the current segment so far, without its CPU time and memory.
+  RunSummary describe_segment() const;
+  void write_checkpoint();
   RunSummary summarize_segment();
   void finish_segment(std::uint64_t number, const RunSummary& summary, bool is_complete);
 
