@@ -5,7 +5,7 @@ import threading
 import time
 from collections.abc import Generator, Iterator
 from contextlib import closing, contextmanager, suppress
-from http.client import HTTPConnection, HTTPResponse, HTTPSConnection
+from http.client import BadStatusLine, HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
@@ -68,10 +68,13 @@ class Transport:
             text = json.dumps(body, allow_nan=False, ensure_ascii=False)
             payload = None if body is None else text.encode()
             connection.request(method, self._url.path + path, payload, self._make_headers())
-            with connection.getresponse() as response:
-                if response.status >= 300:
-                    raise _read_error(response)
-                yield response
+            try:
+                with connection.getresponse() as response:
+                    if response.status >= 300:
+                        raise _read_error(response)
+                    yield response
+            except (BadStatusLine, IncompleteRead, json.JSONDecodeError) as error:
+                raise ConnectionError(f"{path}: the response is incomplete: {error!r}") from error
 
     def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
         with self._request_permits, self.open_response(method, path, body) as response:

@@ -12,6 +12,7 @@ namespace {
 
 /// Lets a shortage of descriptors or memory end before the next `accept`.
 constexpr Duration accept_retry_delay = 10ms;
+constexpr std::size_t max_rejected_connection_count = 256;
 
 /// Whether `request` has a body that the library does not read.
 bool has_ignored_body(const httplib::Request& request) {
@@ -73,6 +74,7 @@ void reject_connection(socket_t socket) {
       "Content-Type: application/json\r\nContent-Length: " +
       std::to_string(body.size()) + "\r\n\r\n" + body;
   BoundedStream(socket).write(text.data(), text.size());
+  ::shutdown(socket, SHUT_WR);
 }
 
 class BoundedServer final : public HttpServer, private httplib::Server {
@@ -107,7 +109,8 @@ class BoundedServer final : public HttpServer, private httplib::Server {
 
   const std::atomic<std::size_t>* exempt_count_ = nullptr;
   std::thread acceptor_;
-  std::list<Connection> connections_;  ///< Belongs to `acceptor_` while that runs.
+  std::list<Connection> connections_;           ///< Belongs to `acceptor_` while that runs.
+  std::list<Connection> rejected_connections_;  ///< Likewise. Their input is discarded.
 };
 
 BoundedServer::BoundedServer() {
@@ -137,6 +140,7 @@ BoundedServer::~BoundedServer() {
   const runtime::FileDescriptor listener(svr_sock_.exchange(INVALID_SOCKET));
   ::shutdown(listener.get(), SHUT_RDWR);
   if (acceptor_.joinable()) acceptor_.join();
+  connections_.splice(connections_.end(), rejected_connections_);
   for (const Connection& connection : connections_) ::shutdown(connection.socket.get(), SHUT_RD);
   const auto deadline = std::chrono::steady_clock::now() + 1s;
   for (const Connection& connection : connections_) {
@@ -200,8 +204,9 @@ void BoundedServer::accept_connections() {
 /// At the limit, waits briefly for the threads whose clients have already disconnected.
 void BoundedServer::remove_closed_connections() {
   const auto now = std::chrono::steady_clock::now();
-  connections_.remove_if(
-      [&](const Connection& connection) { return connection.has_ended_by(now); });
+  const auto has_ended = [&](const Connection& connection) { return connection.has_ended_by(now); };
+  connections_.remove_if(has_ended);
+  rejected_connections_.remove_if(has_ended);
   if (!is_at_connection_limit()) return;
   connections_.remove_if([&](const Connection& connection) {
     return BoundedStream(connection.socket.get()).wait_for_disconnect(0s) &&
@@ -212,8 +217,17 @@ void BoundedServer::remove_closed_connections() {
 void BoundedServer::add_connection(socket_t socket) {
   runtime::FileDescriptor descriptor(socket);
   remove_closed_connections();
-  if (is_at_connection_limit()) return reject_connection(socket);
   try {
+    if (is_at_connection_limit()) {
+      reject_connection(socket);
+      // Closing a socket with unread input resets it, and the client can then miss the response.
+      if (rejected_connections_.size() < max_rejected_connection_count) {
+        rejected_connections_.push_back(
+            {std::move(descriptor),
+             std::async(std::launch::async, [socket] { BoundedStream(socket).discard_input(); })});
+      }
+      return;
+    }
     connections_.push_back(
         {std::move(descriptor),
          std::async(std::launch::async, &BoundedServer::serve_connection, this, socket)});
