@@ -365,6 +365,8 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       answer.token = admission.token;
       answer.reason = admission.reason;
     }
+    // The terminal claims with its arrival epoch, of which the ledger need not know.
+    if (answer.token) answer.token->admission_epoch = admission.get_rank_epoch();
   }
   // A timeout is no refusal for a user that is admitted, or can have been before a restart.
   const bool is_postponement = (admission.is_changing || admission.may_be_admitted) &&

@@ -46,6 +46,19 @@ TEST_F(RestartedVehicleTest, ArrivesAtTheRestartInAnotherTile) {
   EXPECT_EQ(measure_rank_epoch(TileId{2}), get_epoch(10s));
 }
 
+TEST_F(RestartedVehicleTest, RecordsItsArrivalInTheAnswerToAChangeOfPriority) {
+  ASSERT_EQ(measure_rank_epoch(TileId{1}), entry_epoch);
+  const ServiceTerms new_terms{.min_rate_bps = terms.min_rate_bps, .priority = 1};
+  group.request_admission(user, new_terms);
+  AdmissionToken token = group.get_terminal(user).admission.token;
+  token.sequence = group.get_terminal(user).admission.sequence;
+  token.priority = new_terms.priority;
+  ASSERT_LT(token.admission_epoch, entry_epoch);
+  send_answer({.user = user, .sequence = token.sequence, .terms = new_terms, .token = token});
+  EXPECT_EQ(context.admissions.back().priority, new_terms.priority);
+  EXPECT_EQ(context.admissions.back().admission_epoch, entry_epoch);
+}
+
 using UndecidedChangeTest = GroupFixture;
 
 TEST_F(UndecidedChangeTest, RestatedAnswerKeepsItsChangeRefusal) {
