@@ -1,13 +1,17 @@
-# An old, damaged log copy stops a host
+# An old, damaged log copy stopped a host
 
-**Status:** open, except for the message. **Found by** an independent model tester.
+**Found by** an independent model tester. `terminals.log` was an older snapshot with one flipped bit. The host refused to start, and at first called the intact
+`terminals.log.backup` damaged.
 
-`terminals.log` was an older snapshot with one flipped bit. The host refused to start, and called the intact `terminals.log.backup` damaged.
-An operator who deleted that file would have lost the only good copy.
+**Cause.** A damaged snapshot had no valid revision, so it could be newer than the other copy. Trusting the revision of a damaged record was rejected, because the damage can be in that field.
 
-**Cause.** A damaged snapshot has no valid revision, so it can be newer than the other copy. The message named the copy with the higher valid revision.
+**Missing invariant.** The age of a record survives damage to its contents.
 
-**Fix.** The message names the damaged copy. Trusting the revision of a damaged record was rejected, because the damage can be in that field.
-A separate checksum of the revision would decide most cases, and was not tried.
+**Fix.** A payload begins and ends with its revision and a checksum of that. A damaged end of a copy is ignored if one of its last record's stamps is intact, and no newer than
+the other copy. The leading stamp counts only if no other record can follow. A newer damaged record is still refused.
 
-**Test.** `known_issues/test_damaged_log_copy.py` asserts the message, and expects the refusal.
+**Cost.** 40 bytes per record. They are unknown fields to earlier programs, so the format version stays.
+
+**What no reader can know.** A record whose stamps are both damaged, or that an earlier release wrote, cannot be ordered. The host then refuses, and names the file to remove.
+
+**Tests.** `TerminalStoreTest.DamagedByteOfAnOlderSnapshotLosesNothing` and `test_damaged_log_copy.py`. `DamagedByteLosesNothingBesideACopyOfAnyAge` checks the refusals.

@@ -201,8 +201,8 @@ struct ChangeSender {
     has_skipped_host |= !create_in_population(population_index, pending);
     if (has_skipped_host) {
       throw runtime::UnavailableError(
-          "no terminal host with a free identifier is available; after a restart, no identifier is "
-          "issued until every region has a leader");
+          "no terminal host with a free identifier is available; a host issues none while it "
+          "cannot write terminals.log, or after a restart until every region has a leader");
     }
     const Population& population = view.get_deployment().world.get_populations()[population_index];
     fail_changes(pending,
@@ -217,24 +217,25 @@ struct ChangeSender {
   /// unavailable.
   bool create_in_population(std::uint32_t population_index, Indexes& pending) {
     const Population& population = view.get_deployment().world.get_populations()[population_index];
-    std::multimap<std::uint32_t, std::uint32_t> ranges_by_load;
+    std::vector<std::uint32_t> ranges;
     const auto hosts = view.list_local_hosts(population_index);
     for (const NodeAddress host : hosts) {
       if (!view.get_control().can_create_terminals(host)) continue;
-      const std::uint32_t range =
-          std::max(view.get_network().get_first_user(host.index), population.first_user);
-      ranges_by_load.emplace(
-          population.spec.customer_host_count > 0 ? issued_users.get_next_user(range) - range : 0,
-          range);
+      ranges.push_back(
+          std::max(view.get_network().get_first_user(host.index), population.first_user));
     }
-    for (const auto& [load, range] : ranges_by_load) {
-      if (!pending.empty()) create_in_range(population_index, range, pending);
+    if (population.spec.customer_host_count > 0) issued_users.sort_ranges(ranges);
+    bool are_hosts_available = ranges.size() == hosts.size();
+    for (const std::uint32_t range : ranges) {
+      if (!pending.empty())
+        are_hosts_available &= create_in_range(population_index, range, pending);
     }
-    return ranges_by_load.size() == hosts.size();
+    return are_hosts_available;
   }
 
-  /// Leaves those in `pending` for which the range has no identifier.
-  void create_in_range(std::uint32_t population_index, std::uint32_t range, Indexes& pending) {
+  /// Leaves those in `pending` for which the range has no identifier. Returns false if its host
+  /// cannot write.
+  bool create_in_range(std::uint32_t population_index, std::uint32_t range, Indexes& pending) {
     wire::HostQuery query = make_query(range, pending);
     const std::uint32_t min_user = issued_users.get_next_user(range);
     for (wire::TerminalChange& change : *query.mutable_change_terminals()->mutable_changes()) {
@@ -245,11 +246,12 @@ struct ChangeSender {
     const wire::HostAnswer answer = view.query_host(query);
     const int created_count = static_cast<int>(
         std::ranges::count(answer.results(), 1, &wire::HostAnswer::snapshots_size));
-    if (created_count == 0) return;
+    if (created_count == 0) return !answer.results(0).is_disk_failing();
     issued_users.record_user(range, answer.results(created_count - 1).snapshots(0).user());
     for (int index = 0; index < created_count; ++index)
       set_result(pending[index], answer.results(index));
     pending.erase(pending.begin(), pending.begin() + created_count);
+    return true;
   }
 
   ClusterView& view;

@@ -44,6 +44,13 @@ std::uint32_t IssuedUsers::get_next_user(std::uint32_t range) {
   return next_users_.try_emplace(range, range).first->second;
 }
 
+void IssuedUsers::sort_ranges(std::vector<std::uint32_t>& ranges) {
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_sort(ranges, {}, [this](std::uint32_t range) {
+    return next_users_.try_emplace(range, range).first->second - range;
+  });
+}
+
 void IssuedUsers::record_user(std::uint32_t range, std::uint32_t user) {
   std::unique_lock lock(mutex_);
   next_users_[range] = std::max(next_users_[range], user + 1);

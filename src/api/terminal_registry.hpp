@@ -20,6 +20,8 @@ class IssuedUsers {
 
   /// Returns the identifier after the highest recorded one of `range`, or `range` itself.
   std::uint32_t get_next_user(std::uint32_t range);
+  /// Puts the ranges with the fewest issued identifiers first, and keeps the order of equal ones.
+  void sort_ranges(std::vector<std::uint32_t>& ranges);
   /// Returns once the record is durable. Throws runtime::UnavailableError if the write fails.
   void record_user(std::uint32_t range, std::uint32_t user);
 

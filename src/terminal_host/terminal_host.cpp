@@ -225,6 +225,8 @@ wire::HostAnswer TerminalHost::apply_change(const wire::TerminalChange& change) 
   answer.set_awaits_recovery(!is_creation && host.reconciler && host.world.is_external(user) &&
                              !host.reconciler->get_recovery().can_apply_change(change));
   if (answer.awaits_recovery()) return answer;
+  answer.set_is_disk_failing(is_creation && host.store.is_disk_failing());
+  if (answer.is_disk_failing()) return answer;
   answer.set_is_throttled(!host.external_terminals.try_accept_change(change));
   if (answer.is_throttled()) return answer;
   for (wire::HostQuery command : change.commands()) {

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "core/errors.hpp"
+#include "core/random.hpp"
 #include "storage/checksummed_records.hpp"
 
 namespace skylease::terminal_host {
@@ -93,10 +94,42 @@ bool has_record_structure(std::string_view file) {
          wire::TerminalLogRecord().ParseFromArray(payload.data(), static_cast<int>(payload.size()));
 }
 
+std::string encode_stamp(std::int64_t revision) {
+  wire::RevisionStamp stamp;
+  stamp.set_revision(revision);
+  // A record that ended in a zero byte would look like an interrupted append if it were damaged.
+  stamp.set_checksum(mix_bits(static_cast<std::uint64_t>(revision)) | std::uint64_t{1} << 63);
+  return stamp.SerializeAsString();
+}
+
+std::optional<std::int64_t> decode_stamp(std::string_view bytes) {
+  wire::RevisionStamp stamp;
+  if (!stamp.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      bytes != encode_stamp(stamp.revision())) {
+    return std::nullopt;
+  }
+  return stamp.revision();
+}
+
+/// Returns the revision of the damaged record that ends `tail`, if one of its stamps is intact.
+std::optional<std::int64_t> find_last_revision(std::string_view tail) {
+  const std::size_t stamp_bytes = encode_stamp(0).size();
+  if (tail.size() < storage::record_header_bytes + 2 * stamp_bytes) return std::nullopt;
+  if (const auto revision = decode_stamp(tail.substr(tail.size() - stamp_bytes))) return revision;
+  // The leading stamp counts only if the header shows that no other record follows.
+  storage::RecordReader reader(tail);
+  reader.read_record();
+  if (!reader.is_at_end()) return std::nullopt;
+  return decode_stamp(tail.substr(storage::record_header_bytes, stamp_bytes));
+}
+
 /// Whether the tail of `copy` can be a confirmed record that is newer than all of `other`.
 bool may_have_newer_tail(const LogCopy& copy, const LogCopy& other) {
   // Bytes without any trace of a record are as good as missing, unless only this copy can tell.
   if (!has_record_structure(copy.tail) && other.last_revision >= copy.last_revision) return false;
+  if (const auto revision = find_last_revision(copy.tail);
+      revision && *revision <= other.last_revision)
+    return false;
   const bool is_longer = copy.head.size() + copy.tail.size() > other.head.size();
   if (!copy.head.empty()) {
     if (storage::is_interrupted_append(copy.tail, copy.head.size())) return false;
@@ -168,6 +201,16 @@ wire::TerminalLogRecord convert_version_1(const DiskImage& disk, terminal::UserR
 }
 
 }  // namespace
+
+std::string encode_log_record(const wire::TerminalLogRecord& record) {
+  const std::string stamp = encode_stamp(record.revision());
+  std::string payload = stamp;
+  record.AppendToString(&payload);
+  payload += stamp;
+  std::string data;
+  storage::append_record(data, payload);
+  return data;
+}
 
 wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserRange users) {
   const auto [primary_name, backup_name] = log_file_names;

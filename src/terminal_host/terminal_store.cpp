@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <google/protobuf/arena.h>
 
-#include "storage/checksummed_records.hpp"
 #include "terminal/persistence.hpp"
 #include "terminal_host/terminal_log.hpp"
 #include "terminal_host/terminal_states.hpp"
@@ -99,8 +98,7 @@ void TerminalStore::write_record(const std::vector<UserId>& users, Operation ope
       *record.add_external_terminals() = *settings;
     }
   }
-  std::string data;
-  storage::append_record(data, record.SerializeAsString());
+  const std::string data = encode_log_record(record);
   append_budget_bytes_ =
       operation == Operation::replace
           ? std::ssize(data) + append_budget_bytes_per_user * std::ssize(terminals_.get_terminals())
@@ -122,6 +120,7 @@ void TerminalStore::handle_write_result(std::uint64_t write_id, bool succeeded) 
 }
 
 void TerminalStore::complete_write() {
+  is_disk_failing_ = false;
   changes_.confirm_closed_batches();
   for (const std::string& file_name : std::exchange(obsolete_file_names_, {})) {
     context_.submit_write({removal_write_id, Operation::remove, file_name});
@@ -135,6 +134,7 @@ void TerminalStore::complete_write() {
 void TerminalStore::fail_write() {
   // An append also fails if a copy was removed or changed, which a snapshot repairs.
   if (is_appending_) return write_snapshot();
+  is_disk_failing_ = true;
   append_budget_bytes_ = 0;
   next_periodic_save_ = get_epoch_start(get_epoch(context_.get_time() + snapshot_retry_delay));
   for (const auto& [batch, waiting] : std::exchange(waiting_answers_, {})) {

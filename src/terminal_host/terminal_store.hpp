@@ -29,6 +29,8 @@ class TerminalStore {
   /// Submits what is unsaved, without waiting for the write in progress. No other call may follow.
   void save_final_state();
   void handle_write_result(std::uint64_t write_id, bool succeeded);
+  /// True from a failed snapshot until a write succeeds.
+  bool is_disk_failing() const { return is_disk_failing_; }
 
  private:
   struct WaitingAnswer {
@@ -56,7 +58,8 @@ class TerminalStore {
   std::int64_t append_budget_bytes_ = 0;
   Time next_periodic_save_ = Time::min();
   std::size_t pending_write_count_ = 0;
-  bool is_appending_ = false;      ///< The last record is no snapshot.
+  bool is_appending_ = false;  ///< The last record is no snapshot.
+  bool is_disk_failing_ = false;
   bool has_failed_write_ = false;  ///< Among those of the last record.
 };
 

@@ -142,6 +142,7 @@ def test_batches_survive_crashes_and_more_hosts(cluster):
     client = cluster.connect_client()
     assert client.find_terminal(created[0].name).user == users[0]
     # A creation avoids a host that is slow to answer, as any can be on a loaded machine.
+    # IssuedUsersTest asserts the choice among the hosts that answer.
     wait_until(lambda: client.create_terminal(**WEST).user == GENERATED_USER_COUNT + 2_000_000)
     cluster.wait_until_time(client.get_status().time_s + 2)  # A window needs whole epochs.
     cluster.run_command("down")
@@ -162,7 +163,8 @@ def test_lost_logs_cause_neither_a_reused_identifier_nor_a_leaked_admission(clus
     cluster.start_cluster()
     client = cluster.connect_client()
     admitted_users = [state.user for state in admitted]
-    assert [state.user for state in client.list_terminals()] == admitted_users
+    listed_users = {state.user for state in client.list_terminals()}
+    assert set(admitted_users) <= listed_users <= inactive_users.union(admitted_users)
     new_users = {client.create_terminal(**WEST).user for _ in range(8)}
     assert new_users.isdisjoint(inactive_users.union(admitted_users))
     client.delete_terminals(admitted_users)

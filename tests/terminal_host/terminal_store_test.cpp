@@ -105,6 +105,19 @@ TEST_F(TerminalStoreTest, ReportsAFailedWriteAndRepairsTheLog) {
   EXPECT_EQ(create_terminal(), 2);
 }
 
+TEST_F(TerminalStoreTest, CreatesNoTerminalWhileWritesFail) {
+  send_creation();
+  complete_writes(/*succeeded=*/false);
+  send_creation();
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_TRUE(answers.back().is_disk_failing());
+  EXPECT_EQ(answers.back().snapshots_size(), 0);
+  answers.clear();
+  terminal::run_node_until(*host, context, 1s);
+  complete_writes();
+  EXPECT_EQ(create_terminal(), 1);
+}
+
 TEST_F(TerminalStoreTest, IgnoresAnIncompleteLastRecord) {
   create_terminal();
   send_creation();
@@ -193,6 +206,27 @@ TEST_F(TerminalStoreTest, DamagedByteLosesNothingBesideACopyOfAnyAge) {
         } else {
           ASSERT_THROW(read_terminal_log(image, {0, user_count}), InputError);
         }
+      }
+    }
+  }
+}
+
+TEST_F(TerminalStoreTest, DamagedByteOfAnOlderSnapshotLosesNothing) {
+  std::vector<std::string> versions;
+  for (int index = 0; index < 3; ++index) {
+    create_terminal();
+    versions.push_back(disk.at(log_file_names[0]));
+  }
+  start_host();  // The next record is a snapshot.
+  create_terminal();
+  const std::string expected = read_terminal_log(disk, {0, user_count}).SerializeAsString();
+  for (const char* file_name : log_file_names) {
+    for (const std::string& version : versions) {
+      for (std::size_t offset = 0; offset < version.size(); ++offset) {
+        SCOPED_TRACE(testing::Message() << file_name << " " << version.size() << " " << offset);
+        DiskImage image = disk;
+        (image[file_name] = version)[offset] ^= '\xFF';
+        ASSERT_EQ(read_terminal_log(image, {0, user_count}).SerializeAsString(), expected);
       }
     }
   }

@@ -1,13 +1,11 @@
 """One copy of a terminal log is both old and damaged."""
 
-from expected_failure import assert_promise, mark_known_issue
 from process_cluster import wait_until
 from ring_cluster import create_users, start_ring
 
 CUSTOMER_HOST = "terminal-host-2"
 
 
-@mark_known_issue("a damaged snapshot has no valid revision, so it counts as possibly newer")
 def test_host_starts_from_the_intact_copy(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         client.create_terminal(0, 10)
@@ -22,5 +20,4 @@ def test_host_starts_from_the_intact_copy(program, tmp_path):
                             expected_statuses=(0, 3))
         log_path = cluster.directory / "logs" / f"{CUSTOMER_HOST}.log"
         wait_until(lambda: "is damaged" in log_path.read_text() or cluster.get_status()["serving"])
-        assert "terminals.log.backup is damaged" not in log_path.read_text()
-        assert_promise("terminals.log is damaged" not in log_path.read_text(), "the host refuses")
+        assert "is damaged" not in log_path.read_text()
