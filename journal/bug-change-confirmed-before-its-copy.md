@@ -7,8 +7,7 @@
 **Fix.** After a host has saved a change, the API waits for the commit of its revision. The wait is a second query, so it holds no throttled change back.
 The host asks for the commit in every exchange, where it used to learn of it from a repeat after 0.4 s.
 
-**What remains.** If the copy's region commits nothing for 1.6 s, the API confirms without it. Requests and moves are promised to work without a quorum, and
-no second machine then stores anything. `known_issues/test_unreplicated_changes.py` shows that loss.
+If the copy's region commits nothing, [another region takes the copy](bug-change-lost-without-its-copy-region.md).
 
 **Tests.** `OlderDiskTest.ABatchSurvivesTheLossOfTheDiskOnceItsWaitEnds` and `OnlyTheFirstChangeWaitsForARegionWithoutAQuorum`.
 

@@ -11,6 +11,7 @@ the bug again by recovering only the serving region.
 
 **Cost.** An older directory now undoes a change of terms that was confirmed without a copy, even if a ledger has it.
 
-**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused. A restarted host adopts older terms if the region of its copy is silent when a recovered ledger answers.
+**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused. If the region of its copy is silent when a recovered ledger answers,
+a restarted host cannot tell which terms are newer, and adopts the ledger's. It requests its stored terms again once that region has verified them, where it used to lose them.
 
-**Test.** `RevertedTermsTest`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.
+**Tests.** `RevertedTermsTest` and `CopyOutageTest.TermsThatALedgerLostReturnOnceTheyAreVerified`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.

@@ -83,6 +83,10 @@ class TerminalGroup : public Node {
   void confirm_terms(UserId user) {
     terminals_.get_terminal(user).admission.may_have_outdated_terms = false;
   }
+  /// Makes the recovered `user` show that its last change was refused for `reason`.
+  void restore_change_refusal(UserId user, AdmissionReason reason) {
+    begin_update(user).admission.change_refusal = reason;
+  }
   /// Requests the terms in force of the admitted `user` as a change, because its ledger lost them.
   void restate_terms(UserId user) { admissions_.restate_terms(begin_update(user)); }
   /// Applies an answer of `region` to a release, which took another path than the radio.

@@ -127,9 +127,12 @@ bool ExternalTerminals::recover_copy(const wire::TerminalCopy& copy,
   if (current != nullptr && find_user(current->name()) == user) set_name(settings_[user], "");
   const bool requests = terminal.requests_admission();
   terminal.clear_requests_admission();
+  const std::uint32_t change_refusal = terminal.change_refusal();
+  terminal.clear_change_refusal();
   terminal.set_user(copy.user());
   terminal.set_revision(copy.revision());
   terminal.set_has_recovered_position(true);
+  terminal.set_has_refused_change(change_refusal > 0);
   add_terminal(terminal);
   // The radio has the outdated position until the next epoch.
   if (current != nullptr) terminals_.defer_reports(user, get_epoch(context_.get_time()) + 1);
@@ -138,6 +141,8 @@ bool ExternalTerminals::recover_copy(const wire::TerminalCopy& copy,
   recover_admission();
   if (requests) {
     request_admission(terminal);
+    if (change_refusal > 0)
+      terminals_.restore_change_refusal(user, to_id<AdmissionReason>(change_refusal));
   } else {
     terminals_.release_admission(user);
   }
@@ -153,8 +158,11 @@ wire::TerminalCopy ExternalTerminals::make_copy(UserId user) const {
   terminal.clear_user();
   terminal.clear_revision();
   terminal.clear_has_recovered_position();
-  if (terminal.has_refused_change())
-    *terminal.mutable_terms() = to_wire_terms(terminals_.get_terminal(user).admission.terms);
+  if (terminal.has_refused_change()) {
+    const terminal::AdmissionState& admission = terminals_.get_terminal(user).admission;
+    *terminal.mutable_terms() = to_wire_terms(admission.get_requested_terms());
+    terminal.set_change_refusal(to_index(admission.change_refusal));
+  }
   terminal.clear_has_refused_change();
   terminal.set_requests_admission(requests_admission(user));
   copy.set_settings(terminal.SerializeAsString());

@@ -67,7 +67,8 @@ void LedgerReconciler::answer_copy_waiters(Time now) {
   std::erase_if(copy_waiters_, [&](const CopyWaiter& waiter) {
     wire::HostAnswer answer;
     answer.set_has_pending_copies(std::ranges::any_of(
-        waiter.batch.copies(), std::bind_front(&LedgerWriter::is_copy_pending, &writer_)));
+        waiter.batch.copies(),
+        [&](const wire::TerminalCopy& copy) { return writer_.is_copy_pending(copy, now); }));
     if (answer.has_pending_copies() && now < waiter.deadline) return false;
     waiter.handler(std::move(answer));
     return true;
@@ -108,9 +109,9 @@ void LedgerReconciler::handle_answer(const wire::LedgerAnswer& answer, Time now,
       answer.region() >= network_.regions.size()) {
     return;
   }
-  for (const wire::TerminalCopy& copy : answer.committed_copies()) writer_.confirm_copy(copy);
+  writer_.handle_answer(answer, now);
   if (answer.includes_copies()) queue_missing_copies(answer);
-  if (recovery_.handle_answer(answer, *entries)) return;
+  if (recovery_.handle_answer(answer, *entries, now)) return;
   if (std::uint32_t& index = scan_indexes_[to_id<RegionId>(answer.region())];
       answer.has_scan() && answer.scan().first_user() == users_.first_user + index) {
     index = answer.next_user() - users_.first_user;

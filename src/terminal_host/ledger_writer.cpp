@@ -12,8 +12,13 @@ constexpr int max_releases_per_query = 24;
 constexpr int max_confirmations_per_query = 56;
 /// Bounds the size of an exchange.
 constexpr int max_query_count = 64;
-/// A region that confirms no copy during this many repeat intervals has no reachable quorum.
+/// A region that confirms no copy during this many repeat intervals is overdue.
 constexpr int max_attempt_count = 4;
+/// A region that still has a leader gets this many, for slow disks.
+constexpr int max_attempt_count_with_leader = 15;
+constexpr Duration leader_timeout = 1s;
+/// A region that has got no copy for this long is no longer overdue.
+constexpr Duration attempt_lifetime = 10s;
 constexpr std::uint32_t users_per_copy_block = 4096;
 
 bool has_uncommitted_release(const terminal::Terminal& terminal) {
@@ -28,10 +33,31 @@ RegionId get_copy_region(const Network& network, std::uint32_t user) {
   return to_id<RegionId>(user / users_per_copy_block % initial_count);
 }
 
+bool LedgerWriter::RegionState::is_overdue() const { return attempt_count > max_attempt_count; }
+
+bool LedgerWriter::RegionState::has_leader(Time now) const {
+  return now < answer_time + leader_timeout;
+}
+
+bool LedgerWriter::RegionState::is_expected_to_commit(Time now) const {
+  return !is_overdue() || (has_leader(now) && attempt_count <= max_attempt_count_with_leader);
+}
+
+const LedgerWriter::RegionState& LedgerWriter::get_state(RegionId region) const {
+  static const RegionState initial_state;
+  const auto found = regions_.find(region);
+  return found == regions_.end() ? initial_state : found->second;
+}
+
 void LedgerWriter::queue_copy(UserId user) {
-  unconfirmed_copies_.try_emplace(user);
-  if (const Write write(WriteKind::copy, user); writes_.insert(write).second)
-    queue_due_write(write);
+  queue_copy_write({WriteKind::copy, user});
+  if (get_state(get_copy_region(network_, to_index(user))).is_overdue())
+    queue_copy_write({WriteKind::fallback_copy, user});
+}
+
+void LedgerWriter::queue_copy_write(Write write) {
+  unconfirmed_copies_.try_emplace(write);
+  if (writes_.insert(write).second) queue_due_write(write);
 }
 
 void LedgerWriter::queue_release(const terminal::Terminal& terminal, Time now) {
@@ -40,33 +66,67 @@ void LedgerWriter::queue_release(const terminal::Terminal& terminal, Time now) {
     delayed_writes_.emplace_back(now + repeat_interval, write);
 }
 
-void LedgerWriter::confirm_copy(const wire::TerminalCopy& copy) {
+void LedgerWriter::handle_answer(const wire::LedgerAnswer& answer, Time now) {
+  const auto region = to_id<RegionId>(answer.region());
+  RegionState& state = regions_[region];
+  state.answer_time = now;
+  bool has_progress = false;
+  for (const wire::TerminalCopy& copy : answer.committed_copies()) {
+    has_progress |= confirm_copy(WriteKind::fallback_copy, copy);
+    if (region == get_copy_region(network_, copy.user()))
+      has_progress |= confirm_copy(WriteKind::copy, copy);
+    if (const auto found = unconfirmed_copies_.find({WriteKind::copy, to_id<UserId>(copy.user())});
+        found != unconfirmed_copies_.end())
+      found->second.durable_revision = std::max(found->second.durable_revision, copy.revision());
+  }
+  if (has_progress || now >= state.attempt_time + attempt_lifetime) state = {.answer_time = now};
+}
+
+bool LedgerWriter::confirm_copy(WriteKind kind, const wire::TerminalCopy& copy) {
   const auto user = to_id<UserId>(copy.user());
-  const auto found = unconfirmed_copies_.find(user);
+  const auto found = unconfirmed_copies_.find({kind, user});
   if (found == unconfirmed_copies_.end() || copy.revision() <= found->second.committed_revision)
-    return;
-  attempts_.erase(get_copy_region(network_, copy.user()));
+    return false;
   found->second.committed_revision = copy.revision();
   if (external_terminals_.find_settings(user)->revision() <= copy.revision())
     unconfirmed_copies_.erase(found);
+  return true;
 }
 
-bool LedgerWriter::is_region_unavailable(RegionId region) const {
-  const auto found = attempts_.find(region);
-  return found != attempts_.end() && found->second.count > max_attempt_count;
+bool LedgerWriter::is_copy_pending(const wire::TerminalCopy& copy, Time now) const {
+  const auto found = unconfirmed_copies_.find({WriteKind::copy, to_id<UserId>(copy.user())});
+  return found != unconfirmed_copies_.end() && found->second.durable_revision < copy.revision() &&
+         (fallback_region_ ||
+          get_state(get_copy_region(network_, copy.user())).is_expected_to_commit(now));
 }
 
-bool LedgerWriter::is_copy_pending(const wire::TerminalCopy& copy) const {
-  const auto found = unconfirmed_copies_.find(to_id<UserId>(copy.user()));
-  return found != unconfirmed_copies_.end() && found->second.committed_revision < copy.revision() &&
-         !is_region_unavailable(get_copy_region(network_, copy.user()));
+void LedgerWriter::select_fallback_region(Time now) {
+  const auto is_usable = [&](RegionId region) {
+    return !get_state(region).is_overdue() && get_state(region).has_leader(now);
+  };
+  if (fallback_region_ && is_usable(*fallback_region_)) return;
+  fallback_region_.reset();
+  for (const auto& [region, state] : regions_) {
+    if (is_usable(region) &&
+        (!fallback_region_ || state.answer_time > get_state(*fallback_region_).answer_time))
+      fallback_region_ = region;
+  }
+}
+
+void LedgerWriter::queue_fallback_copies() {
+  // The fallback copies follow all others in the map.
+  for (const auto& [write, copy] : unconfirmed_copies_) {
+    const auto [kind, user] = write;
+    if (kind != WriteKind::copy) break;
+    if (copy.durable_revision < external_terminals_.find_settings(user)->revision())
+      queue_copy(user);
+  }
 }
 
 void LedgerWriter::end_committed_writes() {
   std::erase_if(delayed_writes_, [this](const auto& delayed) {
-    const auto [kind, user] = delayed.second;
-    if (kind != WriteKind::copy) return false;
-    const auto found = unconfirmed_copies_.find(user);
+    if (delayed.second.first == WriteKind::release) return false;
+    const auto found = unconfirmed_copies_.find(delayed.second);
     const bool is_committed = found == unconfirmed_copies_.end() ||
                               found->second.committed_revision >= found->second.sent_revision;
     if (is_committed) queue_due_write(delayed.second);
@@ -74,13 +134,14 @@ void LedgerWriter::end_committed_writes() {
   });
 }
 
-void LedgerWriter::add_confirmation_queries(wire::LedgerExchange& exchange) const {
+void LedgerWriter::add_confirmation_queries(Time now, wire::LedgerExchange& exchange) const {
   std::map<RegionId, std::vector<wire::LedgerQuery*>> queries_by_region;
   for (const auto& [time, write] : delayed_writes_) {
     const auto [kind, user] = write;
-    if (kind != WriteKind::copy) continue;
-    const RegionId region = get_copy_region(network_, to_index(user));
-    if (is_region_unavailable(region)) continue;
+    if (kind == WriteKind::release) continue;
+    const UnconfirmedCopy& unconfirmed = unconfirmed_copies_.at(write);
+    const RegionId region = unconfirmed.sent_region;
+    if (!get_state(region).is_expected_to_commit(now)) continue;
     std::vector<wire::LedgerQuery*>& queries = queries_by_region[region];
     if (queries.empty() || queries.back()->sent_copies_size() == max_confirmations_per_query) {
       if (queries.size() == max_queries_per_region ||
@@ -90,18 +151,22 @@ void LedgerWriter::add_confirmation_queries(wire::LedgerExchange& exchange) cons
     }
     wire::TerminalCopy& copy = *queries.back()->add_sent_copies();
     copy.set_user(to_index(user));
-    copy.set_revision(unconfirmed_copies_.at(user).sent_revision);
+    copy.set_revision(unconfirmed.sent_revision);
     exchange.set_has_backlog(true);
   }
 }
 
-void LedgerWriter::append_copy(UserId user, Time now, wire::LedgerQuery& query) {
-  const auto found = unconfirmed_copies_.find(user);
+void LedgerWriter::append_copy(Write write, Time now, wire::LedgerQuery& query) {
+  const auto found = unconfirmed_copies_.find(write);
   if (found == unconfirmed_copies_.end()) return;
-  const wire::TerminalCopy& copy = *query.add_copies() = external_terminals_.make_copy(user);
+  const wire::TerminalCopy& copy = *query.add_copies() =
+      external_terminals_.make_copy(write.second);
   found->second.sent_revision = copy.revision();
-  Attempts& attempts = attempts_[to_id<RegionId>(query.region())];
-  if (now >= attempts.last_time + repeat_interval) attempts = {attempts.count + 1, now};
+  found->second.sent_region = to_id<RegionId>(query.region());
+  RegionState& state = regions_[found->second.sent_region];
+  if (now < state.attempt_time + repeat_interval) return;
+  state.attempt_time = now;
+  has_new_overdue_region_ |= state.attempt_count++ == max_attempt_count;
 }
 
 void LedgerWriter::handle_entry(RegionId region, Answer entry) {
@@ -118,8 +183,11 @@ void LedgerWriter::handle_entry(RegionId region, Answer entry) {
 void LedgerWriter::queue_due_write(Write write) {
   const auto [kind, user] = write;
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  if (kind == WriteKind::copy && unconfirmed_copies_.contains(user)) {
-    due_users_[{kind, get_copy_region(network_, to_index(user))}].push_back(user);
+  if (unconfirmed_copies_.contains(write)) {
+    const bool uses_fallback = kind == WriteKind::fallback_copy && fallback_region_;
+    due_users_[{kind,
+                uses_fallback ? *fallback_region_ : get_copy_region(network_, to_index(user))}]
+        .push_back(user);
   } else if (kind == WriteKind::release && has_uncommitted_release(terminal)) {
     due_users_[{kind, terminal.admission.region}].push_back(user);
   } else {
@@ -131,8 +199,8 @@ void LedgerWriter::append_write(Write write, Time now, wire::LedgerQuery& query)
   delayed_writes_.emplace_back(now + repeat_interval, write);
   const auto [kind, user] = write;
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  if (kind == WriteKind::copy) {
-    append_copy(user, now, query);
+  if (kind != WriteKind::release) {
+    append_copy(write, now, query);
   } else if (has_uncommitted_release(terminal) && !terminals_.is_request_deferred(user) &&
              !terminals_.get_change_tracker().is_request_blocked(user)) {
     wire::LedgerRelease& release = *query.add_releases();
@@ -142,12 +210,13 @@ void LedgerWriter::append_write(Write write, Time now, wire::LedgerQuery& query)
 }
 
 void LedgerWriter::add_queries(Time now, wire::LedgerExchange& exchange) {
+  select_fallback_region(now);
   end_committed_writes();
   for (; !delayed_writes_.empty() && delayed_writes_.front().first <= now;
        delayed_writes_.pop_front()) {
     queue_due_write(delayed_writes_.front().second);
   }
-  add_confirmation_queries(exchange);
+  add_confirmation_queries(now, exchange);
   for (int round = 0; round < max_queries_per_region; ++round) {
     for (auto& [key, users] : due_users_) {
       if (exchange.queries_size() >= max_query_count) break;
@@ -160,6 +229,10 @@ void LedgerWriter::add_queries(Time now, wire::LedgerExchange& exchange) {
       }
     }
     std::erase_if(due_users_, [](const auto& entry) { return entry.second.empty(); });
+  }
+  if (std::exchange(has_new_overdue_region_, false)) {
+    select_fallback_region(now);
+    queue_fallback_copies();
   }
   if (!due_users_.empty()) exchange.set_has_backlog(true);
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "terminal_host/external_terminals.hpp"
@@ -17,7 +18,8 @@ inline constexpr Duration scan_timeout = 300ms;
 RegionId get_copy_region(const Network& network, std::uint32_t user);
 
 /// Sends the settings of external terminals, and the releases that the radio has not delivered, to
-/// the leaders until they are committed.
+/// the leaders until they are committed. While the region of a copy commits nothing, the copy also
+/// goes to a *fallback region*.
 class LedgerWriter {
  public:
   LedgerWriter(const Network& network, terminal::TerminalGroup& terminals,
@@ -27,34 +29,48 @@ class LedgerWriter {
   void queue_copy(UserId user);
   /// Does nothing unless `terminal` has an uncommitted release.
   void queue_release(const terminal::Terminal& terminal, Time now);
-  void confirm_copy(const wire::TerminalCopy& copy);
-  /// Whether the revision of `copy` is uncommitted, and its region is expected to commit it.
-  bool is_copy_pending(const wire::TerminalCopy& copy) const;
+  /// Call for every answer of a leader.
+  void handle_answer(const wire::LedgerAnswer& answer, Time now);
+  /// Whether no region has committed the revision of `copy`, and one is expected to.
+  bool is_copy_pending(const wire::TerminalCopy& copy, Time now) const;
   /// Ends or redirects the user's uncommitted release, if `entry` of `region` answers it.
   void handle_entry(RegionId region, Answer entry);
   void add_queries(Time now, wire::LedgerExchange& exchange);
 
  private:
-  enum class WriteKind : std::uint8_t { release, copy };
+  enum class WriteKind : std::uint8_t { release, copy, fallback_copy };
   using Write = std::pair<WriteKind, UserId>;
 
   struct UnconfirmedCopy {
     std::int64_t sent_revision = 0;
     std::int64_t committed_revision = -1;
+    std::int64_t durable_revision = -1;  ///< The highest that any region has committed.
+    RegionId sent_region{};
   };
 
-  /// Counts the repeat intervals in which a region got copies, since it last confirmed one.
-  struct Attempts {
-    int count = 0;
-    Time last_time = Time::min();
+  struct RegionState {
+    /// The repeat intervals in which the region got copies, since it last confirmed one.
+    int attempt_count = 0;
+    Time attempt_time = Time::min();
+    Time answer_time = Time::min();
+
+    bool is_overdue() const;
+    bool has_leader(Time now) const;
+    bool is_expected_to_commit(Time now) const;
   };
 
-  bool is_region_unavailable(RegionId region) const;
+  const RegionState& get_state(RegionId region) const;
+  void queue_copy_write(Write write);
+  /// Returns true if this is the first confirmation of the revision of `copy`.
+  bool confirm_copy(WriteKind kind, const wire::TerminalCopy& copy);
+  void select_fallback_region(Time now);
+  /// Queues the fallback copies of all unconfirmed copies whose region is overdue.
+  void queue_fallback_copies();
   /// Makes the next revision of each committed copy due, if there is one.
   void end_committed_writes();
   /// Asks whether the sent copies are committed.
-  void add_confirmation_queries(wire::LedgerExchange& exchange) const;
-  void append_copy(UserId user, Time now, wire::LedgerQuery& query);
+  void add_confirmation_queries(Time now, wire::LedgerExchange& exchange) const;
+  void append_copy(Write write, Time now, wire::LedgerQuery& query);
   void queue_due_write(Write write);
   /// Adds `write` to `query`, unless it is an unsaved release, and schedules its repetition.
   void append_write(Write write, Time now, wire::LedgerQuery& query);
@@ -62,8 +78,10 @@ class LedgerWriter {
   const Network& network_;
   terminal::TerminalGroup& terminals_;
   const ExternalTerminals& external_terminals_;
-  std::map<UserId, UnconfirmedCopy> unconfirmed_copies_;
-  std::map<RegionId, Attempts> attempts_;
+  std::map<Write, UnconfirmedCopy> unconfirmed_copies_;
+  std::map<RegionId, RegionState> regions_;
+  std::optional<RegionId> fallback_region_;
+  bool has_new_overdue_region_ = false;
   std::set<Write> writes_;  ///< Each is once in `delayed_writes_` or `due_users_`.
   std::deque<std::pair<Time, Write>> delayed_writes_;
   std::map<std::pair<WriteKind, RegionId>, std::deque<UserId>> due_users_;

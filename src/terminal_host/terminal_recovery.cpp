@@ -12,6 +12,10 @@ constexpr std::uint32_t used_users_per_scan = 2048;
 constexpr std::uint32_t unused_users_per_scan = 32'768;
 /// Leaves a request the time to become overdue, and to be answered within 5 s.
 constexpr Duration max_request_deferral = 2s;
+/// No terminal waits longer for a silent region that can have only a fallback copy of it.
+constexpr Duration fallback_region_timeout = 1500ms;
+/// One scan reads the entries of outdated terminals that are at most this far apart.
+constexpr std::uint32_t max_entry_scan_gap = 24;
 constexpr std::size_t max_rebuilds_per_exchange = 256;
 
 }  // namespace
@@ -49,6 +53,7 @@ bool TerminalRecovery::has_scans() const {
 }
 
 DueScans TerminalRecovery::take_due_scans(Time now) {
+  detect_silent_regions(now);
   resume_overdue_requests(now);
   for (std::size_t index = 0; index < network_.regions.size(); ++index) {
     if (network_.regions[index].first_epoch != Region::inactive)
@@ -76,7 +81,7 @@ void TerminalRecovery::verify_all_terminals() {
 }
 
 bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
-                                     const std::vector<Answer>& entries) {
+                                     const std::vector<Answer>& entries, Time now) {
   const auto region = to_id<RegionId>(answer.region());
   positions_.handle_answer(answer, entries);
   if (!scans_.contains(region)) return false;
@@ -89,14 +94,15 @@ bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
     return false;
   }
   scans.erase(found);
-  answering_regions_.insert(region);
+  first_answer_time_ = first_answer_time_.value_or(now);
+  answer_times_[region] = now;
+  silent_regions_.erase(region);
   // The halves of the remainder are read in parallel.
   const std::uint32_t middle_user = std::midpoint(answer.next_user(), end_user);
   if (answer.next_user() < middle_user) scans[answer.next_user()] = {middle_user, includes_entries};
   if (middle_user < end_user) scans[middle_user] = {end_user, includes_entries};
 
-  for (const wire::TerminalCopy& copy : answer.copies())
-    findings_[to_id<UserId>(copy.user())].copy = copy;
+  for (const wire::TerminalCopy& copy : answer.copies()) handle_copy(copy);
   for (int index = 0; index < std::ssize(entries); ++index) {
     Finding& finding = findings_[entries[index].user];
     if (finding.entry && finding.entry->sequence >= entries[index].sequence) continue;
@@ -104,29 +110,67 @@ bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
     finding.region = region;
     finding.position = {answer.lat_deg(index), answer.lon_deg(index)};
   }
-  compare_copies(answer);
-  if (!has_scans()) {
-    for (auto& [scanned_region, region_scans] : scans_) region_scans = entry_scans_;
-    entry_scans_.clear();
-  }
+  verify_compared_terminals(answer.scan().first_user(), answer.next_user());
+  if (!has_scans()) start_entry_scans();
   return true;
 }
 
-void TerminalRecovery::compare_copies(const wire::LedgerAnswer& answer) {
-  std::optional<std::uint32_t> first_outdated_user;
-  for (const wire::ExternalTerminal& settings :
-       external_terminals_.list_settings(answer.scan().first_user(), answer.next_user())) {
-    if (to_index(get_copy_region(network_, settings.user())) != answer.region()) continue;
-    const auto user = to_id<UserId>(settings.user());
-    const auto finding = findings_.find(user);
-    if (finding == findings_.end() || !finding->second.copy ||
-        finding->second.copy->revision() <= settings.revision()) {
-      verify_terminal(user);
-    } else if (!answer.scan().includes_entries()) {
-      first_outdated_user = first_outdated_user.value_or(settings.user());
-      entry_scans_[*first_outdated_user] = {settings.user() + 1, true};
-    }
+void TerminalRecovery::handle_copy(const wire::TerminalCopy& copy) {
+  const auto user = to_id<UserId>(copy.user());
+  const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user);
+  if (settings != nullptr && settings->revision() >= copy.revision()) return;
+  std::optional<wire::TerminalCopy>& newest = findings_[user].copy;
+  if (!newest && settings != nullptr) {
+    outdated_users_.push_back(user);
+    unverified_users_.insert(user);  // A fallback region can answer after the verification.
   }
+  if (!newest || newest->revision() < copy.revision()) newest = copy;
+}
+
+bool TerminalRecovery::has_newer_copy(UserId user) const {
+  const auto found = findings_.find(user);
+  return found != findings_.end() && found->second.copy;
+}
+
+bool TerminalRecovery::awaits_scan(std::uint32_t user) const {
+  return std::ranges::any_of(scans_, [&](const auto& entry) {
+    const auto& [region, scans] = entry;
+    const auto next = scans.upper_bound(user);
+    return next != scans.begin() && user < std::prev(next)->second.end_user &&
+           (!silent_regions_.contains(region) || region == get_copy_region(network_, user));
+  });
+}
+
+void TerminalRecovery::verify_compared_terminals(std::uint32_t first_user, std::uint32_t end_user) {
+  for (const wire::ExternalTerminal& settings :
+       external_terminals_.list_settings(first_user, end_user)) {
+    const auto user = to_id<UserId>(settings.user());
+    if (unverified_users_.contains(user) && !has_newer_copy(user) && !awaits_scan(settings.user()))
+      verify_terminal(user);
+  }
+}
+
+void TerminalRecovery::detect_silent_regions(Time now) {
+  if (!first_answer_time_) return;
+  const std::size_t initial_count = silent_regions_.size();
+  for (const auto& [region, scans] : scans_) {
+    const auto found = answer_times_.find(region);
+    const Time time = found == answer_times_.end() ? *first_answer_time_ : found->second;
+    if (!scans.empty() && now >= time + fallback_region_timeout) silent_regions_.insert(region);
+  }
+  if (silent_regions_.size() > initial_count) verify_compared_terminals(0, UINT32_MAX);
+}
+
+void TerminalRecovery::start_entry_scans() {
+  std::ranges::sort(outdated_users_);
+  Scans entry_scans;
+  for (const UserId user : std::exchange(outdated_users_, {})) {
+    if (entry_scans.empty() ||
+        to_index(user) > entry_scans.rbegin()->second.end_user + max_entry_scan_gap)
+      entry_scans[to_index(user)].includes_entries = true;
+    entry_scans.rbegin()->second.end_user = to_index(user) + 1;
+  }
+  for (auto& [region, scans] : scans_) scans = entry_scans;
 }
 
 void TerminalRecovery::verify_terminal(UserId user) {
@@ -134,20 +178,26 @@ void TerminalRecovery::verify_terminal(UserId user) {
   terminals_.resume_request(user);
   terminals_.resume_reports(user);
   terminals_.confirm_terms(user);
+  const auto stored = stored_terms_.extract(user);
+  const terminal::Terminal& terminal = terminals_.get_terminal(user);
+  if (stored && terminal.is_admitted() && terminal.admission.terms != stored.mapped())
+    terminals_.request_admission(user, stored.mapped());
 }
 
 void TerminalRecovery::resume_overdue_requests(Time now) {
-  if (answering_regions_.empty()) return;
-  if (!deferral_end_) deferral_end_ = now + max_request_deferral;
-  if (now < *deferral_end_) return;
+  if (!first_answer_time_ || now < *first_answer_time_ + max_request_deferral) return;
   const auto is_overdue = [this](UserId user) {
-    return !answering_regions_.contains(get_copy_region(network_, to_index(user)));
+    return !answer_times_.contains(get_copy_region(network_, to_index(user))) &&
+           !has_newer_copy(user);
   };
   positions_.resume_overdue_reports(is_overdue);
   if (std::exchange(has_resumed_requests_, true)) return;
   for (const UserId user : unverified_users_) {
-    if (terminals_.get_terminal(user).is_active() && is_overdue(user))
-      terminals_.resume_request(user);
+    const terminal::Terminal& terminal = terminals_.get_terminal(user);
+    if (!terminal.is_active() || !is_overdue(user)) continue;
+    if (terminal.is_admitted() && !terminal.admission.is_changing)
+      stored_terms_[user] = terminal.admission.terms;
+    terminals_.resume_request(user);
   }
 }
 
@@ -177,6 +227,7 @@ std::vector<UserId> TerminalRecovery::rebuild_terminals() {
     };
     const bool is_rebuilt =
         finding.copy && external_terminals_.recover_copy(*finding.copy, recover_admission);
+    if (is_rebuilt) stored_terms_.erase(node.key());
     verify_terminal(node.key());
     if (!is_rebuilt) {
       if (!finding.entry || external_terminals_.find_settings(node.key())) continue;

@@ -12,7 +12,7 @@ namespace skylease::terminal_host {
 
 /// Nothing on a host's disk shows that it is empty by loss, or an older copy. A restarted host
 /// therefore scans every region for the terminals, settings and admissions that it lacks. Until a
-/// stored terminal's copy is known to be no newer, or has replaced it, the terminal is
+/// stored terminal's copies are known to be no newer, or one has replaced it, the terminal is
 /// *unverified*: it is not shown, and sends no request or release, because that would override the
 /// ledgers. Only its request does not wait for a region that stays silent while others answer.
 class TerminalRecovery {
@@ -27,7 +27,8 @@ class TerminalRecovery {
   /// Call if the host's disk is known to be current. The scans continue.
   void verify_all_terminals();
   /// Returns false unless `answer`, whose rows are `entries`, is that of an unfinished scan.
-  bool handle_answer(const wire::LedgerAnswer& answer, const std::vector<Answer>& entries);
+  bool handle_answer(const wire::LedgerAnswer& answer, const std::vector<Answer>& entries,
+                     Time now);
   /// Once all scans have ended, rebuilds some terminals and returns their users.
   std::vector<UserId> rebuild_terminals();
   /// Returns 0 until all terminals are rebuilt.
@@ -50,7 +51,8 @@ class TerminalRecovery {
   using Scans = std::map<std::uint32_t, Scan>;  ///< By first user.
 
   struct Finding {
-    std::optional<wire::TerminalCopy> copy;
+    std::optional<wire::TerminalCopy>
+        copy;  ///< The newest, if it is newer than the host's settings.
     /// The entry with the highest sequence number. Of equal ones, each leads to the region that
     /// holds the user.
     std::optional<Answer> entry;
@@ -59,8 +61,15 @@ class TerminalRecovery {
   };
 
   bool has_scans() const;
-  /// Verifies the terminals whose copies `answer` covers, unless a copy is newer.
-  void compare_copies(const wire::LedgerAnswer& answer);
+  void handle_copy(const wire::TerminalCopy& copy);
+  bool has_newer_copy(UserId user) const;
+  /// Whether the region of the copy of `user`, or another that is not silent, is still to be read.
+  bool awaits_scan(std::uint32_t user) const;
+  /// Verifies the terminals in [first_user, end_user) that await no scan and have no newer copy.
+  void verify_compared_terminals(std::uint32_t first_user, std::uint32_t end_user);
+  void detect_silent_regions(Time now);
+  /// Reads the admissions of the outdated terminals.
+  void start_entry_scans();
   void verify_terminal(UserId user);
   void resume_overdue_requests(Time now);
 
@@ -69,11 +78,13 @@ class TerminalRecovery {
   ExternalTerminals& external_terminals_;
   PositionVerifier positions_{terminals_};
   Scans initial_scans_;
-  /// For the admissions of outdated terminals. They follow all other scans.
-  Scans entry_scans_;
+  std::vector<UserId> outdated_users_;  ///< Their entries are read after all other scans.
   boost::unordered_flat_set<UserId> unverified_users_;
-  std::set<RegionId> answering_regions_;
-  std::optional<Time> deferral_end_;  ///< Counts from the first answer of any region.
+  std::optional<Time> first_answer_time_;
+  std::map<RegionId, Time> answer_times_;
+  std::set<RegionId> silent_regions_;
+  /// Of the unverified terminals that have sent their requests, and so adopt their ledger's terms.
+  std::map<UserId, ServiceTerms> stored_terms_;
   bool has_resumed_requests_ = false;
   bool has_completed_ = false;  ///< Stays true while a region that is added later is scanned.
   std::map<RegionId, Scans> scans_;

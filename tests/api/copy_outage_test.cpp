@@ -30,5 +30,86 @@ TEST_F(CopyOutageTest, OutageOfTheCopiesRegionDelaysNoMoveThatTheLedgerLacks) {
   }
 }
 
+TEST_F(RecoveryClusterTest, ARefusedChangeKeepsItsReason) {
+  const std::uint32_t user = admit_terminal(west);
+  const auto backup = back_up_nodes({customer_host});
+  change_terminal(user, {make_request(3'000'000'000)});
+  run_for(2s);
+  for (const DiskImage& disk : {backup.at(customer_host), DiskImage()}) {
+    restore_host({{customer_host, disk}}, 100ms);
+    run_for(4s);
+    EXPECT_EQ(get_terminal(user).change_refusal(), to_index(AdmissionReason::no_capacity));
+    change_terminal(user, {make_move({0, 0.001})});
+    run_for(1s);
+  }
+}
+
+TEST_F(CopyOutageTest, TermsThatALedgerLostReturnOnceTheyAreVerified) {
+  const RegionId region{1};
+  const std::uint32_t user = admit_terminal(get_region(west) == region ? west : east);
+  const auto backup = back_up_nodes(list_replicas(region));
+  change_terminal(user, {make_request(300'000)});
+  run_for(3s);
+  command_replicas(RegionId{0}, Operation::kill);
+  run_for(2s);
+  relays_queries = false;
+  restore_nodes(backup);
+  for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
+  restore_host({}, 1ms);
+  relays_queries = true;
+  run_for(8s);
+  command_replicas(RegionId{0}, Operation::restart);
+  run_for(8s);
+  EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);
+  EXPECT_EQ(find_entry(region, user)->terms.min_rate_bps, 300'000);
+}
+
+/// The parameter states whether the host's disk is lost, instead of replaced by an older one.
+class FallbackCopyTest : public RecoveryClusterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FallbackCopyTest, ChangesSurviveInAnotherRegion) {
+  const std::uint32_t moved = admit_terminal(west);
+  const std::uint32_t deleted = admit_terminal(west);
+  auto backup = back_up_nodes({customer_host});
+  if (GetParam()) backup.at(customer_host).clear();
+  command_replicas(RegionId{0}, Operation::kill);
+  change_terminal(moved, {make_move(uncovered)});
+  EXPECT_LT(wait_for_copies({moved}), 3s);
+  change_terminal(deleted, {make_deletion()});
+  const std::uint32_t created = create_terminal(uncovered);
+  EXPECT_LT(wait_for_copies({deleted, created}), 1s);
+  relays_queries = false;
+  command_replicas(RegionId{0}, Operation::restart);
+  restore_host(backup, 6s);
+  relays_queries = true;
+  wire::HostQuery read;
+  read.mutable_change_terminals()->add_changes()->set_user(moved);
+  while (send_query(read).results(0).awaits_recovery()) run_for(20ms);
+  EXPECT_NEAR(get_terminal(moved).position().lat_deg(), uncovered.lat_deg, 1e-5);
+  run_for(5s);
+  EXPECT_EQ(get_terminal(deleted).state(), "deleted");
+  EXPECT_THAT(list_serving_regions(deleted), testing::IsEmpty());
+  EXPECT_EQ(get_terminal(created).state(), "inactive");
+}
+
+INSTANTIATE_TEST_SUITE_P(OlderOrLostDisk, FallbackCopyTest, testing::Bool());
+
+TEST_F(CopyOutageTest, ChangeWaitsForSlowDisks) {
+  FaultCommand command{.operation = Operation::control};
+  command.control.mutable_set_conditions()->set_sync_us(Duration(2500ms).count());
+  for (const NodeAddress replica : list_nodes(Role::controller)) {
+    command.node = replica;
+    cluster.execute_command(command);
+  }
+  const std::uint32_t user = create_terminal(uncovered);
+  wait_for_copies({user});
+  wire::LedgerQuery query;
+  query.add_sent_copies()->set_user(user);
+  EXPECT_TRUE(std::ranges::any_of(list_nodes(Role::controller), [&](NodeAddress replica) {
+    const auto answer = answer_ledger_query(get_node(replica), query);
+    return answer && !answer->committed_copies().empty();
+  }));
+}
+
 }  // namespace
 }  // namespace skylease

@@ -1,5 +1,5 @@
 // A host with an older disk overrides nothing that the regions have stored.
-#include "api/customer_cluster.hpp"
+#include "api/recovery_cluster.hpp"
 #include "terminal_host/terminal_log.hpp"
 
 namespace skylease {
@@ -8,29 +8,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class OlderDiskTest : public CustomerClusterTest {
+class OlderDiskTest : public RecoveryClusterTest {
  protected:
-  /// Restarts the customer host as the launcher does, and relays no query for `duration`.
-  void restore_host(const std::map<NodeAddress, DiskImage>& backup, Duration duration) {
-    cluster.execute_command({Operation::kill, customer_host});
-    cluster.run_until(cluster.get_time() + 100ms);
-    restored_disks = backup;
-    ledger_answers.clear();
-    cluster.execute_command({Operation::restart, customer_host});
-    cluster.run_until(cluster.get_time() + 1ms);
-    dynamic_cast<TerminalHost&>(get_node(customer_host)).start_reconciliation();
-    restored_disks.clear();
-    cluster.run_until(cluster.get_time() + duration);
-  }
-
-  bool try_change(std::uint32_t user, const wire::HostQuery& command) {
-    wire::HostQuery query;
-    wire::TerminalChange& change = *query.mutable_change_terminals()->add_changes();
-    change.set_user(user);
-    *change.add_commands() = command;
-    return !send_query(query).results(0).awaits_recovery();
-  }
-
   /// Restarts the customer host, and returns the epoch by which `user` ranks in a shortage.
   std::uint32_t read_move_epoch(std::uint32_t user) {
     const wire::TerminalLogRecord log = terminal_host::read_terminal_log(
@@ -39,26 +18,6 @@ class OlderDiskTest : public CustomerClusterTest {
     return std::ranges::find(log.admissions().rbegin(), log.admissions().rend(), user,
                              &wire::StoredAdmission::user)
         ->move_epoch();
-  }
-
-  /// Waits as the API does after a change, and returns the duration.
-  Duration wait_for_copies(const std::vector<std::uint32_t>& users) {
-    const Time start = cluster.get_time();
-    wire::HostQuery query;
-    for (const std::uint32_t user : users)
-      query.mutable_wait_for_copies()->add_copies()->set_user(user);
-    for (std::optional<bool> is_pending = true; is_pending != false; run_for(20ms)) {
-      if (!std::exchange(is_pending, std::nullopt)) continue;
-      dynamic_cast<TerminalHost&>(get_node(customer_host))
-          .handle_query(query,
-                        [&](const auto& answer) { is_pending = answer.has_pending_copies(); });
-    }
-    return cluster.get_time() - start;
-  }
-
-  void command_replicas(RegionId region, Operation operation) {
-    for (const NodeAddress replica : list_replicas(region) | std::views::drop(1))
-      cluster.execute_command({operation, replica});
   }
 };
 
@@ -250,6 +209,7 @@ TEST_F(OlderDiskTest, ABatchSurvivesTheLossOfTheDiskOnceItsWaitEnds) {
 
 TEST_F(OlderDiskTest, OnlyTheFirstChangeWaitsForARegionWithoutAQuorum) {
   command_replicas(RegionId{0}, Operation::kill);
+  command_replicas(RegionId{1}, Operation::kill);
   const Duration duration = wait_for_copies({create_terminal(west)});
   EXPECT_GT(duration, 1500ms);
   EXPECT_LT(duration, 2s);

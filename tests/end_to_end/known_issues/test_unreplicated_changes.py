@@ -6,7 +6,7 @@ from expected_failure import assert_promise, mark_known_issue
 from ring_cluster import start_ring
 
 
-@mark_known_issue("a change is confirmed without a copy while the copy's region has no quorum")
+@mark_known_issue("a change is confirmed without a copy while no region has a quorum")
 def test_confirmed_terminal_survives_the_loss_of_its_machine(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         cluster.run_command("fault", "pause", "controller:*")
