@@ -11,6 +11,9 @@ constexpr std::size_t prefetch_distance = 4;
 constexpr int max_unmet_reservation_count = 3;
 /// The next epoch opens a session, and the fence and the lease report take one round trip each.
 constexpr Epoch session_setup_epochs = 7;
+/// By this age, a reservation on a working node is confirmed even if a datagram was reordered.
+constexpr Epoch reservation_replan_epochs =
+    (unresponsive_timeout + max_reorder_delay) / epoch_duration + 1;
 /// The reservation's own plan can be the first to show that a node is unresponsive.
 constexpr Epoch unreachable_node_wait_epochs =
     unresponsive_timeout / epoch_duration + 1 + session_setup_epochs;
@@ -212,7 +215,9 @@ void Planner::plan_reservation(UserState& user) {
   const bool awaits_replies = complete && std::ranges::all_of(user.links, [&](const auto& link) {
                                 return get_node(link.node).status == NodeStatus::responsive;
                               });
-  if (awaits_replies) return;
+  // A new plan would wait behind the same late datagram, and lose the confirmations of this one.
+  if (awaits_replies || (complete && user.get_search_age(epoch_) < reservation_replan_epochs))
+    return;
   const auto candidates = finder_.find_candidates(user, SearchScope::all_nodes, epoch_);
   if (candidates.empty() && !has_unreachable_node(*user.tile_table))
     return finish_reservation(UserEvent::Kind::reservation_failed);
@@ -220,8 +225,8 @@ void Planner::plan_reservation(UserState& user) {
 
   Allocation allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
   // The leader has no sessions over an area without users, and a node that changes its gateway is
-  // briefly unresponsive.
-  if ((!allocation.minimum_met || allocation.links.size() < 2) &&
+  // briefly unresponsive. Further rejections by the remaining nodes would show no lack of capacity.
+  if ((!allocation.minimum_met || allocation.links.size() < 2 || user.unmet_count > 0) &&
       epoch_ < user.last_move_epoch + unreachable_node_wait_epochs &&
       has_unreachable_node(*user.tile_table)) {
     return;
@@ -230,6 +235,7 @@ void Planner::plan_reservation(UserState& user) {
   mark_unconfirmed_links(user, allocation.links);
   replace_links(user, allocation.links);
   user.reserved_link_count = user.links.size();
+  user.last_search_epoch = epoch_;
 }
 
 bool Planner::has_unreachable_node(const TileTable& tile) {

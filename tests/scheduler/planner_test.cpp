@@ -154,6 +154,40 @@ TEST_P(PlannerTest, ReservesOnlyAfterBothAccessNodesConfirm) {
   EXPECT_THAT(run_epoch().events, ElementsAre(UserEvent{UserId{0}, Kind::reserved}));
 }
 
+TEST_P(PlannerTest, KeepsAReservationWhoseConfirmationIsLate) {
+  add_user(0, 256'000, 0, UserPhase::reserving);
+  run_epoch(false);
+  const std::set<AccessNodeId> nodes = find_nodes(0);
+  ASSERT_EQ(nodes.size(), 2);
+  planner->set_responsive(*nodes.begin(), false);
+  for (int count = 0; count < 8; ++count) {
+    run_epoch(false);
+    EXPECT_EQ(find_nodes(0), nodes);
+  }
+  run_epoch(false);
+  EXPECT_FALSE(find_nodes(0).contains(*nodes.begin()));
+  EXPECT_EQ(find_nodes(0).size(), 2);
+}
+
+TEST_P(PlannerTest, RejectedReservationWaitsForUnreachableNodes) {
+  add_user(0, 256'000, 0, UserPhase::reserving);
+  run_epoch(false);
+  const std::set<AccessNodeId> full_nodes = find_nodes(0);
+  const auto set_others_responsive = [&](bool is_responsive) {
+    for (std::size_t index = 0; index < network.get_access_node_count(); ++index) {
+      if (!full_nodes.contains(to_id<AccessNodeId>(index)))
+        planner->set_responsive(to_id<AccessNodeId>(index), is_responsive);
+    }
+  };
+  std::vector<UserEvent> events;
+  for (int count = 0; count < 12; ++count) {
+    set_others_responsive(count >= 5);
+    for (const AccessNodeId node : full_nodes) planner->handle_unmet_lease(node, UserId{0});
+    std::ranges::copy(run_epoch().events, std::back_inserter(events));
+  }
+  EXPECT_THAT(events, ElementsAre(UserEvent{UserId{0}, Kind::reserved}));
+}
+
 TEST_P(PlannerTest, MovesNoUserAfterAFailover) {
   for (int user = 0; user < 300; ++user) add_user(user, 256'000, 20'000'000);
   for (int count = 0; count < 5; ++count) run_epoch();
