@@ -341,6 +341,24 @@ TEST_F(DisplacementTest, PreemptionByTheFirstUnitOfALaterArrivalIsNoOvercommit) 
   EXPECT_EQ(count_violations()["overcommit"], 1) << "only one unit of user 1 may preempt";
 }
 
+TEST_F(DisplacementTest, LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum) {
+  revoke_grant();
+  std::ranges::find(grants, 20, &GrantRecord::start_epoch)->units.unit_count = 2;
+  std::ranges::find(grants, 20, &GrantRecord::start_epoch)->rate_bps =
+      2 * get_unit_rate_bps(granted_cqi);
+  add_waiting_successor(3s);
+  const auto count_overcommits = [&](int previous_units, int remaining_units) {
+    add_grant(0, cell_b, {20, 100}, 0, previous_units);
+    add_grant(0, cell_b, {100, 102}, 0, remaining_units);
+    const auto count = count_violations()["overcommit"];
+    grants.resize(grants.size() - 2);
+    return count;
+  };
+  EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 3), 0);
+  EXPECT_EQ(count_overcommits(min_rate_units, min_rate_units - 2), 1) << "cell A would have served";
+  EXPECT_EQ(count_overcommits(min_rate_units - 1, 1), 1) << "the minimum depended on cell A";
+}
+
 TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHasPriority) {
   revoke_grant();
   AdmissionRecord& successor = add_waiting_successor(3s);

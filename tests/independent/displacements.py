@@ -40,6 +40,24 @@ def count_serving_copy_units(timeline, beam, epoch):
     return -(-min_rate_bps * copies[0].unit_count // copies[0].rate_bps)
 
 
+def list_material_beams(timeline, grants, epoch):
+    """Returns the beams of `grants`, without those whose loss in `epoch` changed nothing."""
+    beams = set(map(get_beam, grants))
+    current_grants = timeline.list_working_grants(epoch)
+
+    def carries_minimum(beam, inside, outside):
+        selected = [grant for grant in inside if get_beam(grant) == beam]
+        selected += [grant for grant in outside if get_beam(grant) != beam]
+        return would_carry_minimum(timeline, selected, epoch)
+
+    decisive_beams = {beam for beam in beams if not carries_minimum(beam, current_grants, grants)}
+    if not decisive_beams:
+        return beams
+    return decisive_beams | {
+        beam for beam in beams if carries_minimum(beam, grants, current_grants)
+    }
+
+
 def is_missed_renewal(timeline, grant):
     """Returns whether `grant` ended without a newer version and without a removal of its link."""
     is_replaced = any(
@@ -173,7 +191,7 @@ class DisplacementChecker:
             is_caused = self.is_prolonged_by_arrivals if is_fade else self.is_started_by_arrivals
             if any(
                 is_caused(timeline, beam, start)
-                for beam in set(map(get_beam, grants))
+                for beam in list_material_beams(timeline, grants, start)
                 if timeline.unit_rates_bps[beam][start] > 0
             ):
                 yield start, end, None

@@ -43,6 +43,29 @@ Rank find_lowest_rank(const UserTimeline& user, Epoch epoch) {
       .rank;
 }
 
+/// Returns true if the `inside` grants on `beam` and the `outside` grants on other beams carry
+/// `min_rate_bps`.
+bool carries_rate(BeamId beam, const auto& inside, const auto& outside, std::uint32_t min_rate_bps) {
+  ServiceSpan span;
+  const auto is_on_beam = [&](const GrantRecord* grant) { return get_beam(*grant) == beam; };
+  std::ranges::copy_if(inside, std::back_inserter(span.grants), is_on_beam);
+  std::ranges::remove_copy_if(outside, std::back_inserter(span.grants), is_on_beam);
+  span.compute_rate(min_rate_bps);
+  return span.rate_bps >= min_rate_bps;
+}
+
+void mark_immaterial_beams(const auto& previous_grants, const auto& grants,
+                           Displacement& displacement) {
+  const auto is_decisive = [&](const LostBeam& lost) {
+    return !carries_rate(lost.beam, grants, previous_grants, displacement.min_rate_bps);
+  };
+  if (std::ranges::none_of(displacement.lost_beams, is_decisive)) return;
+  for (LostBeam& lost : displacement.lost_beams) {
+    lost.is_immaterial = !is_decisive(lost) && !carries_rate(lost.beam, previous_grants, grants,
+                                                             displacement.min_rate_bps);
+  }
+}
+
 /// `unserved` follows a served epoch.
 std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpan unserved) {
   const Epoch epoch = unserved.start;
@@ -71,6 +94,7 @@ std::optional<Displacement> find_displacement(const UserTimeline& user, EpochSpa
          std::min(previous.unit_count, count_units_for_rate(*grant, user.get_min_rate_bps(epoch))),
          grant->version, grant->origin, find_grant_loss_cause(user, *grant, epoch)});
   }
+  mark_immaterial_beams(same_grants.grants, user.get_working_grants(epoch), displacement);
   return displacement;
 }
 
@@ -242,6 +266,7 @@ class DisplacementCheck {
       return;
     }
     for (const LostBeam& lost : displacement.lost_beams) {
+      if (lost.is_immaterial) continue;
       const std::optional<NeededUnits> successor = find_later_arrival(displacement, lost);
       if (!successor) continue;
       // The earlier arrivals of a host without history can have filled the beam.

@@ -20,6 +20,9 @@ struct LostBeam {
   Epoch version = 0;
   GrantOrigin origin{};
   OutageCause cause{};
+  /// Another beam's loss alone cost the minimum. This one's alone would not have, and keeping it
+  /// would not have served the user.
+  bool is_immaterial = false;
 };
 
 /// A user fell under its minimum, although the grants of the epoch before would have carried it.
