@@ -12,7 +12,8 @@ the free units. The missing invariant is that only a claim that adds units count
 
 **A false verdict.** With only this fix, `cases/convoy-orthogonal` had one `overcommit`, at 1656.9 s. Its victim lost a floor of 40 units to a
 preemption. In the same map its best-effort units on another beam fell from 14 to 7, and a later arrival got units there 4 epochs later. Keeping
-those 7 units would not have served the minimum, and losing only them would not have cost it. Another change has since shifted that run's timing.
+those 7 units would not have served the minimum, and losing only them would not have cost it. `single` 5087 had the same
+verdict. Both checkers now skip such a beam, which is a corrected test and no fix: `DisplacementTest.LaterArrivalMayTakeUnitsThatWouldNotHaveServedTheMinimum`.
 
 **Related failures that remain.**
 

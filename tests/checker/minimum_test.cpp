@@ -489,6 +489,25 @@ TEST_F(StarvationTest, UnitsThatAreFreedBeforeTheirNextUserWaitsAreSpare) {
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 2}, {"unserved_minimum", 1}}));
 }
 
+TEST_F(StarvationTest, UnitsAreNotSpareInAMapThatPrecededTheirRelease) {
+  // The units are idle in every second epoch, and their next user does not wait for them.
+  const auto plant_releases = [&](Duration lead) {
+    for (Epoch epoch = 80; epoch < end_epoch; epoch += 2) {
+      admit_waiter(1, get_epoch_start(epoch), 1);
+      GrantRecord& grant = add_grant(1, cell_a, {epoch, epoch + 1}, 0, min_rate_units, max_cqi);
+      grant.received = grant.sent + 5ms;
+      add_event(1, get_epoch_start(epoch + 1) - lead, released, epoch);
+    }
+  };
+  const auto previous_rows = std::pair(admissions, grants);
+  plant_releases(44ms);
+  EXPECT_EQ(count_violations()["unserved_minimum"], 0);
+  EXPECT_THAT(check_run().text, HasSubstr("release_after_map 1"));
+  std::tie(admissions, grants) = previous_rows;
+  plant_releases(45ms);
+  EXPECT_EQ(count_violations()["unserved_minimum"], 1);
+}
+
 TEST_F(StarvationTest, WithdrawnUnitsAreSpare) {
   plant_turnover(5, 5, 1);
   EXPECT_GT(count_violations()["unserved_minimum"], 0);

@@ -11,6 +11,8 @@ from .terms import compute_minimums_bps, list_admission_periods, select_acknowle
 
 # A freed unit must serve a waiting minimum within this time to count as needed.
 TRANSFER_EPOCHS = 5
+MAX_MAP_LEAD_MS = 45
+MAX_RADIO_DELAY_MS = 5
 
 
 def sum_intervals(row_indexes, grants, values, shape):
@@ -25,6 +27,21 @@ def select_beam(grants, beam):
     return grants[(grants.access_node == beam[0]) & (grants.beam == beam[1])]
 
 
+def count_announced_units(users, units, grants, periods):
+    """Returns, per epoch, the `units` whose user's release could not have reached its map."""
+    counts = np.zeros(units.shape[1], np.int64)
+    releases_ms = periods.release_ms[periods.release_ms <= (len(counts) - 1) * EPOCH_MS]
+    for user, release_ms in releases_ms.items():
+        epoch = int(-(-release_ms // EPOCH_MS))
+        rows = grants[(grants.user == user) & (grants.start_epoch < epoch)
+                      & (grants.end_epoch >= epoch)]
+        leads_ms = (rows.version * EPOCH_MS - rows.sent_ms).clip(upper=MAX_MAP_LEAD_MS)
+        delays_ms = (rows.received_ms - rows.sent_ms).clip(upper=MAX_RADIO_DELAY_MS)
+        if (release_ms + delays_ms > epoch * EPOCH_MS - leads_ms).any():
+            counts[epoch] += units[np.searchsorted(users, user), epoch - 1]
+    return counts
+
+
 @dataclass
 class BeamLoad:
     """Each matrix has a row for each of `users`, and a column for each epoch."""
@@ -34,6 +51,7 @@ class BeamLoad:
     is_admitted: np.ndarray
     is_waiting: np.ndarray  # Admitted, with grants on running nodes for less than the minimum.
     free_units: np.ndarray  # By epoch.
+    announced_units: np.ndarray  # By epoch: those of users that released after its map was sent.
 
     def get_own_units(self, user, epochs):
         return self.units[self.users == user, epochs].sum(axis=0)
@@ -107,7 +125,8 @@ class BeamLoads:
         limits = -(-min_rate_bps * units // self.sum_by_user(users, grants, "rate_bps").clip(1))
         units = (np.minimum(units, limits) * is_present).astype(np.int16)
         is_waiting = is_admitted & (self.compute_granted_bps(users) < min_rate_bps)
-        return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0))
+        return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0),
+                        count_announced_units(users, units, grants, periods))
 
     def select_first_unit_claims(self, beam):
         return select_beam(self.first_unit_claims, beam)
@@ -124,7 +143,7 @@ class BeamLoads:
         grants = select_beam(grants, beam).drop_duplicates(["user", "version", "start_epoch"])
         return sum_intervals(0, grants, 1, (1, self.network.epoch_count))[0]
 
-    def compute_spare_units(self, user, beam, unit_rates_bps, start, end):
+    def compute_spare_units(self, user, beam, unit_rates_bps, start, end, excludes_announced):
         """Returns the spare units of `beam` in each epoch of a wait of `user`."""
         load = self.get_load(beam)
         epochs, previous_epochs = slice(start, end), np.arange(start - 1, end - 1).clip(0)
@@ -153,4 +172,6 @@ class BeamLoads:
         withdrawn_units = ((-changes).clip(0) * load.is_admitted[rows, epochs]).sum(axis=0)
         withdrawn_units *= sum_windows(is_fading, TRANSFER_EPOCHS) == 0
         awaited_units -= sum_windows(withdrawn_units, TRANSFER_EPOCHS)
+        if excludes_announced:
+            awaited_units = np.maximum(awaited_units, load.announced_units[epochs])
         return (spare_units - awaited_units.clip(0, load.free_units[epochs].clip(0))).clip(0)

@@ -63,13 +63,27 @@ class DeadlineChecker:
         """Returns, by counter, rows of (start epoch, end epoch, exemption or None)."""
         checks = {
             "lost_admission": find_forgotten_periods,
-            "unserved_minimum": partial(self.find_unserved_periods, drops),
             "unanswered_request": find_unanswered_requests,
         }
         return {
             counter: apply_clock_exemptions(find_intervals, timeline, self.network)
             for counter, find_intervals in checks.items()
-        } | {"slow_restore": self.find_slow_restores(timeline, drops)}
+        } | {
+            "slow_restore": self.find_slow_restores(timeline, drops),
+            "unserved_minimum": self.find_unserved_minimums(timeline, drops),
+        }
+
+    def find_unserved_minimums(self, timeline, drops):
+        def list_periods(excludes_announced):
+            find_periods = partial(self.find_unserved_periods, drops, excludes_announced)
+            return list(apply_clock_exemptions(find_periods, timeline, self.network))
+
+        periods = list_periods(False)
+        remaining = list_periods(True) if periods else []
+        yield from remaining
+        for start, end, _ in periods:
+            if not any(first < end and start < last for first, last, _ in remaining):
+                yield start, end, "release_after_map"
 
     def list_drops(self, timeline):
         """Yields (link, epoch, time in ms) for each drop of a held link."""
@@ -92,14 +106,14 @@ class DeadlineChecker:
                 reason = reason or find_idle_exemption(timeline, self.network, link, drop_ms)
                 yield start, end, reason
 
-    def find_unserved_periods(self, drops, timeline, is_clock_running):
+    def find_unserved_periods(self, drops, excludes_announced, timeline, is_clock_running):
         """Only a notice together with a lack of spare capacity excuses an epoch."""
         is_unserved = timeline.under_minimum & is_clock_running
         if is_unserved.sum() <= RESTORE_EPOCHS:
             return []
         for start, end in find_runs(timeline.under_minimum):
             if timeline.suspended[start:end].any():
-                spare_bps = self.compute_spare_rate_bps(timeline, start, end)
+                spare_bps = self.compute_spare_rate_bps(timeline, start, end, excludes_announced)
                 is_full = spare_bps < timeline.min_rate_bps[start:end]
                 is_unserved[start:end] &= ~(timeline.suspended[start:end] & is_full)
         is_overdue = sum_windows(is_unserved, RESTORE_EPOCHS + 1) > RESTORE_EPOCHS
@@ -115,13 +129,14 @@ class DeadlineChecker:
                 is_overdue[event_epoch + 1:end] |= counts > RESTORE_EPOCHS
         return [(start - RESTORE_EPOCHS, end) for start, end in find_runs(is_overdue)]
 
-    def compute_spare_rate_bps(self, timeline, start, end):
+    def compute_spare_rate_bps(self, timeline, start, end, excludes_announced):
         """Sums the best beam of each of the best `max_links` access nodes."""
         rates_by_node = {}
         for beam, unit_rates_bps in timeline.unit_rates_bps.items():
             if not unit_rates_bps[start:end].any():
                 continue
-            units = self.loads.compute_spare_units(timeline.user, beam, unit_rates_bps, start, end)
+            units = self.loads.compute_spare_units(
+                timeline.user, beam, unit_rates_bps, start, end, excludes_announced)
             rates_bps = units * unit_rates_bps[start:end]
             rates_by_node[beam[0]] = np.maximum(rates_bps, rates_by_node.get(beam[0], 0))
         link_limits = np.full(timeline.epoch_count, self.max_links)

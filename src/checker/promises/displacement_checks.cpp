@@ -45,7 +45,8 @@ Rank find_lowest_rank(const UserTimeline& user, Epoch epoch) {
 
 /// Returns true if the `inside` grants on `beam` and the `outside` grants on other beams carry
 /// `min_rate_bps`.
-bool carries_rate(BeamId beam, const auto& inside, const auto& outside, std::uint32_t min_rate_bps) {
+bool carries_rate(BeamId beam, const auto& inside, const auto& outside,
+                  std::uint32_t min_rate_bps) {
   ServiceSpan span;
   const auto is_on_beam = [&](const GrantRecord* grant) { return get_beam(*grant) == beam; };
   std::ranges::copy_if(inside, std::back_inserter(span.grants), is_on_beam);

@@ -91,8 +91,7 @@ class ShortfallCheck {
   bool check_waits(ViolationLog& log) {
     EpochSet waiting;
     for (const Wait& wait : shortfall_.waits) waiting.add_span(wait.epochs);
-    const EpochSet apparently_unserved =
-        find_unserved_epochs(waiting, /*applies_exemptions=*/true) & shortfall_.enforced;
+    const EpochSet apparently_unserved = find_enforced_unserved_epochs(waiting, log);
     const EpochSet unobserved = shortfall_.suspended & context_.unobserved_epochs;
     const EpochSet unserved = apparently_unserved - unobserved;
     const EpochSet periods = find_overdue_periods(context_, unserved, shortfall_.steady);
@@ -117,6 +116,23 @@ class ShortfallCheck {
   }
 
  private:
+  /// Few waits depend on `release_after_map`, so only those that fail without it are judged again.
+  EpochSet find_enforced_unserved_epochs(const EpochSet& waiting, ViolationLog& log) {
+    const auto find_epochs = [&] {
+      return find_unserved_epochs(waiting, /*applies_exemptions=*/true) & shortfall_.enforced;
+    };
+    EpochSet unserved = find_epochs();
+    const EpochSet periods = find_overdue_periods(context_, unserved, shortfall_.steady);
+    if (periods.is_empty() && !unserved.contains_span(context_.final_epochs)) return unserved;
+    excludes_announced_units_ = true;
+    unserved = find_epochs();
+    const EpochSet remaining = find_overdue_periods(context_, unserved, shortfall_.steady);
+    for (const EpochSpan period : periods) {
+      if (!remaining.overlaps_span(period)) log.add_exemption(Exemption::release_after_map);
+    }
+    return unserved;
+  }
+
   /// Returns those of `waiting` without a notice or with enough spare capacity.
   EpochSet find_unserved_epochs(const EpochSet& waiting, bool applies_exemptions) {
     EpochSet unserved;
@@ -183,10 +199,11 @@ class ShortfallCheck {
     visit_lower_ranks(wait, beam, epochs, [&](const NeededUnits& row, EpochSpan overlap) {
       lower_rank_counts.add_value(overlap, row.unit_count);
     });
-    const EpochVector<int> spare_counts =
-        spare_.load_usage(beam, epochs.start).count_spare_units(epochs, shortfall_.user);
+    const BeamUsage& usage = spare_.load_usage(beam, epochs.start);
+    const EpochVector<int> spare_counts = usage.count_spare_units(epochs, shortfall_.user);
     for (Epoch epoch = epochs.start; epoch < epochs.end; ++epoch) {
-      const int unit_count = spare_counts[epoch] + lower_rank_counts[epoch];
+      const int unit_count = spare_counts[epoch] + lower_rank_counts[epoch] -
+                             (excludes_announced_units_ ? usage.get_announced_count(epoch) : 0);
       const std::int64_t rate_bps = std::int64_t{get_unit_rate_bps(cqis[epoch])} * unit_count;
       if (rate_bps > offers[epoch].rate_bps) {
         offers[epoch] = {rate_bps, beam, cqis[epoch], unit_count, lower_rank_counts[epoch]};
@@ -281,6 +298,7 @@ class ShortfallCheck {
   UserProfile profile_;
   UserChannel channel_;
   std::vector<AccessNodeId> candidates_;
+  bool excludes_announced_units_ = false;
 };
 
 }  // namespace

@@ -2,8 +2,12 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "core/timing.hpp"
+
 namespace skylease::checker {
 namespace {
+
+constexpr Duration max_radio_delay = 5ms;
 
 using UnitCounts = boost::container::small_flat_map<BeamId, int, max_links_per_user>;
 
@@ -113,6 +117,19 @@ bool is_ended_by_channel(const UserTimeline& user, const NeededUnits& row) {
          });
 }
 
+/// The map of an epoch is assumed to have the lead of the grant's version, up to the longest
+/// regular one.
+bool is_released_after_map(const UserTimeline& user, const NeededUnits& row) {
+  const Time end = get_epoch_start(row.epochs.end);
+  return std::ranges::any_of(
+      user.get_working_grants(row.epochs.end - 1), [&](const GrantRecord* grant) {
+        const Duration lead = std::min(get_epoch_start(grant->version) - grant->sent, max_map_lead);
+        const Duration delay = std::min(grant->received - grant->sent, max_radio_delay);
+        return get_beam(*grant) == row.beam &&
+               !user.admission.unentitled_times.contains(end - lead - delay);
+      });
+}
+
 }  // namespace
 
 int count_units_for_rate(const GrantRecord& grant, std::int64_t rate_bps) {
@@ -138,6 +155,8 @@ void add_needed_units(const UserTimeline& user, NeededUnitStore::Writer& writer)
   }
   for (NeededUnits& row : builder.take_rows()) {
     row.is_freed_at_end = released.contains(row.epochs.end) || is_ended_by_channel(user, row);
+    row.is_released_after_map =
+        released.contains(row.epochs.end) && is_released_after_map(user, row);
     add_to_windows(writer, row.beam.node,
                    {row.epochs.start - reuse_epochs, row.epochs.end + reuse_epochs}, row);
   }

@@ -27,6 +27,8 @@ struct NeededUnits {
   bool is_first_grant = false;
   /// A release or the channel ended these units, and not a withdrawal.
   bool is_freed_at_end = false;
+  /// The map of `epochs.end` was sent before the user's release could arrive.
+  bool is_released_after_map = false;
 };
 
 /// By access node and window. A row is in every window that is within `reuse_epochs` of it.

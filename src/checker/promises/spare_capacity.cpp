@@ -8,9 +8,9 @@ namespace {
 UserId get_user(const NeededUnits& row) { return row.rank.user; }
 
 /// Matches freed units with the waiting minimums that got them, earliest first. Returns rows for
-/// the epochs between the two events.
-std::vector<NeededUnits> find_reused_units(std::span<NeededUnits> rows) {
-  std::map<Epoch, int> freed_counts;
+/// the epochs between the two events, and leaves the unmatched units in `freed_counts`.
+std::vector<NeededUnits> find_reused_units(std::span<NeededUnits> rows,
+                                           std::map<Epoch, int>& freed_counts) {
   for (const NeededUnits& row : rows) {
     if (row.is_freed_at_end) freed_counts[row.epochs.end] += row.unit_count;
   }
@@ -32,6 +32,7 @@ std::vector<NeededUnits> find_reused_units(std::span<NeededUnits> rows) {
       row.epochs = {freed->first, waiter.epochs.start};
       row.unit_count = unit_count;
       row.added_count = 0;
+      row.is_released_after_map = false;
       row.is_first_grant = false;
     }
   }
@@ -41,13 +42,18 @@ std::vector<NeededUnits> find_reused_units(std::span<NeededUnits> rows) {
 }  // namespace
 
 BeamUsage::BeamUsage(std::vector<NeededUnits> rows, EpochSpan window)
-    : rows_(std::move(rows)), needed_counts_(EpochSpan{window.start, window.end + 1}) {
-  std::ranges::copy(find_reused_units(rows_), std::back_inserter(rows_));
+    : rows_(std::move(rows)),
+      needed_counts_(EpochSpan{window.start, window.end + 1}),
+      announced_counts_(window) {
+  std::map<Epoch, int> freed_counts;
+  std::ranges::copy(find_reused_units(rows_, freed_counts), std::back_inserter(rows_));
   std::ranges::sort(rows_, {}, [](const NeededUnits& row) {
     return std::tuple(get_user(row), row.epochs.start, row.epochs.end, row.unit_count);
   });
   for (const NeededUnits& row : rows_) {
     if (row.acquisition_epoch) acquisitions_.push_back(&row);
+    if (const Epoch end = row.epochs.end; row.is_released_after_map && window.contains(end))
+      announced_counts_[end] = std::min(announced_counts_[end] + row.unit_count, freed_counts[end]);
     const EpochSpan epochs = row.epochs.clip_to(window);
     if (epochs.is_empty()) continue;
     needed_counts_[epochs.start] += row.unit_count;

@@ -24,11 +24,14 @@ class BeamUsage {
   /// Returns the number of units that no minimum needs, other than that of `user`. `epochs` are
   /// within the window.
   EpochVector<int> count_spare_units(EpochSpan epochs, UserId user) const;
+  /// Returns how many of those the map of `epoch` gave to users whose releases were on their way.
+  int get_announced_count(Epoch epoch) const { return announced_counts_[epoch]; }
 
  private:
   std::vector<NeededUnits> rows_;
   std::vector<const NeededUnits*> acquisitions_;
   EpochVector<int> needed_counts_;
+  EpochVector<int> announced_counts_;
 };
 
 /// Loads the usage of an access node's beams on first use. Not thread-safe.

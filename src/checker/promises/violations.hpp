@@ -46,10 +46,11 @@ enum class Exemption : std::uint8_t {
   unobserved_preemption,
   cpu_late_map,
   unrecorded_users,
+  release_after_map,
 };
 
 /// Indexed by `Exemption`.
-inline constexpr std::array<std::string_view, 11> exemption_names = {"no_quorum",
+inline constexpr std::array<std::string_view, 12> exemption_names = {"no_quorum",
                                                                      "no_term",
                                                                      "no_valid_token",
                                                                      "idle_short_interruption",
@@ -59,7 +60,8 @@ inline constexpr std::array<std::string_view, 11> exemption_names = {"no_quorum"
                                                                      "preemption",
                                                                      "unobserved_preemption",
                                                                      "cpu_late_map",
-                                                                     "unrecorded_users"};
+                                                                     "unrecorded_users",
+                                                                     "release_after_map"};
 
 struct Violation {
   Time time{};
