@@ -18,7 +18,12 @@ Availability changes by under 0.1 points.
 
 **Failed attempt.** Counting the units of every release as free, not only of departures, gave 12, 86, 2,288 and 1,546.
 
-**Not fixed.** Chains of preemptions among split floors leave some units unused for an epoch. So do the start-up silence of a restarted
+**Corrected test.** No other user may have units in an epoch whose map was sent before their release could arrive. Both checkers now excuse
+that one epoch as `release_after_map`. This is no fix. With it, `departures_in_a_shortage` and five fresh seeds with up to 1,203 violations have none. The mutation
+`prompt_release_of_departures` delays each release by one map, and causes 215 in that scenario.
+
+**Not fixed.** One waiter of `departures_leave_spare_units_in_rain` has 21 epochs beside spare units: 3 at the start of the rain, 5 in a restarted satellite's
+silence, and 13 in chains of preemptions and at a handover. Chains of preemptions among split floors leave some units unused for an epoch. So do the start-up silence of a restarted
 node and a crashed host's floors, which add up in `several` 640041.
 
 **Test.** `Floors.WaiterClaimsTheUnitsOfADepartureBetweenMapsWithItsRelease`.

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "checker/checker.hpp"
+#include "history/file_io.hpp"
 #include "simulator/simulator.hpp"
 
 namespace skylease {
@@ -53,13 +54,21 @@ constexpr std::string_view scenario_toml = R"(
   departure_s = [10, 20]
 )";
 
-int count_violations(const std::string& counter, const std::string& added_toml = "") {
-  const Deployment deployment(parse_scenario(std::string(scenario_toml) + added_toml));
+int count_scenario_violations(const std::string& counter, const std::string& toml) {
+  const Deployment deployment(parse_scenario(toml));
   const SimulationResult simulation = simulate_deployment(deployment, {});
   const Verdict verdict = check_history(deployment.scenario, deployment.network, deployment.world,
                                         simulation.history, Threading::single_thread);
   std::cout << verdict.text;
   return nlohmann::json::parse(verdict.report_json).at("violations").at(counter);
+}
+
+int count_violations(const std::string& counter, const std::string& added_toml = "") {
+  return count_scenario_violations(counter, std::string(scenario_toml) + added_toml);
+}
+
+TEST(CounterTest, DeparturesFreeUnitsForTheFirstPossibleMap) {
+  EXPECT_EQ(count_scenario_violations("unserved_minimum", history::read_file(DEPARTURES_PATH)), 0);
 }
 
 TEST(CounterTest, WaitingUsersGetFreedUnitsByRank) {
