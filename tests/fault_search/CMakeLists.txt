@@ -44,6 +44,7 @@ endforeach()
 foreach(name IN ITEMS cruise fleet monsoon)
   add_replay_tests(${PROJECT_SOURCE_DIR}/scenarios/${name}.toml --reseeds 1)
 endforeach()
+add_replay_tests(cases/convoy-orthogonal.toml)
 add_replay_tests(cases/host-crash-in-election.toml)
 # Regressions of the realistic classes.
 add_replay_tests(full_beams/*.toml --reseeds 2)
@@ -55,6 +56,9 @@ foreach(class IN ITEMS no-fault several)
     COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1)
 endforeach()
 # Former failures of the search.
+add_test(NAME fault_search.former_failures.convoy.70913
+  COMMAND fault_search --replay ${CMAKE_CURRENT_SOURCE_DIR}/cases/convoy.toml
+    --reseeds 1 --seed 70913 --jobs 2)
 set(classes small no-fault no-fault single several several)
 set(seeds 12000350 640186 1100128 1100197 640030 640086)
 foreach(class seed IN ZIP_LISTS classes seeds)

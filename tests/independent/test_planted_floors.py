@@ -196,6 +196,31 @@ def test_first_unit_of_a_later_arrival_is_no_overcommit(run, unit_count, counter
     run.assert_counters("displaced_minimum", *counters)
 
 
+@pytest.mark.parametrize(
+    "previous_units, remaining_units, is_broken",
+    [(4000, 3997, False), (4000, 3998, True), (3999, 1, True)],
+)
+def test_overcommit_needs_units_that_the_minimum_could_use(
+    run, previous_units, remaining_units, is_broken
+):
+    revoke_minimum(run, 1)
+    run.minimum_grant.update(unit_count=2, rate_bps=2 * UNIT_RATE_BPS)
+    run.add_grant(MINIMUM_USER, 2, previous_units, access_node=1, end_epoch=50)
+    run.add_grant(MINIMUM_USER, 50, remaining_units, access_node=1, end_epoch=51)
+    run.add_second_minimum(4900, 10_000, end_epoch=END_EPOCH)
+    run.best_effort_grant.update(access_node=1)
+    run.assert_counters("displaced_minimum", *["overcommit"] * is_broken)
+
+
+def test_units_are_not_spare_in_a_map_that_preceded_their_release(run, excess):
+    run.keep_one_satellite()
+    run.interrupt_minimum(30)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(3800, 6001, end_epoch=59, priority=1)
+    run.add_event(NEW_USER, 5856 - excess, "released", sequence=2)
+    run.assert_counters("unserved_minimum", is_broken=excess, exemption="release_after_map")
+
+
 def test_later_arrival_that_already_used_the_beam_is_no_overcommit(run, excess):
     revoke_minimum(run, 1)
     run.add_second_minimum(4900, 10, END_EPOCH)
@@ -291,7 +316,7 @@ def test_overcommit_in_a_fade(run, excess):
     run.interrupt_minimum(20 + excess)
     run.add_event(MINIMUM_USER, 5000, "suspended")
     run.add_second_minimum(4900, 6001, end_epoch=70)
-    run.add_event(NEW_USER, 7000, "released", sequence=2)
+    run.add_event(NEW_USER, 6950, "released", sequence=2)
     run.assert_counters("overcommit", "unserved_minimum", is_broken=excess)
 
 
@@ -335,7 +360,9 @@ def test_release_frees_no_unit_of_its_own_epoch(run, excess):
     run.add_event(MINIMUM_USER, 5000, "suspended")
     run.add_second_minimum(4900, 6001, end_epoch=80, priority=1)
     run.add_event(NEW_USER, 7901 - excess, "released", sequence=2)
-    run.assert_counters("unserved_minimum", is_broken=excess)
+    run.assert_counters(is_broken=False, exemption="release_after_map" if excess else None)
+    run.admissions[-1]["time_ms"] = 7855
+    run.assert_counters("unserved_minimum")
 
 
 def test_handover_under_the_previous_rank_is_no_arrival(run, excess):

@@ -123,7 +123,7 @@ class ShortfallCheck {
     };
     EpochSet unserved = find_epochs();
     const EpochSet periods = find_overdue_periods(context_, unserved, shortfall_.steady);
-    if (periods.is_empty() && !unserved.contains_span(context_.final_epochs)) return unserved;
+    if (periods.is_empty()) return unserved;
     excludes_announced_units_ = true;
     unserved = find_epochs();
     const EpochSet remaining = find_overdue_periods(context_, unserved, shortfall_.steady);
