@@ -24,3 +24,5 @@ With the border lock and the earlier limit of two, the seeds 2,000 to 3,999 all 
 In their traces, every admission into a full area is within its limit: the first fill usually leaves the second area at 15,300 of about 15,570 units, and a user with little loss needs about 250.
 When that user leaves, the next one takes the same room, and the earlier test counted both. That probably explains the five failures, whose original runs were not traced.
 A stricter test would fill the remainder with small minimums and then allow no admission.
+
+**Strict version.** The test now does so, with minimums of 1 Mbit/s, and counts roamers outside coverage too. The seeds 4,000 to 5,999 all pass.

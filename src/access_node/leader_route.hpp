@@ -37,6 +37,8 @@ class LeaderRoute {
   bool forward_uplink(std::string payload, bool is_urgent);
   /// Unless a leader answers, sends an uplink with overdue requests to the other replicas too.
   void copy_overdue_uplink(const std::string& payload);
+  /// Sends to the leader, if one is known, and to all other replicas.
+  void send_to_replicas(const std::string& payload);
   void expire_uplinks();
   bool has_recent_uplink() const { return last_uplink_time_.has_value(); }
 
@@ -51,6 +53,7 @@ class LeaderRoute {
   };
 
   void note_gateway(GatewayId gateway);
+  void send_to_followers(const std::string& payload);
   /// True if unread datagrams can explain a missing reply, to which a search would only add.
   bool has_input_backlog() const;
   bool is_path_in_doubt() const;

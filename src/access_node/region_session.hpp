@@ -49,6 +49,7 @@ class RegionSession {
   bool accept_downlink(const Envelope& envelope, const wire::Downlink& downlink);
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
   void forward_uplink(std::string payload, const wire::Uplink& uplink);
+  void send_to_replicas(const std::string& payload) { route_.send_to_replicas(payload); }
   /// A terminal of the region looks for units, which this node can grant only with a term.
   void require_term();
   void send_heartbeat();

@@ -93,8 +93,7 @@ bool AdmissionService::try_submit_next_user() {
   } else if (ranks_.has_due_review()) {
     if (const std::optional<UserId> user = ranks_.start_next_review()) send_token(*user);
   } else if (border_locks_.has_ready_user()) {
-    const Proposal& proposal = proposals_.get_proposal(border_locks_.take_ready_user());
-    loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
+    submit_request(proposals_.get_proposal(border_locks_.take_ready_user()));
   } else {
     if (const auto later = newcomers_.find_later_user(2 * prefetch_distance))
       proposals_.prefetch_index(*later);
@@ -103,10 +102,16 @@ bool AdmissionService::try_submit_next_user() {
     }
     const Proposal& proposal = proposals_.get_proposal(newcomers_.get_next_user());
     if (border_locks_.try_acquire_locks(proposal.entry.user, proposal.entry.tile, epoch_))
-      loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
+      submit_request(proposal);
     newcomers_.pop_user();
   }
   return true;
+}
+
+void AdmissionService::submit_request(const Proposal& proposal) {
+  if (border_locks_.may_be_partitioned(proposal.entry.tile, epoch_))
+    return postpone_proposal(proposal);
+  loads_.request_admission(proposal.entry, proposal.report.satellite_loss_db);
 }
 
 bool AdmissionService::try_apply_next_verdict() {

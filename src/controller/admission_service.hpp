@@ -101,6 +101,8 @@ class AdmissionService {
   }
   /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
   bool try_submit_next_user();
+  /// Passes a request whose locks are held or have timed out to the forecast, or postpones it.
+  void submit_request(const Proposal& proposal);
   /// Returns false if the forecast has no further verdict yet.
   bool try_apply_next_verdict();
   void register_load(UserId id);

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration lock_request_interval = epoch_duration;
 /// After this time without a reply, admissions use the region's last known loads.
 constexpr Duration lock_reply_timeout = inherited_state_timeout_epochs * epoch_duration;
+constexpr Duration relayed_round_trip = 2 * max_round_trip + lock_request_interval;
+constexpr std::size_t max_probed_tile_count = 16;
 static_assert(lock_reply_timeout + max_round_trip < overdue_request_age);
 
 }  // namespace
@@ -44,7 +46,9 @@ bool BorderLockTable::try_acquire_locks(UserId user, TileId tile, Epoch epoch) {
     for (const RegionId region : regions) forecast_.request_change_publication(region);
     return true;
   }
-  wait_queues_.try_emplace(regions, WaitQueue{epoch}).first->second.users.push_back(user);
+  WaitQueue& queue = wait_queues_.try_emplace(regions, WaitQueue{epoch}).first->second;
+  queue.users.push_back(user);
+  if (queue.unprobed_tiles.size() < max_probed_tile_count) queue.unprobed_tiles.insert(tile);
   return false;
 }
 
@@ -56,6 +60,12 @@ UserId BorderLockTable::take_ready_user() {
       forecast_.request_change_publication(region);
   }
   return user;
+}
+
+bool BorderLockTable::may_be_partitioned(TileId tile, Epoch epoch) {
+  const auto is_silent = [&](RegionId region) { return peers_[region].acquisition.is_timed_out; };
+  return std::ranges::any_of(get_nearby_regions(tile), is_silent) &&
+         !router_.reaches_covering_nodes(tile, epoch);
 }
 
 void BorderLockTable::handle_border_loads(RegionId source, const wire::BorderLoads& message) {
@@ -81,7 +91,7 @@ void BorderLockTable::handle_border_loads(RegionId source, const wire::BorderLoa
 void BorderLockTable::handle_reply(Peer& peer, const wire::BorderLoads& message) {
   const wire::BorderLockReply& reply = message.lock_reply();
   Acquisition& acquisition = peer.acquisition;
-  acquisition.reply_deadline.reset();
+  acquisition.unanswered_since.reset();
   acquisition.is_timed_out = false;
   const bool is_receipt = reply.end_tile() == 0;
   if (is_receipt || reply.request_id() != peer.request_id || peer.is_held()) return;
@@ -91,7 +101,20 @@ void BorderLockTable::handle_reply(Peer& peer, const wire::BorderLoads& message)
   if (peer.is_held()) peer.known_revision = acquisition.min_revision;
 }
 
-void BorderLockTable::update_locks() {
+void BorderLockTable::probe_tiles(const std::vector<RegionId>& regions, WaitQueue& queue,
+                                  Epoch epoch) {
+  const auto may_time_out = [&](RegionId region) {
+    const Peer& peer = peers_[region];
+    return !peer.has_sent_message ||
+           peer.get_silence(environment_.get_input_time()) >= relayed_round_trip;
+  };
+  if (std::ranges::none_of(regions, may_time_out)) return;
+  for (const TileId tile : std::exchange(queue.unprobed_tiles, {}))
+    router_.reaches_covering_nodes(tile, epoch);
+}
+
+void BorderLockTable::update_locks(Epoch current_epoch) {
+  for (auto& [regions, queue] : wait_queues_) probe_tiles(regions, queue, current_epoch);
   std::map<RegionId, std::optional<Epoch>> wait_epochs;
   std::erase_if(wait_queues_, [&](const auto& entry) {
     const auto& [regions, queue] = entry;
@@ -123,7 +146,7 @@ void BorderLockTable::answer_request(RegionId region, std::optional<Epoch> wait_
   wire::BorderLockReply& reply = *receipt.mutable_border_loads()->mutable_lock_reply();
   reply.set_request_term(peer.term);
   reply.set_request_id(request.id());
-  if (std::exchange(peer.needs_receipt, false)) environment_.send_to_region(region, receipt);
+  if (std::exchange(peer.needs_receipt, false)) router_.send_message(region, receipt);
   if (request.id() != peer.granted_request_id) {
     // Every region yields to the oldest queue, which rules out deadlock and starvation.
     const bool has_priority = wait_epoch && std::pair(*wait_epoch, environment_.region) <
@@ -141,11 +164,11 @@ void BorderLockTable::request_lock(RegionId region, Epoch wait_epoch) {
   Peer& peer = peers_.at(region);
   Acquisition& acquisition = peer.acquisition;
   const Time now = environment_.get_time();
+  if (!acquisition.unanswered_since) acquisition.unanswered_since = now;
+  const Duration silence = peer.get_silence(environment_.get_input_time());
   // `LoadRecovery` has already waited for a region that has sent nothing in this term.
-  if (!acquisition.reply_deadline)
-    acquisition.reply_deadline =
-        now + (peer.has_sent_message ? lock_reply_timeout : max_round_trip);
-  acquisition.is_timed_out |= environment_.get_input_time() >= *acquisition.reply_deadline;
+  acquisition.is_timed_out |=
+      silence >= (peer.has_sent_message ? lock_reply_timeout : relayed_round_trip);
   if (now < acquisition.next_request_time) return;
   acquisition.next_request_time = now + lock_request_interval;
   wire::Message message;
@@ -155,7 +178,7 @@ void BorderLockTable::request_lock(RegionId region, Epoch wait_epoch) {
   request.set_wait_epoch(wait_epoch);
   request.set_known_term(peer.term);
   request.set_known_revision(peer.known_revision);
-  environment_.send_to_region(region, message);
+  router_.send_request(region, message, !peer.has_sent_message || silence >= max_round_trip);
 }
 
 }  // namespace skylease::controller

@@ -225,6 +225,8 @@ class Controller final : public Node, private raft::Host {
       return handle_controller_message(envelope.source, message);
     if (envelope.source.role != Role::access_node || !envelope.gateway) return false;
     const auto node = to_id<AccessNodeId>(envelope.source.index);
+    if (message.has_relayed_border_loads())
+      return handle_relayed_border_loads(node, *envelope.gateway, message.relayed_border_loads());
     if (message.has_hello() && message.hello().term() == 0) {
       environment_.incarnations.add_incarnation(node, message.hello().incarnation(),
                                                 replica_.get_term());
@@ -286,9 +288,23 @@ class Controller final : public Node, private raft::Host {
     }
     const RegionId region =
         environment_.network.get_controller(to_id<ControllerId>(source.index)).region;
+    if (leadership_) leadership_->get_border_router().note_direct_message(region);
     if (message.has_border_loads()) return handle_border_loads(region, message.border_loads());
     if (!message.has_transfer() && !message.has_transfer_receipt()) return false;
     return !leadership_ || leadership_->handle_region_message(region, message);
+  }
+
+  bool handle_relayed_border_loads(AccessNodeId node, GatewayId gateway,
+                                   const wire::RelayedBorderLoads& relayed) {
+    if (relayed.source_region() >= network_.regions.size() ||
+        relayed.source_region() == to_index(region_) ||
+        relayed.destination_region() != to_index(region_)) {
+      return false;
+    }
+    const auto source = to_id<RegionId>(relayed.source_region());
+    if (leadership_ && (relayed.loads().has_lock_request() || relayed.loads().requests_loads()))
+      leadership_->get_border_router().add_detour(source, node, gateway);
+    return handle_border_loads(source, relayed.loads());
   }
 
   bool handle_border_loads(RegionId source, const wire::BorderLoads& message) {

@@ -74,8 +74,10 @@ struct ForecastWorker::SharedState {
   std::atomic<bool> is_cancelled = false;
 };
 
-ForecastWorker::ForecastWorker(const Environment& environment, Epoch epoch)
+ForecastWorker::ForecastWorker(const Environment& environment, const BorderRouter& router,
+                               Epoch epoch)
     : environment_(environment),
+      router_(router),
       state_(std::make_shared<SharedState>(environment, epoch)),
       open_batch_(std::make_shared<Batch>()) {
   start_batch();
@@ -135,8 +137,7 @@ bool ForecastWorker::finish_batches() {
     if (batch.completion.valid()) {
       if (batch.completion.wait_for(0s) != std::future_status::ready) return false;
       batch.completion.get();
-      for (const auto& [region, message] : batch.messages)
-        environment_.send_to_region(region, message);
+      for (const auto& [region, message] : batch.messages) router_.send_message(region, message);
       has_periodic_batch_ &= !batch.is_periodic;
     }
     for (; batch.has_verdicts && batch.taken_count < batch.commands.size(); ++batch.taken_count) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "controller/border_exchange.hpp"
+#include "controller/border_router.hpp"
 
 namespace skylease::controller {
 
@@ -29,7 +30,7 @@ struct ForecastCommand {
 /// Commands take effect in order. Only the tasks access the forecast, and no call waits for them.
 class ForecastWorker {
  public:
-  ForecastWorker(const Environment& environment, Epoch epoch);
+  ForecastWorker(const Environment& environment, const BorderRouter& router, Epoch epoch);
   ForecastWorker(const ForecastWorker&) = delete;
   ForecastWorker& operator=(const ForecastWorker&) = delete;
   /// Cancels the remaining commands.
@@ -68,6 +69,7 @@ class ForecastWorker {
   void start_batch();
 
   const Environment& environment_;
+  const BorderRouter& router_;
   std::shared_ptr<SharedState> state_;
   std::shared_ptr<Batch> open_batch_;
   std::deque<std::shared_ptr<Batch>> started_batches_;

@@ -22,7 +22,8 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       epoch_(get_epoch(clock.get_time() - planning_offset)),
       is_warm_(warm_planner != nullptr),
       owned_planner_(is_warm_ ? std::move(warm_planner) : make_planner(environment, epoch_)),
-      forecast_(environment, epoch_),
+      sessions_(environment, planner_),
+      forecast_(environment, border_router_, epoch_),
       loads_(environment, forecast_),
       proposals_(environment),
       downlinks_(environment),
@@ -30,7 +31,6 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       admissions_(environment, planner_, loads_, recovery_, border_locks_, proposals_, downlinks_,
                   transfers_),
       uplinks_(environment, planner_, proposals_, downlinks_, admissions_, transfers_),
-      sessions_(environment, planner_),
       fencer_(environment, loads_, sessions_),
       inherited_users_(is_warm_ ? adopt_warm_planner() : environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
@@ -163,7 +163,7 @@ void Leadership::handle_timer() {
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   recovery_.update_state(epoch_, can_admit() && environment_.replica.has_applied_earlier_terms() &&
                                      !admissions_.has_unregistered_users());
-  if (recovery_.has_own_loads()) border_locks_.update_locks();
+  if (recovery_.has_own_loads()) border_locks_.update_locks(epoch_);
   if (users_loaded_ && periodic) forecast_.begin_epoch(epoch_, recovery_.has_own_loads());
   forecast_.finish_batches();
   if (!is_busy()) last_idle_time_ = started;

@@ -41,6 +41,7 @@ class Leadership {
   void set_foreign_loads(std::span<const TileLoad> loads);
   /// Call after `set_foreign_loads` with the loads of `message`.
   void handle_border_loads(RegionId source, const wire::BorderLoads& message);
+  BorderRouter& get_border_router() { return border_router_; }
 
   void handle_network_change() {
     planner_.handle_network_change();
@@ -83,17 +84,18 @@ class Leadership {
   bool is_warm_;
   std::unique_ptr<scheduler::Planner> owned_planner_;
   scheduler::Planner& planner_ = *owned_planner_;
+  SessionTable sessions_;
+  BorderRouter border_router_{environment_, sessions_};
   ForecastWorker forecast_;
   LoadRegistry loads_;
-  LoadRecovery recovery_{environment_, planner_};
-  BorderLockTable border_locks_{environment_, forecast_};
+  LoadRecovery recovery_{environment_, planner_, border_router_};
+  BorderLockTable border_locks_{environment_, forecast_, border_router_};
   ProposalQueue proposals_;
   DownlinkQueue downlinks_;
   TransferService transfers_;
   AdmissionService admissions_;
   SplitSweeper sweeper_{environment_, planner_, transfers_};
   UplinkIntake uplinks_;
-  SessionTable sessions_;
   AdvanceFencer fencer_;
   PassSchedule schedule_{environment_.get_limits()};
 

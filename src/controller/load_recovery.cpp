@@ -40,7 +40,10 @@ bool LoadRecovery::request_foreign_loads(Epoch epoch) {
     if (id == environment_.region || !can_have_users || published_tiles_[id].is_complete())
       continue;
     is_complete = false;
-    if (is_due) environment_.send_to_region(id, request);
+    const bool is_overdue =
+        deadline_epoch_ && !has_all_loads_ &&
+        epoch + inherited_state_timeout_epochs >= *deadline_epoch_ + offer_interval_epochs;
+    if (is_due) router_.send_request(id, request, is_overdue);
   }
   return is_complete;
 }

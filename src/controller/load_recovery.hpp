@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "controller/environment.hpp"
+#include "controller/border_router.hpp"
 #include "controller/tile_coverage.hpp"
 #include "scheduler/planner.hpp"
 
@@ -15,8 +15,9 @@ namespace skylease::controller {
 /// load then counts.
 class LoadRecovery {
  public:
-  LoadRecovery(const Environment& environment, const scheduler::Planner& planner)
-      : environment_(environment), planner_(planner) {}
+  LoadRecovery(const Environment& environment, const scheduler::Planner& planner,
+               BorderRouter& router)
+      : environment_(environment), planner_(planner), router_(router) {}
 
   /// Call for each served entry that an earlier leader decided.
   void add_inherited_user(const LedgerEntry& entry);
@@ -36,6 +37,7 @@ class LoadRecovery {
 
   const Environment& environment_;
   const scheduler::Planner& planner_;
+  BorderRouter& router_;
   std::deque<UserId> unreported_users_;
   /// The tiles that each region has published in this term.
   std::map<RegionId, TileCoverage> published_tiles_;

@@ -29,6 +29,15 @@ NodeSession* SessionTable::find_session(AccessNodeId node) {
   return found == sessions_.end() ? nullptr : &found->second.session;
 }
 
+std::optional<AccessNodeId> SessionTable::find_next_responsive_node(AccessNodeId previous) const {
+  auto next = sessions_.upper_bound(previous);
+  for (std::size_t count = 0; count < sessions_.size(); ++count, ++next) {
+    if (next == sessions_.end()) next = sessions_.begin();
+    if (next->second.session.is_responsive(environment_.get_input_time())) return next->first;
+  }
+  return std::nullopt;
+}
+
 void SessionTable::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
   for (const AccessNodeId node : planner_.get_needed_nodes()) open_session(node);

@@ -25,17 +25,19 @@ class BorderLoadTest : public testing::Test, protected MinimumCluster {
   }
 
   void cut_from_eastern_replicas(const std::vector<NodeAddress>& nodes) {
+    cut_nodes(nodes, eastern_replicas);
+  }
+
+  void cut_nodes(const std::vector<NodeAddress>& nodes, const std::vector<NodeAddress>& peers) {
     wire::NodeConditions conditions;
     wire::CutCondition& cut = *conditions.add_cuts();
-    *cut.mutable_peers() = make_node_filter({eastern_replicas.begin(), eastern_replicas.end()});
+    *cut.mutable_peers() = make_node_filter({peers.begin(), peers.end()});
     cut.set_inbound(true);
     cut.set_outbound(true);
     set_conditions(nodes, conditions);
   }
 
-  /// Requests `count` minimums on each side at once. Returns how many are admitted after
-  /// `duration`.
-  int admit_on_both_sides(int count, Duration duration) {
+  std::vector<std::uint32_t> request_on_both_sides(int count) {
     std::vector<std::uint32_t> users;
     wire::HostQuery query;
     for (int index = 0; index < 2 * count; ++index) {
@@ -45,6 +47,13 @@ class BorderLoadTest : public testing::Test, protected MinimumCluster {
       *change.add_commands() = make_request(min_rate_bps);
     }
     send_query(query);
+    return users;
+  }
+
+  /// Requests `count` minimums on each side at once. Returns how many are admitted after
+  /// `duration`.
+  int admit_on_both_sides(int count, Duration duration) {
+    const std::vector<std::uint32_t> users = request_on_both_sides(count);
     run_for(duration);
     for (const std::uint32_t user : users) EXPECT_NE(get_terminal(user).state(), "requesting");
     return count_admitted(users);
@@ -147,6 +156,47 @@ TEST_F(BorderLoadTest, LeaderlessLockHolderDelaysOnlyTheFirstRequest) {
     run_for(timeout);
     EXPECT_EQ(count_admitted(users), 5);
   }
+}
+
+TEST_F(BorderLoadTest, LeadersThatAreCutOffShareTheCapacity) {
+  cut_from_eastern_replicas(western_replicas);
+  const int admitted_count = admit_on_both_sides(100, 5s);
+  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
+}
+
+TEST_F(BorderLoadTest, NewLeadersThatAreCutOffShareTheCapacity) {
+  restart_nodes(list_nodes(Role::controller));
+  cut_from_eastern_replicas(western_replicas);
+  const int admitted_count = admit_on_both_sides(100, 5s);
+  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
+}
+
+TEST_F(BorderLoadTest, LeadersWithoutACommonGatewayShareTheCapacity) {
+  const std::vector<NodeAddress> gateways = list_nodes(Role::gateway);
+  std::vector<NodeAddress> peers = eastern_replicas;
+  peers.push_back(gateways[0]);
+  cut_nodes(western_replicas, peers);
+  cut_nodes(eastern_replicas, {gateways[1], gateways[2]});
+  run_for(3s);
+  const int admitted_count = admit_on_both_sides(100, 5s);
+  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
+}
+
+TEST_F(BorderLoadTest, LeadersWithoutACommonAccessNodeAdmitNoMoreThanFits) {
+  std::array<std::vector<NodeAddress>, 2> peers{eastern_replicas};
+  for (const NodeAddress node : list_nodes(Role::access_node))
+    peers[node.index % 2].push_back(node);
+  cut_nodes(western_replicas, peers[0]);
+  cut_nodes(eastern_replicas, peers[1]);
+  run_for(3s);
+  const std::vector<std::uint32_t> users = request_on_both_sides(100);
+  run_for(5s);
+  const int partitioned_count = count_admitted(users);
+  set_conditions(list_nodes(Role::controller), {});
+  run_for(5s);
+  const int admitted_count = count_admitted(users);
+  EXPECT_LT(partitioned_count, admitted_count);
+  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
 }
 
 TEST_F(BorderLoadTest, ExclusionResumesAfterACut) {

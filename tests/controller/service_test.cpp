@@ -32,7 +32,7 @@ nlohmann::json simulate_scenario(const std::string& toml) {
 }
 
 TEST(ServiceTest, TwoRegionsCannotSpendTheSameFailureHeadroom) {
-  // The cut hides each region's admissions from the other, so only access nodes can arbitrate.
+  // The leaders reach each other only through access nodes. The area holds 22 to 26 minimums.
   nlohmann::json report = simulate_scenario(R"(
 run = { duration_s = 10, warmup_s = 5 }
 populations = [
@@ -41,9 +41,11 @@ populations = [
 faults = [{ at_s = 0, action = "cut", target = "controller:0.*", peer = "controller:1.*" },
           { at_s = 6, action = "kill", target = "busiest:east" }])");
   for (const char* name : {"east", "west"}) {
-    EXPECT_GT(report["populations"][name]["admitted"], 10) << name;
+    EXPECT_GT(report["populations"][name]["admitted"], 0) << name;
     EXPECT_GT(report["populations"][name]["refused"], 10) << name;
   }
+  EXPECT_GE(report["admissions"]["admitted"], 22);
+  EXPECT_LE(report["admissions"]["admitted"], 28);
   EXPECT_GT(report["restore_ms"]["min_rate"]["unplanned"]["count"], 0);
   EXPECT_EQ(report["min_rate_user_epochs"]["lost_by_cause"].value("suspended", 0), 0);
 }
