@@ -30,7 +30,7 @@ struct Observation {
   TileId tile{};
   std::optional<TileId> next_tile;  ///< The tile that it enters within 2 s.
   Epoch next_tile_epoch = 0;        ///< When it enters `next_tile`.
-  Epoch cell_entry_epoch = 0;       ///< When it last moved into the coverage of a cell.
+  Epoch cell_entry_epoch = 0;       ///< When it last entered a cell, or left one on command.
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
   bool moving = false;

@@ -307,8 +307,8 @@ void ExternalTerminals::move_terminal(wire::ExternalTerminal& terminal,
   if (terminal.entry_epoch() == move_epoch)
     terminal.set_entry_epoch(terminal.previous_entry_epoch());
   if (!terminal.is_stationary() &&
-      radio_.enters_tile_or_cell(world_.get_position(user, move_epoch - 1),
-                                 round_position(position))) {
+      radio_.crosses_tile_or_cell_edge(world_.get_position(user, move_epoch - 1),
+                                       round_position(position))) {
     terminal.set_previous_entry_epoch(terminal.entry_epoch());
     terminal.set_entry_epoch(move_epoch);
   }
@@ -336,8 +336,7 @@ void ExternalTerminals::request_admission(const wire::ExternalTerminal& terminal
   const Vec3 origin = to_position(position);
   const Vec3 destination = to_position(get_lat_lon(last));
   const bool enters_new_area =
-      has_pending_move && (radio_.enters_tile_or_cell(origin, destination) ||
-                           radio_.enters_tile_or_cell(destination, origin));
+      has_pending_move && radio_.crosses_tile_or_cell_edge(origin, destination);
   terminals_.request_admission(user, to_service_terms(terminal.terms()),
                                has_pending_move ? last.epoch : 0, enters_new_area);
 }

@@ -26,7 +26,7 @@ class WorldRadio : public terminal::Radio {
   /// Call after `schedule_move`, with the last two epochs in which `user` entered a tile or cell.
   /// `entry_epoch` can be the next. See `terminal::Observation` for `is_recovered`.
   void set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch, bool is_recovered);
-  bool enters_tile_or_cell(const Vec3& origin, const Vec3& destination) const;
+  bool crosses_tile_or_cell_edge(const Vec3& origin, const Vec3& destination) const;
   /// Makes vehicles measure their distance to the cells again.
   void handle_network_change();
 

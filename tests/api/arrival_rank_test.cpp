@@ -130,6 +130,29 @@ TEST(ArrivalRank, DelayedSplitKeepsTheRanksOfMovedUsers) {
   EXPECT_EQ(cluster.list_admission_epochs(users, child), epochs);
 }
 
+TEST(ArrivalRank, CustomersThatLeaveCellsWithinTheirTileDisplaceNobody) {
+  constexpr LatLon town{2.5, 10.195};
+  std::array<LatLon, 7> ports{};
+  for (int index = 0; index < 7; ++index) ports[index] = {2.388, 10 + 0.065 * index};
+  std::string toml;
+  for (const LatLon& port : ports) {
+    ASSERT_EQ(get_tile(to_position(port)), get_tile(to_position(town)));
+    toml += fmt::format("[[ground_cells]]\nlat_deg = {}\nlon_deg = {}\nradius_km = 2\n",
+                        port.lat_deg, port.lon_deg);
+  }
+  RankCluster cluster(toml);
+  Users movers;
+  for (const LatLon& port : ports)
+    std::ranges::copy(cluster.admit_group(port, 45), std::back_inserter(movers));
+  const Users residents = cluster.admit_group(town, 20);
+  cluster.move_users(movers, town, 8s);
+  const auto is_suspended = [&](std::uint32_t user) {
+    return cluster.get_terminal(user).state() == "suspended";
+  };
+  EXPECT_GT(std::ranges::count_if(movers, is_suspended), 0);
+  EXPECT_EQ(std::ranges::count_if(residents, is_suspended), 0);
+}
+
 TEST(ArrivalRank, CustomerThatEntersACellWithinItsTileDisplacesNobody) {
   constexpr LatLon centre{30.05, 10};
   constexpr LatLon outside{30.038, 10};

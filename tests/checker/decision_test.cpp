@@ -69,6 +69,45 @@ TEST_F(DecisionTest, OnlyAHigherMinimumLowersTheRankOfAFixedUser) {
   EXPECT_EQ(count_violations(), Counts{});
 }
 
+class CellExitTest : public DecisionTest {
+ protected:
+  /// The rank of user 0 falls at 10 s.
+  CellExitTest() {
+    for (GroundCell& cell : scenario.ground_cells) cell.radius_km = 0.1;
+    admit_user(0, min_rate_bps);
+    admissions.back().admission_epoch = 9;
+    add_event(0, 10'200ms, admitted);
+    admissions.back().admission_epoch = 100;
+  }
+
+  /// Puts user 0 at each latitude from the given epoch on, if it is external.
+  int count_lost_admissions(const std::map<Epoch, double>& latitudes_deg) {
+    RecordedRun run = record_run();
+    for (const auto& [epoch, lat_deg] : latitudes_deg) {
+      ExternalRecord record{.epoch = epoch, .terms = {min_rate_bps}};
+      set_position(record, {lat_deg, 5});
+      run.world.get_external_users().add_record(record);
+    }
+    const Verdict verdict =
+        check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
+    return nlohmann::json::parse(verdict.report_json)["violations"]["lost_admission"];
+  }
+};
+
+TEST_F(CellExitTest, OnlyAMoveOutOfACellLowersTheRankOfACustomer) {
+  scenario.populations[0].external = true;
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.002}}), 0);
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.0001}}), 1);
+  add_fade(10s, 30s, {.blocked = true});
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {20, 45.0001}}), 1);
+}
+
+TEST_F(CellExitTest, VehicleKeepsItsRankWhenItLeavesACell) {
+  scenario.populations[0].kind = UserKind::ship;
+  scenario.populations[0].speed_kmh = 36;
+  EXPECT_EQ(count_lost_admissions({}), 1);
+}
+
 TEST_F(DecisionTest, LedgerOfAProcessCountsIfItLedAtTheEnd) {
   summary.simulated = false;
   ledger.push_back({.user = UserId{0}, .in_ledger = true});

@@ -49,7 +49,7 @@ def test_moved_customer_can_raise_its_minimum(program, tmp_path):
         refusal = get_terminal(client, user)["change_refusal"]
         assert refusal is None, f"change_refusal is {refusal}"
         (state,) = client.list_terminals()
-        assert state.terms.min_rate_bps == 200_000
+        assert state.min_rate_bps == 200_000
 
 
 def test_move_out_of_the_second_cell_is_unprotected(program, tmp_path):

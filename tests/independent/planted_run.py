@@ -40,6 +40,7 @@ class PlantedRun:
         ]
         self.demand = [dict(time_ms=0, user=BEST_EFFORT_USER, demand_bps=1000)]
         self.parameters = Parameters(END_EPOCH / 10)
+        self.external = [dict(time_ms=0, user=NEW_USER, lat_deg=0, lon_deg=0)]
         self.floors = []
         self.add_floor(MINIMUM_USER, 2, 4000)
         self.add_plan(0, term=2)
@@ -141,7 +142,7 @@ class PlantedRun:
         batches = [(range(3), make_table(self.coverage))]
         interference = make_table(self.tiles)[:0]
         tables = map(make_table, (*tables, self.demand, self.tiles, self.floors))
-        history = History(*tables, interference)
+        history = History(*tables, interference, make_table(self.external))
         return check_history(history, batches, self.parameters, job_count=2)
 
     def assert_counters(self, *counters, is_broken=True, exemption=None):

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .tables import EPOCH_MS, get_epoch
+from .tables import EPOCH_MS, get_epoch, iterate_rows
 from .terms import select_acknowledgements, select_changes
 
 EPOCH_BITS = 32
@@ -12,7 +12,18 @@ RANK_DELAY_EPOCHS = 2
 MOVE_LEAD_EPOCHS = 20
 
 
-def find_unjustified_ranks(timeline, cells):
+def list_commanded_moves(external):
+    """Returns the set of (user, epoch) in which an external terminal changed its position."""
+    moves, positions = set(), {}
+    rows = external.sort_values("time_ms", kind="stable")
+    for user, time_ms, *position in iterate_rows(rows, "user", "time_ms", "lat_deg", "lon_deg"):
+        if positions.get(user, position) != position:
+            moves.add((user, get_epoch(time_ms)))
+        positions[user] = position
+    return moves
+
+
+def find_unjustified_ranks(timeline, cells, commanded_moves):
     """Yields (start epoch, end epoch, None) if a rank falls without a release, increase or move.
 
     A leader's change has the reason `no_capacity`, and can follow the move at any time. A
@@ -22,6 +33,9 @@ def find_unjustified_ranks(timeline, cells):
     ends = {(row.access_node, row.end_ms) for row in cell_rows}
     entries = [row for row in cell_rows if (row.access_node, row.start_ms) not in ends]
     move_epochs = [get_epoch(row.start_ms) for row in timeline.tiles + entries if row.start_ms > 0]
+    starts = {(row.access_node, row.start_ms) for row in cell_rows}
+    exit_epochs = (get_epoch(end_ms) for _, end_ms in ends - starts)
+    move_epochs += [epoch for epoch in exit_epochs if (timeline.user, epoch) in commanded_moves]
     move_epochs.append(timeline.epoch_count)  # No table has the moves after the run.
     rank_epoch, min_rate_bps = None, 0
     for row in timeline.admissions:

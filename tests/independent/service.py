@@ -9,7 +9,7 @@ from .deadlines import DeadlineChecker
 from .displacements import DisplacementChecker
 from .floors import HiddenFloors
 from .parallel import map_in_processes
-from .ranks import find_unjustified_ranks
+from .ranks import find_unjustified_ranks, list_commanded_moves
 from .tables import EPOCH_MS, get_next_epoch
 from .timeline import Timeline, group_by_user, select_users
 
@@ -45,6 +45,7 @@ class ServiceChecker:
         floors = HiddenFloors(history, loads, parameters)
         self.displacements = DisplacementChecker(network, loads, floors, parameters)
         self.cells = set(history.access_nodes.access_node[history.access_nodes.kind == "cell"])
+        self.commanded_moves = list_commanded_moves(history.external)
         self.findings = Findings()
 
     def check_users(self, users, coverage, job_count):
@@ -73,7 +74,7 @@ class ServiceChecker:
         results = self.deadlines.check_deadlines(timeline, drops) | {
             "displaced_minimum": self.displacements.find_displacements(timeline),
             "overcommit": self.displacements.find_overcommits(timeline),
-            "invalid_answer": find_unjustified_ranks(timeline, self.cells),
+            "invalid_answer": find_unjustified_ranks(timeline, self.cells, self.commanded_moves),
         }
         for counter, rows in results.items():
             violations = findings.violations[counter]

@@ -41,6 +41,7 @@ class History:
     tiles: pd.DataFrame
     floors: pd.DataFrame
     interference: pd.DataFrame
+    external: pd.DataFrame
 
     def select_partition(self, column, index, count):
         """Keeps the rows whose `column` is `index` modulo `count`, and the tables without it."""

@@ -244,6 +244,16 @@ def test_terminal_lowers_its_rank_only_within_two_seconds_of_a_move(run, excess,
         run.admissions.pop()
 
 
+@pytest.mark.parametrize("move_ms", [5000, 1000, None])
+def test_customer_lowers_its_rank_only_if_a_move_ends_its_cell_coverage(run, move_ms):
+    run.coverage[CELL]["end_ms"] = 5000
+    if move_ms:
+        run.external += [dict(time_ms=time_ms, user=MINIMUM_USER, lat_deg=lat_deg, lon_deg=0)
+                         for time_ms, lat_deg in ((0, 0), (move_ms, 0.1))]
+    run.lower_rank(MINIMUM_USER, 5000)
+    run.assert_counters("invalid_answer", is_broken=move_ms != 5000)
+
+
 def test_overcommit_by_a_late_first_grant(run):
     revoke_minimum(run, 1)
     run.coverage = [row for row in run.coverage if not row["access_node"] or row["user"] < NEW_USER]

@@ -10,7 +10,22 @@ constexpr Epoch move_lead_epochs = 2 * epochs_per_second;
 /// A leader reviews a move within this time with a path to it.
 constexpr Epoch review_epochs = answer_timeout / epoch_duration;
 
-/// Returns the epochs in which the user entered a tile or a cell, or can have done so unobserved.
+/// Appends the epochs in which a move took the user out of a cell.
+void append_exit_epochs(const RunContext& context, const VehiclePath& path,
+                        std::vector<Epoch>& epochs) {
+  for (Epoch epoch = context.epochs.start + 1; epoch < context.epochs.end; ++epoch) {
+    const Vec3& origin = path.get_position(epoch - 1);
+    const Vec3& destination = path.get_position(epoch);
+    const auto is_left = [&](const GroundCell& cell) {
+      return cell.covers_point(origin) && !cell.covers_point(destination);
+    };
+    if (get_length(destination - origin) > 0 && std::ranges::any_of(context.network.cells, is_left))
+      epochs.push_back(epoch);
+  }
+}
+
+/// Returns the epochs in which the user entered a tile or a cell, or can have done so unobserved,
+/// and those in which a customer left a cell.
 std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
   const RunContext& context = user.context;
   std::vector<Epoch> epochs;
@@ -25,6 +40,7 @@ std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
     for (const EpochSpan covered : user.channel.get_supported_epochs({node, 0}, 0, context.epochs))
       epochs.push_back(covered.start);
   }
+  if (context.world.is_external(user.id)) append_exit_epochs(context, path, epochs);
   // A restarted host does not know when its vehicles entered their tiles.
   const NodeAddress host = to_address(context.network.get_terminal_host(user.id));
   for (const TimeSpan dead : context.connectivity.get_fault_times(host, "kill"))
