@@ -14,6 +14,7 @@
 #include "controller/location_recorder.hpp"
 #include "controller/newcomer_queue.hpp"
 #include "controller/proposal_queue.hpp"
+#include "controller/protection_sweeper.hpp"
 #include "controller/rank_reviewer.hpp"
 #include "scheduler/planner.hpp"
 
@@ -131,6 +132,7 @@ class AdmissionService {
   TransferService& transfers_;
   Random random_;
   RankReviewer ranks_{environment_, loads_, proposals_};
+  ProtectionSweeper protection_{environment_, planner_, loads_, ranks_};
   ChangeService changes_{environment_, planner_, loads_, proposals_};
   LocationRecorder locations_{environment_, planner_, loads_, proposals_, transfers_, ranks_};
   Epoch epoch_ = 0;

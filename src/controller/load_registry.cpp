@@ -109,7 +109,10 @@ void LoadRegistry::remove_user(UserId user) {
 
 void LoadRegistry::reassign_cells(const Ledger& ledger, const scheduler::Planner& planner,
                                   Epoch epoch, const LoadLimits& limits) {
-  if (cells_.set_epoch(epoch) && loads_.size() > 0) users_to_reassign_ = ledger.list_users();
+  if (cells_.set_epoch(epoch) && loads_.size() > 0) {
+    users_to_reassign_ = ledger.list_users();
+    ++cell_revision_;
+  }
   for (int count = 0; count < limits.reassigned_users_per_epoch && !users_to_reassign_.empty();
        ++count) {
     const scheduler::UserState* const user = planner.find_user(users_to_reassign_.back());

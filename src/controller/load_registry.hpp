@@ -35,6 +35,8 @@ class LoadRegistry {
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
   void reassign_cells(const Ledger& ledger, const scheduler::Planner& planner, Epoch epoch,
                       const LoadLimits& limits);
+  /// Counts the changes of the usable cells while the region had loads.
+  std::uint64_t get_cell_revision() const { return cell_revision_; }
   bool has_cells(TileId tile) { return !cells_.find_cells(tile).empty(); }
   bool have_same_cells(const TerminalReport& first, const TerminalReport& second);
 
@@ -58,6 +60,7 @@ class LoadRegistry {
   forecast::CellLocator cells_;
   UserTable<AdmissionLoad> loads_;
   std::vector<UserId> users_to_reassign_;
+  std::uint64_t cell_revision_ = 0;
   std::vector<std::uint32_t> populated_groups_;
   std::bitset<tile_count / tiles_per_group> is_group_populated_;
 };

@@ -44,6 +44,14 @@ void RankReviewer::handle_report(const TerminalReport& report, Epoch epoch) {
     queue_review(report);
 }
 
+void RankReviewer::queue_protection_review(const scheduler::UserState& user) {
+  if (contains(user.id)) return;
+  TerminalReport report = make_location_report(user);
+  report.tile = loads_.find_tile(user.id).value_or(user.tile);
+  report.move_epoch = 1;  // It states no move.
+  queue_review(report);
+}
+
 void RankReviewer::queue_review(const TerminalReport& report) {
   if (reports_.insert_or_assign(report.user, report).second) queue_.push_back(report.user);
 }

@@ -19,6 +19,8 @@ class RankReviewer {
   /// Queues a review if a minimum's latest report, which the forecast does not reflect yet, asks
   /// for a token for another tile, after a move that no leader has reviewed, or near a cell.
   void handle_report(const TerminalReport& report, Epoch epoch);
+  /// Queues a review that cannot lower the rank, unless the user has one.
+  void queue_protection_review(const scheduler::UserState& user);
   /// Queues the review that waited for the user's proposal, if there is one.
   void handle_commit(UserId user);
   bool contains(UserId user) const {

@@ -1,0 +1,74 @@
+"""Admitted minimums that one failure suspends, and requests that are refused although they fit."""
+
+import json
+import subprocess
+import time
+
+from expected_failure import assert_promise, mark_known_issue, require_precondition
+from region_cluster import start_regions
+from ring_cluster import create_users, list_users
+
+FULL_AREA = """
+shells = [{ satellites = 48, planes = 1, inclination_deg = 0 }]
+gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }]
+run = { duration_s = 215 }
+scheduler = { fade_margin_db = 0 }
+
+[[populations]]
+name = "town"
+count = 3000
+min_rate_kbps = 1000
+demand_kbps = 1
+arrival_s = [0, 0.5]
+area = { lat_deg = 0, lon_deg = 10, radius_km = 60 }
+"""
+KILL = '[[faults]]\nat_s = {}\naction = "kill"\ntarget = "busiest:town"\nduration_s = 4\n'
+SHIPS = """
+shells = [{ satellites = 1200, planes = 40, phasing = 1 }]
+gateways = [{ lat_deg = 0, lon_deg = 30 }]
+run = { start = 2024-11-18T12:00:00Z }
+
+[[populations]]
+name = "ships"
+count = 1200
+min_rate_kbps = 2000
+area = { lat_deg = -4, lon_deg = 30, radius_km = 20 }
+"""
+
+
+def run_scenario(program, directory, command, text, *options):
+    path = directory / "scenario.toml"
+    path.write_text(text)
+    result = subprocess.run([program, command, path, "--json", *options], capture_output=True)
+    assert result.returncode in (0, 1), result.stderr
+    return json.loads(result.stdout)
+
+
+@mark_known_issue("no minimum leaves a full beam to make room for one that has no other")
+def test_one_failure_suspends_nobody_in_a_full_area(program, tmp_path):
+    text = FULL_AREA + "".join(KILL.format(time_s) for time_s in range(13, 210, 15))
+    report = run_scenario(program, tmp_path, "simulate", text, "--output", tmp_path / "out")
+    lost_epochs = report["min_rate_user_epochs"]["lost_by_cause"]
+    assert_promise(not lost_epochs.get("suspended"), lost_epochs)
+
+
+@mark_known_issue("the forecast admits under 80% of what fits")
+def test_forecast_admits_most_of_the_optimum(program, tmp_path):
+    estimate = run_scenario(program, tmp_path, "capacity", SHIPS, "--population", "ships",
+                            "--optimum")
+    assert_promise(estimate["capacity"] >= 0.8 * estimate["optimum"]["same_distribution"],
+                   estimate)
+
+
+@mark_known_issue("apply retires satellites that admitted minimums need after a failure")
+def test_retirement_leaves_room_for_the_admitted_minimums(program, tmp_path):
+    with start_regions(program, tmp_path, (10,)) as (cluster, client):
+        users = create_users(client, 120, 70, min_rate_bps=5_000_000)
+        require_precondition(0 < len(users) < 120, f"expected a full area, admitted {len(users)}")
+        client.delete_terminals(list_users(client, "refused"))
+        selectors = [f"satellite:main.0.{index}" for index in range(0, 48, 4)]
+        cluster.run_command("apply", "--retire", *selectors)
+        client.delete_terminals(users)
+        time.sleep(3)
+        capacity = len(create_users(client, 120, 70, min_rate_bps=5_000_000))
+        assert_promise(capacity >= 0.9 * len(users), f"{len(users)} admitted, {capacity} fit")

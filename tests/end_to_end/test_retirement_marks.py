@@ -1,0 +1,25 @@
+"""Retiring an access node updates the protection of the minimums that are already admitted."""
+
+import pytest
+from process_cluster import wait_until
+from region_cluster import start_regions
+
+CELLS = "".join(f'[[ground_cells]]\nname = "cell{index}"\nlat_deg = {lat_deg}\nlon_deg = 10\n'
+                for index, lat_deg in enumerate((80, 80.01)))
+# One of every four satellites remains, which leaves gaps in the ring's coverage.
+SATELLITES = [f"satellite:main.0.{index}" for index in range(48) if index % 4]
+
+
+@pytest.mark.parametrize("lat_deg, selectors", [(80, ["cell:cell1"]), (0, SATELLITES)])
+def test_retirement_marks_minimums_as_unprotected(program, tmp_path, lat_deg, selectors):
+    with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
+        client.create_terminals(
+            [{"lat_deg": lat_deg, "lon_deg": 10, "admission": {"min_rate_bps": 100_000}}] * 100)
+        client.wait_for_answers(timeout_s=60)
+
+        def list_answers():
+            return [(state.admission, state.reason) for state in client.list_terminals()]
+
+        assert ("admitted", None) in list_answers()
+        cluster.run_command("apply", "--retire", *selectors)
+        wait_until(lambda: all(reason == "unprotected" for _, reason in list_answers()))
