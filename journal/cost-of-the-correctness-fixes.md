@@ -17,3 +17,7 @@ Only memory lies outside the old range, by 2 to 5%. The scenario has no customer
 
 In simulation, `convoy` admits 1,327 instead of 1,602 users since requests use only verified quota. The old count had 883 moving ships against an optimum of 868, which shows
 only a part of the difference to be wrong. `zone-flood` admits 99.1% of the old count, and `zanthe` the same.
+
+Were `convoy`'s additional admissions wrong? Over its first 40 s, both programs admit 719 in the town. Of the ships, 918e892 admits 771 and 88ec107 603.
+`skylease capacity` gives 593 in both, so the old leader exceeded its own rule, through quota that no survey had verified. But a linear program fits 781 at the ships'
+starting positions, so up to that count the admissions are not shown to be wrong. The forecast admits 76% of that optimum, which `known_issues/test_forecast_limits.py` records.
