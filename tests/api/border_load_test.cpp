@@ -191,12 +191,14 @@ TEST_F(BorderLoadTest, LeadersWithoutACommonAccessNodeAdmitNoMoreThanFits) {
   run_for(3s);
   const std::vector<std::uint32_t> users = request_on_both_sides(100);
   run_for(5s);
-  const int partitioned_count = count_admitted(users);
+  const auto is_postponed = [&](std::uint32_t user) {
+    return get_terminal(user).reason() == to_index(AdmissionReason::commit_timeout);
+  };
+  EXPECT_GT(std::ranges::count_if(users, is_postponed), 0);
   set_conditions(list_nodes(Role::controller), {});
   run_for(5s);
-  const int admitted_count = count_admitted(users);
-  EXPECT_LT(partitioned_count, admitted_count);
-  EXPECT_NEAR(admitted_count, compute_shared_capacity(), 2);
+  EXPECT_EQ(std::ranges::count_if(users, is_postponed), 0);
+  EXPECT_NEAR(count_admitted(users), compute_shared_capacity(), 2);
 }
 
 TEST_F(BorderLoadTest, ExclusionResumesAfterACut) {
