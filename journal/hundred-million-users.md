@@ -21,3 +21,6 @@ Those runs preceded the interference model. With its first version, `city` had e
 admitted none. `compute_penalties` had 40 and 63% of the controllers' samples. `add_avoidance_periods`, which compares all pairs of
 satellites in view, had another 21% in `city`. Both run without a time slice. Penalties for only the satellites that the planner
 samples would bound the first; that was not built.
+
+Measured alone, with one shell of 42,000 satellites, a tile's view takes 5 to 6 ms, and the constructor of a planner with 129 tiles 1.07 s. The election timeout is 290 ms.
+The leader's thread also computes views in the sweep of each epoch and for each new tile, so bounding the constructor would not suffice. `add_avoidance_periods` runs on the forecast's thread.
