@@ -8,7 +8,9 @@
 
 **Fix.** At three epochs, each set of beams is tested against the users that see no other beam, with one solution of the dual program. It uses no code of the forecast.
 
-**Not fixed.** The condition is only necessary, so an excess within the fade margin or at another instant of the orbit passes: 170 minimums at a border, where one region admits 85, did.
-Repeating the forecast would repeat its bugs. `test_check_finds_admissions_beyond_the_fade_margin` is an expected failure. The bypass that first showed this was already fixed, so it was not run again.
+The same test is repeated after a loss of `fade_margin_db`, with a tolerance of 5%: `test_check_finds_admissions_beyond_the_fade_margin`.
+
+**Not fixed.** The condition is only necessary, so an excess that shows only at another instant of the orbit passes.
+Repeating the forecast would repeat its bugs. The bypass that first showed this was already fixed, so it was not run again.
 
 **Tests.** `AdmittedLoadsTest`. Nine planted tests of suspensions admit more than their only cell carries, and now expect the counter too. 3,000 fresh small seeds had no such violation.

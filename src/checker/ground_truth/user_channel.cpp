@@ -62,6 +62,18 @@ std::vector<BeamQuality> UserChannel::list_clear_sky_beams(Epoch epoch) const {
   return beams;
 }
 
+std::vector<BeamQuality> UserChannel::list_attenuated_beams(Epoch epoch, double loss_db) const {
+  UserChannel attenuated = *this;
+  attenuated.shadowing_db_ += loss_db;
+  const std::vector<BeamQuality> remaining = attenuated.list_clear_sky_beams(epoch);
+  std::vector<BeamQuality> beams = list_clear_sky_beams(epoch);
+  for (auto& [beam, cqi] : beams) {
+    const auto entry = std::ranges::find(remaining, beam, &BeamQuality::beam);
+    cqi = entry == remaining.end() ? lowest_cqi : entry->cqi;
+  }
+  return beams;
+}
+
 EpochSet UserChannel::get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const {
   EpochSet supported;
   visit_coverage(beam.node, range, cqi, [&](BeamIndex index, EpochSpan epochs, Cqi true_cqi) {

@@ -67,6 +67,8 @@ class UserChannel {
   BeamMask get_covering_beams(AccessNodeId node, Epoch epoch) const;
   /// Returns the beams that would have signal in `epoch` without any fade or fault, ascending.
   std::vector<BeamQuality> list_clear_sky_beams(Epoch epoch) const;
+  /// Returns the same beams with their CQIs after a further `loss_db`, but at least `lowest_cqi`.
+  std::vector<BeamQuality> list_attenuated_beams(Epoch epoch, double loss_db) const;
   /// Returns the epochs of `range` in which `beam` covers the user and supports `cqi`.
   EpochSet get_supported_epochs(BeamId beam, Cqi cqi, EpochSpan range) const;
   /// Returns those of `epochs` in which `grant` has the SNR for `cqi`, but other grants deny it the

@@ -13,7 +13,15 @@ using Load = AdmittedLoads::Load;
 using LoadEntry = AdmittedLoads::Loads::value_type;
 
 constexpr int sample_count = 3;
-constexpr double rounding_tolerance = 1e-9;
+
+struct Limit {
+  double max_load_ratio = 1;
+  std::string_view condition;
+};
+
+constexpr Limit clear_sky_limit{1 + 1e-9, "in clear sky"};
+/// Admission control samples time, so it keeps the margin only to within a few percent.
+constexpr Limit margin_limit{1.05, "with the fade margin"};
 
 void add_load(const Load& load, Load& total) {
   total.protected_bps += load.protected_bps;
@@ -69,24 +77,26 @@ double compute_load_ratio(std::span<const BeamQuality> beams,
   return capacity_bps > 0 ? demand_bps / capacity_bps : 0;
 }
 
-void check_beams(Epoch epoch, const LoadEntry& reference, std::span<const LoadEntry* const> entries,
-                 ViolationLog& log) {
+std::optional<Violation> find_overload(Epoch epoch, const LoadEntry& reference,
+                                       std::span<const LoadEntry* const> entries,
+                                       const Limit& limit) {
   std::set<std::optional<AccessNodeId>> lost_nodes = {std::nullopt};
   for (const BeamQuality& quality : reference.first) lost_nodes.insert(quality.beam.node);
   for (const std::optional<AccessNodeId> lost_node : lost_nodes) {
     const double ratio = compute_load_ratio(reference.first, entries, lost_node);
-    if (ratio <= 1 + rounding_tolerance) continue;
-    return log.add_violation(
-        ViolationKind::overcommit,
-        {get_epoch_start(epoch), reference.second.last_user, lost_node,
-         fmt::format("the minimums that were admitted under the user's {} beams need at least "
-                     "{:.1f}% of their capacity in clear sky{}",
-                     reference.first.size(), 100 * ratio,
-                     lost_node ? ", if this access node fails" : "")});
+    if (ratio <= limit.max_load_ratio) continue;
+    return Violation{
+        get_epoch_start(epoch), reference.second.last_user, lost_node,
+        fmt::format("the minimums that were admitted under the user's {} beams need at least "
+                    "{:.1f}% of their capacity {}{}",
+                    reference.first.size(), 100 * ratio, limit.condition,
+                    lost_node ? ", if this access node fails" : "")};
   }
+  return std::nullopt;
 }
 
-void check_epoch(Epoch epoch, const AdmittedLoads::Loads& loads, ViolationLog& log) {
+std::vector<Violation> list_overloads(Epoch epoch, const AdmittedLoads::Loads& loads,
+                                      const Limit& limit) {
   std::map<BeamId, std::vector<const LoadEntry*>> entries_by_first_beam;
   std::map<BeamId, std::int64_t> rates_bps_by_first_beam;
   for (const LoadEntry& entry : loads) {
@@ -104,6 +114,7 @@ void check_epoch(Epoch epoch, const AdmittedLoads::Loads& loads, ViolationLog& l
     const LoadEntry*& largest = largest_entries[std::move(beams)];
     if (!largest || largest->second.total_bps < entry.second.total_bps) largest = &entry;
   }
+  std::vector<Violation> overloads;
   for (const auto& [beams, reference] : largest_entries) {
     std::vector<const LoadEntry*> confined;
     for (const BeamId beam : beams) {
@@ -112,8 +123,15 @@ void check_epoch(Epoch epoch, const AdmittedLoads::Loads& loads, ViolationLog& l
           confined.push_back(entry);
       }
     }
-    check_beams(epoch, *reference, confined, log);
+    if (auto overload = find_overload(epoch, *reference, confined, limit))
+      overloads.push_back(std::move(*overload));
   }
+  return overloads;
+}
+
+void move_loads(AdmittedLoads::Loads& loads, AdmittedLoads::Loads& total) {
+  total.merge(loads);
+  for (const auto& [beams, load] : loads) add_load(load, total[beams]);
 }
 
 }  // namespace
@@ -127,20 +145,28 @@ void AdmittedLoads::add_user(const UserTimeline& user) {
     const std::vector<BeamQuality> beams = user.channel.list_clear_sky_beams(epoch);
     if (beams.empty()) continue;
     const std::int64_t rate_bps = user.get_min_rate_bps(epoch);
-    add_load({is_protected(user) ? rate_bps : 0, rate_bps, user.id}, loads_by_epoch_[epoch][beams]);
+    const Load load{is_protected(user) ? rate_bps : 0, rate_bps, user.id};
+    const double margin_db = user.context.scenario.tunables.fade_margin_db;
+    Sample& sample = samples_[epoch];
+    add_load(load, sample.clear_sky[beams]);
+    add_load(load, sample.with_margin[user.channel.list_attenuated_beams(epoch, margin_db)]);
   }
 }
 
 void AdmittedLoads::merge_loads(AdmittedLoads&& other) {
-  for (auto& [epoch, loads] : other.loads_by_epoch_) {
-    Loads& total = loads_by_epoch_[epoch];
-    total.merge(loads);
-    for (const auto& [beams, load] : loads) add_load(load, total[beams]);
+  for (auto& [epoch, sample] : other.samples_) {
+    move_loads(sample.clear_sky, samples_[epoch].clear_sky);
+    move_loads(sample.with_margin, samples_[epoch].with_margin);
   }
 }
 
 void AdmittedLoads::check_capacity(ViolationLog& log) const {
-  for (const auto& [epoch, loads] : loads_by_epoch_) check_epoch(epoch, loads, log);
+  for (const auto& [epoch, sample] : samples_) {
+    std::vector<Violation> overloads = list_overloads(epoch, sample.clear_sky, clear_sky_limit);
+    if (overloads.empty()) overloads = list_overloads(epoch, sample.with_margin, margin_limit);
+    for (Violation& overload : overloads)
+      log.add_violation(ViolationKind::overcommit, std::move(overload));
+  }
 }
 
 }  // namespace skylease::checker

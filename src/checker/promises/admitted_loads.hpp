@@ -24,7 +24,12 @@ class AdmittedLoads {
   void check_capacity(ViolationLog& log) const;
 
  private:
-  std::map<Epoch, Loads> loads_by_epoch_;
+  struct Sample {
+    Loads clear_sky;
+    Loads with_margin;  ///< After a loss of `fade_margin_db`.
+  };
+
+  std::map<Epoch, Sample> samples_;
 };
 
 }  // namespace skylease::checker

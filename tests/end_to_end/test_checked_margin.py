@@ -1,10 +1,8 @@
-"""`check` tests only whether the admitted minimums fit in clear sky at sampled epochs."""
+"""`check` tests whether the admitted minimums fit with the scenario's fade margin."""
 
 import json
 import shutil
 import subprocess
-
-from expected_failure import assert_promise, mark_known_issue
 
 SCENARIO = """
 shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
@@ -21,7 +19,6 @@ area = { lat_deg = 0, lon_deg = 9, radius_km = 1 }
 """
 
 
-@mark_known_issue("check passes admissions that leave no fade margin")
 def test_check_finds_admissions_beyond_the_fade_margin(program, tmp_path):
     counts = {}
     for margin_db in (0, 8):
@@ -29,7 +26,10 @@ def test_check_finds_admissions_beyond_the_fade_margin(program, tmp_path):
         path.write_text(f"{SCENARIO}fade_margin_db = {margin_db}\n")
         result = subprocess.run([program, "simulate", path, "--output", tmp_path / str(margin_db),
                                  "--json"], capture_output=True)
-        counts[margin_db] = json.loads(result.stdout)["admissions"]["admitted"]
+        report = json.loads(result.stdout)
+        assert report["violations"]["overcommit"] == 0
+        counts[margin_db] = report["admissions"]["admitted"]
     assert counts[0] > 1.5 * counts[8]
     shutil.copy(tmp_path / "8/scenario.bin", tmp_path / "0")
-    assert_promise(subprocess.run([program, "check", tmp_path / "0"]).returncode == 1, counts)
+    result = subprocess.run([program, "check", tmp_path / "0"], capture_output=True, text=True)
+    assert result.returncode == 1 and "capacity with the fade margin" in result.stdout, counts
