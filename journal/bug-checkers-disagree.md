@@ -34,7 +34,7 @@ Both made it count a violation where the promises hold. Their corrections count 
 
 `no-fault` 3200032 and `several` 3200044 no longer differed, so they could not be traced.
 
-Fresh seeds showed two more.
+Fresh seeds showed two more. These corrections count less too, and a model reviewer accepted all four.
 
 | Seeds | Trace | Correction | Test |
 |---|---|---|---|

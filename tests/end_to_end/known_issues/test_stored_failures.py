@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from expected_failure import assert_promise, mark_known_issue
+from process_cluster import SAFETY_COUNTERS
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
@@ -24,7 +25,9 @@ def assert_search_passes(program, *arguments):
     result = subprocess.run([program.with_name("fault_search"), *map(str, arguments)],
                             capture_output=True, text=True)
     assert result.returncode in (0, 1), result.stderr
-    assert not re.search(r"(exception|signal)=\d", result.stdout), result.stdout
+    # Some stored failures are an `overcommit`.
+    unexpected = "|".join({"exception", "signal", *SAFETY_COUNTERS} - {"overcommit"})
+    assert not re.search(rf"({unexpected})=\d", result.stdout), result.stdout
     assert_promise(result.returncode == 0, result.stdout)
 
 
