@@ -40,3 +40,10 @@ Fresh seeds showed two more. These corrections count less too, and a model revie
 |---|---|---|---|
 | `several` 5200003, 5200018 | A host was killed within 2 s of a drop. Its idle users had no visible link left, but were owed a grant after the restart | A loss of all coverage after the drop counts like one at the drop | `test_idle_user_that_loses_its_alternative_after_a_drop_needs_no_grant` |
 | `several` 5200011 | It let a restarted replica vote after 2 s, although no quorum could bring it up to date | The 2 s run only beside a quorum. All replicas together are one too, which excuses less | `test_restarted_replica_votes_only_after_two_seconds_beside_a_quorum` |
+
+Three of 201 fresh seeds had no quorum for a reason that it did not model. Each has several failures at once.
+
+| Seeds | Trace | Correction | Test |
+|---|---|---|---|
+| `several` 5200043 | Every gateway was cut from every controller | One replica must reach a gateway | `test_quorum_needs_one_replica_that_reaches_a_gateway` |
+| `several` 5200010, 5200049 | The leader died, and every disk took over 2 s per sync | `export faults` has `sync_ms`. Such a replica counts as failed | `test_quorum_needs_disks_that_sync_within_two_seconds` |

@@ -10,6 +10,8 @@ from .tables import get_epoch, get_next_epoch, iterate_rows
 
 ISOLATING_ACTIONS = ["kill", "pause", "cut", "hold"]
 REPLICA_RECOVERY_EPOCHS = 20
+# One such sync outlasts the deadline of any commit.
+FAILED_SYNC_MS = 2000
 
 
 def get_fault_epochs(fault):
@@ -27,7 +29,7 @@ def list_peers(fault):
 
 
 def list_gateway_failures(faults, node_name):
-    """Returns the faults between access node `node_name` and a gateway, named after the gateway."""
+    """Returns the faults between the node `node_name` and a gateway, named after the gateway."""
     failures = []
     for fault in faults:
         peers = list_peers(fault)
@@ -66,6 +68,7 @@ class Network:
         self.controller_cuts = defaultdict(list)  # By access node.
         self.running_epochs = defaultdict(self.make_mask)  # It runs and reaches a gateway.
         self.node_faults = defaultdict(list)  # Those that make the access node unusable.
+        self.gateway_epochs = defaultdict(self.make_mask)  # By name: the replica reaches a gateway.
         if gateway_count:
             self.add_gateway_outages(history.faults, indexes, gateway_count)
         self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica works.
@@ -75,6 +78,10 @@ class Network:
             if fault.node.startswith("controller:"):
                 if fault.action in ISOLATING_ACTIONS + ["full_disk"]:
                     self.replica_epochs[fault.node][get_fault_epochs(fault)] = False
+                if fault.sync_ms >= FAILED_SYNC_MS:
+                    # A sync that starts just before the fault ends is still slow.
+                    epochs = get_fault_epochs(fault._replace(end_ms=fault.end_ms + fault.sync_ms))
+                    self.replica_epochs[fault.node][epochs] = False
                 if fault.action == "kill":
                     self.alive_epochs[fault.node][get_fault_epochs(fault)] = False
             elif node is not None and keeps_gateways(fault, gateway_count):
@@ -98,6 +105,10 @@ class Network:
         for name, node in indexes.items():
             for outage in find_gateway_outages(list_gateway_failures(faults, name), gateway_count):
                 self.add_node_fault(node, outage)
+        peers = {peer for fault in faults for peer in list_peers(fault) or []}
+        for name in filter(lambda peer: peer.startswith("controller:"), peers):
+            for outage in find_gateway_outages(list_gateway_failures(faults, name), gateway_count):
+                self.gateway_epochs[name][get_fault_epochs(outage)] = False
 
     def make_mask(self):
         return np.ones(self.epoch_count, bool)
@@ -125,7 +136,8 @@ class Network:
         is_working = np.array([self.replica_epochs[name] for name in names])
         for cut in self.controller_cuts.get(node, []):
             is_working[np.isin(names, list_peers(cut)), get_fault_epochs(cut)] = False
-        return has_quorum(is_working, is_working & self.get_voting_epochs(region))
+        has_gateway = np.any(is_working & [self.gateway_epochs[name] for name in names], axis=0)
+        return has_gateway & has_quorum(is_working, is_working & self.get_voting_epochs(region))
 
     def get_path_epochs(self, region, node):
         """Returns when `node` runs and has a path to the quorum of `region`."""

@@ -81,10 +81,10 @@ class PlantedRun:
         row = dict(time_ms=time_ms, access_node=0, region=region, term=term, result=result)
         self.plans.append(row)
 
-    def add_fault(self, node, start_ms, end_ms=None, action="kill", peers=""):
+    def add_fault(self, node, start_ms, end_ms=None, action="kill", peers="", sync_ms=0):
         region = 0 if node.startswith("controller") else None
         row = dict(start_ms=start_ms, end_ms=end_ms, action=action, node=node, region=region)
-        self.faults.append(row | dict(peers=peers))
+        self.faults.append(row | dict(peers=peers, sync_ms=sync_ms))
 
     def displace_minimum(self, epoch_count, **values):
         self.minimum_grant["end_epoch"] = 50

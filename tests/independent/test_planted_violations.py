@@ -260,6 +260,23 @@ def test_restarted_replica_votes_only_after_two_seconds_beside_a_quorum(run, exc
     run.assert_counters("unadopted_claim", is_broken=excess)
 
 
+def test_quorum_needs_one_replica_that_reaches_a_gateway(run, excess):
+    run.parameters.gateway_count = 2
+    peers = ";".join(f"controller:0.{rank}" for rank in range(5 - excess))
+    for gateway in "gateway:a", "gateway:b":
+        run.add_fault(gateway, 4000, None, "cut", peers)
+    run.add_grant(BEST_EFFORT_USER, 50, access_node=1, origin="restore")
+    run.assert_counters("unadopted_claim", is_broken=excess)
+
+
+@pytest.mark.parametrize("sync_ms, replica_count", [(2000, 3), (1999, 5), (2000, 2)])
+def test_quorum_needs_disks_that_sync_within_two_seconds(run, sync_ms, replica_count):
+    for rank in range(replica_count):
+        run.add_fault(f"controller:0.{rank}", 4000, None, "slow_disk", sync_ms=sync_ms)
+    run.add_grant(BEST_EFFORT_USER, 50, access_node=1, origin="restore")
+    run.assert_counters("unadopted_claim", is_broken=replica_count != 3)
+
+
 def plant_return_in_shortage(run, unit_count, end_epoch):
     interrupt_coverage(run, 4)
     standby_coverage = run.coverage[4 * BEST_EFFORT_USER + 1]

@@ -259,7 +259,7 @@ void export_faults(const ExportJob& job) {
     std::ranges::transform(fault.peers, peer_names.begin(),
                            std::bind_front(get_node_name, std::cref(latest.network)));
     csv.add_row(fault.start, fault.end, fault.action, fault.node_name, fault.region,
-                fmt::to_string(fmt::join(peer_names, ";")));
+                fmt::to_string(fmt::join(peer_names, ";")), fault.sync_duration);
   }
   job.write_text(csv.get_text());
 }
@@ -377,7 +377,7 @@ constexpr Table tables[] = {
     {"epochs",
      "region,epoch,term,user_count,changed_count,compute_us,missed,deferred_count,settling_epochs",
      export_records<EpochRecord>},
-    {"faults", "start_ms,end_ms,action,node,region,peers", export_faults},
+    {"faults", "start_ms,end_ms,action,node,region,peers,sync_ms", export_faults},
     {"coverage", "user,access_node,beam,start_ms,end_ms,unit_rate_bps",
      export_windows<export_coverage>},
     {"interference", "user,access_node,beam,first_unit,version,start_epoch,end_epoch",
