@@ -46,4 +46,4 @@ Three of 201 fresh seeds had no quorum for a reason that it did not model. Each 
 | Seeds | Trace | Correction | Test |
 |---|---|---|---|
 | `several` 5200043 | Every gateway was cut from every controller | One replica must reach a gateway | `test_quorum_needs_one_replica_that_reaches_a_gateway` |
-| `several` 5200010, 5200049 | The leader died, and every disk took over 2 s per sync | `export faults` has `sync_ms`. Such a replica counts as failed | `test_quorum_needs_disks_that_sync_within_two_seconds` |
+| `several` 5200010, 5200049 | The leader died, and every disk took over 2 s per sync | `export faults` has `sync_ms`. For `unadopted_claim` only, such a replica counts as failed | `test_adoption_needs_disks_that_sync_within_two_seconds`, `test_slow_disks_excuse_no_late_answer` |

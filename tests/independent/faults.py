@@ -72,6 +72,7 @@ class Network:
         if gateway_count:
             self.add_gateway_outages(history.faults, indexes, gateway_count)
         self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica works.
+        self.sync_epochs = defaultdict(self.make_mask)  # By name: its disk is not too slow.
         self.alive_epochs = defaultdict(self.make_mask)  # By name: the replica is not killed.
         for fault in history.faults.itertuples():
             node = indexes.get(fault.node)
@@ -81,7 +82,7 @@ class Network:
                 if fault.sync_ms >= FAILED_SYNC_MS:
                     # A sync that starts just before the fault ends is still slow.
                     epochs = get_fault_epochs(fault._replace(end_ms=fault.end_ms + fault.sync_ms))
-                    self.replica_epochs[fault.node][epochs] = False
+                    self.sync_epochs[fault.node][epochs] = False
                 if fault.action == "kill":
                     self.alive_epochs[fault.node][get_fault_epochs(fault)] = False
             elif node is not None and keeps_gateways(fault, gateway_count):
@@ -142,6 +143,12 @@ class Network:
     def get_path_epochs(self, region, node):
         """Returns when `node` runs and has a path to the quorum of `region`."""
         return self.running_epochs[node] & self.get_quorum_epochs(region, node)
+
+    def get_commit_epochs(self, region, node):
+        """As `get_path_epochs`, but a majority of the replicas must work and sync in time."""
+        names = self.list_replica_names(region)
+        counts = sum(self.replica_epochs[name] & self.sync_epochs[name] for name in names)
+        return self.get_path_epochs(region, node) & (counts > self.replica_count // 2)
 
     def compute_term_epochs(self, region, node):
         """Returns when the current incarnation of `node` has accepted a term of `region`."""

@@ -8,11 +8,11 @@ from .tables import ANSWER_EPOCHS, EPOCH_MS, RESTORE_EPOCHS, find_long_runs, ite
 from .terms import select_events
 
 
-def select_overdue(intervals, network, max_epochs):
-    """Returns the rows with a path to the quorum for over `max_epochs` in a row."""
+def select_overdue(intervals, get_epochs, max_epochs):
+    """Returns the rows with over `max_epochs` in a row in the mask `get_epochs(region, node)`."""
     rows = iterate_rows(intervals, "region", "access_node", "start_epoch", "end_epoch")
     is_overdue = [
-        bool(find_long_runs(network.get_path_epochs(region, node)[max(start, 0):end], max_epochs))
+        bool(find_long_runs(get_epochs(region, node)[max(start, 0):end], max_epochs))
         for region, node, start, end in rows
     ]
     return intervals[np.array(is_overdue, bool)]
@@ -41,7 +41,7 @@ def find_leaked_leases(history, network):
         start_epoch=start_epochs.astype(int), end_epoch=end_epochs.astype(int)
     )
     rows = rows[rows.end_epoch - rows.start_epoch > ANSWER_EPOCHS]
-    return select_overdue(rows, network, ANSWER_EPOCHS).drop_duplicates(LINK)
+    return select_overdue(rows, network.get_path_epochs, ANSWER_EPOCHS).drop_duplicates(LINK)
 
 
 def find_unadopted_claims(history, network):
@@ -53,7 +53,7 @@ def find_unadopted_claims(history, network):
     groups = rows.groupby((~is_continuation).cumsum())
     claims = pd.concat([groups.first().drop(columns="end_epoch"), groups.end_epoch.max()], axis=1)
     claims = claims[claims.end_epoch - claims.start_epoch > RESTORE_EPOCHS]
-    return select_overdue(claims, network, RESTORE_EPOCHS)
+    return select_overdue(claims, network.get_commit_epochs, RESTORE_EPOCHS)
 
 
 def check_leases(history, network):

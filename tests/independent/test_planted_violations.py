@@ -270,11 +270,18 @@ def test_quorum_needs_one_replica_that_reaches_a_gateway(run, excess):
 
 
 @pytest.mark.parametrize("sync_ms, replica_count", [(2000, 3), (1999, 5), (2000, 2)])
-def test_quorum_needs_disks_that_sync_within_two_seconds(run, sync_ms, replica_count):
+def test_adoption_needs_disks_that_sync_within_two_seconds(run, sync_ms, replica_count):
     for rank in range(replica_count):
         run.add_fault(f"controller:0.{rank}", 4000, None, "slow_disk", sync_ms=sync_ms)
     run.add_grant(BEST_EFFORT_USER, 50, access_node=1, origin="restore")
     run.assert_counters("unadopted_claim", is_broken=replica_count != 3)
+
+
+def test_slow_disks_excuse_no_late_answer(run):
+    for rank in range(5):
+        run.add_fault(f"controller:0.{rank}", 1000, None, "slow_disk", sync_ms=9000)
+    run.add_event(NEW_USER, 3000, "request")
+    run.assert_counters("unanswered_request")
 
 
 def plant_return_in_shortage(run, unit_count, end_epoch):
