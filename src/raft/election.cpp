@@ -119,7 +119,7 @@ void Election::handle_timer(Time now) {
 }
 
 Time Election::get_next_timer(Time now) const {
-  if (!member_.find_own_slot()) return infinite_time;
+  if (!member_.find_own_slot()) return now < deadline_ ? deadline_ : infinite_time;
   const Time vote_time = get_vote_time();
   return std::min({pre_vote_ ? pre_vote_->next_request_time : vote_time - pre_vote_lead,
                    now < vote_time ? vote_time : infinite_time,

@@ -20,6 +20,10 @@ class Election {
   void handle_leader_contact(std::size_t leader_index, Time now);
   /// Call when the leader of the current term says that it has stepped down.
   void handle_step_down(std::size_t leader_index, Time now);
+  /// A replica without a slot never campaigns, so only this shows that its leader is silent.
+  bool has_timed_out_without_slot(Time now) const {
+    return !member_.find_own_slot() && now >= deadline_;
+  }
   void set_candidacy_delay(Duration delay) { candidacy_delay_ = delay; }
   void handle_request(std::size_t member_index, const wire::Message& message, Time now);
   void handle_response(std::size_t member_index, const MemberStatus& status,

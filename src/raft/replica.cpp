@@ -214,7 +214,8 @@ Term Replica::get_term() const { return state_->member.get_term(); }
 std::optional<std::size_t> Replica::get_leader() const {
   if (is_leader()) return state_->member.options.member_index;
   if (!state_->follower || state_->member.replaced ||
-      state_->election.is_campaigning(state_->last_event_time))
+      state_->election.is_campaigning(state_->last_event_time) ||
+      state_->election.has_timed_out_without_slot(state_->last_event_time))
     return std::nullopt;
   return state_->follower->get_leader_index();
 }

@@ -121,6 +121,18 @@ TEST(MembershipTest, DelayedVoteResponseWithALostMembershipReplacesNoMember) {
   EXPECT_TRUE(group.get_replica(2).is_member());
 }
 
+TEST(MembershipTest, ReplacementThatIsNoMemberYetForgetsADeadLeader) {
+  TestGroup group({.member_count = 3});
+  ASSERT_TRUE(group.run_until_converged());
+  const std::size_t replacement = group.replace_member(2);
+  ASSERT_TRUE(
+      group.run_until([&] { return group.get_replica(replacement).get_leader().has_value(); }, 5s));
+  for (std::size_t index = 0; index < 3; ++index) group.get_member(index).kill_process();
+  group.run_for(2s);
+  ASSERT_FALSE(group.get_replica(replacement).is_member());
+  EXPECT_EQ(group.get_replica(replacement).get_leader(), std::nullopt);
+}
+
 TEST(MembershipTest, ForcedRecoveryRestoresAMembershipThatAllDisksLost) {
   TestGroup group({.member_count = 3});
   for (std::size_t slot = 0; slot < 3; ++slot) group.replace_member(slot);
