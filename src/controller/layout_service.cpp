@@ -69,6 +69,10 @@ void LayoutService::request_replacements(Epoch epoch) const {
     if (!is_approved && !repeats_move) continue;
     environment_.replica.request_replacement({addition.slot, index}, environment_.get_time());
   }
+  // A machine that started with the removal has no key for this replica, and can run its successor.
+  if (environment_.replica.is_ready() &&
+      network.controllers[environment_.options.address.index].is_removed)
+    environment_.replica.resign_leadership(environment_.get_time());
   if (region.first_epoch == Region::inactive) environment_.replica.set_founding_membership(latest);
   replace_removed_members(network, region, environment_.replica, environment_.get_time());
 }

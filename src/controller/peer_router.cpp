@@ -30,8 +30,16 @@ const std::vector<ControllerId>& PeerRouter::get_replicas() const {
 }
 
 void PeerRouter::send_directly(std::size_t member_index, const wire::Message& message) const {
-  if (member_index < get_replicas().size())
-    environment_.send_to_controller(get_replicas()[member_index], message);
+  if (member_index >= get_replicas().size()) return;
+  const ControllerId member = get_replicas()[member_index];
+  const raft::Replica& replica = environment_.replica;
+  // A recovered group needs a member that the layout has removed, until it has repeated the move.
+  if (replica.is_voting() && replica.get_membership().contains(member_index)) {
+    environment_.context.send_message({environment_.options.address, to_address(member)},
+                                      message.SerializeAsString());
+  } else {
+    environment_.send_to_controller(member, message);
+  }
 }
 
 std::optional<std::size_t> PeerRouter::select_relay(std::size_t member_index) {

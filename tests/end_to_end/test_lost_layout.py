@@ -34,6 +34,18 @@ def test_layouts_converge_after_a_recovery_of_region_0(make_hosts):
     wait_for_equal_layouts(hosts, ["controller:0.0", "controller:0.2", "controller:0.3"])
 
 
+def test_returning_machine_with_a_lost_move_keeps_the_recovered_region_working(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    for name in ("edge", "b"):
+        hosts[name].run_command("down")
+    # Only c keeps the move, which removes a replica that the recovered group then relies on.
+    hosts["c"].run_command("move", "0.1", "--to", "c")
+    recover_empty_machines(hosts, "ab")
+    run_without_waiting(hosts["c"], "up", *hosts["c"].up_arguments)
+    wait_for_equal_layouts(hosts, ["controller:0.0", "controller:0.2", "controller:0.3"])
+
+
 def test_running_machine_discards_a_lost_split_and_its_replicas(make_hosts, tmp_path):
     hosts = make_hosts(time.time() + 8)
     start_hosts(hosts)

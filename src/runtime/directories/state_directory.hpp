@@ -53,6 +53,10 @@ class StateDirectory {
   void complete_restore() { state_.set_is_restored(false); }
   /// Exceeds every term before the last `restore`, or is 0.
   Term get_min_term() const { return state_.min_term(); }
+  /// Stored with the next `record_time`.
+  void record_recovery() { state_.set_has_recovered(true); }
+  /// Whether a `restore` or `recover` can have left a log that lacks a completed move.
+  bool may_have_lost_moves() const { return get_min_term() > 0 || state_.has_recovered(); }
 
   /// False until the first call of `record_start` in this directory.
   bool has_started() const { return state_.has_start_time_us(); }

@@ -155,11 +155,11 @@ void Service::check_remote_revisions() {
   }
 }
 
-/// After a restore, a running group can have elected a leader with a replica that another machine's
-/// layout has removed.
+/// After a restore or recovery, a running group can have elected a leader with a replica that
+/// another machine's layout has removed.
 bool Service::may_be_member(NodeAddress node) const {
   const bool has_started_nodes = control_ != nullptr;
-  return node.role == Role::controller && has_started_nodes && state_.get_min_term() > 0 &&
+  return node.role == Role::controller && has_started_nodes && state_.may_have_lost_moves() &&
          !replaced_replicas_.contains(node);
 }
 

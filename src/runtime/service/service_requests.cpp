@@ -229,6 +229,7 @@ void Service::recover_replicas(const Json& request, const Responder& respond) {
   if (!replicas.empty() && replicas.rbegin()->role != Role::controller) {
     throw InputError("only controllers can be recovered");
   }
+  state_.record_recovery();
   for (const NodeAddress node : replicas) supervisor_.send_command(node, command);
   request_gatherer_.gather_answers(
       {replicas.begin(), replicas.end()}, command_timeout, [respond, command](const Answers&) {
