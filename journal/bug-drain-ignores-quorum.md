@@ -12,3 +12,5 @@ had not caught up when `drain` of the second returned. Two of three logs were th
 **Cost.** `drain` of a follower times out while another replica of three is down, and names the quorum.
 
 **Test.** `test_drain_waits_while_the_quorum_needs_the_replica`.
+
+**Later.** `drain` skipped this check for a replica whose process was dead, so two of three could be drained: `test_drain_of_a_killed_replica_does_not_rely_on_drained_replicas`.

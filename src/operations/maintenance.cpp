@@ -38,10 +38,11 @@ std::optional<std::string> find_group_dependency(const ClusterClient& client, co
   return find_quorum_risk(client, replicas, RestartDisk::kept, drained_voters);
 }
 
-/// Returns what still depends on those of `nodes` that run.
+/// Returns what still depends on `nodes`.
 std::optional<std::string> find_dependency(const ClusterClient& client, const Nodes& nodes,
                                            DrainedVoters drained_voters) {
-  const Nodes running = filter_nodes(client.refresh_nodes(nodes), &NodeState::is_running);
+  const Nodes current = client.refresh_nodes(nodes);
+  const Nodes running = filter_nodes(current, &NodeState::is_running);
   for (const NodeState& node : filter_nodes(running, Role::access_node)) {
     if (!node.has_answered) return node.name + " does not answer";
     if (node.has_flag("links")) {
@@ -51,6 +52,13 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
   if (auto dependency =
           find_group_dependency(client, filter_nodes(running, Role::controller), drained_voters))
     return dependency;
+  // A replica that is down can return, and is then needed beside a drained one.
+  const Nodes stopped =
+      filter_nodes(filter_nodes(current, Role::controller), std::not_fn(&NodeState::is_running));
+  if (auto risk = stopped.empty()
+                      ? std::nullopt
+                      : find_quorum_risk(client, stopped, RestartDisk::kept, drained_voters))
+    return risk;
   return find_gateway_user(client, filter_nodes(running, Role::gateway));
 }
 

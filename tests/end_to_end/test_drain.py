@@ -38,6 +38,18 @@ def test_drain_does_not_rely_on_drained_replicas(program, tmp_path):
         cluster.run_command("restart", second)
 
 
+def test_drain_of_a_killed_replica_does_not_rely_on_drained_replicas(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        cluster.run_command("drain", "controller:0.1")
+        cluster.run_command("fault", "kill", "controller:0.2")
+        assert "would lose its quorum" in cluster.read_error(
+            "drain", "controller:0.2", "--timeout-s", 1, expected_status=3)
+        cluster.run_command("drain", "--undo", "controller:0.1")
+        cluster.run_command("drain", "controller:0.2")
+
+
 def test_restart_starts_a_hung_replica_while_another_is_down(program, tmp_path):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
         cluster.start_cluster()
