@@ -13,6 +13,7 @@
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/service/lost_layout.hpp"
+#include "runtime/service/network_transfer.hpp"
 #include "runtime/service/pending_start.hpp"
 #include "runtime/service/restored_logs.hpp"
 #include "runtime/system/daemon.hpp"
@@ -51,7 +52,7 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
                              const std::optional<HostSpec>& joining_host, Scenario& scenario) {
   Scenario updated = options.state->read_scenario();
   runtime::fetch_layout_changes(options, joining_host, updated);
-  if (updated.changes == scenario.changes &&
+  if (updated.revision == scenario.revision && updated.changes == scenario.changes &&
       get_customer_host_count(updated) == get_customer_host_count(scenario))
     return;
   const runtime::ClusterDirectory directory(options.output_directory);
@@ -70,8 +71,7 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
     // The launcher learns the changes again, and retries.
     return fmt::print(stderr, "warning: cannot store the other hosts' changes: {}\n", error.what());
   }
-  scenario.changes = std::move(updated.changes);
-  scenario.hosts = std::move(updated.hosts);
+  runtime::copy_changeable_parts(updated, scenario);
   scenario.populations = std::move(updated.populations);
 }
 

@@ -113,3 +113,16 @@ def test_up_accepts_a_file_with_a_skipped_record_after_apply_on_a_full_disk(make
     wait_until(lambda: "stored the network" in (edge.directory / "logs/launcher.log").read_text())
     edge.run_command("down")
     assert edge.start_cluster()["serving"]
+
+
+def test_machine_that_stops_before_it_can_store_an_apply_gets_it_from_another(make_hosts, tmp_path):
+    hosts = make_hosts(time.time() + 8)
+    edge = hosts["edge"]
+    start_hosts(hosts)
+    set_disk_full(edge.get_status()["launcher_pid"], True)
+    apply_on_all_hosts(hosts, "--add-satellites", "--elements",
+                       write_ring(tmp_path / "launch.csv", 0.02, SATELLITE_COUNT + 1))
+    edge.crash_launcher()
+    assert f"access-node-{SATELLITE_COUNT + 1}" in find_node_processes(edge.directory)
+    edge.wait_until_healthy()
+    assert edge.get_status()["host_differences"] == []

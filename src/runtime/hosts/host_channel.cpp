@@ -51,14 +51,17 @@ void HostChannel::set_keys(std::span<const Key> run_keys, wire::KeyStatus status
   own_key_status_ = std::move(status);
 }
 
-void HostChannel::broadcast_gossip(wire::LayoutGossip gossip) {
-  gossip.set_reply_ipv4_address(socket_.local_endpoint().address().to_v4().to_uint());
-  gossip.set_reply_port(socket_.local_endpoint().port());
-  wire::HostMessage message;
-  *message.mutable_layout() = std::move(gossip);
+void HostChannel::broadcast_gossip(const wire::LayoutGossip& gossip) {
   for (std::size_t index = 0; index < endpoints_.size(); ++index) {
-    if (index != own_index_) send_message(index, message);
+    if (index != own_index_) send_gossip_request(index, gossip);
   }
+}
+
+void HostChannel::send_gossip_request(std::size_t host_index, wire::LayoutGossip gossip) {
+  const asio::ip::udp::endpoint endpoint = socket_.local_endpoint();
+  gossip.set_reply_ipv4_address(endpoint.address().to_v4().to_uint());
+  gossip.set_reply_port(endpoint.port());
+  send_gossip(host_index, gossip);
 }
 
 void HostChannel::send_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {

@@ -45,7 +45,9 @@ class HostChannel {
   const PeerKeyStatus& get_key_status(std::size_t host_index) { return key_statuses_[host_index]; }
   void set_gossip_handler(GossipHandler handler) { gossip_handler_ = std::move(handler); }
   /// Sends `gossip` to all other hosts, and asks for their replies.
-  void broadcast_gossip(wire::LayoutGossip gossip);
+  void broadcast_gossip(const wire::LayoutGossip& gossip);
+  /// As `broadcast_gossip`, to one host.
+  void send_gossip_request(std::size_t host_index, wire::LayoutGossip gossip);
   /// Asks for no reply, and ignores an unknown `host_index`.
   void send_gossip(std::size_t host_index, const wire::LayoutGossip& gossip);
   void reply_to_gossip(const wire::LayoutGossip& request, const wire::LayoutGossip& reply);

@@ -9,6 +9,7 @@
 #include "runtime/launcher/machine_setup.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/service/lost_layout.hpp"
+#include "runtime/service/network_transfer.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/host_placement.hpp"
 
@@ -64,9 +65,9 @@ std::optional<std::string> describe_difference(const wire::LayoutGossip& own,
   }
   if (other.network_digest() != own.network_digest()) {
     return fmt::format(
-        "has another network (revision {}) than this one (revision {}); run the missing `apply`, "
-        "or "
-        "continue the wrong one from `skylease restore --replace-host`",
+        "has another network (revision {}) than this one (revision {}); run the missing `apply` "
+        "or restart the one with the lower revision, or else continue the wrong one from "
+        "`skylease restore --replace-host`",
         other.network_revision(), own.network_revision());
   }
   if (other.applied_count() != own.applied_count()) {
@@ -212,10 +213,8 @@ wire::LayoutGossip LayoutExchange::make_gossip() {
   const Scenario& scenario = deployment_.scenario;
   wire::LayoutGossip& gossip = own_gossip_;
   if (hosts_ && (!gossip.has_query() || gossip.network_revision() != scenario.revision)) {
-    gossip.set_network_digest(
-        compute_digest(serialize_scenario({.satellites = scenario.satellites,
-                                           .gateways = scenario.gateways,
-                                           .ground_cells = scenario.ground_cells})));
+    applied_parts_ = serialize_applied_parts(scenario);
+    gossip.set_network_digest(compute_digest(applied_parts_));
   }
   if (!gossip.has_query() || gossip.applied_count() != applied_count_) {
     std::string text;
@@ -293,6 +292,11 @@ void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
 }
 
 void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
+  if (gossip.has_network_chunk()) {
+    if (gossip.network_chunk().network_digest() == make_gossip().network_digest())
+      hosts_->reply_to_gossip(gossip, make_chunk_reply(gossip.network_chunk(), applied_parts_));
+    return;
+  }
   if (host_index != HostChannel::unknown_index) contacts_[host_index] = {clock_.get_time(), gossip};
   if (gossip.has_next_change()) learn_change(gossip.next_change());
   const wire::NumberedChange& shared = gossip.shared_change();
@@ -361,7 +365,19 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
   std::optional<std::size_t> cluster_count;
   std::uint32_t cluster_revision = 0;
   Term newest_term = get_last_term(scenario.changes);
-  channel.set_gossip_handler([&](std::size_t /*host_index*/, const wire::LayoutGossip& reply) {
+  std::optional<NetworkDownload> download;
+  std::set<std::size_t> failed_hosts;
+  channel.set_gossip_handler([&](std::size_t host_index, const wire::LayoutGossip& reply) {
+    if (reply.has_network_chunk()) {
+      if (download) download->add_chunk(reply.network_chunk());
+      return;
+    }
+    // A layout change can name a gateway that only the newer network has.
+    if (own_index && reply.network_revision() > scenario.revision &&
+        !failed_hosts.contains(host_index)) {
+      if (!download) download.emplace(host_index, reply);
+      return;
+    }
     cluster_count = reply.last_term() > newest_term ? 0 : cluster_count.value_or(0);
     cluster_revision = std::max(cluster_revision, reply.network_revision());
     if (reply.last_term() >= newest_term) {
@@ -375,7 +391,7 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
   // The others need not run when a machine that has joined starts again.
   const auto needs_join = [&] { return joining_host && !has_joined(scenario, *joining_host); };
 
-  const Time start = clock.get_time();
+  Time start = clock.get_time();
   while (clock.get_time() <
          start + (needs_join() || cluster_count ? join_timeout : fetch_timeout)) {
     const std::size_t count = scenario.changes.size();
@@ -411,6 +427,16 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
       channel.add_hosts(list_launcher_endpoints(scenario.hosts, base_port, is_other_host));
     channel.broadcast_gossip(gossip);
     run_until(io, poll_interval, [&] { return scenario.changes.size() != count; });
+    if (!download) continue;
+    if (download->update_scenario(io, channel, scenario)) {
+      print_line(fmt::format("adopted network revision {} of another host", scenario.revision));
+      network = make_network(scenario, make_world(scenario));
+    } else {
+      failed_hosts.insert(download->get_host_index());
+    }
+    download.reset();
+    cluster_count.reset();
+    start = clock.get_time();
   }
   if (!needs_join()) return;
   throw std::runtime_error(fmt::format(

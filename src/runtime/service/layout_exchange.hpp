@@ -80,6 +80,7 @@ class LayoutExchange {
   LayoutAnswers answers_;
   std::map<std::size_t, Contact> contacts_;  ///< By host index.
   wire::LayoutGossip own_gossip_;            ///< Caches the digests.
+  std::string applied_parts_;                ///< The input of its `network_digest`.
   RepeatingTimer timer_;
 };
 
@@ -87,9 +88,9 @@ class LayoutExchange {
 std::optional<std::string> append_numbered_change(const wire::NumberedChange& change,
                                                   Scenario& scenario, Network& network);
 
-/// Adds the changes and customer hosts that the other launchers have to `scenario`, before the
-/// nodes start, and removes the changes that theirs have replaced. With `joining_host`, it also
-/// makes the cluster add that host.
+/// Adds the network updates, changes and customer hosts that the other launchers have to
+/// `scenario`, before the nodes start, and removes the changes that theirs have replaced. With
+/// `joining_host`, it also makes the cluster add that host.
 void fetch_layout_changes(const LaunchOptions& options, const std::optional<HostSpec>& joining_host,
                           Scenario& scenario);
 

@@ -5,6 +5,7 @@
 
 #include "core/errors.hpp"
 #include "runtime/service/element_catalog.hpp"
+#include "runtime/service/network_transfer.hpp"
 #include "runtime/service/restored_logs.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/network_update.hpp"
@@ -15,15 +16,6 @@ namespace {
 /// By then, leaders have closed their sessions with a retired access node.
 constexpr Duration retirement_stop_delay = 5s;
 constexpr Duration postponed_update_lead = min_update_lead + 5s;
-
-void copy_changeable_parts(const Scenario& source, Scenario& target) {
-  target.revision = source.revision;
-  target.satellites = source.satellites;
-  target.ground_cells = source.ground_cells;
-  target.gateways = source.gateways;
-  target.changes = source.changes;
-  target.hosts = source.hosts;
-}
 
 }  // namespace
 
