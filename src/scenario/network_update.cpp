@@ -11,6 +11,7 @@
 #include "scenario/names.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/selector.hpp"
+#include "topology/avoidance.hpp"
 #include "topology/relay_paths.hpp"
 
 namespace skylease {
@@ -21,6 +22,13 @@ constexpr Duration superseded_orbit_retention = 1h;
 
 /// Files that round coordinates differently describe the same site.
 constexpr double min_move_km = 0.02;
+
+/// Two satellites that stay closer than this, as seen from below, make most tiles avoid both.
+constexpr double same_slot_angle_deg = 5;
+
+Epoch round_up_to_interval(Epoch epoch) {
+  return get_interval_start(epoch + avoidance_interval_epochs - 1);
+}
 
 std::vector<ElementRecord> read_usable_sets(const NetworkUpdate& update, UtcTime time,
                                             NetworkChanges& changes) {
@@ -95,8 +103,11 @@ class NodeList {
     if (const auto match = matched_indexes_.find(node.name); match != matched_indexes_.end()) {
       Node previous = nodes_[match->second];
       previous.lifetime.end_epoch = matches_.at(match->second);
-      node.revision = previous.revision;
-      if (node == previous) {
+      Node repeated = node;
+      repeated.revision = previous.revision;
+      if (previous.lifetime.first_epoch == round_up_to_interval(epoch_))
+        repeated.lifetime.first_epoch = previous.lifetime.first_epoch;
+      if (repeated == previous) {
         nodes_[match->second] = std::move(previous);
         return false;
       }
@@ -127,7 +138,12 @@ class ScenarioUpdater {
     update_satellites();
     if (!update_.cell_file.empty()) add_cells();
     if (!update_.gateway_file.empty()) update_gateways();
+    const std::vector<SlotReplacement> replacements = list_slot_replacements();
     delay_retirements();
+    for (const auto& [retired, added] : replacements)
+      added->first_epoch = round_up_to_interval(added->first_epoch);
+    delay_retirements();  // The other retirements also wait for the later additions.
+    for (const auto& [retired, added] : replacements) retired->end_epoch = added->first_epoch;
     if (std::ranges::none_of(scenario_.satellites, [](const Satellite& satellite) {
           return satellite.lifetime.end_epoch == Lifetime::unbounded;
         })) {
@@ -137,6 +153,43 @@ class ScenarioUpdater {
   }
 
  private:
+  /// A satellite that takes the orbital slot of another must share no avoidance interval with it.
+  struct SlotReplacement {
+    Lifetime* retired = nullptr;
+    Lifetime* added = nullptr;
+  };
+
+  /// Lists the pending replacements whose lifetimes would share an interval.
+  std::vector<SlotReplacement> list_slot_replacements() {
+    std::vector<SlotReplacement> replacements;
+    if (!network_.has_interference()) return replacements;
+    for (Satellite& added : scenario_.satellites) {
+      const Epoch first_epoch = added.lifetime.first_epoch;
+      if (first_epoch < epoch_ || added.lifetime.end_epoch != Lifetime::unbounded) continue;
+      for (Satellite& retired : scenario_.satellites) {
+        const Epoch end_epoch = retired.lifetime.end_epoch;
+        if (end_epoch >= epoch_ && end_epoch > first_epoch - avoidance_interval_epochs &&
+            end_epoch <= first_epoch + avoidance_interval_epochs &&
+            retired.lifetime.first_epoch < first_epoch && is_same_slot(retired, added))
+          replacements.push_back({&retired.lifetime, &added.lifetime});
+      }
+    }
+    return replacements;
+  }
+
+  bool is_same_slot(const Satellite& retired, const Satellite& added) const {
+    const Time start = get_epoch_start(round_up_to_interval(added.lifetime.first_epoch));
+    // Satellites of crossing planes are close at only one of these times.
+    return std::ranges::all_of(std::array{start, start + 1min}, [&](Time time) {
+      const auto first = propagate_orbit(retired.get_orbit(time), scenario_.run.start, time);
+      const auto second = propagate_orbit(added.get_orbit(time), scenario_.run.start, time);
+      return first && second &&
+             get_length(first->position_km - second->position_km) <
+                 to_radians(same_slot_angle_deg) *
+                     (get_length(first->position_km) - earth_radius_km);
+    });
+  }
+
   void retire_nodes(const std::string& text) {
     const std::optional<Selector> selector = parse_selector(text);
     const auto retire_matches = [&](auto& nodes, std::vector<std::string>& retired_names,

@@ -62,6 +62,31 @@ TEST_F(NetworkUpdateTest, IdentifiersFollowTheOrderOfUpdatesAndNotOfTheirEpochs)
   EXPECT_THROW(parse_network(serialize_network(network)), InputError);
 }
 
+TEST_F(NetworkUpdateTest, SatelliteTakesTheSlotOfAnotherBetweenTwoAvoidanceIntervals) {
+  apply_update({.first_epoch = 200, .shell_file = write_shell("old")});
+  const NetworkUpdate update{
+      .first_epoch = 600, .shell_file = write_shell("new"), .retired_nodes = {"satellite:old.*"}};
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    apply_update(update);
+    EXPECT_EQ(network.revision, 2);
+    EXPECT_EQ(network.satellites.end()[-2].lifetime.end_epoch, 640);
+    EXPECT_EQ(network.satellites.back().lifetime, Lifetime{.first_epoch = 640});
+  }
+}
+
+TEST_F(NetworkUpdateTest, RepetitionWithAnEarlierEpochAdvancesAReplacementInTheSameSlot) {
+  const std::size_t satellite_count = network.satellites.size();
+  NetworkUpdate update{
+      .first_epoch = 6000, .shell_file = write_shell("a"), .retired_nodes = {"satellite:main.*"}};
+  apply_update(update);
+  update.first_epoch = 300;
+  EXPECT_THAT(apply_update(update).skipped_records, IsEmpty());
+  EXPECT_EQ(network.satellites.size(), satellite_count + 1);
+  EXPECT_EQ(network.satellites.back().lifetime, Lifetime{.first_epoch = 320});
+  EXPECT_EQ(network.satellites[0].lifetime.end_epoch, 320);
+  EXPECT_EQ(network.satellites[1].lifetime.end_epoch, 320 + replacement_overlap_epochs);
+}
+
 TEST_F(NetworkUpdateTest, AddingANodeAgainCancelsItsRetirementOrCreatesANewOne) {
   const std::filesystem::path cell_file = write_sites("porto,41.15,-8.61,");
   EXPECT_THAT(apply_update({.first_epoch = 300, .cell_file = cell_file}).added_cells, IsEmpty());
@@ -142,11 +167,13 @@ TEST_F(NetworkUpdateTest, RepeatedReplacementChangesNothing) {
 }
 
 TEST_F(NetworkUpdateTest, RepetitionWithAnEarlierEpochAdvancesTheAdditions) {
-  NetworkUpdate update{.first_epoch = 6000,
-                       .shell_file = write_shell("a"),
-                       .cell_file = write_sites("b,1,1,"),
-                       .gateway_file = write_sites("b,1,1,"),
-                       .retired_nodes = {"cell:porto", "satellite:main.*"}};
+  NetworkUpdate update{
+      .first_epoch = 6000,
+      .shell_file = directory.write_file(
+          "a.toml", "shells = [{ name = 'a', satellites = 1, anomaly_offset_deg = 9 }]"),
+      .cell_file = write_sites("b,1,1,"),
+      .gateway_file = write_sites("b,1,1,"),
+      .retired_nodes = {"cell:porto", "satellite:main.*"}};
   apply_update(update);
   update.first_epoch = 300;
   EXPECT_THAT(apply_update(update).skipped_records, IsEmpty());

@@ -9,6 +9,7 @@
 #include "runtime/service/restored_logs.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/network_update.hpp"
+#include "topology/avoidance.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -92,7 +93,10 @@ void Service::deploy_scenario(const Scenario& updated, bool has_deadline) {
 void Service::postpone_late_update(UnloadedUpdate& update) {
   const Time now = clock_.get_time();
   if (!update.is_delayed || update.first_epoch >= get_epoch(now + min_update_lead)) return;
-  const Epoch first_epoch = get_epoch(now + postponed_update_lead);
+  // A satellite that takes another's orbital slot must still do so between two avoidance intervals.
+  const Epoch first_epoch =
+      update.first_epoch + get_interval_start(get_epoch(now + postponed_update_lead) -
+                                              update.first_epoch + avoidance_interval_epochs - 1);
   Scenario updated = read_deployed_scenario();
   postpone_update(updated, update.previous_scenario, first_epoch - update.first_epoch);
   deploy_scenario(updated);
