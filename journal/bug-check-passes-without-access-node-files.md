@@ -7,3 +7,6 @@
 **Fix.** A window is invalid if an access node ran and had granted units in a segment that lacks its file.
 
 **Test.** `test_segment_without_access_node_files_is_invalid`, which also has a dead node without files.
+
+**Regression.** An independent model tester found that this invalidated a `fault pause` across a rotation: the node got no new file and continued in its old one.
+Such a node needs no file in that segment: `test_node_that_was_paused_at_the_rotation_needs_no_new_file`.

@@ -255,13 +255,27 @@ RunSummary summarize_window(const Window& window) {
   return summary;
 }
 
+/// An access node that was paused at the rotation can continue in its file of an earlier segment.
+/// Adds an empty file for each such node that has none in `segment`.
+std::vector<RecordFile> list_expected_files(const Segment& segment) {
+  std::vector<RecordFile> files = segment.list_record_files();
+  for (const FaultRecord& fault : segment.summary.faults) {
+    if (fault.action == "pause" && fault.start <= segment.summary.start && fault.node &&
+        fault.node->role == Role::access_node &&
+        std::ranges::count(files, *fault.node, &RecordFile::node) == 0) {
+      files.push_back({*fault.node});
+    }
+  }
+  return files;
+}
+
 void append_files(const Segments& segments, RunHistory& history) {
   std::vector<RecordFile>& files = history.files;
   std::map<NodeAddress, std::size_t> last_indexes;
   std::vector<std::set<NodeAddress>> nodes_by_segment;
   for (const Segment& segment : segments) {
     std::set<NodeAddress>& nodes = nodes_by_segment.emplace_back();
-    for (RecordFile& file : segment.list_record_files()) {
+    for (RecordFile& file : list_expected_files(segment)) {
       nodes.insert(file.node);
       const auto [entry, is_first] = last_indexes.try_emplace(file.node);
       if (!is_first && file.node.role == Role::terminal_host) {
