@@ -19,8 +19,9 @@ code. The first searches of the rain still take about 0.7 s. The remaining examp
 units as spare, in addition to the epochs of that onset.
 
 **Retention behind a backlog.** Most remaining `displaced_minimum` had one cause: a new copy carried the minimum for one epoch, and ended before the
-terminal's review could retain it. Units that a map adds outside a floor are now retained ahead of all reviews and searches. On a loaded machine, two runs had
-791 and 13 before, and three had 1, 4 and 40 after. The test is `BacklogTest.CopyThatCarriesAMinimumIsRetainedAheadOfABacklog`.
+terminal's review could retain it. Units that a map adds outside a floor are now retained ahead of all reviews and searches. The test shows that in virtual time, but real
+processes on four shared cores showed no gain beyond their noise: 4 to 791 `displaced_minimum` in five runs before, and 1 to 799 in nine after, with up to 2,850
+`unserved_minimum`. In three traces of the rest, a late map interrupted the floor while a copy carried the minimum. First units of users that lose a link also count as spare. The test is `BacklogTest.CopyThatCarriesAMinimumIsRetainedAheadOfABacklog`.
 
 **Failed attempt.** Letting searches wait up to 200 ms for reviews gave 3,704 `unserved_minimum` in one run. They wait 40 ms.
 

@@ -13,16 +13,24 @@ bool has_admitted_minimum(const Terminal& terminal) {
   return terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
 }
 
+/// True if a leader can have admitted a minimum that the terminal has not heard of.
+bool awaits_minimum(const Terminal& terminal) {
+  const AdmissionState& admission = terminal.admission;
+  return admission.phase == Phase::requesting ||
+         (terminal.is_admitted() && admission.terms.min_rate_bps == 0 &&
+          admission.get_requested_terms().min_rate_bps > 0);
+}
+
 /// True if `link` has a claim or a floor that `FloorKeeper` does not manage.
 bool is_managed(const Terminal& terminal, const Link& link) {
   const FloorKind kind = link.grant.floor.kind;
   // Before its acknowledgement, a terminal has no claim to a floor that the plan has removed.
-  if (kind == FloorKind::offered && terminal.admission.phase == Phase::requesting &&
+  if (kind == FloorKind::offered && awaits_minimum(terminal) &&
       !terminal.admission.may_be_admitted) {
     return link.grant.origin == GrantOrigin::restore && link.grant.floor.planned.is_empty();
   }
   if (kind == FloorKind::offered || kind == FloorKind::confirmed)
-    return terminal.admission.phase != Phase::requesting && !has_admitted_minimum(terminal);
+    return !awaits_minimum(terminal) && !has_admitted_minimum(terminal);
   return link.grant.origin == GrantOrigin::restore;
 }
 

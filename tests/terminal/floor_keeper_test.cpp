@@ -492,5 +492,14 @@ TEST_F(Floors, NewPriorityIsClaimedUntilTheNodeGrantsIt) {
   EXPECT_THAT(claims, IsEmpty());
 }
 
+TEST_F(Floors, FloorOfARequestedFirstMinimumIsKeptUntilTheAnswer) {
+  admit_user();
+  send_map(0, 1, {{make_standby()}});
+  group.request_admission(user, {.min_rate_bps = min_rate_bps});
+  send_map(0, 2, {{make_floor_grant(planned_floor, GrantOrigin::plan, FloorKind::offered)}});
+  renew_links({0}, 3, 6);
+  EXPECT_THAT(claims, IsEmpty());
+}
+
 }  // namespace
 }  // namespace skylease::terminal
