@@ -47,3 +47,6 @@ Three of 201 fresh seeds had no quorum for a reason that it did not model. Each 
 |---|---|---|---|
 | `several` 5200043 | Every gateway was cut from every controller | One replica must reach a gateway | `test_quorum_needs_one_replica_that_reaches_a_gateway` |
 | `several` 5200010, 5200049 | The leader died, and every disk took over 2 s per sync | `export faults` has `sync_ms`. For `unadopted_claim` only, such a replica counts as failed | `test_adoption_needs_disks_that_sync_within_two_seconds`, `test_slow_disks_excuse_no_late_answer` |
+
+In `several` 5400010, it took the row that a split starts in `tiles` for an entry into the tile. That made earlier users later arrivals, and excused a lowered rank.
+Tests: `test_split_of_a_region_is_no_arrival`, `test_split_of_a_region_lowers_no_rank`.

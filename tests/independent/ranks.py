@@ -32,7 +32,9 @@ def find_unjustified_ranks(timeline, cells, commanded_moves):
     cell_rows = [row for row in timeline.coverage if row.access_node in cells]
     ends = {(row.access_node, row.end_ms) for row in cell_rows}
     entries = [row for row in cell_rows if (row.access_node, row.start_ms) not in ends]
-    move_epochs = [get_epoch(row.start_ms) for row in timeline.tiles + entries if row.start_ms > 0]
+    tile_ends = {(row.tile, row.end_ms) for row in timeline.tiles}
+    entries += [row for row in timeline.tiles if (row.tile, row.start_ms) not in tile_ends]
+    move_epochs = [get_epoch(row.start_ms) for row in entries if row.start_ms > 0]
     starts = {(row.access_node, row.start_ms) for row in cell_rows}
     exit_epochs = (get_epoch(end_ms) for _, end_ms in ends - starts)
     move_epochs += [epoch for epoch in exit_epochs if (timeline.user, epoch) in commanded_moves]
@@ -84,7 +86,9 @@ class Ranks:
         admission_epochs = rows.admission_epoch.where(rows.admission_epoch != 0, epochs)
         self.priorities = StepFunctions(rows.user, epochs, rows.priority)
         self.admission_epochs = StepFunctions(rows.user, epochs, admission_epochs)
-        tiles = history.tiles[history.tiles.user.isin(rows.user)]
+        # A split of the region starts another row of the same tile, which is no entry.
+        tiles = history.tiles[history.tiles.user.isin(rows.user)].sort_values("start_ms")
+        tiles = select_changes(tiles, "tile")
         entry_epochs = tiles.start_ms // EPOCH_MS
         self.tile_entry_epochs = StepFunctions(tiles.user, entry_epochs, entry_epochs)
 

@@ -105,6 +105,28 @@ def test_restated_admission_epoch_restores_no_rank(run, is_lowered):
     assert ("displaced_minimum" in run.check_promises().count_violations()) != is_lowered
 
 
+@pytest.mark.parametrize("is_split", [False, True])
+def test_split_of_a_region_is_no_arrival(run, is_split):
+    revoke_minimum(run, 1)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(100, 6001, END_EPOCH)
+    run.add_link(NEW_USER, 2)
+    run.add_grant(NEW_USER, 2, 6001, access_node=2, end_epoch=50)
+    run.move_user(NEW_USER, 4000)
+    if is_split:
+        run.tiles[-1]["tile"] = run.tiles[NEW_USER]["tile"]
+    run.assert_counters("overcommit", is_broken=not is_split, exemption="preemption")
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+def test_split_of_a_region_lowers_no_rank(run, is_split):
+    run.move_user(MINIMUM_USER, 4000)
+    run.lower_rank(MINIMUM_USER, 4000)
+    if is_split:
+        run.tiles[-1]["tile"] = run.tiles[MINIMUM_USER]["tile"]
+    run.assert_counters("invalid_answer", is_broken=is_split)
+
+
 def test_replacement_that_fails_before_it_first_works(run, excess):
     revoke_minimum(run, 1)
     run.add_link(MINIMUM_USER, 2)
