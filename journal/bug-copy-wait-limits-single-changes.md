@@ -23,3 +23,5 @@ One run each, on four cores of an overloaded machine, with three zones:
 | Failures of 3,000 offered at 1,000 per second, of which the client sent 560 to 670 | 955 | 0 |
 
 **Cost.** Up to 500 polls per second of each host while changes wait, and up to 384 connection threads.
+
+**Batches** were limited by 8 queries with copies per region and poll. With 24, creating 40,000 named terminals took 2.6 s instead of 4.1 s, in one run each.

@@ -10,6 +10,8 @@ constexpr Duration repeat_interval = 400ms;
 /// The answer has an entry for each, and must fit in a datagram.
 constexpr int max_releases_per_query = 24;
 constexpr int max_confirmations_per_query = 56;
+/// A copy costs a leader less than a release or scan, and a batch of changes waits for all copies.
+constexpr int max_copy_queries_per_region = 3 * max_queries_per_region;
 /// Bounds the size of an exchange.
 constexpr int max_query_count = 64;
 /// A region that confirms no copy during this many repeat intervals is overdue.
@@ -217,8 +219,9 @@ void LedgerWriter::add_queries(Time now, wire::LedgerExchange& exchange) {
     queue_due_write(delayed_writes_.front().second);
   }
   add_confirmation_queries(now, exchange);
-  for (int round = 0; round < max_queries_per_region; ++round) {
+  for (int round = 0; round < max_copy_queries_per_region; ++round) {
     for (auto& [key, users] : due_users_) {
+      if (key.first == WriteKind::release && round >= max_queries_per_region) continue;
       if (exchange.queries_size() >= max_query_count) break;
       wire::LedgerQuery& query = *exchange.add_queries();
       query.set_region(to_index(key.second));
