@@ -10,4 +10,4 @@ a higher change number.
 **Fix.** The lister compares after each suspension and whenever it lists a terminal. Every restored terminal counts as having
 possibly left a fleet, so each open stream reads all of a host's terminals once after its restart.
 
-**Tests.** `CustomerEventTest`.
+**Tests.** `ReviewObserverTest` fails without the comparison after a suspension, and `CustomerEventTest` covers the fleets.

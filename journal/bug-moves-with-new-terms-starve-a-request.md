@@ -6,7 +6,8 @@
 
 **Missing invariant.** A request that has waited for a move leaves before another update can delay it.
 
-**Fix.** Such a request is urgent, and leaves at the start of its epoch.
+**Fix.** Such a request is urgent, and leaves at the start of its epoch. On real processes, one run each, 20 and 40 updates per second were admitted after 0.5 s.
+Before, 20 were too, and 40 not within 4 s.
 
 **What remains.** A request leaves only once its sequence number is on disk, and a refusal counts only for the last terms. A client whose new terms always arrive
 within one disk sync of each other, or within one round trip if they are refused, gets its answer when it pauses.

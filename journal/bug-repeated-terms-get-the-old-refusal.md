@@ -9,4 +9,7 @@
 **Fix.** Equal terms replace an undecided request if the terminal enters another tile, enters or leaves a cell, or has done so since the request left. Smaller moves keep the
 sequence number, so that a client that repeats its request with every position still gets a refusal.
 
-**Test.** `MovedRequestTest.RepeatedTermsAreDecidedAtTheNewPosition`.
+The first version remembered the move until a report asked for a token. An independent model tester showed that equal terms at 10 Hz then replaced the request without end,
+because reports wait behind requests. The first transmission of a new sequence number now ends the move.
+
+**Tests.** `MovedRequestTest.RepeatedTermsAreDecidedAtTheNewPosition` and `RepeatedTermsAfterOneMoveAreDecided`.

@@ -37,7 +37,7 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   }
   admission.token = token;
   if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
-  if (admission.has_unreported_move) admission.handle_move();
+  if (admission.has_unreported_move) admission.request_review_token();
   return true;
 }
 
@@ -166,7 +166,7 @@ void AdmissionClient::finish_release(Terminal& terminal) {
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
   terminal.admission.region = region;
-  terminal.admission.handle_move();
+  terminal.admission.request_review_token();
   changes_.mark_changed(terminal.user);
   if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
   terminal.mark_changed(Priority::urgent);
@@ -188,7 +188,7 @@ void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms
   admission.change_refusal = AdmissionReason::none;
   const bool awaits_outdated_answer =
       (admission.is_changing || !terminal.is_admitted()) &&
-      (enters_new_area || (admission.awaits_answer && admission.has_unreported_move));
+      (enters_new_area || (admission.awaits_answer && admission.has_moved_since_request));
   if (terms != admission.get_requested_terms() || terminal.is_refused() || admission.is_postponed ||
       awaits_outdated_answer)
     start_change(terminal, terms);
@@ -278,7 +278,8 @@ AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
       admission.has_unreported_move = false;
   }
   admission.last_transmission = clock_.get_time();
-  admission.transmitted_sequence = admission.sequence;
+  if (std::exchange(admission.transmitted_sequence, admission.sequence) != admission.sequence)
+    admission.has_moved_since_request = false;
   admission.next_transmission = clock_.get_time() + request_repeat_interval;
   admission.awaits_answer = true;
 

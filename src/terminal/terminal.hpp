@@ -92,6 +92,8 @@ struct AdmissionState {
   /// The terminal has moved since a request first stated its position, and no report has asked for
   /// a token since. A token that arrives meanwhile does not cover the move.
   bool has_unreported_move = false;
+  bool has_moved_since_request =
+      false;  ///< Since the first transmission of the last sequence number.
   bool last_answer_refused = false;
   bool suspended = false;
   /// `region`, or one that it redirects to, can hold the user, so all rows go there. This ends with
@@ -100,8 +102,12 @@ struct AdmissionState {
   bool has_queued_request = false;  ///< A request starts once the release is committed.
 
   std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, arrival_epoch); }
-  /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
   void handle_move() {
+    has_moved_since_request = true;
+    request_review_token();
+  }
+  /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
+  void request_review_token() {
     has_unreported_move = true;
     if (terms.min_rate_bps > 0) token_renewal_time = initial_time;
   }

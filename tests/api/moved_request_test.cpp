@@ -47,6 +47,24 @@ TEST_F(MovedRequestTest, RepeatedTermsAreDecidedAtTheNewPosition) {
   }
 }
 
+TEST_F(MovedRequestTest, RepeatedTermsAfterOneMoveAreDecided) {
+  constexpr LatLon destination{0, 9};  // In the other region.
+  for (const std::uint32_t initial_rate_bps : {0, 50'000, 200'000}) {
+    for (Duration offset = 5ms; offset < epoch_duration; offset += 30ms) {
+      const std::uint32_t user = create_terminal(equator, {make_request(initial_rate_bps)});
+      run_until_epoch_offset(2s + offset);
+      for (int step = 0; step < 60; ++step) {
+        change_terminal(user, {make_move(destination), make_request(100'000)});
+        run_for(epoch_duration / 2);
+      }
+      const wire::UserSnapshot snapshot = get_terminal(user);
+      EXPECT_EQ(snapshot.terms().min_rate_bps(), 100'000);
+      EXPECT_FALSE(snapshot.is_changing())
+          << "initial_rate_bps = " << initial_rate_bps << ", offset = " << offset / 1ms << " ms";
+    }
+  }
+}
+
 TEST_F(MovedRequestTest, MovesWithNewTermsDoNotStarveARequest) {
   for (const Duration interval : {50ms, 25ms, 10ms}) {
     for (Duration offset = 1ms; offset < interval; offset += 8ms) {
