@@ -10,3 +10,5 @@
 | A new leader got claims only with the node's next periodic report, and dropped those that preceded its connection. Losses delayed that by up to 0.7 s | Claims follow the lease report at once, and the leader keeps them | `ClaimTest.NewSessionGetsUnadoptedClaimsWithItsLeases`, and `full_beams/timeout_from_before_a_host_restart` with seed 2 |
 
 **Not fixed.** Claims still wait while slow disks or repeated pauses leave no leader for 2 s: `known_failures/claims_wait_for_a_leader`.
+There, each sync takes 915 ms. A new leader comes 1.9 s after the pause, which fits a sync in progress and one for the vote.
+`leaders_pause_on_lossy_relay` fails 3 of 9 seeds. In seed 4, one replica wins three terms in a row and is paused about 0.5 s after each of the first two wins. Neither costs a grant.

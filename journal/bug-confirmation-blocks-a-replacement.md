@@ -21,3 +21,5 @@ verdict. Both checkers now skip such a beam, which is a corrected test and no fi
 |---|---|
 | `known_failures/fade_follows_the_release_of_a_second_floor` | Of two whole floors, the terminal released the one with the lower modulation. Rain began 100 ms later, and the other failed for an epoch |
 | `several` 1100141, `slow_restore` | A first unit came from a node that had been cut for 0.7 s. The terminal released it after one epoch, and claimed the next 1.07 s later |
+| `known_failures/later_arrival_follows_a_preemption` | At the start of rain, a minimum in three parts loses an epoch in a chain of preemptions, and a later arrival gets 4 of its units 2 epochs later |
+| `cases/convoy-orthogonal`, with some timings | A later arrival preempted a dedicated copy in the map in which the minimum lost its floor. It passes now, but no change addresses that |

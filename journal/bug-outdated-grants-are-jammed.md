@@ -14,3 +14,6 @@ The missing invariant is that no units are granted at a modulation that their te
 the channel recovers. Recording the grant as discarded would only hide it from the checker.
 
 **Test.** `known_failures/shells_cross_without_controllers`, an expected failure.
+
+Four more seeds of `several` (4100099, 4100187, 4100249, 4100362) all have a cut of over 16 s. In two of their traces the failing version is a plan that
+follows the node's return, which a revocation without a leader would not cover.

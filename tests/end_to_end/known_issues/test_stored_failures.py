@@ -10,7 +10,7 @@ from process_cluster import SAFETY_COUNTERS
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
-    "several": (640041, 640178, 920005, 1100053, 1100141),
+    "several": (5047, 4100364, 640041, 640178, 920005, 1100053, 1100141),
     "low-limits": (1237, 2155, 3866),
 }
 REPLAYS = {
@@ -18,6 +18,9 @@ REPLAYS = {
        for path in sorted(SEARCH_DIRECTORY.glob("known_failures/*.toml"))},
     **{f"{name}-{seed}": ("--class", name, "--seed", seed, "--count", 1)
        for name, seeds in SEEDS.items() for seed in seeds},
+    "leaders_pause_on_lossy_relay-4": (
+        "--replay", SEARCH_DIRECTORY / "known_failures/leaders_pause_on_lossy_relay.toml",
+        "--reseeds", 1, "--seed", 4),
 }
 
 
