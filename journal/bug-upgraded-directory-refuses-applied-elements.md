@@ -9,3 +9,5 @@
 **Fix.** `state.bin` has a digest for each of satellites, gateways, cells and populations, and only changed parts are compared. A directory without these digests gets the documented warning at its first `up` with a scenario file.
 
 **Test.** `test_up_accepts_applied_elements_if_the_program_reads_another_file_differently`.
+
+**Regression of the first fix**, found by an independent model tester. The digest of the populations omitted `[population_defaults]`: `test_up_refuses_an_edit_of_the_population_defaults`.

@@ -294,3 +294,9 @@ def test_up_accepts_applied_elements_if_the_program_reads_another_file_different
     path = tmp_path / "ring.toml"
     path.write_text(path.read_text().replace("min_rate_kbps = 128", "min_rate_kbps = 64"))
     assert "populations/0/" in cluster.read_error("up", path)
+
+
+def test_up_refuses_an_edit_of_the_population_defaults(cluster, tmp_path):
+    cluster.run_command("down")
+    path = write_scenario(tmp_path, suffix="[population_defaults]\nmax_rate_kbps = 5000\n")
+    assert "populations/0/" in cluster.read_error("up", path)

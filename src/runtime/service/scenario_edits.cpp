@@ -166,6 +166,7 @@ std::map<std::string, std::string> compute_part_digests(const std::filesystem::p
       inputs << compute_digest(history::read_file(file));
     for (const char* section : sections) {
       inputs << section << toml::node_view(documents.get_root().get_node(section));
+      if (std::string_view(section) == "population_defaults") continue;  // It has no entries.
       for (const input::TableReader& table : documents.get_entries(section)) {
         if (const auto name = table.read_string("path"))
           inputs << compute_digest(history::read_file(table.resolve_path(*name)));
@@ -176,7 +177,8 @@ std::map<std::string, std::string> compute_part_digests(const std::filesystem::p
   return {{"satellites", compute_part_digest({"shells", "element_files"})},
           {"gateways", compute_part_digest({"gateways"})},
           {"ground_cells", compute_part_digest({"ground_cells"})},
-          {"populations", compute_part_digest({"populations", "service_changes"})}};
+          {"populations",
+           compute_part_digest({"population_defaults", "populations", "service_changes"})}};
 }
 
 std::optional<std::string> find_scenario_edit(const std::filesystem::path& path, Scenario stored,
