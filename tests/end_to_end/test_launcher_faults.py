@@ -300,3 +300,14 @@ def test_up_refuses_an_edit_of_the_population_defaults(cluster, tmp_path):
     cluster.run_command("down")
     path = write_scenario(tmp_path, suffix="[population_defaults]\nmax_rate_kbps = 5000\n")
     assert "populations/0/" in cluster.read_error("up", path)
+
+
+def test_paused_node_continues_its_history_in_the_current_segment(cluster):
+    old_segment = (cluster.directory / "history").resolve()
+    cluster.run_command("fault", "pause", "satellite:40")
+    # `check` rotates the history, whatever its verdict.
+    cluster.run_program("check", cluster.directory, expected_statuses=(0, 1, 2, 3))
+    assert (cluster.directory / "history").resolve() != old_segment
+    cluster.run_command("fault", "heal", "satellite:40")
+    [path] = cluster.directory.glob("history/access-node-39.*.records")
+    wait_until(lambda: path.stat().st_size > 0)

@@ -76,9 +76,13 @@ std::vector<NodeAddress> Supervisor::list_nodes() const {
   return nodes;
 }
 
-bool Supervisor::is_running(NodeAddress node) const {
+bool Supervisor::has_process(NodeAddress node) const {
   const auto found = processes_.find(node);
-  return found != processes_.end() && !found->second->is_killed && !found->second->is_paused;
+  return found != processes_.end() && !found->second->is_killed;
+}
+
+bool Supervisor::is_running(NodeAddress node) const {
+  return has_process(node) && !processes_.at(node)->is_paused;
 }
 
 bool Supervisor::is_responsive(NodeAddress node, Duration timeout) const {

@@ -39,6 +39,8 @@ class Supervisor {
   std::vector<NodeAddress> list_nodes() const;
   bool is_local(NodeAddress node) const { return sockets_.contains(node); }
 
+  /// Whether `node` has a process that is not killed.
+  bool has_process(NodeAddress node) const;
   /// Whether `node` has a process that is neither killed nor paused.
   bool is_running(NodeAddress node) const;
   /// Whether `node` is running, and has not been silent for `timeout` since a query.

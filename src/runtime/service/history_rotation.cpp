@@ -94,7 +94,8 @@ void Service::finish_rotation(bool are_files_complete) {
 std::map<NodeAddress, wire::LauncherCommand> Service::create_record_files() {
   std::map<NodeAddress, wire::LauncherCommand> commands;
   for (const NodeAddress node : supervisor_.list_nodes()) {
-    if (supervisor_.is_running(node)) commands.try_emplace(node);
+    // A paused node finds the command when it resumes.
+    if (supervisor_.has_process(node)) commands.try_emplace(node);
   }
   run_disk_task([&] {
     for (auto& [node, command] : commands) {
