@@ -75,6 +75,18 @@ def test_launcher_works_while_storing_the_scenario_hangs(cluster):
     cluster.wait_until_healthy()
 
 
+def test_restart_kills_no_node_while_the_state_disk_hangs(cluster):
+    old_pid = find_node_processes(cluster.directory)["access-node-39"]
+    with block_writes(cluster.directory / "cluster/config.bin.new"):
+        commands = [start_command(cluster, "rotate-keys")]
+        wait_until(lambda: cluster.get_status()["rotating_keys"])
+        commands.append(start_command(cluster, "restart", "satellite:40"))
+        wait_until(lambda: cluster.get_status()["nodes_draining"] or commands[1].poll() is not None)
+        cluster.wait_until_time(cluster.get_status()["time_s"] + 3)
+        assert find_node_processes(cluster.directory)["access-node-39"] == old_pid
+    assert [command.wait() for command in commands] == [0, 0]
+
+
 def test_launcher_works_while_opening_the_log_of_a_node_hangs(cluster):
     with block_writes(cluster.directory / "logs/gateway-1.log"):
         cluster.run_command("fault", "kill", "gateway:b", "duration_s=0")

@@ -36,7 +36,7 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 
 void Service::accept_request(const Json& request, const Responder& respond) {
   static const std::set<std::string> diskless_commands = {
-      "describe", "drain", "end_faults", "inject_fault", "recover", "restart", "retire", "stop"};
+      "describe", "drain", "end_faults", "inject_fault", "recover", "retire", "stop"};
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
   disk_requests_.emplace_back([=, this] {
@@ -185,6 +185,15 @@ Json Service::drain_nodes(const Json& request) {
 }
 
 void Service::restart_nodes(const Json& request, const Responder& respond) {
+  // A new process needs the disk, so no node may be killed while that hangs.
+  run_disk_task([this] {
+    try {
+      std::filesystem::create_directory(directory_.get_keys_path());  // It exists already.
+      sync_path(directory_.get_root());
+    } catch (const std::system_error&) {
+      // A disk that fails has responded.
+    }
+  });
   const NodeSet nodes = select_local_nodes(request);
   const RestartDisk disk = request.at("erases_disk") ? RestartDisk::empty : RestartDisk::kept;
   schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, clock_.get_time());
