@@ -18,7 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, is_local, 
                                                 member_index, slot, is_region_active, is_scheduled)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, scenario, time_s, time, is_resuming,
                                                 is_rotating_keys, hosts_without_new_key,
-                                                host_differences, write_error, launcher_pid, nodes)
+                                                host_differences, write_error, launcher_pid, nodes,
+                                                recovering_regions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, time_s, targets)
 
 namespace {
@@ -158,10 +159,11 @@ void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk 
                                      {"erases_disk", disk == RestartDisk::empty}});
 }
 
-void ClusterClient::force_recovery(std::span<const NodeState> replicas, bool is_voting,
-                                   const std::vector<std::size_t>& members) const {
+void ClusterClient::force_recovery(RegionId region, std::span<const NodeState> replicas,
+                                   bool is_voting, const std::vector<std::size_t>& members) const {
   send_operator_request(directory_, {{"command", "recover"},
                                      {"keys", list_keys(replicas)},
+                                     {"region", region},
                                      {"is_voting", is_voting},
                                      {"members", members}});
 }

@@ -46,6 +46,7 @@ struct ClusterState {
   std::vector<std::string> hosts_without_new_key;
   std::vector<std::string> host_differences;
   std::string write_error;  ///< Why the directory lacks the network that is in force, if it does.
+  std::vector<RegionId> recovering_regions;  ///< Their terminals have not requested again yet.
   int launcher_pid = 0;
   Nodes nodes;
 };
@@ -88,7 +89,8 @@ class ClusterClient {
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
   /// Kills the nodes if they run, and starts them.
   void restart_nodes(std::span<const NodeState> nodes, RestartDisk disk) const;
-  void force_recovery(std::span<const NodeState> replicas, bool is_voting,
+  /// Once `region` has a leader, the launcher makes all of its terminals request again.
+  void force_recovery(RegionId region, std::span<const NodeState> replicas, bool is_voting,
                       const std::vector<std::size_t>& members) const;
   /// Stops the replicas, and sets their disks aside.
   void retire_replicas(std::span<const NodeState> replicas) const;

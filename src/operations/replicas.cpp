@@ -6,9 +6,7 @@
 #include <thread>
 
 #include "core/errors.hpp"
-#include "history/output_directory.hpp"
 #include "operations/maintenance.hpp"
-#include "scenario/fault_arguments.hpp"
 
 namespace skylease::operations {
 namespace {
@@ -117,15 +115,6 @@ Group query_leaderless_group(const ClusterClient& client, RegionId region) {
   return group;
 }
 
-/// A terminal that was admitted does not notice that the ledger has lost its entry.
-void repeat_all_requests(const ClusterClient& client) {
-  const Scenario scenario =
-      deserialize_scenario(OutputDirectory(client.get_directory()).read_serialized_scenario());
-  for (const PopulationSpec& population : scenario.populations) {
-    client.inject_fault(format_fault_keys("rerequest", {"population:" + population.name}));
-  }
-}
-
 }  // namespace
 
 Nodes Group::list_members() const {
@@ -228,10 +217,10 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
   client.retire_replicas(filter_nodes(absent, &NodeState::is_local));
   // A leader needs the votes of all of an exact majority, so it has the most up-to-date log.
   const auto voters_end = present.begin() + group.get_majority_count();
-  client.force_recovery(filter_nodes({voters_end, present.end()}, &NodeState::is_local), false,
-                        indexes);
-  client.force_recovery(filter_nodes({present.begin(), voters_end}, &NodeState::is_local), true,
-                        indexes);
+  client.force_recovery(region, filter_nodes({voters_end, present.end()}, &NodeState::is_local),
+                        false, indexes);
+  client.force_recovery(region, filter_nodes({present.begin(), voters_end}, &NodeState::is_local),
+                        true, indexes);
   const Nodes remote = filter_nodes(present, std::not_fn(&NodeState::is_local));
   if (!remote.empty())
     fmt::print(stderr, "run this command on the hosts of {} too\n", describe_nodes(remote));
@@ -240,12 +229,22 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
   client.wait_for([&]() -> std::optional<std::string> {
     const Group current = query_groups(client).at(region);
     const NodeState* const leader = current.find_leader();
+    // A restarted replica notices a full disk only at its first write.
+    for (const NodeState& voter : client.refresh_nodes(std::span(present.begin(), voters_end))) {
+      if (!leader && voter.has_flag("disk_failing") && voters_end != present.end() &&
+          !voters_end->has_flag("disk_failing")) {
+        throw std::runtime_error(fmt::format(
+            "{} cannot write to its disk; repair that, or repeat `recover` to use another replica",
+            voter.name));
+      }
+    }
     if (!leader) return current.describe_wait();
+    if (std::ranges::count(client.query_cluster().recovering_regions, region) > 0)
+      return "the terminals have not requested again yet";
     recovery.leader = leader->name;
     recovery.term = static_cast<Term>(leader->get_metric("term"));
     return std::nullopt;
   });
-  repeat_all_requests(client);
   return recovery;
 }
 

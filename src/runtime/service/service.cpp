@@ -195,6 +195,7 @@ void Service::handle_tick() {
   next_tick_ = now + (segment_start_ ? tick_interval : starting_tick_interval);
   state_.record_time(now);
   run_step("query the successors of removed replicas", [this] { confirm_replacements(); });
+  run_step("query recovered regions", [this] { complete_recoveries(); });
   run_step("remove retired nodes", [&] { remove_retired_nodes(now); });
   run_step("change the layout", [this] { apply_layout_changes(); });
   observer_.discard_observations(now - observation_lifetime);
@@ -283,7 +284,25 @@ bool Service::has_service_resumed(const Answers& answers) {
 /// that its terminal holds.
 void Service::complete_restore() {
   state_.complete_restore();
-  if (!options_.host) return;
+  if (options_.host) repeat_all_requests();
+}
+
+/// A terminal that was admitted does not notice that a recovered ledger has lost its entry.
+void Service::complete_recoveries() {
+  for (const RegionId region : recovering_regions_) {
+    std::vector<NodeAddress> replicas;
+    for (const ControllerId id : deployment_.network.get_region(region).replicas) {
+      if (!deployment_.retired_nodes.contains(to_address(id))) replicas.push_back(to_address(id));
+    }
+    query_nodes(gatherer_, replicas, [this, region](const Answers& answers) {
+      const auto is_ready = [](const auto& entry) { return get_metric(entry.second, "ready") > 0; };
+      if (std::ranges::any_of(answers, is_ready) && recovering_regions_.erase(region) > 0)
+        repeat_all_requests();
+    });
+  }
+}
+
+void Service::repeat_all_requests() {
   for (const PopulationSpec& population : deployment_.scenario.populations) {
     schedule_.add_fault(
         {.action = FaultAction::rerequest, .target = {"population:" + population.name}},

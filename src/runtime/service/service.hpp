@@ -82,6 +82,8 @@ class Service : private LauncherBase {
   void poll_service_state();
   bool has_service_resumed(const Answers& answers);
   void complete_restore();
+  void complete_recoveries();
+  void repeat_all_requests();
   void restart_failed_nodes();
   Duration advance_backoff(NodeAddress node);
   void sleep_until(Time time);
@@ -194,6 +196,7 @@ class Service : private LauncherBase {
   std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
   NodeSet recovered_hosts_;                  ///< Those that have every terminal of the ledgers.
   NodeSet replaced_replicas_;
+  std::set<RegionId> recovering_regions_;  ///< From `recover` until they have a leader.
   std::uint64_t host_failure_count_ = 0;
   bool is_polling_service_ = false;
   bool is_segment_intact_ = true;   ///< False after an I/O error in the current segment.

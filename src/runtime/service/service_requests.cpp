@@ -134,6 +134,7 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
           {"is_rotating_keys", setup_.keys.is_rotating() || !are_keys_published_},
           {"hosts_without_new_key", list_lagging_hosts()},
           {"host_differences", layout_.list_host_differences()},
+          {"recovering_regions", recovering_regions_},
           {"write_error", write_error_},
           {"launcher_pid", ::getpid()},
           {"nodes", std::move(nodes)}};
@@ -239,6 +240,7 @@ void Service::recover_replicas(const Json& request, const Responder& respond) {
     throw InputError("only controllers can be recovered");
   }
   state_.record_recovery();
+  if (request.contains("region")) recovering_regions_.insert(request["region"].get<RegionId>());
   for (const NodeAddress node : replicas) supervisor_.send_command(node, command);
   request_gatherer_.gather_answers(
       {replicas.begin(), replicas.end()}, command_timeout, [respond, command](const Answers&) {
