@@ -1,17 +1,14 @@
 """A launcher keeps working while a disk operation or the exit of a node does not complete."""
 
-import contextlib
-import ctypes
 import os
 import signal
 import subprocess
 
 import pytest
 
+from hung_disks import block_exit, block_writes
 from lasting_cluster import USER_COUNT, Cluster, write_scenario
 from process_cluster import find_node_processes, wait_until
-
-PTRACE_SEIZE = 0x4206
 
 
 @pytest.fixture
@@ -20,32 +17,6 @@ def cluster(program, tmp_path):
         started.start_cluster()
         started.wait_until_healthy()
         yield started
-
-
-@contextlib.contextmanager
-def block_writes(path):
-    """Opening a FIFO without a reader blocks, as any write to a frozen file system does."""
-    path.unlink(missing_ok=True)
-    os.mkfifo(path)
-    try:
-        yield
-    finally:
-        fifo_path = path.rename(path.with_name("fifo"))
-        os.close(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK))
-        fifo_path.unlink()
-
-
-@contextlib.contextmanager
-def block_exit(pid):
-    """A parent cannot reap a traced process before its tracer has, as if it waited for a disk."""
-    if ctypes.CDLL(None).ptrace(PTRACE_SEIZE, pid, None, None) != 0:
-        pytest.skip("ptrace is not permitted")
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGKILL)
-        while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
-            pass
 
 
 def start_command(cluster, name, *arguments):
