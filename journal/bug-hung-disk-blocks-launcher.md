@@ -15,7 +15,7 @@ It showed at a layout change, and at `replace` of a replica whose own disk hung.
   The other steps keep their order, so no change needed a state machine.
 - A drain waits at most 2 s for its record, and the write continues in the background.
 
-**Regression of the first fix**, found by an independent model tester. `restart` killed nodes that could not start on the hung disk. It now waits until the disk responds.
+**Regressions of the first fix**, found by an independent model tester. An `apply` took effect in the past, because only a failed write postponed it; a slow one now does too. `restart` killed nodes that could not start on the hung disk. It now waits until the disk responds.
 
 **Limits.** A node that restarts on the hung disk waits for it. A terminal host restarts only after the disk has returned, because it needs a new history segment. `down` waits for the disk too, and for a replica that cannot exit, because that can still complete a write (`known_issues/test_open_launcher_issues.py`).
 

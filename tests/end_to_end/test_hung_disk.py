@@ -1,5 +1,6 @@
 """A launcher keeps working while a disk operation or the exit of a node does not complete."""
 
+import json
 import os
 import signal
 import subprocess
@@ -56,6 +57,23 @@ def test_restart_kills_no_node_while_the_state_disk_hangs(cluster):
         cluster.wait_until_time(cluster.get_status()["time_s"] + 3)
         assert find_node_processes(cluster.directory)["access-node-39"] == old_pid
     assert [command.wait() for command in commands] == [0, 0]
+
+
+def test_apply_is_postponed_after_a_write_that_hung(cluster):
+    path = cluster.directory / "cluster/network.bin.new"
+    os.mkfifo(path)
+    epoch = cluster.get_status()["epoch"] + 250
+    command = start_command(cluster, "apply", "--retire", "satellite:40", "--epoch", str(epoch))
+    cluster.wait_until_time(epoch / 10 - 12)
+    # The write succeeds, and the launcher then renames a valid file.
+    fifo_path = path.rename(path.with_name("fifo"))
+    path.write_bytes(path.with_suffix("").read_bytes())
+    with open(os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as fifo:
+        os.set_blocking(fifo.fileno(), True)
+        fifo.read()
+    assert command.wait() == 3
+    stored = json.loads((cluster.directory / "scenario.bin").read_bytes())
+    assert stored["satellites"][39]["lifetime"]["end_epoch"] > epoch
 
 
 def test_launcher_works_while_opening_the_log_of_a_node_hangs(cluster):

@@ -16,6 +16,8 @@ namespace {
 
 /// By then, leaders have closed their sessions with a retired access node.
 constexpr Duration retirement_stop_delay = 5s;
+/// Leaves 2 s of `min_update_lead` for the nodes to reload.
+constexpr Duration max_update_write_duration = 3s;
 constexpr Duration postponed_update_lead = min_update_lead + 5s;
 
 }  // namespace
@@ -90,9 +92,14 @@ void Service::deploy_scenario(const Scenario& updated, bool has_deadline) {
 }
 
 /// Nodes that load an update without its lead cannot hand their users over.
+bool Service::is_late(const UnloadedUpdate& update) const {
+  const Duration lead = min_update_lead - (update.is_delayed ? 0s : max_update_write_duration);
+  return update.first_epoch < get_epoch(clock_.get_time() + lead);
+}
+
 void Service::postpone_late_update(UnloadedUpdate& update) {
+  if (!is_late(update)) return;
   const Time now = clock_.get_time();
-  if (!update.is_delayed || update.first_epoch >= get_epoch(now + min_update_lead)) return;
   // A satellite that takes another's orbital slot must still do so between two avoidance intervals.
   const Epoch first_epoch =
       update.first_epoch + get_interval_start(get_epoch(now + postponed_update_lead) -
@@ -100,9 +107,15 @@ void Service::postpone_late_update(UnloadedUpdate& update) {
   Scenario updated = read_deployed_scenario();
   postpone_update(updated, update.previous_scenario, first_epoch - update.first_epoch);
   deploy_scenario(updated);
-  progress_.print_timed_line(fmt::format("postponed the update of epoch {} to epoch {}",
-                                         std::exchange(update.first_epoch, first_epoch),
-                                         first_epoch));
+  const std::string message =
+      fmt::format("postponed the update of epoch {} to epoch {}",
+                  std::exchange(update.first_epoch, first_epoch), first_epoch);
+  progress_.print_timed_line(message);
+  for (const Responder& respond : std::exchange(rollout_->responders, {})) {
+    respond([&]() -> Json {
+      throw std::runtime_error("the disk was slow, so the launcher " + message);
+    });
+  }
 }
 
 Scenario Service::read_stored_scenario() {

@@ -40,6 +40,7 @@ void Service::advance_rollout() {
   if (!can_advance_rollout()) return;
   Rollout& rollout = *rollout_;
   if (!rollout.are_files_written) write_rollout_files(rollout);
+  if (!rollout.are_files_written) return;
   if (!rollout.outdated_nodes.empty()) {
     wire::LauncherCommand command;
     rollout.changes_network ? command.set_reload_network(true) : command.set_reload_keys(true);
@@ -81,6 +82,9 @@ void Service::write_rollout_files(Rollout& rollout) try {
   } else {
     write_node_files(rollout.changes_peers || !are_keys_published_, rollout.changes_network);
   }
+  // After a slow write, the next attempt postpones the update.
+  if (rollout.update) rollout.update->is_delayed = false;
+  if (rollout.update && is_late(*rollout.update)) return;
   rollout.are_files_written = true;
   rollout.update.reset();
   rollout.outdated_nodes = {nodes.begin(), nodes.end()};

@@ -156,6 +156,7 @@ class Service : private LauncherBase {
   /// `flush_deployment` stores it.
   void deploy_scenario(const Scenario& updated, bool has_deadline = false);
   Json describe_scenario(const Json& request);
+  bool is_late(const UnloadedUpdate& update) const;
   void postpone_late_update(UnloadedUpdate& update);
   /// Returns the stored scenario, with the network and layout of `deployment_`.
   Scenario read_deployed_scenario();

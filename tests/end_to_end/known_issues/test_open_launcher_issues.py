@@ -1,5 +1,6 @@
-"""Backups that straddle several moves, and a replica that cannot exit."""
+"""Backups that straddle several moves, a replica that cannot exit, and a late first start."""
 
+import subprocess
 import time
 
 from expected_failure import assert_promise, mark_known_issue, poll_condition
@@ -35,3 +36,19 @@ def test_down_ends_while_a_killed_replica_does_not_exit(program, tmp_path):
         wait_until(lambda: "no cluster" in cluster.run_program(
             "status", "--state", cluster.directory, expected_statuses=(2, 3)).stderr)
         assert_promise(result.returncode == 0, result.stderr)
+
+
+@mark_known_issue("a first up that is repeated after --start-time counts as a lost log")
+def test_first_up_can_be_repeated_after_the_start_time(make_hosts):
+    start_time_s = time.time() + 8
+    hosts = make_hosts(start_time_s)
+    for index, name in enumerate("abc"):
+        host = hosts[name]
+        with subprocess.Popen([host.program, "up", *map(str, host.up_arguments), "--foreground",
+                               "--state", host.directory]) as launcher:
+            wait_until((host.directory / f"data/controller-{index}/raft.log").exists)
+            launcher.kill()
+    wait_until(lambda: time.time() > start_time_s + 1)
+    for host in hosts.values():
+        run_without_waiting(host, "up", *host.up_arguments)
+    assert_promise(poll_condition(lambda: hosts["edge"].get_region()["leader"], 15), "no leader")
