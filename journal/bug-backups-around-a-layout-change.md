@@ -18,4 +18,6 @@
 **Cost and limits.** If a majority of a region's replicas moved between the backups, the region waits for `recover`, because only removed replicas may have its last entries.
 In a restored cluster, a moved replica stops about 1 s later.
 
-**Test.** `tests/end_to_end/test_host_backups.py`.
+Starting the removed replicas was considered and not tried. If every slot moved, the old and the new members could each elect a leader. And a late backup has no log of a removed replica, so a majority can be in no backup.
+
+**Tests.** `tests/end_to_end/test_host_backups.py`. The limit is an expected failure in `known_issues/test_open_launcher_issues.py`.
