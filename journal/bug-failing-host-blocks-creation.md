@@ -9,4 +9,7 @@
 **Fix.** From a failed snapshot until a write succeeds, a host answers creations with `is_disk_failing`, and the API tries the next host. Only the creations that
 meet the first failure get 503, and can still take effect.
 
-**Test.** `TerminalStoreTest.CreatesNoTerminalWhileWritesFail`.
+A second independent model tester showed that named creations still failed, because every look-up of a name waited for all earlier changes of each host. It now waits
+only if an unsaved change has given or released that name.
+
+**Tests.** `TerminalStoreTest.CreatesNoTerminalWhileWritesFail` and `OnlyAnUnsavedReleaseOfANameDelaysItsLookUp`.

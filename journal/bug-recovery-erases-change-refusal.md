@@ -6,4 +6,6 @@
 
 **Fix.** The copy has the reason, and the rebuilt terminal shows it and keeps it in its later copies.
 
-**Test.** `RecoveryClusterTest.ARefusedChangeKeepsItsReason`.
+A second tester showed that the answer to the terms of the copy erased the reason again, if the logs had yet older terms. An acceptance now leaves it.
+
+**Tests.** `RecoveryClusterTest.ARefusedChangeKeepsItsReason` and `ARefusedChangeAfterAnAcceptedOneKeepsItsReason`.

@@ -385,7 +385,9 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       record_answer(answer, AdmissionEvent::admitted);
       if (admission.suspended && admission.terms.min_rate_bps == 0) set_suspended(terminal, false);
       if (!is_applicable) break;
-      if (admission.is_changing || !terminal.is_admitted())
+      // Each request resets the refusal, so one that is set here was restored from a copy.
+      if ((admission.is_changing || !terminal.is_admitted()) &&
+          answer.change_refusal != AdmissionReason::none)
         admission.change_refusal = answer.change_refusal;
       // A request starts no transfer, and the terminal can have moved since it chose the region.
       if (admission.awaits_answer &&

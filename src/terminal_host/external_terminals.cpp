@@ -54,9 +54,24 @@ void ExternalTerminals::add_terminal(const wire::ExternalTerminal& terminal) {
   if (!added.is_deleted() && !added.name().empty()) set_name(added, added.name());
 }
 
+void ExternalTerminals::release_name(const wire::ExternalTerminal& terminal) {
+  const auto user = to_id<UserId>(terminal.user());
+  if (users_by_name_.erase(terminal.name()) == 0) return;
+  terminal::ChangeTracker& changes = terminals_.get_change_tracker();
+  changes.mark_changed(user);
+  std::erase_if(released_names_, [&](const auto& entry) { return changes.is_saved(entry.first); });
+  released_names_[changes.get_last_batch(user)].insert(terminal.name());
+}
+
+bool ExternalTerminals::has_unsaved_release(const std::string& name) const {
+  return std::ranges::any_of(released_names_, [&](const auto& entry) {
+    return !terminals_.get_change_tracker().is_saved(entry.first) && entry.second.contains(name);
+  });
+}
+
 void ExternalTerminals::set_name(wire::ExternalTerminal& terminal, const std::string& name) {
   const NameRecord record{to_id<UserId>(terminal.user()), name};
-  if (find_user(terminal.name()) == record.user) users_by_name_.erase(terminal.name());
+  if (find_user(terminal.name()) == record.user) release_name(terminal);
   if (!name.empty()) users_by_name_[name] = record.user;
   terminal.set_name(record.name);
   context_.get_history().add_name(record);
@@ -205,7 +220,7 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
   } else if (command.has_set_fleet()) {
     terminal.set_fleet(command.set_fleet());
   } else if (command.has_delete_terminal()) {
-    users_by_name_.erase(terminal.name());
+    release_name(terminal);
     terminal.set_is_deleted(true);
     terminals_.release_admission(user);
   } else if (command.has_set_position()) {

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "core/token_bucket.hpp"
 #include "terminal/terminal_group.hpp"
@@ -64,6 +65,8 @@ class ExternalTerminals {
     const auto found = users_by_name_.find(name);
     return found == users_by_name_.end() ? std::nullopt : std::optional(found->second);
   }
+  /// Whether a terminal has lost `name` by a change that is not saved yet.
+  bool has_unsaved_release(const std::string& name) const;
   /// Makes the tables of the host include `user`. Throws InputError if it is of another host.
   void extend_users(std::uint32_t user);
   /// Call after the admissions were restored. A user's last row holds.
@@ -74,6 +77,7 @@ class ExternalTerminals {
  private:
   void add_terminal(const wire::ExternalTerminal& terminal);
   void advance_revision(wire::ExternalTerminal& terminal);
+  void release_name(const wire::ExternalTerminal& terminal);
   void set_name(wire::ExternalTerminal& terminal, const std::string& name);
   /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.
   bool is_recorded(const wire::ExternalTerminal& terminal) const;
@@ -93,6 +97,7 @@ class ExternalTerminals {
   NodeContext& context_;
   std::map<UserId, wire::ExternalTerminal> settings_;      ///< Deleted terminals too.
   std::unordered_map<std::string, UserId> users_by_name_;  ///< Without deleted terminals.
+  std::map<terminal::BatchNumber, std::unordered_set<std::string>> released_names_;
   std::int64_t max_revision_ = 0;
   TokenBucket change_tokens_{max_tile_move_burst, tile_move_interval};
 };

@@ -70,8 +70,9 @@ wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
 
 wire::HostAnswer TerminalLister::find_names(const wire::TerminalNames& names) const {
   wire::HostAnswer answer;
-  answer.mutable_page();
   for (const std::string& name : names.names()) {
+    // A crash could return the name to its terminal. The store withholds a page until all is saved.
+    if (external_terminals_.has_unsaved_release(name)) answer.mutable_page();
     if (const std::optional<UserId> user = external_terminals_.find_user(name)) {
       *answer.add_snapshots() = watcher_.make_snapshot(*user, context_.get_time());
     }

@@ -30,6 +30,19 @@ TEST_F(CopyOutageTest, OutageOfTheCopiesRegionDelaysNoMoveThatTheLedgerLacks) {
   }
 }
 
+TEST_F(RecoveryClusterTest, ARefusedChangeAfterAnAcceptedOneKeepsItsReason) {
+  const std::uint32_t user = admit_terminal(west);
+  const auto backup = back_up_nodes({customer_host});
+  for (const std::uint32_t min_rate_bps : {200'000U, 3'000'000'000U}) {
+    change_terminal(user, {make_request(min_rate_bps)});
+    run_for(2s);
+  }
+  restore_host(backup, 100ms);
+  run_for(4s);
+  EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 200'000);
+  EXPECT_EQ(get_terminal(user).change_refusal(), to_index(AdmissionReason::no_capacity));
+}
+
 TEST_F(RecoveryClusterTest, ARefusedChangeKeepsItsReason) {
   const std::uint32_t user = admit_terminal(west);
   const auto backup = back_up_nodes({customer_host});

@@ -118,6 +118,30 @@ TEST_F(TerminalStoreTest, CreatesNoTerminalWhileWritesFail) {
   EXPECT_EQ(create_terminal(), 1);
 }
 
+TEST_F(TerminalStoreTest, OnlyAnUnsavedReleaseOfANameDelaysItsLookUp) {
+  wire::HostQuery command;
+  command.set_user(create_terminal());
+  command.set_set_name("ferry");
+  send_query(command);
+  complete_writes();
+  const auto is_look_up_answered = [&](const char* name) {
+    wire::HostQuery query;
+    query.mutable_find_names()->add_names(name);
+    answers.clear();
+    send_query(query);
+    return !answers.empty();
+  };
+  command.set_set_name("tanker");
+  send_query(command);
+  EXPECT_FALSE(is_look_up_answered("ferry"));
+  EXPECT_TRUE(is_look_up_answered("yacht"));
+  complete_writes();
+  command.set_delete_terminal(true);
+  send_query(command);
+  EXPECT_FALSE(is_look_up_answered("tanker"));
+  EXPECT_TRUE(is_look_up_answered("ferry"));
+}
+
 TEST_F(TerminalStoreTest, IgnoresAnIncompleteLastRecord) {
   create_terminal();
   send_creation();
