@@ -52,6 +52,13 @@ bool BorderLockTable::try_acquire_locks(UserId user, TileId tile, Epoch epoch) {
   return false;
 }
 
+Duration BorderLockTable::get_longest_wait(Epoch epoch) const {
+  Epoch start_epoch = epoch;
+  for (const auto& [regions, queue] : wait_queues_)
+    start_epoch = std::min(start_epoch, queue.start_epoch);
+  return (epoch - start_epoch) * epoch_duration;
+}
+
 UserId BorderLockTable::take_ready_user() {
   const UserId user = ready_users_.front();
   ready_users_.pop_front();

@@ -24,6 +24,8 @@ class BorderLockTable {
 
   /// Returns true if the forecast may evaluate a request in `tile` now. Otherwise queues `user`.
   bool try_acquire_locks(UserId user, TileId tile, Epoch epoch);
+  /// Returns how long the oldest queued user has waited by the start of `epoch`.
+  Duration get_longest_wait(Epoch epoch) const;
   bool has_ready_user() const { return !ready_users_.empty(); }
   /// Returns a queued user whose locks are held. Pass it to the forecast before `update_locks`.
   UserId take_ready_user();

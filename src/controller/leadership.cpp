@@ -225,7 +225,8 @@ Duration Leadership::get_tick_interval() const {
 
 void Leadership::flush_downlinks() {
   const Duration request_time =
-      time_per_request * (uplinks_.estimate_queued_row_count() + proposals_.size());
+      time_per_request * (uplinks_.estimate_queued_row_count() + proposals_.size()) +
+      border_locks_.get_longest_wait(get_epoch(environment_.get_time()));
   // A leader with an incomplete ledger discards new requests, so it needs their repeats.
   const bool postpones_repeats = request_time >= epoch_duration && environment_.replica.is_ready();
   const Backlog backlog{request_time + time_per_review * planner_.get_queued_review_count(),

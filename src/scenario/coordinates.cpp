@@ -173,8 +173,10 @@ LatLon read_position(const Record& record) {
     record.reject_field("position",
                         "expected the text \"LATITUDE, LONGITUDE\", or the fields lat and lon");
   }
-  check_uncertain_axes(record, *position);
-  return *position;
+  const LatLon signed_position{apply_hemisphere(record, Axis::latitude, position->lat_deg),
+                               apply_hemisphere(record, Axis::longitude, position->lon_deg)};
+  check_uncertain_axes(record, signed_position);
+  return signed_position;
 }
 
 std::optional<LatLon> find_unchecked_position(const Record& record) {

@@ -158,6 +158,22 @@ TEST_F(BorderLoadTest, LeaderlessLockHolderDelaysOnlyTheFirstRequest) {
   }
 }
 
+TEST_F(BorderLoadTest, WaitForALockPostponesTheRepeatsOfARequest) {
+  admit_terminal(eastern_border);
+  run_for(2s);
+  kill_nodes(eastern_replicas);
+  const auto count_requests = [&] {
+    return get_node(customer_host).get_metrics().at("requests_total");
+  };
+  const auto initial_count = count_requests();
+  const std::uint32_t user = create_terminal(western_border, {make_request()});
+  Duration wait{};
+  for (; count_admitted({user}) == 0 && wait < 2s; wait += 10ms) run_for(10ms);
+  ASSERT_GT(wait, 1s);
+  ASSERT_LT(wait, 2s);
+  EXPECT_LT(count_requests() - initial_count, wait / request_repeat_interval);
+}
+
 TEST_F(BorderLoadTest, LeadersThatAreCutOffShareTheCapacity) {
   cut_from_eastern_replicas(western_replicas);
   const int admitted_count = admit_on_both_sides(100, 5s);
