@@ -3,6 +3,7 @@
 import time
 
 from expected_failure import assert_promise, mark_known_issue, poll_condition
+from process_cluster import wait_until
 from region_cluster import start_regions
 
 CELLS = "".join(f"[[ground_cells]]\nname = 'cell{index}'\nlat_deg = {lat_deg}\nlon_deg = 10\n"
@@ -16,11 +17,10 @@ def test_minimum_is_protected_after_its_second_cell_returns(program, tmp_path):
         time.sleep(0.5)
         client.create_terminals(
             [{"lat_deg": 80, "lon_deg": 10, "admission": {"min_rate_bps": 1_000_000}}])
-        client.wait_for_answers(timeout_s=60)
 
         def get_terminal():
             (terminal,) = client.list_terminals()
             return terminal
 
-        assert get_terminal().admission == "admitted"
+        wait_until(lambda: get_terminal().admission == "admitted")
         assert_promise(poll_condition(lambda: get_terminal().reason is None, 12), get_terminal())
