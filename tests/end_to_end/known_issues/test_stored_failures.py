@@ -1,12 +1,10 @@
 """Scenarios and seeds that break a promise in the simulator."""
 
-import re
-import subprocess
 from pathlib import Path
 
 import pytest
-from expected_failure import assert_promise, mark_known_issue
-from process_cluster import SAFETY_COUNTERS
+from expected_failure import mark_known_issue
+from search_replay import assert_search_passes
 
 SEARCH_DIRECTORY = Path(__file__).resolve().parents[2] / "fault_search"
 SEEDS = {
@@ -22,16 +20,6 @@ REPLAYS = {
         "--replay", SEARCH_DIRECTORY / "known_failures/leaders_pause_on_lossy_relay.toml",
         "--reseeds", 1, "--seed", 4),
 }
-
-
-def assert_search_passes(program, *arguments):
-    result = subprocess.run([program.with_name("fault_search"), *map(str, arguments)],
-                            capture_output=True, text=True)
-    assert result.returncode in (0, 1), result.stderr
-    # Some stored failures are an `overcommit`.
-    unexpected = "|".join({"exception", "signal", *SAFETY_COUNTERS} - {"overcommit"})
-    assert not re.search(rf"({unexpected})=\d", result.stdout), result.stdout
-    assert_promise(result.returncode == 0, result.stdout)
 
 
 @mark_known_issue("a stored failure; any change of timing can hide it without fixing it")
