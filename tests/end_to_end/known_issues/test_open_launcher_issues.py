@@ -1,4 +1,4 @@
-"""Backups that straddle several moves, a replica that cannot exit, and a late first start."""
+"""Open bugs of `up`, `down` and `restore`."""
 
 import subprocess
 import time
@@ -6,7 +6,7 @@ import time
 from expected_failure import assert_promise, mark_known_issue, poll_condition
 from host_backups import create_backups, restore_backups
 from hung_disks import block_exit
-from lasting_cluster import Cluster, start_hosts, write_scenario
+from lasting_cluster import Cluster, start_hosts, write_ring, write_scenario
 from layout_recovery import run_without_waiting
 from process_cluster import find_node_processes, wait_until
 
@@ -52,3 +52,18 @@ def test_first_up_can_be_repeated_after_the_start_time(make_hosts):
     for host in hosts.values():
         run_without_waiting(host, "up", *host.up_arguments)
     assert_promise(poll_condition(lambda: hosts["edge"].get_region()["leader"], 15), "no leader")
+
+
+@mark_known_issue("up compares the scenario file before it fetches a missed apply")
+def test_up_accepts_the_element_file_of_a_missed_apply(make_hosts, tmp_path):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    absent = hosts.pop("c")
+    absent.run_command("down")
+    path = write_ring(tmp_path / "ring.csv", 0.02)
+    epoch = hosts["edge"].get_status()["epoch"] + 600
+    for host in hosts.values():
+        host.run_command("apply", "--epoch", epoch, "--elements", path)
+    result = absent.run_program("up", "--state", absent.directory, *absent.up_arguments,
+                                expected_statuses=(0, 2))
+    assert_promise(result.returncode == 0, result.stderr)
