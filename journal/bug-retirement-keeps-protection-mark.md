@@ -4,5 +4,5 @@
 - **Cause.** Only a request or a move evaluated the mark `unprotected`.
 - **Fix.** When the satellites or the usable cells change, `ProtectionSweeper` reviews every minimum. Such a review states no move, so it lowers no rank.
 - **Cost.** One forecast query and one token per minimum, at most 64 per epoch and region. An update of orbits alone starts no sweep.
-- **Open.** A failover ends the sweep. Nothing tells the operator that the admitted minimums no longer fit after a failure (`known_issues/test_forecast_limits.py`).
+- **Open.** A failover ends the sweep, and none starts if the region has no leader at the `apply`. Nothing tells the operator that the admitted minimums no longer fit after a failure. `known_issues/test_forecast_limits.py` shows both.
 - **Test.** `test_retirement_marks.py`.

@@ -323,7 +323,7 @@ void ExternalTerminals::move_terminal(wire::ExternalTerminal& terminal,
     terminal.set_entry_epoch(terminal.previous_entry_epoch());
   if (!terminal.is_stationary() &&
       radio_.crosses_tile_or_cell_edge(world_.get_position(user, move_epoch - 1),
-                                       round_position(position))) {
+                                       round_position(position), move_epoch)) {
     terminal.set_previous_entry_epoch(terminal.entry_epoch());
     terminal.set_entry_epoch(move_epoch);
   }
@@ -351,7 +351,7 @@ void ExternalTerminals::request_admission(const wire::ExternalTerminal& terminal
   const Vec3 origin = to_position(position);
   const Vec3 destination = to_position(get_lat_lon(last));
   const bool enters_new_area =
-      has_pending_move && radio_.crosses_tile_or_cell_edge(origin, destination);
+      has_pending_move && radio_.crosses_tile_or_cell_edge(origin, destination, last.epoch);
   terminals_.request_admission(user, to_service_terms(terminal.terms()),
                                has_pending_move ? last.epoch : 0, enters_new_area);
 }

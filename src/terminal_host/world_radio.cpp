@@ -61,10 +61,12 @@ void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry
   vehicle.is_recovered = is_recovered;
 }
 
-bool WorldRadio::crosses_tile_or_cell_edge(const Vec3& origin, const Vec3& destination) const {
+bool WorldRadio::crosses_tile_or_cell_edge(const Vec3& origin, const Vec3& destination,
+                                           Epoch epoch) const {
   return get_tile(origin) != get_tile(destination) ||
          std::ranges::any_of(network_.cells, [&](const GroundCell& cell) {
-           return cell.covers_point(destination) != cell.covers_point(origin);
+           return cell.lifetime.contains(epoch) &&
+                  cell.covers_point(destination) != cell.covers_point(origin);
          });
 }
 

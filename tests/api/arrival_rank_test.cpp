@@ -153,6 +153,25 @@ TEST(ArrivalRank, CustomersThatLeaveCellsWithinTheirTileDisplaceNobody) {
   EXPECT_EQ(std::ranges::count_if(residents, is_suspended), 0);
 }
 
+TEST(ArrivalRank, LeavingARetiredCellKeepsTheRank) {
+  constexpr LatLon port{2.388, 10.195};
+  constexpr LatLon town{2.5, 10.195};
+  Scenario scenario = make_minimum_deployment(
+                          "ground_cells = [{ lat_deg = 2.388, lon_deg = 10.195, radius_km = 2 }]")
+                          .scenario;
+  scenario.ground_cells[0].lifetime.end_epoch = 10;
+  RankCluster cluster{Deployment(std::move(scenario))};
+  const Users early_users = cluster.admit_group(port, 10);
+  for (int group = 0; group < 5; ++group)
+    cluster.move_users(cluster.admit_group(destination), town, 5s);
+  cluster.move_users(early_users, town, 8s);
+  cluster.kill_nodes({to_address(
+      to_id<AccessNodeId>(cluster.get_terminal(early_users[0]).links(0).access_node()))});
+  cluster.run_for(5s);
+  for (const std::uint32_t user : early_users)
+    EXPECT_EQ(cluster.get_terminal(user).state(), "admitted");
+}
+
 TEST(ArrivalRank, CustomerThatEntersACellWithinItsTileDisplacesNobody) {
   constexpr LatLon centre{30.05, 10};
   constexpr LatLon outside{30.038, 10};

@@ -102,6 +102,12 @@ TEST_F(CellExitTest, OnlyAMoveOutOfACellLowersTheRankOfACustomer) {
   EXPECT_EQ(count_lost_admissions({{0, 45}, {20, 45.0001}}), 1);
 }
 
+TEST_F(CellExitTest, LeavingARetiredCellLowersNoRank) {
+  scenario.populations[0].external = true;
+  for (GroundCell& cell : scenario.ground_cells) cell.lifetime.end_epoch = 50;
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {100, 45.002}}), 1);
+}
+
 TEST_F(CellExitTest, VehicleKeepsItsRankWhenItLeavesACell) {
   scenario.populations[0].kind = UserKind::ship;
   scenario.populations[0].speed_kmh = 36;

@@ -17,7 +17,8 @@ void append_exit_epochs(const RunContext& context, const VehiclePath& path,
     const Vec3& origin = path.get_position(epoch - 1);
     const Vec3& destination = path.get_position(epoch);
     const auto is_left = [&](const GroundCell& cell) {
-      return cell.covers_point(origin) && !cell.covers_point(destination);
+      return cell.lifetime.contains(epoch) && cell.covers_point(origin) &&
+             !cell.covers_point(destination);
     };
     if (get_length(destination - origin) > 0 && std::ranges::any_of(context.network.cells, is_left))
       epochs.push_back(epoch);
