@@ -207,7 +207,7 @@ A model that wrote none of these changes read them.
 | `test_layout_issues.py` | Accepted. Both earlier cases are ordinary tests in `test_missed_layout_changes.py`, and the expected failure is a further case | |
 | A kill without downtime lasts 1 µs | Accepted. The node did lose its state. Its users now have a link drop and a deadline instead of a displacement | |
 | `MoveThatIsReplacedWithinItsEpochSuspendsNothing` | Stricter: the assertion is the same, and the first version could not fail | |
-| `FullAreaTest`: headroom within 4, at most 2 overadmitted | Weak. The first limit was raised from 2 after failures, and hides 7% of an area. The second allows the bug that the test looks for, and 5 of 2,000 seeds exceed it. Filling the areas several times before the moves, as `measure_headroom` does, would show whether it can be 0 | None |
+| `FullAreaTest`: headroom within 4, at most 2 overadmitted | Weak. The first limit was raised from 2 after failures, and hides 7% of an area. The second allows the bug that the test looks for, and 5 of 2,000 seeds exceed it. Filling the areas several times before the moves, as `measure_headroom` does, would show whether it can be 0 | No overadmission is allowed now. The headroom's tolerance is still 4 |
 
 ### Expectations that `74d53e3` lowered for interference
 
@@ -223,24 +223,67 @@ A model that wrote none of these changes read them.
 
 ## Review of test changes after `c713709`
 
-A model that wrote none of these changes read their diffs. It ran no test, and none of the corrections below is applied.
+A model that wrote none of these changes read their diffs. It ran no test. The corrections were applied later.
 
-| Change | Verdict | Open correction |
+| Change | Verdict | Correction |
 |---|---|---|
 | `9e36843`: the late `apply` test was replaced | Accepted. After the same failed write, the old node and its replacement must both run, now without a repair of the disk | |
 | `Restart.RejectsAnInvalidRow` accepts an unknown region | Accepted. A lost split leaves such a row. The new test requires region 0 and the admission, and an invalid user still throws | |
-| `968db1a`: `FullAreaTest` allows 55 per area | Eased. After seed 2 failed, its limit rose from 2 to 3 further admissions, and each one that the first fill lacks adds another. It is stricter only for an area that starts with 54 or more. A roamer that has the large minimum only outside coverage is no longer counted | Fill the remainder with small minimums and allow no admission, or keep the limit of 2 as an expected failure. Count roamers outside coverage |
+| `968db1a`: `FullAreaTest` allows 55 per area | Eased. After seed 2 failed, its limit rose from 2 to 3 further admissions, and each one that the first fill lacks adds another. It is stricter only for an area that starts with 54 or more. A roamer that has the large minimum only outside coverage is no longer counted | Small minimums fill the remainder, no admission is allowed, and roamers outside coverage count |
 | `968db1a`: `test_customers.py` sums over the parts of a region | Accepted. The counts are exact, and splits are enabled again | |
-| `968db1a`: it repeats a creation until one reaches the new host | Eased. The first creation had to reach it. The cause of the failure, a slow host, was inferred from the code | Wait until all hosts answer, then assert on one creation |
+| `968db1a`: it repeats a creation until one reaches the new host | Eased. The first creation had to reach it. The cause of the failure, a slow host, was inferred from the code | Partial: `IssuedUsersTest` asserts the order of the hosts. The end-to-end test still repeats |
 | `968db1a`: `token_test.cpp` requests priority 2 | Accepted. No assertion changed, and the old input acknowledged one sequence with two priorities | |
-| `968db1a`: the overfill test runs in virtual time | Partly eased. It checks one user's tile and rank every 20 ms, which is stricter, but no longer counts the area's admissions | Assert that their count does not grow |
+| `968db1a`: the overfill test runs in virtual time | Partly eased. It checks one user's tile and rank every 20 ms, which is stricter, but no longer counts the area's admissions | It asserts that their count is unchanged |
 | `b65c3ad`: `idle_coverage_return` and the acknowledged `max_links` | Accepted. They count less, but the promise needs another link, and a user cannot use capacity beyond its link limit | |
-| `b65c3ad`: `coverage_return_in_shortage` | Outside the promise too, but wider than its reason: one epoch with a suspension or without a spare unit in the first 2 s excuses a wait of any length | Restart the 2 s when a unit is spare |
-| `b65c3ad`: `--gateways` | Too wide. A gateway counts as failed if its cut names any satellite, so cutting all gateways from one satellite excuses every access node | Compute the outages per access node |
+| `b65c3ad`: `coverage_return_in_shortage` | Outside the promise too, but wider than its reason: one epoch with a suspension or without a spare unit in the first 2 s excuses a wait of any length | The 2 s restart when a unit is spare |
+| `b65c3ad`: `--gateways` | Too wide. A gateway counts as failed if its cut names any satellite, so cutting all gateways from one satellite excuses every access node | Outages are computed per access node |
 
 An independent model tester reviewed two changes of `src/checker`. A second reading of their diffs agrees.
 
-| Change | Verdict | Open correction |
+| Change | Verdict | Correction |
 |---|---|---|
-| `8eb2961`: first units of later arrivals have precedence | Eased. The rule is right, but `add_first_units` infers one on every granted beam for 2 s after any drop, also for a fully served user. That can hide an `overcommit` (read, not observed). Both checkers gave equal counts on 539 simulated histories, of which none had an `overcommit` | For later arrivals, count only units that `FloorRecord::is_first_unit` confirms |
-| `bdb328c`: no row is judged by terms outside its window | Accepted, with two gaps. With a sequence above 1, `max_links` is unchecked until 0.5 s after the user's first row in a later window. A grant received before the window skips the entitlement check, which nothing makes if the previous window is missing, or with `--at` | List both under "Not checked" in `docs/history.md` |
+| `8eb2961`: first units of later arrivals have precedence | Eased. The rule is right, but `add_first_units` infers one on every granted beam for 2 s after any drop, also for a fully served user. That can hide an `overcommit` (read, not observed). Both checkers gave equal counts on 539 simulated histories, of which none had an `overcommit` | Only units that `FloorRecord::is_first_unit` confirms count |
+| `bdb328c`: no row is judged by terms outside its window | Accepted, with two gaps. With a sequence above 1, `max_links` is unchecked until 0.5 s after the user's first row in a later window. A grant received before the window skips the entitlement check, which nothing makes if the previous window is missing, or with `--at` | Both are under "Not checked" in `docs/history.md` |
+
+## Review of the checks that lost lines since `918e892`
+
+A model reviewer that wrote none of these changes read their diffs. It ran no test.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| `cpu_late_map` needs a recorded lag; ledgers of real processes are audited | Stricter | |
+| `check_link_slot` ends with the recording; `get_lost_minimum_epochs` | Accepted. No row shows when an open link ends, and the second gives the same epochs | |
+| `unrecorded_users`, `may_be_admitted`, the restated link limit, `tests/independent` | The verdicts above stand | |
+| `test_api.py` expects 413, `test_rotation.py` a 401, and `check_safety` no withdrawn admission | Stricter, or as exact | |
+| `customers.toml` allows splits; further seeds and the class `clocks` in `fault_search` | Stricter | |
+| `test_dashboard.py`, `test_growth.py`, `test_protocol.py` | No assertion changed | |
+| `test_customers.py` pauses all controllers before it creates terminals | Wrong: it then required the loss of those confirmed terminals | It allows either result. `test_unreplicated_changes.py` shows the loss |
+| A stored failure may fail on any counter | Too wide: a new double grant would have been an expected failure | Safety counters other than `overcommit` fail the test. Further violations of the remaining counters do not |
+
+## Review of test changes after `88ec107`
+
+The same model reviewer read these diffs, and ran no test. Changes that only add a test or a check are omitted.
+
+### Checkers that count less
+
+| Change | Verdict | Correction |
+|---|---|---|
+| `release_after_map` | Accepted as a corrected test: the units of a map that was already sent cannot be granted again. It covers one epoch per release | An uncounted use at the end of a run was removed. Both checkers have planted tests, and `prompt_release_of_departures` is its mutation. Its author ran only an equivalent edit, which gave 215 violations |
+| No `overcommit` for a beam whose loss changed nothing | Accepted. The beam that cost the minimum is still judged, as is one that would have served it | `tests/independent` got the same three planted cases |
+| A customer's exit from a cell lowers its rank | Accepted. As proposed, a fade or a retirement would also have excused a lower rank | The customer must have moved in that epoch |
+| `tests/independent`: restated ranks, serving copies, lost coverage, replica recovery, replicas without a gateway, splits that are no move | Accepted. Each is a documented rule, with planted tests on both sides | |
+| `tests/independent`: syncs of 2 s remove a quorum | Too wide: it stopped every clock, although answers and claims need no disk | It applies only to `unadopted_claim` |
+| An access node that was paused at a rotation needs no record file | Accepted for histories of earlier programs. It also excuses a lost file of that node for the whole segment | It is under "Not checked" in `docs/history.md` |
+
+### Tests
+
+| Change | Verdict | Correction |
+|---|---|---|
+| `TwoRegionsCannotSpendTheSameFailureHeadroom` | Accepted. Over 10 admissions on each side passed only because both regions admitted the same capacity. Only `LeaseTest` still has access nodes arbitrate | The sum must be 22 to 28, instead of the proposed 21 to 30 |
+| `OnlyTheFirstChangeWaitsForARegionWithoutAQuorum` stops both regions | Accepted. Its limits required a confirmation without a copy beside a working region. That case now allows 3 s and 1 s instead of 2 s and 50 ms | |
+| `LeadersWithoutACommonAccessNodeAdmitNoMoreThanFits` | Accepted. The lock's holder may admit all that fits, and the capacity assertion is unchanged | |
+| `RepetitionWithAnEarlierEpochAdvancesTheAdditions` adds its satellite between two slots | Accepted, but it lost the only repetition in the same slot with an earlier epoch | That input is a further case |
+| `convoy-orthogonal` became an expected failure | It accepted any number of `overcommit` | It is an ordinary test again. It passes through a change of timing, so no test shows [its bug](bug-confirmation-blocks-a-replacement.md) |
+| `departures_in_a_shortage` became an ordinary test, then an expected failure again | Accepted. It shows [another bug](bug-guaranteed-replacement-is-withdrawn.md), and `CounterTest` still requires no `unserved_minimum` | |
+| Two planted tests of `tests/independent` release earlier | Accepted: they follow `release_after_map`, and keep both sides | |
+| Expected failures became ordinary tests | Accepted. Those of `status` and of a move out of a cell wait 120 s instead of 3 s; `CellMoveTest` keeps 3 s for the second | The test of a higher minimum also asserts the new rate |
