@@ -137,7 +137,11 @@ bool EpochClock::handle_message(const Envelope& envelope, const wire::Message& m
   response.set_synchronized(is_synchronized());
   response.set_refuted(is_refuted());
   response.set_calibrating(is_calibrating());
-  response.set_provisional(is_calibrating() && is_provisional_);
+  // A controller reaches neither access nodes nor terminal hosts with a time request, so a
+  // confirmed gateway is its best source, also while the gateway's own sources calibrate.
+  const bool confirms_controller =
+      was_confirmed_ && self_.role == Role::gateway && envelope.source.role == Role::controller;
+  response.set_provisional(is_calibrating() && is_provisional_ && !confirms_controller);
   context_.send_message({self_, envelope.source, envelope.gateway}, reply.SerializeAsString());
   return true;
 }

@@ -100,6 +100,18 @@ TEST_F(ClusterTimeTest, NoReplicaLeadsUntilARunningClockConfirmsItsTime) {
   EXPECT_THAT(get_values(30s, Role::gateway, "clock_offset_seconds"), Each(DoubleNear(-60, 0.02)));
 }
 
+// Access nodes keep the samples of the dead gateway, so no terminal host ends their calibration.
+TEST_F(ClusterTimeTest, GatewaysConfirmControllersWhileAccessNodesCalibrate) {
+  simulate_faults(R"(
+    { at_s = 2, action = "clock_step", target = "*", offset_ms = 60000 },
+    { at_s = 2.1, action = "kill", target = ["satellite:*", "cell:*"], duration_s = 0 },
+    { at_s = 3.1, action = "kill", target = "zone:z0" },
+    { at_s = 3.1, action = "kill", target = ["gateway:*", "controller:*"], duration_s = 0 })",
+                  6s);
+  EXPECT_THAT(get_values(5s, Role::controller, "clock_unconfirmed"), Each(0));
+  EXPECT_THAT(get_values(5s, Role::gateway, "clock_offset_seconds"), Each(DoubleNear(-60, 0.03)));
+}
+
 TEST_F(ClusterTimeTest, IdleSatellitesAdoptTheTimeOfTerminalHostsThatStartLate) {
   simulate_faults(R"(
     { at_s = 2, action = "clock_step", target = "*", offset_ms = 60000 },

@@ -17,8 +17,3 @@ def check_search(program, *arguments):
 def test_users_are_served_under_lowered_load_limits(program):
     for seed in ("1349", "3866"):
         check_search(program, "--class", "low-limits", "--seed", seed, "--count", "1")
-
-
-@mark_known_issue("minimums can take over 2 s to return after many nodes restart together")
-def test_minimums_return_in_time_after_restarts_with_wrong_clocks(program):
-    check_search(program, "--class", "clocks", "--seed", "107", "--count", "1")
