@@ -225,6 +225,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   const Epoch skipped_epochs = map.epoch() - (session.last_epoch + 1 + map.withheld_map_count());
   if (!node.users.empty() && skipped_epochs > 0) {
     session.unserved_epochs += skipped_epochs;
+    if (session.timeout_extended) recoveries_.recover_grants_of_silence(session.node);
     handle_silence(session);
   }
   // An access node sends no maps while it has no links, so the timeout starts with the first link.

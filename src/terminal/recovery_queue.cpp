@@ -15,6 +15,19 @@ void RecoveryQueue::add_users(NodeState& node) {
                              [&](Terminal& terminal) { try_recovery(terminal); });
 }
 
+void RecoveryQueue::recover_grants_of_silence(AccessNodeId node_id) {
+  const NodeState& node = nodes_.get_node(node_id);
+  terminals_.visit_terminals(node.users_with_units, [&](Terminal& terminal) {
+    const auto link = std::ranges::find(terminal.links, node_id, &Link::node);
+    if (link == terminal.links.end() || !link->held ||
+        link->received < std::max(node.silence_time, terminal.recovery_time)) {
+      return;
+    }
+    defer_recovery(terminal.user, Deferral::definite);
+    try_recovery(terminal);
+  });
+}
+
 /// A recovery needs a node that runs, so few terminals search if they know of none.
 bool RecoveryQueue::may_find_other_node(const Terminal& terminal) {
   const int reserved_count = terminal.admission.terms.min_rate_bps > 0

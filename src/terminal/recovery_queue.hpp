@@ -30,6 +30,9 @@ class RecoveryQueue {
   /// Recovers the users that keep their links to the silent `node`. Those with units on it do not
   /// wait for the cursor.
   void add_users(NodeState& node);
+  /// Recovers the users that got units from `node_id` during its present silence, and have started
+  /// no recovery since. A node without a gateway still grants claims, which ends their recoveries.
+  void recover_grants_of_silence(AccessNodeId node_id);
   /// Advances the cursor. Call it once per tick.
   void start_recoveries();
   /// Starts or defers the recovery that the end of `link` requires. The link is no longer held.

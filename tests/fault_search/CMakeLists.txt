@@ -59,8 +59,8 @@ endforeach()
 add_test(NAME fault_search.former_failures.convoy.70913
   COMMAND fault_search --replay ${CMAKE_CURRENT_SOURCE_DIR}/cases/convoy.toml
     --reseeds 1 --seed 70913 --jobs 2)
-set(classes small no-fault no-fault single several several no-fault several)
-set(seeds 12000350 640186 1100128 1100197 640030 640086 4100290 5187)
+set(classes small no-fault no-fault single several several no-fault several clocks small)
+set(seeds 12000350 640186 1100128 1100197 640030 640086 4100290 5187 107 7000096)
 foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)

@@ -66,5 +66,15 @@ TEST_F(RecoveryQueueTest, RecoversAllUsersOfAFailedNodeBeforeTheExtendedTimeout)
   EXPECT_EQ(count_recovering_users(), network.user_count);
 }
 
+TEST_F(RecoveryQueueTest, RecoversAGrantFromANodeWithoutAGatewayThatThenSkipsEpochs) {
+  renew_links(all_nodes, 7, 7);
+  const UserId granted_user{idle_user_count};
+  send_map(0, 8, {.grants = {make_grant({0, 1}, 3, granted_user)}, .no_gateway = true});
+  renew_links({1, 2, 3}, 8, 13);
+  ASSERT_FALSE(group.get_terminal(granted_user).recovery_epoch);
+  renew_links(all_nodes, 14, 14);
+  EXPECT_TRUE(group.get_terminal(granted_user).recovery_epoch);
+}
+
 }  // namespace
 }  // namespace skylease::terminal
