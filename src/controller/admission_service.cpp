@@ -458,7 +458,7 @@ void AdmissionService::begin_epoch(Epoch epoch) {
   if (environment_.replica.is_ready()) unapplied_entries_.reset();
   handle_blocked_requests();
   locations_.propose_locations();
-  protection_.continue_sweep();
+  protection_.continue_sweep(epoch);
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
     DelayedAnswer delayed = delayed_answers_.front();

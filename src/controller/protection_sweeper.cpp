@@ -25,7 +25,14 @@ bool ProtectionSweeper::update_access_nodes() {
   return has_other_cells || previous != satellite_end_epochs_;
 }
 
-void ProtectionSweeper::continue_sweep() {
+bool ProtectionSweeper::awaits_cell(const scheduler::UserState& user, Epoch epoch) const {
+  const Vec3 position = to_position(LatLon{user.lat_deg, user.lon_deg});
+  return std::ranges::any_of(environment_.network.cells, [&](const GroundCell& cell) {
+    return cell.lifetime.first_epoch > epoch && cell.covers_point(position);
+  });
+}
+
+void ProtectionSweeper::continue_sweep(Epoch epoch) {
   if (update_access_nodes()) remaining_users_ = environment_.ledger.list_users();
   // The reviews of moves have a deadline, and must find no backlog.
   if (ranks_.has_due_review() || !environment_.replica.is_ready()) return;
@@ -36,7 +43,8 @@ void ProtectionSweeper::continue_sweep() {
     const scheduler::UserState* const user = planner_.find_user(remaining_users_.back());
     remaining_users_.pop_back();
     if (!user || !user->has_minimum()) continue;
-    ranks_.queue_protection_review(*user);
+    // The forecast counts neither a cell that is being replaced nor its successor.
+    if (!awaits_cell(*user, epoch)) ranks_.queue_protection_review(*user);
     ++review_count;
   }
 }

@@ -12,11 +12,13 @@ class ProtectionSweeper {
       : environment_(environment), planner_(planner), loads_(loads), ranks_(ranks) {}
 
   /// Call once per epoch. Queues a bounded number of reviews.
-  void continue_sweep();
+  void continue_sweep(Epoch epoch);
 
  private:
   /// Returns true if the satellites or the usable cells have changed since the last call.
   bool update_access_nodes();
+  /// True if a cell that enters service after `epoch` covers `user`. Its start causes a sweep.
+  bool awaits_cell(const scheduler::UserState& user, Epoch epoch) const;
   std::vector<Epoch> list_satellite_end_epochs() const;
 
   const Environment& environment_;

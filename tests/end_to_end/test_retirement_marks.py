@@ -1,5 +1,7 @@
 """Retiring an access node updates the protection of the minimums that are already admitted."""
 
+import time
+
 import pytest
 from process_cluster import wait_until
 from region_cluster import start_regions
@@ -23,3 +25,22 @@ def test_retirement_marks_minimums_as_unprotected(program, tmp_path, lat_deg, se
         assert ("admitted", None) in list_answers()
         cluster.run_command("apply", "--retire", *selectors)
         wait_until(lambda: all(reason == "unprotected" for _, reason in list_answers()))
+
+
+def test_scheduled_resize_of_a_cell_marks_nobody(program, tmp_path):
+    with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
+        client.create_terminals(
+            [{"lat_deg": 80, "lon_deg": 10, "admission": {"min_rate_bps": 100_000}}] * 10)
+        client.wait_for_answers(timeout_s=60)
+
+        def list_marked_users():
+            return [state.user for state in client.list_terminals()
+                    if state.reason == "unprotected"]
+
+        initial_users = list_marked_users()
+        assert len(initial_users) < 10
+        path = tmp_path / "cells.csv"
+        path.write_text("name,lat_deg,lon_deg,radius_km\ncell1,80.01,10,20\n")
+        cluster.run_command("apply", "--retire", "cell:cell1", "--cells", path, "--epoch", 36_000)
+        time.sleep(6)
+        assert list_marked_users() == initial_users
