@@ -21,3 +21,24 @@ only a part of the difference to be wrong. `zone-flood` admits 99.1% of the old 
 Were `convoy`'s additional admissions wrong? Over its first 40 s, both programs admit 719 in the town. Of the ships, 918e892 admits 771 and 88ec107 603.
 `skylease capacity` gives 593 in both, so the old leader exceeded its own rule, through quota that no survey had verified. But a linear program fits 781 at the ships'
 starting positions, so up to that count the admissions are not shown to be wrong. The forecast admits 76% of that optimum, which `known_issues/test_forecast_limits.py` records.
+
+## With border locks and replicated changes
+
+The same seeds, run alternately on one 32-core machine. Each run was followed by `admit_customers.py` with 100,000 customers.
+
+| Measure | 918e892 | e7c9cfa |
+|---|---|---|
+| Violations | 0; 0; 0 | 0; 0; 0 |
+| Generator lag, p99.9 | 6; 6; 5 ms | 6; 6; 31 ms, so the third run is invalid |
+| Minimum-rate availability | 99.9948 to 99.9950% | 99.9944 to 99.9948% |
+| Delivered traffic | 408 to 409 Gbit/s | 407 to 408 Gbit/s |
+| Median answer; slowest | 0.23 to 0.24 s; 1.6 to 1.7 s | 0.34 to 0.36 s; 1.8 to 2.0 s |
+| Cores: controllers; all | 1.31 to 1.38; 10.9 to 11.2 | 1.41 to 1.48; 11.1 to 11.7 |
+| Peak memory | 6,778 to 6,785 MiB | 7,020 to 7,081 MiB |
+| Customers: durable; all admitted | 3.0 to 3.5 s; 4.3 to 4.9 s | 7.2 to 7.5 s; 8.3 to 8.6 s |
+
+With seed 7302, one best-effort restore of e7c9cfa took 45 s without a violation. It was not traced; a restore time includes tunnels.
+
+Single runs with seed 7301 of the source of 88ec107: `zanthe-faults-lossy`, `plane-failure` and `reconnect-flood` were valid without a violation. `zanthe-faults` was invalid
+by a lag of 47 ms, with 28 `displaced_minimum`. Moving 100,000 customers with automatic splits took 134 s and broke no promise, but was invalid by a lag of 54 ms.
+[`double-grant`](bug-lock-wait-multiplies-requests.md) has its own record.
