@@ -98,3 +98,14 @@ def test_damaged_crashed_segment_leaves_the_previous_one_checked(cluster):
     os.truncate(cluster.directory / "history/terminal-host-0.0.records", 100)
     report = read_report(cluster)
     assert report["duration_s"] == end_s and "segment 2 " in report["recording_gaps"][0]
+
+
+def test_host_crash_invalidates_its_window_although_service_never_resumes(cluster):
+    wait_for_checkpoints(cluster)
+    cluster.run_command("fault", "kill", "controller:*")
+    pid = find_node_processes(cluster.directory)["terminal-host-0"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: find_node_processes(cluster.directory).get("terminal-host-0", pid) != pid)
+    cluster.run_command("down")
+    report = read_report(cluster)
+    assert report["verdict"].startswith("INVALID"), report["verdict"]

@@ -320,6 +320,7 @@ void Service::restart_failed_nodes() {
     const Duration delay = advance_backoff(node);
     if (node.role == Role::terminal_host) {
       host_restart_times_[node] = now + delay;
+      write_checkpoint();  // No later segment reports the failure unless service resumes.
       segment_start_.reset();
       ++host_failure_count_;
       control_->set_unavailable_hosts(list_unavailable_hosts());
