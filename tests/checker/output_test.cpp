@@ -33,14 +33,14 @@ TEST_F(OutputTest, TablesHaveTheRecordedRows) {
             "0,2,0,0,100,104,300,104,0,1,814300,plan,10360,10365,1\n");
   EXPECT_EQ(export_rows("links"), "0,1,1000,10300,map_timeout\n0,2,1000,,\n2,3,2000.005,,\n");
   EXPECT_EQ(export_rows("plans"), "-0.500,1,0,3,1,stale_term\n");
-  EXPECT_EQ(export_rows("faults"), "10050,,kill,target,,\n");
+  EXPECT_EQ(export_rows("faults"), "10050,,kill,target,,,0\n");
   EXPECT_EQ(export_rows("outages"), "0,10000,10400,access_node_failure\n");
 }
 
 TEST_F(OutputTest, CutListsItsPeers) {
   isolate_node(cell_b, 1s);
   EXPECT_THAT(export_rows("faults"),
-              testing::EndsWith(",controller:0.0;controller:0.1;controller:0.2\n"));
+              testing::EndsWith(",controller:0.0;controller:0.1;controller:0.2,0\n"));
 }
 
 TEST_F(OutputTest, FixedUserHasOneTile) {
