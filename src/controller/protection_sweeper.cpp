@@ -27,8 +27,16 @@ bool ProtectionSweeper::update_access_nodes() {
 
 bool ProtectionSweeper::awaits_cell(const scheduler::UserState& user, Epoch epoch) const {
   const Vec3 position = to_position(LatLon{user.lat_deg, user.lon_deg});
-  return std::ranges::any_of(environment_.network.cells, [&](const GroundCell& cell) {
-    return cell.lifetime.first_epoch > epoch && cell.covers_point(position);
+  const auto& cells = environment_.network.cells;
+  const auto ends_after_start = [&](const GroundCell& cell, const Lifetime& successor) {
+    return cell.lifetime.end_epoch != Lifetime::unbounded && cell.lifetime.contains(epoch) &&
+           successor.contains(cell.lifetime.end_epoch) && cell.covers_point(position);
+  };
+  return std::ranges::any_of(cells, [&](const GroundCell& successor) {
+    return successor.lifetime.first_epoch > epoch && successor.covers_point(position) &&
+           std::ranges::any_of(cells, [&](const GroundCell& cell) {
+             return ends_after_start(cell, successor.lifetime);
+           });
   });
 }
 

@@ -17,7 +17,7 @@ class ProtectionSweeper {
  private:
   /// Returns true if the satellites or the usable cells have changed since the last call.
   bool update_access_nodes();
-  /// True if a cell that enters service after `epoch` covers `user`. Its start causes a sweep.
+  /// True if a cell over `user` has a successor that starts after `epoch`, which causes a sweep.
   bool awaits_cell(const scheduler::UserState& user, Epoch epoch) const;
   std::vector<Epoch> list_satellite_end_epochs() const;
 

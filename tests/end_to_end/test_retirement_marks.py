@@ -44,3 +44,16 @@ def test_scheduled_resize_of_a_cell_marks_nobody(program, tmp_path):
         cluster.run_command("apply", "--retire", "cell:cell1", "--cells", path, "--epoch", 36_000)
         time.sleep(6)
         assert list_marked_users() == initial_users
+
+
+def test_cell_that_starts_later_does_not_hide_a_retirement(program, tmp_path):
+    with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
+        client.create_terminals(
+            [{"lat_deg": 80, "lon_deg": 10, "admission": {"min_rate_bps": 100_000}}] * 10)
+        wait_until(lambda: all(state.admission == "admitted" for state in client.list_terminals()))
+        path = tmp_path / "cells.csv"
+        path.write_text("name,lat_deg,lon_deg\ncell2,80.005,10\n")
+        cluster.run_command("apply", "--cells", path, "--epoch", 36_000)
+        assert any(state.reason is None for state in client.list_terminals())
+        cluster.run_command("apply", "--retire", "cell:cell1")
+        wait_until(lambda: all(state.reason == "unprotected" for state in client.list_terminals()))
