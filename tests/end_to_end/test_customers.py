@@ -39,7 +39,7 @@ def cluster(program, tmp_path):
 
 
 def wait_for_customer_counts(cluster, expected_counts):
-    """Waits until the initial regions, from west to east, and their parts serve these counts."""
+    """Waits until regions 0 (west) and 1 (east), with their parts, serve these counts."""
     def count_customers():
         statuses = client.get_status().regions
         log = (cluster.directory / "logs" / "launcher.log").read_text()
@@ -50,11 +50,9 @@ def wait_for_customer_counts(cluster, expected_counts):
         counts = 2 * [-USER_COUNT]
         for ancestor, status in zip(ancestors, statuses):
             counts[ancestor] += status.user_count
-        return [counts[index] for index in order]
+        return counts
 
     client = cluster.connect_client()
-    regions = client.transport.send_request("GET", "/v1/network")["regions"]
-    order = sorted(range(2), key=lambda index: regions[index]["centre"][1])
     wait_until(lambda: count_customers() == expected_counts)
 
 
