@@ -1,6 +1,7 @@
 """Changes of a running network. tests/operations asserts "no gap" in virtual time."""
 
 import json
+import math
 import time
 from datetime import datetime
 
@@ -39,12 +40,21 @@ def test_apply_replaces_all_access_nodes_and_moves_a_gateway(program, run_skylea
         cluster.wait_until_healthy()
         assert cluster.run_command("restart", "cell:*")["restarted"] == ["cell:harbour"]
         cluster.run_command("down")
-        names = {row["access_node"]: row["name"].partition(".")[0]
+        names = {row["access_node"]: row["name"]
                  for row in export_table(run_skylease, cluster.directory, "access_nodes")}
-        assert {names[row["access_node"]]
-                for row in export_table(run_skylease, cluster.directory, "grants")
-                if row["adopted"] == "1" and int(row["end_epoch"]) > epoch + 90
-                and int(row["unit_count"])} == {"new", "harbour"}
+        stored = json.loads((cluster.directory / "scenario.bin").read_bytes())
+        end_epochs = {node["name"]: node["lifetime"]["end_epoch"]
+                      for node in stored["satellites"] + stored["ground_cells"]}
+        # Some new satellites take the slot of an old one. The other retirements wait 5 s for them.
+        switch_epoch = math.ceil(epoch / 64) * 64
+        assert all(epoch <= end_epoch <= switch_epoch + 50 for name, end_epoch in end_epochs.items()
+                   if not name.startswith(("new.", "harbour")))
+        grants = [(names[row["access_node"]], int(row["end_epoch"]))
+                  for row in export_table(run_skylease, cluster.directory, "grants")
+                  if row["adopted"] == "1" and int(row["unit_count"])]
+        assert all(end_epoch <= end_epochs[name] + 40 for name, end_epoch in grants)
+        assert {name.partition(".")[0] for name, end_epoch in grants
+                if end_epoch > switch_epoch + 50} >= {"new", "harbour"}
 
         cluster.start_cluster()
         cluster.wait_until_healthy()
