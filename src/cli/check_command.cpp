@@ -24,10 +24,10 @@ void add_check_command(CLI::App& app, ExitStatus& exit_status) {
   command->footer(
       "Writes report.json and report.html to the first DIR.\n\nExample:\n  skylease check out");
   command->callback([options, &exit_status] {
-    operations::flush_live_histories(options->directories);
+    const auto incomplete_directories = operations::flush_live_histories(options->directories);
     exit_status =
         check_directories(options->directories,
-                          options->json ? VerdictFormat::json : VerdictFormat::text, options->at);
+                          options->json ? VerdictFormat::json : VerdictFormat::text, options->at, incomplete_directories);
   });
 }
 

@@ -21,6 +21,9 @@ OutputDirectory get_segment_directory(const std::filesystem::path& state_directo
 /// Returns the numbers of all segments, ascending. An incomplete segment has no summary.
 std::vector<std::uint64_t> list_segment_numbers(const std::filesystem::path& state_directory);
 
+/// Whether segment `first_number` or a later one is complete.
+bool has_complete_segment(const std::filesystem::path& state_directory, std::uint64_t first_number);
+
 /// Returns nothing for a segment that is incomplete, or that a power loss or retention has hit.
 std::optional<RunSummary> read_segment_summary(const OutputDirectory& segment);
 

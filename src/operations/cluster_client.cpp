@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "core/errors.hpp"
+#include "history/segments.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node_key.hpp"
@@ -231,12 +232,17 @@ void ClusterClient::wait_for(
   }
 }
 
-void flush_live_histories(std::span<const std::filesystem::path> directories) {
+std::vector<std::filesystem::path> flush_live_histories(std::span<const std::filesystem::path> directories) {
+  std::vector<std::filesystem::path> incomplete_directories;
   for (const std::filesystem::path& directory : directories) {
+    const std::vector<std::uint64_t> numbers = history::is_state_directory(directory) ? history::list_segment_numbers(directory) : std::vector<std::uint64_t>();
     if (runtime::is_launcher_running(directory)) {
       send_operator_request(directory, {{"command", "rotate_history"}});
     }
+    if (!numbers.empty() && !history::has_complete_segment(directory, numbers.back()))
+      incomplete_directories.push_back(directory);
   }
+  return incomplete_directories;
 }
 
 }  // namespace skylease::operations

@@ -116,7 +116,8 @@ class ClusterClient {
   runtime::FileDescriptor lock_;
 };
 
-/// Makes the running clusters among `directories` complete their current history segment.
-void flush_live_histories(std::span<const std::filesystem::path> directories);
+/// Makes the running clusters among `directories` complete their current history segment. Returns
+/// the state directories whose newest segment stays incomplete, as after a crash.
+std::vector<std::filesystem::path> flush_live_histories(std::span<const std::filesystem::path> directories);
 
 }  // namespace skylease::operations

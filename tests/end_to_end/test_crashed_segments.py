@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import shutil
 import signal
 
 import pytest
@@ -48,6 +49,13 @@ def signal_access_nodes(cluster, signal_number):
 def kill_launcher(cluster):
     os.kill(cluster.get_status()["launcher_pid"], signal.SIGKILL)
     wait_until(lambda: not find_node_processes(cluster.directory))
+
+
+def kill_terminal_host(cluster):
+    """Returns once the launcher has restarted the host."""
+    pid = find_node_processes(cluster.directory)["terminal-host-0"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: find_node_processes(cluster.directory).get("terminal-host-0", pid) != pid)
 
 
 def read_report(cluster):
@@ -103,9 +111,35 @@ def test_damaged_crashed_segment_leaves_the_previous_one_checked(cluster):
 def test_host_crash_invalidates_its_window_although_service_never_resumes(cluster):
     wait_for_checkpoints(cluster)
     cluster.run_command("fault", "kill", "controller:*")
-    pid = find_node_processes(cluster.directory)["terminal-host-0"]
-    os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: find_node_processes(cluster.directory).get("terminal-host-0", pid) != pid)
+    kill_terminal_host(cluster)
     cluster.run_command("down")
     report = read_report(cluster)
     assert report["verdict"].startswith("INVALID"), report["verdict"]
+
+
+def assert_check_does_not_pass(cluster):
+    """On busy cores, a missed deadline can outrank the incomplete segment."""
+    result = cluster.run_program("check", "--json", cluster.directory, expected_statuses=(1, 3))
+    assert not json.loads(result.stdout)["verdict"].startswith("PASSED")
+
+
+@pytest.mark.parametrize("keeps_checkpoint", [True, False])
+def test_check_does_not_pass_the_time_that_a_crash_left_unchecked(cluster, keeps_checkpoint):
+    assert "INCOMPLETE" not in read_report(cluster)["verdict"]
+    wait_for_checkpoints(cluster)
+    kill_launcher(cluster)
+    if not keeps_checkpoint:
+        shutil.rmtree(max(cluster.directory.glob("segments/*")) / "checkpoint")
+    assert_check_does_not_pass(cluster)
+
+
+def test_check_does_not_pass_a_host_crash_directly_after_up(cluster):
+    cluster.wait_until_time(2)
+    cluster.run_command("down")
+    assert "INCOMPLETE" not in read_report(cluster)["verdict"]
+    cluster.start_cluster()
+    cluster.run_command("fault", "kill", "controller:*")
+    kill_terminal_host(cluster)
+    assert_check_does_not_pass(cluster)
+    cluster.run_command("down")
+    assert_check_does_not_pass(cluster)
