@@ -11,7 +11,16 @@ A majority rule was not tried, because it misreads a file in which most rates ha
 
 **Cost.** If only some records end with a delimiter, and the last column is optional, those are skipped with a message.
 
-**Open.** If every record has the same number of unquoted delimiters and an empty last column, the file equals one with trailing delimiters, and is read shifted.
-
 **Tests.** `Tables/UserFileTest`: `thousands_separator_before_empty_field`, `delimiter_in_most_addresses`, `delimiter_after_every_record`.
-`known_issues/test_ambiguous_rows.py` shows the open case, and those of short rows.
+
+## Rows with two readings had no message
+
+**Found by** the same tester. `B,42.1,-8.3,2000` below `min_rate_kbps,max_rate_kbps` can lack either rate. A file in which every record has an unquoted
+delimiter and an empty last field equals one with trailing delimiters. Both were read without a message.
+
+**Fix.** No rule can choose the author's reading, and skipping such rows would break documented spellings. They keep their documented reading, and a warning names
+the ambiguity, the first line and the number of records. `apply` prints it too. A short row gets none if its types allow no shift of a used field.
+
+**Open.** A valid short row whose numbers resemble later columns is skipped with a message: `known_issues/test_ambiguous_rows.py`. Element files have no warnings.
+
+**Tests.** `InputAmbiguityTest.RowWithTwoReadingsGetsAWarning`, `RowWithOneReadingGetsNoWarning`, `AmbiguousRowOfAGroundCellGetsAWarning`.

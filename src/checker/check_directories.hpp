@@ -16,9 +16,11 @@ enum class VerdictFormat { text, json };
 /// `report.html` to the first one and prints the verdict, or the JSON report, to standard output.
 /// Throws InputError if a required file is missing, truncated or corrupt.
 /// Of state directories, it checks each window in turn, or only the one at the time `at`.
-/// Without `at`, any of `incomplete_directories`, whose newest segment is incomplete, prevents a pass.
+/// Without `at`, any of `incomplete_directories`, whose newest segment is incomplete, prevents a
+/// pass.
 ExitStatus check_directories(const std::vector<std::filesystem::path>& directories,
                              VerdictFormat format = VerdictFormat::text,
-                             const std::optional<std::string>& at = std::nullopt, std::span<const std::filesystem::path> incomplete_directories = {});
+                             const std::optional<std::string>& at = std::nullopt,
+                             std::span<const std::filesystem::path> incomplete_directories = {});
 
 }  // namespace skylease

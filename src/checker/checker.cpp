@@ -132,7 +132,8 @@ checker::Report combine_reports(const checker::Report& reports) {
 }
 
 ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
-                         VerdictFormat format, std::span<const std::filesystem::path> incomplete_directories) {
+                         VerdictFormat format,
+                         std::span<const std::filesystem::path> incomplete_directories) {
   const OutputDirectory output(directories.front());
   const Scenario scenario = deserialize_scenario(output.read_serialized_scenario());
   const std::vector<history::Window> windows = checker::list_recorded_windows(directories);
@@ -155,7 +156,9 @@ ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
   if (!incomplete_directories.empty() && digest.exit_status == ExitStatus::promises_kept) {
     digest.exit_status = ExitStatus::invalid_run;
     digest.conclusion = fmt::format(
-        "INCOMPLETE: no promise was broken in a retained window, but the newest segment of {} is incomplete", incomplete_directories.front().string());
+        "INCOMPLETE: no promise was broken in a retained window, but the newest segment of {} is "
+        "incomplete",
+        incomplete_directories.front().string());
   }
   if (format == VerdictFormat::text) {
     fmt::print("\n{}\n", digest.title);
@@ -187,7 +190,8 @@ Verdict check_history(const Scenario& scenario, const Network& network, const Wo
 }
 
 ExitStatus check_directories(const std::vector<std::filesystem::path>& directories,
-                             VerdictFormat format, const std::optional<std::string>& at, std::span<const std::filesystem::path> incomplete_directories) {
+                             VerdictFormat format, const std::optional<std::string>& at,
+                             std::span<const std::filesystem::path> incomplete_directories) {
   if (!at && history::is_state_directory(directories.front()))
     return check_windows(directories, format, incomplete_directories);
   return check_run(checker::load_recorded_run(directories, at), directories.front(), format);

@@ -27,6 +27,7 @@ Epoch choose_epoch(const ApplyArguments& arguments, UtcTime start, Time now) {
 }
 
 void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkChanges& changes) {
+  for (const std::string& warning : changes.warnings) fmt::print(stderr, "warning: {}\n", warning);
   nlohmann::ordered_json skipped = nlohmann::ordered_json::array();
   for (const auto& [location, name, reason, detail] : changes.skipped_records) {
     skipped.push_back(

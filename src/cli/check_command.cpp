@@ -25,9 +25,9 @@ void add_check_command(CLI::App& app, ExitStatus& exit_status) {
       "Writes report.json and report.html to the first DIR.\n\nExample:\n  skylease check out");
   command->callback([options, &exit_status] {
     const auto incomplete_directories = operations::flush_live_histories(options->directories);
-    exit_status =
-        check_directories(options->directories,
-                          options->json ? VerdictFormat::json : VerdictFormat::text, options->at, incomplete_directories);
+    exit_status = check_directories(options->directories,
+                                    options->json ? VerdictFormat::json : VerdictFormat::text,
+                                    options->at, incomplete_directories);
   });
 }
 

@@ -375,7 +375,8 @@ std::vector<std::uint64_t> list_segment_numbers(const fs::path& state_directory)
 
 bool has_complete_segment(const fs::path& state_directory, std::uint64_t first_number) {
   return std::ranges::any_of(list_segment_numbers(state_directory), [&](std::uint64_t number) {
-    return number >= first_number && read_segment_summary(get_segment_directory(state_directory, number));
+    return number >= first_number &&
+           read_segment_summary(get_segment_directory(state_directory, number));
   });
 }
 

@@ -232,10 +232,13 @@ void ClusterClient::wait_for(
   }
 }
 
-std::vector<std::filesystem::path> flush_live_histories(std::span<const std::filesystem::path> directories) {
+std::vector<std::filesystem::path> flush_live_histories(
+    std::span<const std::filesystem::path> directories) {
   std::vector<std::filesystem::path> incomplete_directories;
   for (const std::filesystem::path& directory : directories) {
-    const std::vector<std::uint64_t> numbers = history::is_state_directory(directory) ? history::list_segment_numbers(directory) : std::vector<std::uint64_t>();
+    const std::vector<std::uint64_t> numbers = history::is_state_directory(directory)
+                                                   ? history::list_segment_numbers(directory)
+                                                   : std::vector<std::uint64_t>();
     if (runtime::is_launcher_running(directory)) {
       send_operator_request(directory, {{"command", "rotate_history"}});
     }

@@ -118,6 +118,7 @@ class ClusterClient {
 
 /// Makes the running clusters among `directories` complete their current history segment. Returns
 /// the state directories whose newest segment stays incomplete, as after a crash.
-std::vector<std::filesystem::path> flush_live_histories(std::span<const std::filesystem::path> directories);
+std::vector<std::filesystem::path> flush_live_histories(
+    std::span<const std::filesystem::path> directories);
 
 }  // namespace skylease::operations

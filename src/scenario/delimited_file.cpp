@@ -403,13 +403,33 @@ class SectionReader {
     std::vector<Record>& records = records_.get_records();
     RowParser parser(file_, layout_.delimiter, quote, file_.get_line_count());
     const std::size_t used_field_count = std::ranges::max(layout_.field_indexes).value_or(0) + 1;
+    // A trailing delimiter of the first row starts no column.
+    std::size_t column_count = layout_.first_row.fields.size();
+    while (layout_.has_header && column_count > used_field_count &&
+           layout_.first_row.fields[column_count - 1].empty())
+      --column_count;
     for (const IrregularRow& row : irregular_rows_) {
       if (row.field_count > layout_.first_row.fields.size()) {
+        if (is_last_column_required(layout_)) continue;
         // Empty excess fields that every record has are trailing delimiters.
-        if (row.field_count == min_field_count_ || is_last_column_required(layout_)) continue;
+        if (row.field_count == min_field_count_) {
+          records_.add_ambiguous_line(
+              row.line,
+              "has more fields than the first row, and is read as ending in a delimiter; if a "
+              "field contains the delimiter, quote it");
+          continue;
+        }
         records_.skip_line(row.line, excess_fields_reason);
       } else {
-        if (!detector_.is_shifted(parser.read_row_at(row.line).fields, used_field_count)) continue;
+        const std::vector<std::string> fields = parser.read_row_at(row.line).fields;
+        if (!detector_.is_shifted(fields, used_field_count)) {
+          if (detector_.can_be_shifted(fields, used_field_count, column_count))
+            records_.add_ambiguous_line(
+                row.line,
+                "has fewer fields than the first row, and is read as omitting its last ones; write "
+                "a delimiter for each empty field");
+          continue;
+        }
         records_.skip_line(
             row.line,
             "has fewer fields than other rows, and its values fit later columns; write "

@@ -314,12 +314,17 @@ class ScenarioUpdater {
     return sites;
   }
 
+  void add_messages(const Scenario& sites) {
+    std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
+    std::ranges::copy(sites.warnings, std::back_inserter(changes_.warnings));
+  }
+
   void add_cells() {
     NodeList cells(scenario_.ground_cells, changes_.added_cells, cell_matches_, epoch_,
                    get_epoch(now_), revision_);
     const Scenario sites = read_site_file("--cells", "ground_cells", update_.cell_file, "cell",
                                           input::read_ground_cells);
-    std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
+    add_messages(sites);
     for (const GroundCell& listed : sites.ground_cells) add_cell(cells, listed);
   }
 
@@ -359,7 +364,7 @@ class ScenarioUpdater {
                             input::read_gateways);
     };
     Scenario sites = read_gateways("gateway");
-    std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
+    add_messages(sites);
     // A generated name depends on the prefix. It must not move the gateway that has the same one.
     const Scenario renamed_sites = read_gateways("unnamed");
     for (auto renamed = renamed_sites.gateways.begin(); GatewayInput & listed : sites.gateways) {
@@ -450,6 +455,7 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
   if (scenario == original) {
     return {.skipped_records = std::move(changes.skipped_records),
+            .warnings = std::move(changes.warnings),
             .element_files = std::move(changes.element_files)};
   }
   ++scenario.revision;

@@ -44,7 +44,8 @@ struct NetworkChanges {
   std::vector<std::string> retired_satellites;
   std::vector<std::string> retired_cells;
   std::vector<SkippedRecord> skipped_records;
-  ElementFiles element_files;  ///< Including skipped records.
+  std::vector<std::string> warnings;  ///< About ambiguous input.
+  ElementFiles element_files;         ///< Including skipped records.
 };
 
 /// Throws InputError unless `first_epoch` is at least `min_update_lead`, and at most a year, ahead.

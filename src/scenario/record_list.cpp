@@ -46,6 +46,20 @@ void RecordList::skip_annotation(std::size_t line, std::string reason) {
   skip_annotation(describe_line(line, std::move(reason)));
 }
 
+void RecordList::add_ambiguous_line(std::size_t line, std::string_view reason) {
+  ++ambiguous_lines_by_reason_.try_emplace(reason, AmbiguousLines{line}).first->second.count;
+}
+
+std::vector<std::string> RecordList::list_warnings() const {
+  std::vector<std::string> warnings;
+  warnings.reserve(ambiguous_lines_by_reason_.size());
+  for (const auto& [reason, lines] : ambiguous_lines_by_reason_) {
+    warnings.push_back(fmt::format("{}: the record {} (such records: {})",
+                                   file_.format_location(lines.first_line), reason, lines.count));
+  }
+  return warnings;
+}
+
 SkippedRecord RecordList::describe_line(std::size_t line, std::string reason) const {
   return {file_.format_location(line), "", std::move(reason),
           abbreviate_text(trim_text(file_.get_line(line)))};

@@ -68,6 +68,22 @@ bool ShortRowDetector::is_shifted(std::span<const std::string> fields,
   return false;
 }
 
+bool ShortRowDetector::can_be_shifted(std::span<const std::string> fields,
+                                      std::size_t used_field_count,
+                                      std::size_t column_count) const {
+  // Every shift that changes the record moves its last used value, and all fields after that.
+  std::size_t index = std::min(fields.size(), used_field_count);
+  while (index > 0 && fields[index - 1].empty()) --index;
+  if (index == 0) return false;
+  for (std::size_t column = index--; column < column_count && index < fields.size(); ++column) {
+    const bool has_other_type =
+        column < profiles_.size() &&
+        std::isinf(profiles_[column].compute_distance(fields[index]).value_or(0));
+    if (!has_other_type) ++index;
+  }
+  return index == fields.size();
+}
+
 int ShortRowDetector::compute_shift_score(const std::string& field, std::size_t index,
                                           std::size_t shift) const {
   const std::optional<double> own = profiles_[index].compute_distance(field);

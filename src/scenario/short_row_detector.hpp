@@ -17,6 +17,10 @@ class ShortRowDetector {
   /// Returns true if the last of `fields` fit later columns better than their own. Only the first
   /// `used_field_count` fields can show a shift. Call after all rows have been added.
   bool is_shifted(std::span<const std::string> fields, std::size_t used_field_count) const;
+  /// Returns true if the types of `fields` allow that one of the first `used_field_count` belongs
+  /// to a later one of `column_count` columns. Call after all rows have been added.
+  bool can_be_shifted(std::span<const std::string> fields, std::size_t used_field_count,
+                      std::size_t column_count) const;
 
  private:
   /// The values that the widest rows have in one column.

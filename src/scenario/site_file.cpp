@@ -211,7 +211,7 @@ SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
   std::optional<SkippedRecord> first_unreadable_time = add_records(rows, has_routes, sites);
   return {sites.take_features(file, skipped), records.get_unused_numeric_fields(),
           records.get_malformed_count() + sites.get_unusable_count(),
-          std::move(first_unreadable_time)};
+          std::move(first_unreadable_time), records.list_warnings()};
 }
 
 bool has_field(std::span<const Feature> features, std::string_view key) {

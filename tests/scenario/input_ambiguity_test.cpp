@@ -51,6 +51,38 @@ TEST_P(UserFileTest, IsReadAsIntended) {
   EXPECT_THAT(skipped, HasSubstr(GetParam().expected_skipped));
 }
 
+TEST_F(InputAmbiguityTest, RowWithTwoReadingsGetsAWarning) {
+  const std::pair<std::string, std::string> warnings_by_table[] = {
+      {"name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,64,2000\nB,42.1,-8.3,2000",
+       "users:3: the record has fewer fields"},
+      {"name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,900\nB,42.1,-8.3,2000",
+       "empty field (such records: 2)"},
+      {"name,lat,lon,min_rate_kbps\nA,51.5,-0.1,64\nB,13.4,64.5",
+       "users:3: the record has fewer fields"},
+      {"name,lat,lon,min_rate_kbps,note\nA,41.1,-8.2,2,500,\nB,42.1,-8.3,1,500,",
+       "users:2: the record has more fields"}};
+  for (const auto& [table, warning] : warnings_by_table) {
+    const Scenario scenario = load_text(make_text(table));
+    EXPECT_THAT(scenario.warnings, testing::Contains(HasSubstr(warning))) << table;
+    EXPECT_EQ(scenario.populations[0].listed_users.size(), 2) << table;
+  }
+}
+
+TEST_F(InputAmbiguityTest, RowWithOneReadingGetsNoWarning) {
+  for (const char* table :
+       {"name,lat,lon,note\nA,41.1,-8.2\nB,42.1,-8.3,on the roof",
+        "name,lat,lon,\nA,41.1,-8.2\nB,42.1,-8.3", "name,lat,lon\nA,41.1,-8.2,\nB,42.1,-8.3,",
+        "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,,2000"}) {
+    EXPECT_THAT(load_text(make_text(table)).warnings, testing::IsEmpty()) << table;
+  }
+}
+
+TEST_F(InputAmbiguityTest, AmbiguousRowOfAGroundCellGetsAWarning) {
+  directory_.write_file("cells", "name,lat,lon,radius_km\nA,41.1,-8.2,5\nB,42.1,-8.3");
+  EXPECT_THAT(load_text(std::string("[[ground_cells]]\npath = 'cells'\n") + minimal_toml).warnings,
+              testing::Contains(HasSubstr("cells:3: the record has fewer fields")));
+}
+
 const std::vector<std::string> one_user = {"A 41.1 -8.2 0"};
 const std::vector<std::string> two_users = {"A 41.1 -8.2 0", "B 42.1 -8.3 0"};
 const std::vector<std::string> two_minimums = {"A 41.1 -8.2 5", "B 42.1 -8.3 7"};
