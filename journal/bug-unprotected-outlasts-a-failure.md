@@ -1,6 +1,8 @@
-# `unprotected` outlasts a node's failure
+# `unprotected` outlasted a node's failure
 
-- **Found by** an independent model tester. A minimum that was raised while one of its two cells was down still had that reason 15 s after the cell's return. It is open.
-- **Cause.** The reservation finds one link, and commits the reason. Only a move, an increase or a change of the network reviews it.
-- **Not tried.** The leader would have to review such minimums once their planned links include failure headroom. Taking the reason from coverage alone would hide a minimum that really has none.
-- **Test.** `known_issues/test_outdated_protection.py`, an expected failure.
+- **Found by** an independent model tester. A minimum that was raised while one of its two cells was down still had that reason 15 s after the cell's return.
+- **Cause.** The reservation finds one link, and commits the reason. Only a move, an increase or a change of the network reviewed it.
+- **Fix.** `ProtectionSweeper` reviews such a minimum once two access nodes over it respond. The ledger does not state why a minimum is marked,
+  so a new leader, or a region that receives the user, does so once for every marked minimum.
+- **Cost.** One forecast query and one token per marked minimum and leader, at most 64 per epoch and region.
+- **Test.** `ProtectionMark.ClearsWhenAFailedNodeReturns`, and `test_outdated_protection.py` on real processes.

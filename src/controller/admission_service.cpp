@@ -54,7 +54,10 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   if (keeps_state) locations_.handle_change(entry.make_report(), *user);
   if (!keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
-  if (entry.is_served()) recovery_.add_inherited_user(entry);
+  if (entry.is_served()) {
+    recovery_.add_inherited_user(entry);
+    protection_.watch_marked_entry(entry);
+  }
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }
 
@@ -387,7 +390,16 @@ void AdmissionService::send_token(UserId id) {
     return;
   }
   const LedgerEntry* entry = environment_.ledger.find_entry(id);
-  if (entry && entry->is_served()) downlinks_.add_answer(user->uplink_node, make_answer(*entry));
+  if (!entry || !entry->is_served()) return;
+  if (protection_.take_reviewed_user(id)) return push_answer(*user, *entry);
+  downlinks_.add_answer(user->uplink_node, make_answer(*entry));
+}
+
+void AdmissionService::push_answer(const scheduler::UserState& user, const LedgerEntry& entry) {
+  downlinks_.add_answer(user.uplink_node, make_answer(entry));
+  for (const scheduler::PlannedLink& link : user.links) {
+    if (link.node != user.uplink_node) downlinks_.add_answer(link.node, make_answer(entry));
+  }
 }
 
 void AdmissionService::handle_planner_event(const UserEvent& event) {
@@ -400,8 +412,11 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
     stop_serving(entry.user);
     entry.state = LedgerState::refused;
     entry.reason = AdmissionReason::no_capacity;
-  } else if (event.kind == UserEvent::Kind::reserved_unprotected) {
+  } else if (event.kind == UserEvent::Kind::reserved_unprotected &&
+             entry.reason != AdmissionReason::unprotected) {
+    // The forecast has found a second access node, so that node is down.
     entry.reason = AdmissionReason::unprotected;
+    protection_.watch_marked_entry(entry);
   }
   proposals_.release_proposal(entry.user);
 }
@@ -435,6 +450,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   if (entry.state == LedgerState::admitted) {
     // A user that returns within `departure_epochs` can have other terms.
     if (user && user->terms != entry.terms) changes_.apply_terms(entry);
+    if (proposal.is_arrival) protection_.watch_marked_entry(entry);
     if (!user) {
       start_serving(proposal);
     } else if (proposal.is_arrival) {
@@ -444,10 +460,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
              (entry.state == LedgerState::transferred && !user)) {
     stop_serving(entry.user);
   } else if (entry.state == LedgerState::transferred) {
-    downlinks_.add_answer(user->uplink_node, make_answer(entry));
-    for (const scheduler::PlannedLink& link : user->links) {
-      if (link.node != user->uplink_node) downlinks_.add_answer(link.node, make_answer(entry));
-    }
+    push_answer(*user, entry);
     departures_.push_back({epoch_, entry.user, entry.transfer_count});
   }
   if (proposal.uplink_node) downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
@@ -509,6 +522,7 @@ void AdmissionService::start_serving(const Proposal& proposal) {
 void AdmissionService::stop_serving(UserId user) {
   planner_.remove_user(user);
   loads_.remove_user(user);
+  protection_.take_reviewed_user(user);
 }
 
 Answer AdmissionService::make_answer(const LedgerEntry& entry) {

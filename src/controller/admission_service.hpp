@@ -38,6 +38,7 @@ class AdmissionService {
   void adopt_user(const LedgerEntry& entry) {
     unregistered_users_.push_back(entry.user);
     recovery_.add_inherited_user(entry);
+    protection_.watch_marked_entry(entry);
   }
 
   /// Passes loaded users and then newcomers to the forecast, and applies its verdicts, until
@@ -118,6 +119,8 @@ class AdmissionService {
   bool try_end_departure(const Departure& departure);
   /// Repeats the acknowledgement of a served user, unless its entry is about to change.
   void send_token(UserId id);
+  /// Sends an unrequested answer over all links, because the node of the last report can have set.
+  void push_answer(const scheduler::UserState& user, const LedgerEntry& entry);
   void start_serving(const Proposal& proposal);
   void stop_serving(UserId user);
   Answer make_answer(const LedgerEntry& entry);
@@ -132,7 +135,9 @@ class AdmissionService {
   TransferService& transfers_;
   Random random_;
   RankReviewer ranks_{environment_, loads_, proposals_};
-  ProtectionSweeper protection_{environment_, planner_, loads_, ranks_};
+  ProtectionSweeper protection_{environment_, planner_, recovery_, ranks_, [this](UserId user) {
+                                  return proposals_.contains(user) || delayed_users_.contains(user);
+                                }};
   ChangeService changes_{environment_, planner_, loads_, proposals_};
   LocationRecorder locations_{environment_, planner_, loads_, proposals_, transfers_, ranks_};
   Epoch epoch_ = 0;

@@ -38,7 +38,7 @@ struct ForecastWorker::SharedState {
       case ForecastCommand::Kind::review:
         command.load.terms.require_protection = false;
         command.verdict.admitted = forecast.is_admissible(command.load, epoch);
-        if (!forecast.is_protected(command.load))
+        if (!forecast.is_protected(command.load.tile, command.cell_count))
           command.verdict.reason = AdmissionReason::unprotected;
         return true;
       case ForecastCommand::Kind::admit:

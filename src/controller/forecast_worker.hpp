@@ -25,6 +25,7 @@ struct ForecastCommand {
   AdmissionVerdict verdict;  ///< The result.
   /// If set, a refused `admit` gives `load` these terms and adds it.
   std::optional<ServiceTerms> fallback_terms;
+  int cell_count = 0;  ///< For `review`: the result of `CellLocator::count_covering_cells`.
 };
 
 /// Commands take effect in order. Only the tasks access the forecast, and no call waits for them.

@@ -55,9 +55,12 @@ void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_l
   forecast_.push_command(command);
 }
 
-bool LoadRegistry::request_review(UserId user) {
-  if (!loads_.contains(user)) return false;
-  push_command(Kind::review, user, loads_.get_value(user));
+bool LoadRegistry::request_review(const TerminalReport& location) {
+  if (!loads_.contains(location.user)) return false;
+  ForecastCommand command{Kind::review, location.user, loads_.get_value(location.user)};
+  command.cell_count =
+      cells_.count_covering_cells(command.load.tile, {location.lat_deg, location.lon_deg});
+  forecast_.push_command(command);
   return true;
 }
 
@@ -109,10 +112,7 @@ void LoadRegistry::remove_user(UserId user) {
 
 void LoadRegistry::reassign_cells(const Ledger& ledger, const scheduler::Planner& planner,
                                   Epoch epoch, const LoadLimits& limits) {
-  if (cells_.set_epoch(epoch) && loads_.size() > 0) {
-    users_to_reassign_ = ledger.list_users();
-    ++cell_revision_;
-  }
+  if (cells_.set_epoch(epoch) && loads_.size() > 0) users_to_reassign_ = ledger.list_users();
   for (int count = 0; count < limits.reassigned_users_per_epoch && !users_to_reassign_.empty();
        ++count) {
     const scheduler::UserState* const user = planner.find_user(users_to_reassign_.back());

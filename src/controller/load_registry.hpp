@@ -21,7 +21,7 @@ class LoadRegistry {
   /// The request replaces a load that the user has, whose terms return after a refusal.
   void request_admission(const LedgerEntry& entry, float satellite_loss_db);
   /// Asks whether the user's load would now be admitted in its tile. Returns false if it has none.
-  bool request_review(UserId user);
+  bool request_review(const TerminalReport& location);
   /// Returns the next verdict that the forecast has reached, in the order of the requests.
   std::optional<ForecastCommand> take_verdict();
   void add_user(const LedgerEntry& entry);
@@ -35,8 +35,6 @@ class LoadRegistry {
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
   void reassign_cells(const Ledger& ledger, const scheduler::Planner& planner, Epoch epoch,
                       const LoadLimits& limits);
-  /// Counts the changes of the usable cells while the region had loads.
-  std::uint64_t get_cell_revision() const { return cell_revision_; }
   bool has_cells(TileId tile) { return !cells_.find_cells(tile).empty(); }
   bool have_same_cells(const TerminalReport& first, const TerminalReport& second);
 
@@ -60,7 +58,6 @@ class LoadRegistry {
   forecast::CellLocator cells_;
   UserTable<AdmissionLoad> loads_;
   std::vector<UserId> users_to_reassign_;
-  std::uint64_t cell_revision_ = 0;
   std::vector<std::uint32_t> populated_groups_;
   std::bitset<tile_count / tiles_per_group> is_group_populated_;
 };

@@ -1,60 +1,96 @@
 #include "controller/protection_sweeper.hpp"
 
+#include "core/timing.hpp"
+
 namespace skylease::controller {
 namespace {
 
 constexpr int max_reviews_per_epoch = 64;
+constexpr std::size_t max_retries_per_epoch = 256;
+/// Lets the forecast reach a change, and the requests that it evaluated earlier reach the ledger.
+constexpr Epoch sweep_delay_epochs = reservation_timeout_epochs + 5;
 
-}  // namespace
-
-std::vector<Epoch> ProtectionSweeper::list_satellite_end_epochs() const {
-  std::vector<Epoch> epochs;
-  epochs.reserve(environment_.network.satellites.size());
-  for (const Satellite& satellite : environment_.network.satellites)
-    epochs.push_back(satellite.lifetime.end_epoch);
+/// Returns the epochs in which an added, retired or updated access node can change the protection.
+std::set<Epoch> list_change_epochs(const Network& network) {
+  std::set<Epoch> epochs;
+  const auto add_lifetime = [&](const Lifetime& lifetime) {
+    const auto [first_epoch, end_epoch] = lifetime;
+    if (first_epoch != -Lifetime::unbounded) epochs.insert(first_epoch);
+    if (end_epoch != Lifetime::unbounded)
+      epochs.insert({end_epoch - forecast::cell_horizon_epochs, end_epoch});
+  };
+  for (const GroundCell& cell : network.cells) add_lifetime(cell.lifetime);
+  for (const Satellite& satellite : network.satellites) {
+    add_lifetime(satellite.lifetime);
+    for (const OrbitUpdate& update : satellite.updates) epochs.insert(update.first_epoch);
+  }
   return epochs;
 }
 
-bool ProtectionSweeper::update_access_nodes() {
-  const bool has_other_cells =
-      std::exchange(cell_revision_, loads_.get_cell_revision()) != loads_.get_cell_revision();
-  const std::uint32_t revision = environment_.network.revision;
-  if (std::exchange(network_revision_, revision) == revision) return has_other_cells;
-  const std::vector<Epoch> previous =
-      std::exchange(satellite_end_epochs_, list_satellite_end_epochs());
-  return has_other_cells || previous != satellite_end_epochs_;
+}  // namespace
+
+bool ProtectionSweeper::take_network_change(Epoch epoch) {
+  const Network& network = environment_.network;
+  const bool is_updated = std::exchange(network_revision_, network.revision) != network.revision;
+  if (is_updated) change_epochs_ = list_change_epochs(network);
+  const auto next_change = change_epochs_.upper_bound(epoch);
+  const bool has_change =
+      next_change != change_epochs_.begin() || (is_updated && network.revision > 0);
+  change_epochs_.erase(change_epochs_.begin(), next_change);
+  return has_change;
 }
 
-bool ProtectionSweeper::awaits_cell(const scheduler::UserState& user, Epoch epoch) const {
-  const Vec3 position = to_position(LatLon{user.lat_deg, user.lon_deg});
-  const auto& cells = environment_.network.cells;
-  const auto ends_after_start = [&](const GroundCell& cell, const Lifetime& successor) {
-    return cell.lifetime.end_epoch != Lifetime::unbounded && cell.lifetime.contains(epoch) &&
-           successor.contains(cell.lifetime.end_epoch) && cell.covers_point(position);
-  };
-  return std::ranges::any_of(cells, [&](const GroundCell& successor) {
-    return successor.lifetime.first_epoch > epoch && successor.covers_point(position) &&
-           std::ranges::any_of(cells, [&](const GroundCell& cell) {
-             return ends_after_start(cell, successor.lifetime);
-           });
-  });
+void ProtectionSweeper::watch_marked_entry(const LedgerEntry& entry) {
+  if (entry.reason == AdmissionReason::unprotected) waiting_users_.try_emplace(entry.user, true);
+}
+
+bool ProtectionSweeper::try_queue_review(UserId id, bool needs_second_node) {
+  const scheduler::UserState* const user = planner_.find_user(id);
+  if (!user) return true;
+  // A review ends with a token, which needs a link and must not precede the acknowledgement.
+  if (awaits_answer_(id)) return false;
+  if (!user->has_minimum()) return true;
+  if (user->report_version == 0 || user->links.empty() || ranks_.contains(id)) return false;
+  if (needs_second_node && !planner_.has_two_responsive_nodes(*user)) return false;
+  ranks_.queue_protection_review(*user);
+  reviewed_users_.insert(id);
+  ++review_count_;
+  return true;
+}
+
+void ProtectionSweeper::retry_waiting_users() {
+  auto entry = waiting_users_.upper_bound(last_retried_user_);
+  for (std::size_t count = std::min(waiting_users_.size(), max_retries_per_epoch);
+       count > 0 && review_count_ < max_reviews_per_epoch; --count) {
+    if (entry == waiting_users_.end()) entry = waiting_users_.begin();
+    last_retried_user_ = entry->first;
+    entry = try_queue_review(entry->first, entry->second) ? waiting_users_.erase(entry)
+                                                          : std::next(entry);
+  }
 }
 
 void ProtectionSweeper::continue_sweep(Epoch epoch) {
-  if (update_access_nodes()) remaining_users_ = environment_.ledger.list_users();
   // The reviews of moves have a deadline, and must find no backlog.
-  if (ranks_.has_due_review() || !environment_.replica.is_ready()) return;
-  int review_count = 0;
-  for (int count = 0; count < environment_.get_limits().reassigned_users_per_epoch &&
-                      review_count < max_reviews_per_epoch && !remaining_users_.empty();
-       ++count) {
-    const scheduler::UserState* const user = planner_.find_user(remaining_users_.back());
-    remaining_users_.pop_back();
-    if (!user || !user->has_minimum()) continue;
-    // The forecast counts neither a cell that is being replaced nor its successor.
-    if (!awaits_cell(*user, epoch)) ranks_.queue_protection_review(*user);
-    ++review_count;
+  if (!recovery_.has_all_loads() || !environment_.replica.is_ready() || ranks_.has_due_review())
+    return;
+  if (take_network_change(epoch)) sweep_start_epoch_ = epoch + sweep_delay_epochs;
+  if (sweep_start_epoch_ && epoch >= *sweep_start_epoch_) {
+    sweep_start_epoch_.reset();
+    remaining_users_ = environment_.ledger.list_users();
   }
+  review_count_ = 0;
+  for (int count = 0; count < environment_.get_limits().reassigned_users_per_epoch &&
+                      review_count_ < max_reviews_per_epoch && !remaining_users_.empty();
+       ++count) {
+    const UserId user = remaining_users_.back();
+    remaining_users_.pop_back();
+    if (try_queue_review(user, false)) {
+      waiting_users_.erase(user);
+    } else {
+      waiting_users_[user] = false;
+    }
+  }
+  retry_waiting_users();
 }
 
 }  // namespace skylease::controller

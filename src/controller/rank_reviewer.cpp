@@ -81,7 +81,7 @@ std::optional<UserId> RankReviewer::start_next_review() {
   TerminalReport destination = report;
   destination.tile = get_destination_tile(report);
   loads_.update_user(destination);
-  if (!loads_.request_review(user)) return user;
+  if (!loads_.request_review(destination)) return user;
   started_reviews_.push_back({report, committed->admission_epoch});
   reviewed_users_.insert(user);
   return std::nullopt;

@@ -40,8 +40,7 @@ enum class Evaluation : std::uint8_t {
   admission,  ///< Keeps the load if it is admitted.
 };
 
-bool has_protection(const TileAccount& account, const AdmissionLoad& load) {
-  const std::size_t cell_count = load.cell ? 1 + load.backup_cell.has_value() : 0;
+bool has_protection(const TileAccount& account, int cell_count) {
   return account.outlook.min_satellite_count + cell_count >= 2;
 }
 
@@ -138,8 +137,8 @@ class CapacityForecast::Implementation {
 
   bool is_window_complete() const { return is_window_complete_; }
 
-  bool is_protected(const AdmissionLoad& load) {
-    return has_protection(accounts_[find_account(load.tile)], load);
+  bool is_protected(TileId tile, int cell_count) {
+    return has_protection(accounts_[find_account(tile)], cell_count);
   }
 
   std::optional<TightestInstant> find_tightest_instant(TileId tile) {
@@ -274,7 +273,8 @@ class CapacityForecast::Implementation {
       return {false, AdmissionReason::no_coverage};
     }
     const std::size_t satellite_count = account.outlook.min_satellite_count;
-    const bool is_protected = has_protection(account, load);
+    const bool is_protected =
+        has_protection(account, load.cell ? 1 + load.backup_cell.has_value() : 0);
     if (!is_protected && load.terms.require_protection) {
       return {false, AdmissionReason::no_protection};
     }
@@ -464,6 +464,7 @@ class CapacityForecast::Implementation {
       links_by_tile_group_.clear();
       for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
         accounts_[index].quotas = {};
+        accounts_[index].tight_instants_epoch = std::numeric_limits<Epoch>::min();
         handle_demand_change(index);
       }
     }
@@ -547,8 +548,8 @@ bool CapacityForecast::is_admissible(const AdmissionLoad& load, Epoch epoch) {
   return verdict->admitted;
 }
 
-bool CapacityForecast::is_protected(const AdmissionLoad& load) {
-  return implementation_->is_protected(load);
+bool CapacityForecast::is_protected(TileId tile, int cell_count) {
+  return implementation_->is_protected(tile, cell_count);
 }
 
 bool CapacityForecast::is_window_complete() const { return implementation_->is_window_complete(); }

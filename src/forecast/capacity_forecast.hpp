@@ -81,9 +81,9 @@ class CapacityForecast {
   /// Returns whether `load`, which was added, would be admitted beside all other loads. Takes
   /// amortised constant time, and unlike a request it never scans the orbit for further samples.
   bool is_admissible(const AdmissionLoad& load, Epoch epoch);
-  /// Returns whether two access nodes always cover the minimum `load`. Requires an earlier verdict
-  /// for it.
-  bool is_protected(const AdmissionLoad& load);
+  /// Returns whether two access nodes always cover a user in `tile` that has `cell_count` cells.
+  /// Requires an earlier verdict for a minimum in `tile`.
+  bool is_protected(TileId tile, int cell_count);
 
   /// Call once per epoch. Rolls the window and reclaims released capacity, with bounded work.
   void advance_epoch(Epoch epoch);

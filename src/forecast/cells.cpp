@@ -1,17 +1,58 @@
 #include "forecast/cells.hpp"
 
+#include <map>
+
 namespace skylease::forecast {
+namespace {
+
+std::optional<double> find_snr_db(const GroundCell& cell, const Vec3& point) {
+  const double distance_km = get_length(cell.position - point);
+  if (distance_km >= cell.radius_km) return std::nullopt;
+  return get_cell_snr_db(distance_km, cell.radius_km);
+}
+
+/// Maps each cell that ends within the forecast from `epoch` to the cell that continues it.
+auto find_successors(const Network& network, Epoch epoch) {
+  std::multimap<std::string_view, std::size_t> pending_indexes;
+  for (std::size_t index = 0; index < network.cells.size(); ++index) {
+    const GroundCell& cell = network.cells[index];
+    if (cell.lifetime.first_epoch > epoch) pending_indexes.emplace(cell.name, index);
+  }
+  boost::unordered_flat_map<AccessNodeId, AccessNodeId> successors;
+  for (std::size_t index = 0; index < network.cells.size() && !pending_indexes.empty(); ++index) {
+    const GroundCell& cell = network.cells[index];
+    const Epoch end_epoch = cell.lifetime.end_epoch;
+    if (end_epoch <= std::max(epoch, cell.lifetime.first_epoch) ||
+        end_epoch > epoch + cell_horizon_epochs)
+      continue;
+    const auto [first, last] = pending_indexes.equal_range(cell.name);
+    const auto successor = std::find_if(first, last, [&](const auto& entry) {
+      return network.cells[entry.second].lifetime.contains(end_epoch);
+    });
+    if (successor == last) continue;
+    successors[network.get_cell_id(index)] = network.get_cell_id(successor->second);
+    pending_indexes.erase(successor);
+  }
+  return successors;
+}
+
+}  // namespace
 
 bool CellLocator::set_epoch(Epoch epoch) {
-  constexpr Epoch horizon_epochs = 2h / epoch_duration;  // At least one low orbit.
+  epoch_ = epoch;
+  auto successors = find_successors(network_, epoch);
   std::vector<AccessNodeId> cells;
   for (std::size_t index = 0; index < network_.cells.size(); ++index) {
-    const Lifetime& lifetime = network_.cells[index].lifetime;
-    if (lifetime.contains(epoch) && lifetime.contains(epoch + horizon_epochs))
-      cells.push_back(network_.get_cell_id(index));
+    if (!network_.cells[index].lifetime.contains(epoch)) continue;
+    const AccessNodeId cell = network_.get_cell_id(index);
+    AccessNodeId last = cell;
+    while (successors.contains(last)) last = successors.at(last);
+    if (network_.get_cell(last).lifetime.contains(epoch + cell_horizon_epochs))
+      cells.push_back(cell);
   }
-  if (cells == usable_cells_) return false;
+  if (cells == usable_cells_ && successors == successors_) return false;
   usable_cells_ = std::move(cells);
+  successors_ = std::move(successors);
   cells_by_tile_.clear();
   return true;
 }
@@ -32,11 +73,12 @@ AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& positio
   double nearest_km = std::numeric_limits<double>::infinity();
   double backup_km = nearest_km;
   for (const AccessNodeId id : cells) {
-    const GroundCell& cell = network_.get_cell(id);
-    const double distance_km = get_length(cell.position - point);
-    if (distance_km >= std::min(cell.radius_km, backup_km)) continue;
+    const double distance_km = get_length(network_.get_cell(id).position - point);
+    if (distance_km >= backup_km) continue;
+    const std::optional<double> snr_db = find_lasting_snr_db(id, point);
+    if (!snr_db) continue;
     load.backup_cell = id;
-    load.backup_cell_snr_db = static_cast<float>(get_cell_snr_db(distance_km, cell.radius_km));
+    load.backup_cell_snr_db = static_cast<float>(*snr_db);
     backup_km = distance_km;
     if (backup_km >= nearest_km) continue;
     std::swap(load.cell, load.backup_cell);
@@ -44,6 +86,32 @@ AdmissionLoad CellLocator::assign_cell(AdmissionLoad load, const LatLon& positio
     std::swap(nearest_km, backup_km);
   }
   return load;
+}
+
+std::optional<double> CellLocator::find_lasting_snr_db(AccessNodeId cell, const Vec3& point) const {
+  const std::optional<double> snr_db = find_snr_db(network_.get_cell(cell), point);
+  if (!snr_db || !successors_.contains(cell)) return snr_db;
+  const std::optional<double> later_snr_db = find_lasting_snr_db(successors_.at(cell), point);
+  return later_snr_db ? std::min(snr_db, later_snr_db) : std::nullopt;
+}
+
+int CellLocator::count_covering_cells(TileId tile, const LatLon& position) {
+  const Vec3 point = to_position(position);
+  std::vector<Lifetime> lifetimes;
+  for (const AccessNodeId id : index_.find_cells(tile)) {
+    const GroundCell& cell = network_.get_cell(id);
+    if (find_snr_db(cell, point)) lifetimes.push_back(cell.lifetime);
+  }
+  const auto count_cells = [&](Epoch epoch) {
+    return static_cast<int>(std::ranges::count_if(
+        lifetimes, [&](const Lifetime& lifetime) { return lifetime.contains(epoch); }));
+  };
+  int count = count_cells(epoch_);
+  for (const auto& [first_epoch, end_epoch] : lifetimes) {
+    if (end_epoch > epoch_ && end_epoch <= epoch_ + cell_horizon_epochs)
+      count = std::min(count, count_cells(end_epoch));
+  }
+  return count;
 }
 
 }  // namespace skylease::forecast

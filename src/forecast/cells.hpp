@@ -7,6 +7,9 @@
 
 namespace skylease::forecast {
 
+/// A cell counts only if it serves for this long, which is at least one low orbit.
+inline constexpr Epoch cell_horizon_epochs = 2h / epoch_duration;
+
 /// Finds the ground cell that admission control charges a user to.
 class CellLocator {
  public:
@@ -15,19 +18,28 @@ class CellLocator {
     set_epoch(0);
   }
 
-  /// Selects the cells whose lifetime spans the forecast from `epoch`. Returns true if they
-  /// changed.
+  /// Selects the cells whose lifetime spans the forecast from `epoch`. A cell that is moved or
+  /// resized continues in its *successor*, the new cell of the same name. Returns true if the
+  /// selection changed.
   bool set_epoch(Epoch epoch);
 
   /// Returns the selected cells that can cover a point of `tile`, until the next call.
   std::span<const AccessNodeId> find_cells(TileId tile);
   /// Returns `load` with the two nearest cells that cover `position`, as far as there are any.
+  /// Their successors cover it too, and the lowest SNR counts.
   AdmissionLoad assign_cell(AdmissionLoad load, const LatLon& position);
+  /// Returns the fewest cells that cover `position`, in `tile`, at any instant of the forecast.
+  int count_covering_cells(TileId tile, const LatLon& position);
 
  private:
+  /// Returns the lowest SNR of `cell` and its successors, or nothing unless all cover `point`.
+  std::optional<double> find_lasting_snr_db(AccessNodeId cell, const Vec3& point) const;
+
   const Network& network_;
   CellIndex index_;
+  Epoch epoch_ = 0;
   std::vector<AccessNodeId> usable_cells_;  ///< Ascending.
+  boost::unordered_flat_map<AccessNodeId, AccessNodeId> successors_;
   boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> cells_by_tile_;
 };
 

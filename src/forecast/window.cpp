@@ -36,6 +36,19 @@ Epoch get_sample_interval(const Network& network) {
          1;
 }
 
+/// Returns the first epoch after `epoch` in which a satellite enters service or a new orbit.
+Epoch find_next_change(const Network& network, Epoch epoch) {
+  Epoch next_epoch = Lifetime::unbounded;
+  const auto add_change = [&](Epoch change_epoch) {
+    if (change_epoch > epoch) next_epoch = std::min(next_epoch, change_epoch);
+  };
+  for (const Satellite& satellite : network.satellites) {
+    add_change(satellite.lifetime.first_epoch);
+    for (const OrbitUpdate& update : satellite.updates) add_change(update.first_epoch);
+  }
+  return next_epoch;
+}
+
 /// Excludes most satellites without computing their frames. Between three equidistant values, a
 /// parabola exceeds the largest by at most an eighth of its curvature.
 bool may_cover(AccessNodeId satellite, const std::array<const Sample*, 3>& arc,
@@ -188,7 +201,10 @@ ForecastWindow::Change ForecastWindow::advance_to(Epoch epoch) {
     interval_epochs_ = get_sample_interval(network_);
     samples_.clear();
   }
-  if (!samples_.empty() && epoch >= samples_.front().epoch + 2 * interval_epochs_) samples_.clear();
+  if (!samples_.empty() &&
+      epoch >= std::min(samples_.front().epoch + 2 * interval_epochs_, next_change_epoch_))
+    samples_.clear();
+  if (samples_.empty()) next_change_epoch_ = find_next_change(network_, epoch);
   for (std::size_t frame_count = 0; samples_.size() < regular_sample_count;) {
     add_regular_sample(samples_.empty() ? epoch : samples_.back().epoch + interval_epochs_);
     if (samples_.size() == regular_sample_count) return Change::restarted;

@@ -78,9 +78,9 @@ class ForecastWindow {
   explicit ForecastWindow(const Network& network);
 
   /// Makes the samples span one orbit from `epoch`. Rolling replaces the oldest sample by one
-  /// without quotas. The first call and a jump in `epoch` restart with all ledgers empty. In a
-  /// large constellation a restart takes several calls, all but the last of which return
-  /// `restarting`.
+  /// without quotas. The first call, a jump in `epoch` and a satellite's start or new orbit restart
+  /// with all ledgers empty. In a large constellation a restart takes several calls, all but the
+  /// last of which return `restarting`.
   Change advance_to(Epoch epoch);
   /// True after an update of the network. The next call must be `advance_to`, which restarts.
   bool is_outdated() const { return revision_ != network_.revision; }
@@ -107,6 +107,7 @@ class ForecastWindow {
   const Network& network_;
   std::uint32_t revision_ = network_.revision;
   Epoch interval_epochs_;
+  Epoch next_change_epoch_ = Lifetime::unbounded;  ///< It outdates the earlier samples.
   FootprintTable footprint_table_;
   std::deque<Sample> samples_;
 };

@@ -57,3 +57,17 @@ def test_cell_that_starts_later_does_not_hide_a_retirement(program, tmp_path):
         assert any(state.reason is None for state in client.list_terminals())
         cluster.run_command("apply", "--retire", "cell:cell1")
         wait_until(lambda: all(state.reason == "unprotected" for state in client.list_terminals()))
+
+
+def test_retirement_without_a_leader_marks_minimums(program, tmp_path):
+    with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
+        client.create_terminals(
+            [{"lat_deg": 80, "lon_deg": 10, "admission": {"min_rate_bps": 100_000}}])
+
+        def list_answers():
+            return [(state.admission, state.reason) for state in client.list_terminals()]
+
+        wait_until(lambda: list_answers() == [("admitted", None)])
+        client.inject_fault("kill", "controller:0.*", 5)
+        cluster.run_command("apply", "--retire", "cell:cell1")
+        wait_until(lambda: list_answers() == [("admitted", "unprotected")])

@@ -4,7 +4,7 @@ import json
 import subprocess
 import time
 
-from expected_failure import assert_promise, mark_known_issue, poll_condition, require_precondition
+from expected_failure import assert_promise, mark_known_issue, require_precondition
 from region_cluster import start_regions
 from ring_cluster import create_users, list_users
 
@@ -22,8 +22,6 @@ demand_kbps = 1
 arrival_s = [0, 0.5]
 area = { lat_deg = 0, lon_deg = 10, radius_km = 60 }
 """
-CELLS = "".join(f'[[ground_cells]]\nname = "cell{index}"\nlat_deg = {lat_deg}\nlon_deg = 10\n'
-                for index, lat_deg in enumerate((80, 80.01)))
 KILL = '[[faults]]\nat_s = {}\naction = "kill"\ntarget = "busiest:town"\nduration_s = 4\n'
 SHIPS = """
 shells = [{ satellites = 1200, planes = 40, phasing = 1 }]
@@ -74,20 +72,3 @@ def test_retirement_leaves_room_for_the_admitted_minimums(program, tmp_path):
         time.sleep(3)
         capacity = len(create_users(client, 120, 70, min_rate_bps=5_000_000))
         assert_promise(capacity >= 0.9 * len(users), f"{len(users)} admitted, {capacity} fit")
-
-
-@mark_known_issue("a new leader does not review the protection after an earlier retirement")
-def test_retirement_without_a_leader_marks_minimums(program, tmp_path):
-    with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
-        client.create_terminals(
-            [{"lat_deg": 80, "lon_deg": 10, "admission": {"min_rate_bps": 100_000}}])
-        client.wait_for_answers(timeout_s=60)
-
-        def list_reasons():
-            return [state.reason for state in client.list_terminals()]
-
-        require_precondition(list_reasons() == [None], "expected a protected minimum")
-        client.inject_fault("kill", "controller:0.*", 5)
-        cluster.run_command("apply", "--retire", "cell:cell1")
-        poll_condition(lambda: list_reasons() == ["unprotected"], 45)
-        assert_promise(list_reasons() == ["unprotected"], list_reasons())

@@ -1,9 +1,9 @@
-"""Access nodes that `apply` adds protect later than they serve."""
+"""Access nodes that `apply` adds protect as soon as they serve."""
 
 import time
 
-from expected_failure import assert_promise, mark_known_issue
 from lasting_cluster import Cluster
+from process_cluster import wait_until
 from region_cluster import NETWORK, POPULATION, start_regions
 
 CELLS = "".join(f'[[ground_cells]]\nname = "cell{index}"\nlat_deg = {lat_deg}\nlon_deg = 10\n'
@@ -13,26 +13,27 @@ SHELL = ('[[shells]]\nname = "extra"\nsatellites = 40\nplanes = 1\ninclination_d
 
 
 def request_minimums(client, positions, require_protection):
-    """Returns the reasons of all terminals."""
     terms = {"min_rate_bps": 100_000, "require_protection": require_protection}
     client.create_terminals([{"lat_deg": lat_deg, "lon_deg": lon_deg, "admission": terms}
                              for lat_deg, lon_deg in positions])
-    client.wait_for_answers(timeout_s=60)
-    return [state.reason for state in client.list_terminals()]
 
 
-@mark_known_issue("the forecast counts neither a cell that is being replaced nor its successor")
+def wait_for_reason(client, reason):
+    """Waits until every terminal is admitted with `reason`."""
+    wait_until(lambda: all((state.admission, state.reason) == ("admitted", reason)
+                           for state in client.list_terminals()))
+
+
 def test_scheduled_resize_of_a_cell_refuses_nobody(program, tmp_path):
     with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
         path = tmp_path / "cells.csv"
         path.write_text("name,lat_deg,lon_deg,radius_km\ncell1,80.01,10,20\n")
         cluster.run_command("apply", "--retire", "cell:cell1", "--cells", path, "--epoch", 36_000)
         time.sleep(3)
-        reasons = request_minimums(client, [(80, 10)], True)
-        assert_promise(not any(reasons), reasons)
+        request_minimums(client, [(80, 10)], True)
+        wait_for_reason(client, None)
 
 
-@mark_known_issue("the forecast keeps the gap before added satellites enter service")
 def test_added_satellites_protect_once_they_serve(program, tmp_path):
     scenario = tmp_path / "sparse.toml"
     scenario.write_text(NETWORK.replace("satellites = 48", "satellites = 20")
@@ -42,8 +43,9 @@ def test_added_satellites_protect_once_they_serve(program, tmp_path):
         cluster.start_cluster()
         client = cluster.connect_client()
         request_minimums(client, positions, False)
+        wait_for_reason(client, "unprotected")
         (tmp_path / "shell.toml").write_text(SHELL)
         cluster.run_command("apply", "--shells", tmp_path / "shell.toml")
-        time.sleep(40)
-        reasons = request_minimums(client, positions, True)
-        assert_promise(not any(reasons), reasons)
+        wait_for_reason(client, None)
+        request_minimums(client, positions, True)
+        wait_for_reason(client, None)

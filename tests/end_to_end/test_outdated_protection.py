@@ -2,7 +2,6 @@
 
 import time
 
-from expected_failure import assert_promise, mark_known_issue, poll_condition
 from process_cluster import wait_until
 from region_cluster import start_regions
 
@@ -10,7 +9,6 @@ CELLS = "".join(f"[[ground_cells]]\nname = 'cell{index}'\nlat_deg = {lat_deg}\nl
                 for index, lat_deg in enumerate((80, 80.01)))
 
 
-@mark_known_issue("no review clears `unprotected` when a failed access node returns")
 def test_minimum_is_protected_after_its_second_cell_returns(program, tmp_path):
     with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
         cluster.run_command("fault", "kill", "cell:cell0", "duration_s=5")
@@ -23,4 +21,4 @@ def test_minimum_is_protected_after_its_second_cell_returns(program, tmp_path):
             return terminal
 
         wait_until(lambda: get_terminal().admission == "admitted")
-        assert_promise(poll_condition(lambda: get_terminal().reason is None, 12), get_terminal())
+        wait_until(lambda: get_terminal().reason is None)
