@@ -344,7 +344,7 @@ void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t 
                                     AccessNodeId node) {
   const scheduler::UserState& user = *planner_.find_user(report.user);
   if (version <= user.report_version) return;
-  if (user.has_minimum()) ranks_.handle_report(report, epoch_);
+  if (user.has_minimum()) ranks_.handle_report(report);
   const TerminalReport previous = make_location_report(user);
   planner_.apply_report(report, version, node);
   if (report.tile != previous.tile || report.satellite_loss_db != previous.satellite_loss_db) {

@@ -29,14 +29,14 @@ Epoch get_arrival_epoch(const TerminalReport& report, Epoch epoch) {
 
 }  // namespace
 
-void RankReviewer::handle_report(const TerminalReport& report, Epoch epoch) {
+void RankReviewer::handle_report(const TerminalReport& report) {
   const LedgerEntry* entry =
       report.needs_token ? environment_.ledger.find_entry(report.user) : nullptr;
   if (!entry) return;
   const TileId tile = get_destination_tile(report);
-  // A review commits its tile, so any leader can tell whether a move has had one.
-  const bool is_unreviewed =
-      tile != entry->admission_tile && get_arrival_epoch(report, epoch) > entry->admission_epoch;
+  // A review commits its tile, so any leader can tell whether a move has had one. The move
+  // can precede the admission epoch, because a request states the position of its transmission.
+  const bool is_unreviewed = tile != entry->admission_tile;
   // The ledger does not record the cells of a review, so each such report has one.
   const bool can_change_cells = report.moving && loads_.has_cells(tile);
   if (is_unreviewed || can_change_cells ||
@@ -67,8 +67,9 @@ void RankReviewer::handle_commit(UserId user) {
 
 const LedgerEntry* RankReviewer::find_stable_entry(UserId user) const {
   const LedgerEntry* entry = environment_.ledger.find_entry(user);
-  return entry && entry->state == LedgerState::admitted && !proposals_.contains(user) ? entry
-                                                                                      : nullptr;
+  const bool has_minimum =
+      entry && entry->state == LedgerState::admitted && entry->terms.min_rate_bps > 0;
+  return has_minimum && !proposals_.contains(user) ? entry : nullptr;
 }
 
 std::optional<UserId> RankReviewer::start_next_review() {

@@ -18,7 +18,7 @@ class RankReviewer {
 
   /// Queues a review if a minimum's latest report, which the forecast does not reflect yet, asks
   /// for a token for another tile, after a move that no leader has reviewed, or near a cell.
-  void handle_report(const TerminalReport& report, Epoch epoch);
+  void handle_report(const TerminalReport& report);
   /// Queues a review that cannot lower the rank, unless the user has one.
   void queue_protection_review(const scheduler::UserState& user);
   /// Queues the review that waited for the user's proposal, if there is one.
@@ -27,7 +27,11 @@ class RankReviewer {
     return reports_.contains(user) || reviewed_users_.contains(user) ||
            deferred_reports_.contains(user);
   }
-  bool has_due_review() const { return !queue_.empty() && !proposals_.is_full(); }
+  /// A review proposes a copy of the committed entry, so no inherited entry may be unapplied.
+  bool has_due_review() const {
+    return !queue_.empty() && !proposals_.is_full() &&
+           environment_.replica.has_applied_earlier_terms();
+  }
   /// Moves the next user's load, and asks the forecast whether it fits. Returns the user if its
   /// review needs no verdict.
   std::optional<UserId> start_next_review();
@@ -42,7 +46,8 @@ class RankReviewer {
   };
 
   void queue_review(const TerminalReport& report);
-  /// Returns null unless the user is admitted and no proposal is about to change its entry.
+  /// Returns null unless the user has an admitted minimum and no proposal is about to change its
+  /// entry.
   const LedgerEntry* find_stable_entry(UserId user) const;
   /// Keeps `report` for `handle_commit`, if its user has a proposal.
   void defer_review(const TerminalReport& report);

@@ -69,6 +69,34 @@ TEST(ProtectionMark, ClearsWhenAFailedNodeReturns) {
   }
 }
 
+TEST(ProtectionMark, FollowsAMoveThatPrecedesTheDecision) {
+  constexpr LatLon equator{0, 70};
+  constexpr LatLon edge{12.6, 70};
+  ProtectionCluster cluster(make_cell_scenario());
+  const std::vector<NodeAddress> replicas = cluster.list_replicas(cluster.get_region(edge));
+  for (Duration delay = 0ms; delay < 300ms; delay += 20ms) {
+    for (const NodeAddress node : replicas)
+      cluster.cluster.execute_command({FaultCommand::Operation::pause, node});
+    const std::uint32_t user = cluster.create_terminal(equator, {cluster.make_request()});
+    cluster.run_for(delay);
+    cluster.change_terminal(user, {cluster.make_move(edge)});
+    cluster.run_for(300ms - delay);
+    for (const NodeAddress node : replicas)
+      cluster.cluster.execute_command({FaultCommand::Operation::resume, node});
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected) << delay / 1ms;
+  }
+}
+
+TEST(ProtectionMark, BestEffortGetsNoMarkFromAMove) {
+  ProtectionCluster cluster(make_cell_scenario());
+  const std::uint32_t user = cluster.admit_terminal({0, 70});
+  cluster.change_terminal(user, {cluster.make_move({12.6, 70}), cluster.make_request(0)});
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_terminal(user).terms().min_rate_bps(), 0);
+  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
+}
+
 TEST(ProtectionMark, AddedSatellitesProtectOnceTheyServe) {
   constexpr LatLon town{0, 70};
   Scenario scenario = make_cell_scenario();
@@ -91,17 +119,18 @@ TEST(ProtectionMark, AddedSatellitesProtectOnceTheyServe) {
 }
 
 TEST(ProtectionMark, FollowsAnUpdateOfOrbits) {
+  constexpr Epoch update_epoch = get_epoch(60s);
   Scenario scenario = make_cell_scenario();
   for (Satellite& satellite : scenario.satellites) {
     CircularOrbit low_orbit = std::get<CircularOrbit>(satellite.orbit);
-    low_orbit.altitude_km = 830;
-    satellite.updates = {{change_epoch, satellite.orbit}};
+    low_orbit.altitude_km = 740;
+    satellite.updates = {{update_epoch, satellite.orbit}};
     satellite.orbit = low_orbit;
   }
   ProtectionCluster cluster(scenario);
-  const std::uint32_t user = cluster.admit_terminal({9, 70});
+  const std::uint32_t user = cluster.admit_terminal({9.5, 70});
   ASSERT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
-  cluster.run_until_epoch(change_epoch + 40);
+  cluster.run_until_epoch(update_epoch + 40);
   EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
 }
 
