@@ -17,9 +17,8 @@ Fallback copies are never removed, and lengthen later scans of their region.
 
 - *No region commits.* Then no second machine stores anything, and the API must either confirm or refuse. Requests, moves and releases are promised to work without a quorum,
   so it confirms. `known_issues/test_unreplicated_changes.py` shows that loss. Writing to single replicas would not help there either, because all are paused.
-- *The fallback region is down at the recovery, and the first region never got the copy.* The host then verifies the older settings, and replaces them when the fallback region
-  returns, unless a client has changed the terminal meanwhile. Waiting instead would let any region's outage stop every restarted host: a write that needs
-  either of two regions, and a read that needs only one, cannot always meet. An independent model tester showed this loss, and the same file has its test. Merging the two
-  versions field by field was not tried.
+- *The fallback region is down at the recovery, and the first region never got the copy.* The host then shows the older settings until the fallback region
+  returns. Waiting instead would let any region's outage stop every restarted host: a write that needs
+  either of two regions, and a read that needs only one, cannot always meet. [Changes in that time are merged](bug-change-overrides-a-fallback-copy.md).
 
 **Tests.** `FallbackCopyTest` and `CopyOutageTest.ChangeWaitsForSlowDisks`.

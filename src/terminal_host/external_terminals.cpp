@@ -23,6 +23,14 @@ Vec3 round_position(const wire::TerminalPosition& position) {
   return to_position(get_lat_lon(record));
 }
 
+SettingsField get_changed_field(const wire::HostQuery& command) {
+  if (command.has_set_name()) return SettingsField::name;
+  if (command.has_set_fleet()) return SettingsField::fleet;
+  if (command.has_delete_terminal()) return SettingsField::existence;
+  if (command.has_set_position()) return SettingsField::position;
+  return command.has_set_demand_bps() ? SettingsField::demand : SettingsField::admission;
+}
+
 }  // namespace
 
 TileId get_position_tile(const wire::TerminalPosition& position) {
@@ -96,7 +104,7 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
   terminal.set_is_stationary(true);
   add_terminal(terminal);
   const auto user = to_id<UserId>(terminal.user());
-  advance_revision(settings_[user]);
+  advance_revision(settings_[user], SettingsField::existence);
   return user;
 }
 
@@ -130,25 +138,31 @@ void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
   apply_demand(terminal);
 }
 
-bool ExternalTerminals::recover_copy(const wire::TerminalCopy& copy,
-                                     const std::function<void()>& recover_admission) {
-  const auto user = to_id<UserId>(copy.user());
+bool ExternalTerminals::lacks_change(const wire::ExternalTerminal& copy) const {
+  const wire::ExternalTerminal* const current = find_settings(to_id<UserId>(copy.user()));
+  return current == nullptr || has_newer_field(copy, *current);
+}
+
+bool ExternalTerminals::recover_copies(std::vector<wire::ExternalTerminal> copies,
+                                       const std::function<void()>& recover_admission) {
+  std::erase_if(copies, [this](const wire::ExternalTerminal& copy) { return !lacks_change(copy); });
+  if (copies.empty()) return false;
+  const auto user = to_id<UserId>(copies.front().user());
   const wire::ExternalTerminal* const current = find_settings(user);
-  wire::ExternalTerminal terminal;
-  if ((current != nullptr && current->revision() >= copy.revision()) ||
-      !terminal.ParseFromString(copy.settings())) {
-    return false;
-  }
+  wire::ExternalTerminal terminal =
+      current == nullptr ? copies.front() : decode_copy(make_copy(user)).value();
+  bool needs_revision = false;
+  for (wire::ExternalTerminal& copy : copies)
+    needs_revision |= merge_settings(terminal, std::move(copy));
   if (current != nullptr && find_user(current->name()) == user) set_name(settings_[user], "");
   const bool requests = terminal.requests_admission();
   terminal.clear_requests_admission();
   const std::uint32_t change_refusal = terminal.change_refusal();
   terminal.clear_change_refusal();
-  terminal.set_user(copy.user());
-  terminal.set_revision(copy.revision());
   terminal.set_has_recovered_position(true);
   terminal.set_has_refused_change(change_refusal > 0);
   add_terminal(terminal);
+  if (needs_revision) advance_revision(settings_[user], std::nullopt);
   // The radio has the outdated position until the next epoch.
   if (current != nullptr) terminals_.defer_reports(user, get_epoch(context_.get_time()) + 1);
   // This raises the sequence number above those of the lost terminal.
@@ -237,13 +251,14 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
     terminals_.release_admission(user);
   }
   apply_demand(terminal);
-  advance_revision(terminal);
+  advance_revision(terminal, get_changed_field(command));
   return std::nullopt;
 }
 
-void ExternalTerminals::advance_revision(wire::ExternalTerminal& terminal) {
+void ExternalTerminals::advance_revision(wire::ExternalTerminal& terminal,
+                                         std::optional<SettingsField> changed_field) {
   max_revision_ = std::max(max_revision_ + 1, context_.get_time().count());
-  terminal.set_revision(max_revision_);
+  raise_revision(terminal, max_revision_, changed_field);
   terminals_.get_change_tracker().mark_changed(to_id<UserId>(terminal.user()));
 }
 
@@ -256,7 +271,7 @@ bool ExternalTerminals::try_record_refused_change(const terminal::Terminal& stat
   const auto found = settings_.find(state.user);
   if (found == settings_.end() || found->second.has_refused_change()) return false;
   found->second.set_has_refused_change(true);
-  advance_revision(found->second);
+  advance_revision(found->second, std::nullopt);
   return true;
 }
 

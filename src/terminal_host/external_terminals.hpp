@@ -11,6 +11,7 @@
 #include "core/token_bucket.hpp"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/host_queries.pb.h"
+#include "terminal_host/settings_merge.hpp"
 #include "terminal_host/world_radio.hpp"
 
 namespace skylease::terminal_host {
@@ -32,9 +33,12 @@ class ExternalTerminals {
   /// Gives a terminal that is absent, outdated or has never requested the `entry` of the ledger of
   /// `region`. An absent one is created at `position`.
   void recover_entry(RegionId region, const Answer& entry, const LatLon& position);
-  /// Creates or changes the terminal of `copy`, unless it has the same or a later revision.
-  /// Returns false in that case. `recover_admission` is called before a request or release.
-  bool recover_copy(const wire::TerminalCopy& copy, const std::function<void()>& recover_admission);
+  /// Whether the decoded `copy` has a change that this host lacks.
+  bool lacks_change(const wire::ExternalTerminal& copy) const;
+  /// Creates or changes a terminal from its decoded `copies`. Returns false if it lacks none of
+  /// their changes. `recover_admission` is called before a request or release.
+  bool recover_copies(std::vector<wire::ExternalTerminal> copies,
+                      const std::function<void()>& recover_admission);
   wire::TerminalCopy make_copy(UserId user) const;
   std::int64_t get_max_revision() const { return max_revision_; }
   /// Returns the settings of the terminals in [first_user, end_user), deleted ones too.
@@ -76,7 +80,8 @@ class ExternalTerminals {
 
  private:
   void add_terminal(const wire::ExternalTerminal& terminal);
-  void advance_revision(wire::ExternalTerminal& terminal);
+  void advance_revision(wire::ExternalTerminal& terminal,
+                        std::optional<SettingsField> changed_field);
   void release_name(const wire::ExternalTerminal& terminal);
   void set_name(wire::ExternalTerminal& terminal, const std::string& name);
   /// Whether the history needs the terminal: it is not deleted, or still has an admission or link.

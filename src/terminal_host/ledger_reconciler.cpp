@@ -27,8 +27,8 @@ LedgerReconciler::LedgerReconciler(const Network& network, terminal::UserRange u
       terminals_(terminals),
       external_terminals_(external_terminals),
       lister_(lister),
-      writer_(network, terminals, external_terminals),
       recovery_(network, terminals, external_terminals, recovery_ranges),
+      writer_(network, terminals, external_terminals, recovery_),
       next_scan_time_(now) {
   for (const terminal::Terminal& terminal : terminals.get_terminals())
     writer_.queue_release(terminal, now);

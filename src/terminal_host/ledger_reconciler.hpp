@@ -47,8 +47,8 @@ class LedgerReconciler {
   ExternalTerminals& external_terminals_;
   TerminalLister& lister_;
   std::int64_t stored_revision_ = external_terminals_.get_max_revision();
-  LedgerWriter writer_;
   TerminalRecovery recovery_;
+  LedgerWriter writer_;
   std::map<RegionId, std::uint32_t> scan_indexes_;  ///< Of the user that is scanned next.
   std::vector<CopyWaiter> copy_waiters_;
   std::size_t scan_count_ = 0;

@@ -1,6 +1,7 @@
 #include "terminal_host/ledger_writer.hpp"
 
 #include "protocol/ledger_queries.hpp"
+#include "terminal_host/terminal_recovery.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -186,7 +187,8 @@ void LedgerWriter::queue_due_write(Write write) {
   const auto [kind, user] = write;
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
   if (unconfirmed_copies_.contains(write)) {
-    const bool uses_fallback = kind == WriteKind::fallback_copy && fallback_region_;
+    const bool uses_fallback = kind == WriteKind::fallback_copy && fallback_region_ &&
+                               recovery_.can_overwrite_copy(*fallback_region_, user);
     due_users_[{kind,
                 uses_fallback ? *fallback_region_ : get_copy_region(network_, to_index(user))}]
         .push_back(user);

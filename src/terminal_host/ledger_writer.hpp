@@ -9,6 +9,8 @@
 
 namespace skylease::terminal_host {
 
+class TerminalRecovery;
+
 /// Bounds the work of a leader for one exchange.
 inline constexpr int max_queries_per_region = 8;
 inline constexpr std::size_t max_scans_per_exchange = 64;
@@ -23,8 +25,11 @@ RegionId get_copy_region(const Network& network, std::uint32_t user);
 class LedgerWriter {
  public:
   LedgerWriter(const Network& network, terminal::TerminalGroup& terminals,
-               const ExternalTerminals& external_terminals)
-      : network_(network), terminals_(terminals), external_terminals_(external_terminals) {}
+               const ExternalTerminals& external_terminals, const TerminalRecovery& recovery)
+      : network_(network),
+        terminals_(terminals),
+        external_terminals_(external_terminals),
+        recovery_(recovery) {}
 
   void queue_copy(UserId user);
   /// Does nothing unless `terminal` has an uncommitted release.
@@ -78,6 +83,7 @@ class LedgerWriter {
   const Network& network_;
   terminal::TerminalGroup& terminals_;
   const ExternalTerminals& external_terminals_;
+  const TerminalRecovery& recovery_;
   std::map<Write, UnconfirmedCopy> unconfirmed_copies_;
   std::map<RegionId, RegionState> regions_;
   std::optional<RegionId> fallback_region_;

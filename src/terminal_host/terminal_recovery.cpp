@@ -118,27 +118,40 @@ bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
 void TerminalRecovery::handle_copy(const wire::TerminalCopy& copy) {
   const auto user = to_id<UserId>(copy.user());
   const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user);
-  if (settings != nullptr && settings->revision() >= copy.revision()) return;
-  std::optional<wire::TerminalCopy>& newest = findings_[user].copy;
-  if (!newest && settings != nullptr) {
+  if (settings != nullptr && settings->revision() == copy.revision()) return;
+  std::optional<wire::ExternalTerminal> decoded = decode_copy(copy);
+  if (!decoded || !external_terminals_.lacks_change(*decoded)) return;
+  std::vector<wire::ExternalTerminal>& copies = findings_[user].copies;
+  if (copies.empty() && settings != nullptr) {
     outdated_users_.push_back(user);
     unverified_users_.insert(user);  // A fallback region can answer after the verification.
   }
-  if (!newest || newest->revision() < copy.revision()) newest = copy;
+  if (std::ranges::count(copies, copy.revision(), &wire::ExternalTerminal::revision) == 0)
+    copies.push_back(std::move(*decoded));
 }
 
 bool TerminalRecovery::has_newer_copy(UserId user) const {
   const auto found = findings_.find(user);
-  return found != findings_.end() && found->second.copy;
+  return found != findings_.end() && !found->second.copies.empty();
+}
+
+bool TerminalRecovery::includes_user(const Scans& scans, std::uint32_t user) {
+  const auto next = scans.upper_bound(user);
+  return next != scans.begin() && user < std::prev(next)->second.end_user;
 }
 
 bool TerminalRecovery::awaits_scan(std::uint32_t user) const {
   return std::ranges::any_of(scans_, [&](const auto& entry) {
     const auto& [region, scans] = entry;
-    const auto next = scans.upper_bound(user);
-    return next != scans.begin() && user < std::prev(next)->second.end_user &&
+    return includes_user(scans, user) &&
            (!silent_regions_.contains(region) || region == get_copy_region(network_, user));
   });
+}
+
+bool TerminalRecovery::can_overwrite_copy(RegionId region, UserId user) const {
+  const auto found = scans_.find(region);
+  return !has_newer_copy(user) &&
+         (found == scans_.end() || !includes_user(found->second, to_index(user)));
 }
 
 void TerminalRecovery::verify_compared_terminals(std::uint32_t first_user, std::uint32_t end_user) {
@@ -225,8 +238,7 @@ std::vector<UserId> TerminalRecovery::rebuild_terminals() {
       if (finding.entry)
         external_terminals_.recover_entry(finding.region, *finding.entry, finding.position);
     };
-    const bool is_rebuilt =
-        finding.copy && external_terminals_.recover_copy(*finding.copy, recover_admission);
+    const bool is_rebuilt = external_terminals_.recover_copies(finding.copies, recover_admission);
     if (is_rebuilt) stored_terms_.erase(node.key());
     verify_terminal(node.key());
     if (!is_rebuilt) {

@@ -41,6 +41,8 @@ class TerminalRecovery {
   bool is_verified(UserId user) const;
   /// Whether `change` cannot conflict with anything that the regions have and this host lacks.
   bool can_apply_change(const wire::TerminalChange& change) const;
+  /// Whether `region` is known to have no change of `user` that the host's copy would overwrite.
+  bool can_overwrite_copy(RegionId region, UserId user) const;
 
  private:
   struct Scan {
@@ -51,8 +53,7 @@ class TerminalRecovery {
   using Scans = std::map<std::uint32_t, Scan>;  ///< By first user.
 
   struct Finding {
-    std::optional<wire::TerminalCopy>
-        copy;  ///< The newest, if it is newer than the host's settings.
+    std::vector<wire::ExternalTerminal> copies;  ///< Those with a change that the host lacks.
     /// The entry with the highest sequence number. Of equal ones, each leads to the region that
     /// holds the user.
     std::optional<Answer> entry;
@@ -60,6 +61,7 @@ class TerminalRecovery {
     LatLon position;
   };
 
+  static bool includes_user(const Scans& scans, std::uint32_t user);
   bool has_scans() const;
   void handle_copy(const wire::TerminalCopy& copy);
   bool has_newer_copy(UserId user) const;

@@ -107,6 +107,105 @@ TEST_P(FallbackCopyTest, ChangesSurviveInAnotherRegion) {
 
 INSTANTIATE_TEST_SUITE_P(OlderOrLostDisk, FallbackCopyTest, testing::Bool());
 
+/// Only region 1 has some changes, and it is silent while the host restarts from an older disk.
+class SilentFallbackRegionTest : public RecoveryClusterTest {
+ protected:
+  static wire::HostQuery make_demand(std::uint32_t demand_bps) {
+    wire::HostQuery query;
+    query.set_set_demand_bps(demand_bps);
+    return query;
+  }
+
+  void store_in_fallback_region(const std::map<std::uint32_t, Commands>& changes) {
+    backup = back_up_nodes({customer_host});
+    // A surviving leader would append the copies, and commit them later.
+    const std::vector<NodeAddress> replicas = list_replicas(RegionId{0});
+    for (const NodeAddress replica : replicas) cluster.execute_command({Operation::kill, replica});
+    for (const auto& [user, commands] : changes) {
+      change_terminal(user, commands);
+      wait_for_copies({user});
+    }
+    relays_queries = false;
+    command_replicas(RegionId{1}, Operation::kill);
+    for (const NodeAddress replica : replicas)
+      cluster.execute_command({Operation::restart, replica});
+    restore_host(backup, 6s);
+    relays_queries = true;
+  }
+
+  const LatLon origin = get_region(west) == RegionId{0} ? west : east;
+  const LatLon destination{1, origin.lon_deg};
+  std::map<NodeAddress, DiskImage> backup;
+};
+
+TEST_F(SilentFallbackRegionTest, EachFieldKeepsItsLastChange) {
+  const std::uint32_t moved = admit_terminal(origin);
+  const std::uint32_t deleted = admit_terminal(origin);
+  const std::uint32_t released = admit_terminal(origin);
+  const std::uint32_t raised = admit_terminal(origin);
+  Commands labels(2);
+  labels[0].set_set_name("ferry");
+  labels[1].set_set_fleet("north");
+  store_in_fallback_region(
+      {{moved, {make_move(destination), make_demand(300'000), labels[0], labels[1]}},
+       {deleted, {make_deletion()}},
+       {released, {make_release()}},
+       {raised, {make_move(destination), make_request(200'000), make_demand(400'000)}}});
+  change_terminal(moved, {make_demand(500'000), make_request(150'000)});
+  change_terminal(deleted, {make_request(150'000)});
+  change_terminal(released, {make_move(destination)});
+  change_terminal(raised, {make_move(origin)});
+  wait_for_copies({moved, deleted, released, raised});
+  const auto check_terminals = [&] {
+    run_for(8s);
+    EXPECT_NEAR(get_terminal(moved).position().lat_deg(), destination.lat_deg, 1e-5);
+    EXPECT_EQ(get_terminal(moved).demand_bps(), 500'000);
+    EXPECT_EQ(get_terminal(moved).terms().min_rate_bps(), 150'000);
+    EXPECT_EQ(get_terminal(moved).name(), "ferry");
+    EXPECT_EQ(get_terminal(moved).fleet(), "north");
+    EXPECT_EQ(get_terminal(deleted).state(), "deleted");
+    EXPECT_THAT(list_serving_regions(deleted), testing::IsEmpty());
+    EXPECT_EQ(get_terminal(released).state(), "released");
+    EXPECT_NEAR(get_terminal(released).position().lat_deg(), destination.lat_deg, 1e-5);
+    EXPECT_THAT(list_serving_regions(released), testing::IsEmpty());
+    EXPECT_NEAR(get_terminal(raised).position().lat_deg(), origin.lat_deg, 1e-5);
+    EXPECT_EQ(get_terminal(raised).terms().min_rate_bps(), 200'000);
+    EXPECT_EQ(get_terminal(raised).demand_bps(), 400'000);
+  };
+  command_replicas(RegionId{1}, Operation::restart);
+  check_terminals();
+  restore_host(backup, 1s);
+  check_terminals();
+}
+
+TEST_F(SilentFallbackRegionTest, ALostDiskIsRebuiltFromBothCopies) {
+  const std::uint32_t user = admit_terminal(origin);
+  store_in_fallback_region({{user, {make_move(destination)}}});
+  change_terminal(user, {make_demand(500'000)});
+  wait_for_copies({user});
+  restore_host({{customer_host, {}}}, 1s);
+  command_replicas(RegionId{1}, Operation::restart);
+  run_for(8s);
+  EXPECT_NEAR(get_terminal(user).position().lat_deg(), destination.lat_deg, 1e-5);
+  EXPECT_EQ(get_terminal(user).demand_bps(), 500'000);
+}
+
+TEST_F(SilentFallbackRegionTest, AnUnmergedCopyIsNotOverwritten) {
+  const std::uint32_t user = admit_terminal(origin);
+  store_in_fallback_region({{user, {make_move(destination)}}});
+  run_for(3s);
+  command_replicas(RegionId{0}, Operation::kill);
+  change_terminal(user, {make_demand(500'000)});
+  run_for(3s);
+  command_replicas(RegionId{1}, Operation::restart);
+  run_for(8s);
+  restore_host({}, 1s);
+  command_replicas(RegionId{0}, Operation::restart);
+  run_for(8s);
+  EXPECT_NEAR(get_terminal(user).position().lat_deg(), destination.lat_deg, 1e-5);
+  EXPECT_EQ(get_terminal(user).demand_bps(), 500'000);
+}
+
 TEST_F(CopyOutageTest, ChangeWaitsForSlowDisks) {
   FaultCommand command{.operation = Operation::control};
   command.control.mutable_set_conditions()->set_sync_us(Duration(2500ms).count());
