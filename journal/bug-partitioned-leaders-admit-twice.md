@@ -7,5 +7,7 @@
 - **Fix.** `BorderRouter` repeats an unanswered request through three access nodes per epoch, in turn. Replies and loads return the same way. If the neighbour stays silent and so does an access node over the tile, the two cases remain indistinguishable, and requests get `commit_timeout`.
 - **Cost.** That answer also occurs while a neighbour has no leader and an access node over the tile is down. Beside a leaderless neighbour, the first request in an area without sessions can get it once. Older access nodes count the new message as malformed. An access node's credential can now forge border loads.
 - **Limits.** Admissions of the last epochs before a neighbour fails can be unpublished. In its 1 s, a request tries about 24 access nodes, so it can miss the only one that reaches both leaders.
+  `known_issues/test_unknown_border_loads.py` shows both: a cell admits 58 and 59 minimums instead of 52 and 53, because its own reservations then use up the fade margin.
+  Relaying through every access node at once was not built: a new leader asks every region, so correlated failovers would cost regions times access nodes in datagrams.
 - **A lead that led nowhere.** A lock holder ignores a neighbour with a lower term, but `restore` and `recover` both raise the term above all earlier ones (read, not run).
 - **Tests.** `test_partitioned_border.py`, and four tests of `BorderLoadTest` with cuts between the regions, from gateways and from access nodes. `ServiceTest.TwoRegionsCannotSpendTheSameFailureHeadroom` had required over 10 admissions on each side, which only the bug made certain. It now limits their sum; a model reviewer accepted that.

@@ -22,6 +22,18 @@ Were `convoy`'s additional admissions wrong? Over its first 40 s, both programs 
 `skylease capacity` gives 593 in both, so the old leader exceeded its own rule, through quota that no survey had verified. But a linear program fits 781 at the ships'
 starting positions, so up to that count the admissions are not shown to be wrong. The forecast admits 76% of that optimum, which `known_issues/test_forecast_limits.py` records.
 
+The count fell with `cac6469`. Linear programs for the 771 ships that 918e892 admitted, at their starting positions, on a grid of 0.4 s, show where the rest goes:
+
+| Model | Ships |
+|---|---|
+| Overlapping beams, and any user may move after a failure | 773 |
+| Primary beams only, as in the forecast | 654 |
+| Also separate failure headroom for each tile and loss, much as in its ledgers | 625 |
+| Admitted by the forecast at these positions | 593 |
+
+At their positions after 25 s, the ships and the town fit together: 1,490 of 1,565. So the 771 are still not shown to be wrong, but they fit only if users take the edges of
+overlapping beams during the tightest seconds. The later count of 883 exceeds every bound that was computed, the highest being 868. Reaching 98% of 771 needs a forecast with overlapping beams, which was not attempted.
+
 ## With border locks and replicated changes
 
 The same seeds, run alternately on one 32-core machine. Each run was followed by `admit_customers.py` with 100,000 customers.
