@@ -40,16 +40,20 @@ void ChangeService::reserve_rate(const Proposal& proposal, std::uint32_t rate_bp
                     scheduler::UserPhase::reserving);
 }
 
-bool ChangeService::is_reserved_beside_floor(UserId id) const {
+const scheduler::PlannedLink* ChangeService::find_only_floor(UserId id) const {
   const scheduler::UserState* user = planner_.find_user(id);
+  const auto carries_minimum = &scheduler::PlannedLink::carries_minimum;
+  if (!user || std::ranges::count_if(user->links, carries_minimum) != 1) return nullptr;
+  return &*std::ranges::find_if(user->links, carries_minimum);
+}
+
+bool ChangeService::is_reserved_beside_floor(UserId id) const {
+  const scheduler::PlannedLink* floor = find_only_floor(id);
   const scheduler::UserState* reservation =
       planner_.find_user(environment_.network.get_reservation_id(id));
-  const auto carries_minimum = &scheduler::PlannedLink::carries_minimum;
-  if (!user || !reservation || std::ranges::count_if(user->links, carries_minimum) != 1)
-    return false;
-  const scheduler::PlannedLink& floor = *std::ranges::find_if(user->links, carries_minimum);
-  const scheduler::PlannedLink* link = find_link(reservation->links, floor.node);
-  return link && link->lease.beam == floor.lease.beam;
+  if (!floor || !reservation) return false;
+  const scheduler::PlannedLink* link = find_link(reservation->links, floor->node);
+  return link && link->lease.beam == floor->lease.beam;
 }
 
 bool ChangeService::try_confirm_reservation(Proposal& proposal, bool is_reserved) {
@@ -59,6 +63,10 @@ bool ChangeService::try_confirm_reservation(Proposal& proposal, bool is_reserved
   if (entry.terms.max_links == 1 && current_bps > 0 &&
       !std::exchange(proposal.extends_floor, true)) {
     reserve_rate(proposal, entry.terms.min_rate_bps - current_bps);
+    if (const scheduler::PlannedLink* floor = find_only_floor(entry.user)) {
+      planner_.prefer_beam(environment_.network.get_reservation_id(entry.user), floor->node,
+                           floor->lease.beam);
+    }
   } else {
     refuse_increase(proposal, AdmissionReason::no_capacity);
   }

@@ -30,6 +30,8 @@ class ChangeService {
   void apply_terms(const LedgerEntry& entry);
 
  private:
+  /// Returns null unless exactly one link carries the minimum of `id`.
+  const scheduler::PlannedLink* find_only_floor(UserId id) const;
   void reserve_rate(const Proposal& proposal, std::uint32_t rate_bps);
   /// True if the user has one floor, and its reservation has a lease on the same beam.
   bool is_reserved_beside_floor(UserId id) const;

@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "core/prefetch.hpp"
@@ -56,6 +57,10 @@ class Planner {
   /// `report_version` is 0 if `report` is a stored one.
   void add_user(const TerminalReport& report, std::uint64_t report_version,
                 AccessNodeId uplink_node, const ServiceTerms& terms, UserPhase phase);
+  /// Includes `beam` in the reservation of the reserving user `id`, if it has room.
+  void prefer_beam(UserId id, AccessNodeId node, BeamIndex beam) {
+    preferred_beams_[id] = {node, beam};
+  }
   /// Turns the tentative leases of a reserved user into real ones.
   void admit_user(UserId id);
   /// The admitted user keeps its leases until the next pass plans it with `terms`.
@@ -147,6 +152,9 @@ class Planner {
   /// True if an access node that the user has no link to might improve on `allocation`.
   bool is_search_worthwhile(const UserState& user, const Allocation& allocation) const;
   void plan_reservation(UserState& user);
+  /// Replaces the second link of `allocation` by one on the user's preferred beam, if it has one.
+  void include_preferred_beam(const UserState& user, std::span<const Candidate> candidates,
+                              Allocation& allocation) const;
   bool has_unreachable_node(const TileTable& tile);
   /// Returns true if it kept an old link, which a later pass must remove.
   bool keep_links_until_confirmed(const UserState& user, std::span<const Candidate> candidates,
@@ -184,6 +192,7 @@ class Planner {
   std::vector<UserIndex> free_indexes_;
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
+  std::map<UserId, std::pair<AccessNodeId, BeamIndex>> preferred_beams_;
   TokenBucket prompt_reservation_tokens_{tunables_.load_limits.prompt_reservations};
   ReviewSchedule reviews_;
   /// The idle users that await their first links, with the epoch of their report.

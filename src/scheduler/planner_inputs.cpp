@@ -98,6 +98,7 @@ void Planner::remove_user(UserId id) {
   replace_links(user, {});
   leave_tile(user);
   user = {};
+  preferred_beams_.erase(id);
   reviews_.cancel_review(*found);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);

@@ -232,10 +232,29 @@ void Planner::plan_reservation(UserState& user) {
     return;
   }
   if (!allocation.minimum_met) return finish_reservation(UserEvent::Kind::reservation_failed);
+  include_preferred_beam(user, candidates, allocation);
   mark_unconfirmed_links(user, allocation.links);
   replace_links(user, allocation.links);
   user.reserved_link_count = user.links.size();
   user.last_search_epoch = epoch_;
+}
+
+void Planner::include_preferred_beam(const UserState& user, std::span<const Candidate> candidates,
+                                     Allocation& allocation) const {
+  const auto preferred = preferred_beams_.find(user.id);
+  if (preferred == preferred_beams_.end()) return;
+  const auto [node, beam] = preferred->second;
+  const auto other = std::ranges::find_if(
+      allocation.links, [node = node](const PlannedLink& link) { return link.node != node; });
+  std::vector<Candidate> selection;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.node == node ? candidate.beam == beam && candidate.is_available()
+                               : other != allocation.links.end() && candidate.node == other->node)
+      selection.push_back(candidate);
+  }
+  const Allocation restricted = allocate_links(user, selection, policy_, tunables_, epoch_);
+  if (restricted.minimum_met && restricted.links.size() >= allocation.links.size())
+    allocation = restricted;
 }
 
 bool Planner::has_unreachable_node(const TileTable& tile) {
