@@ -17,6 +17,6 @@ It showed at a layout change, and at `replace` of a replica whose own disk hung.
 
 **Regressions of the first fix**, found by an independent model tester. An `apply` took effect in the past, because only a failed write postponed it; a slow one now does too. `restart` killed nodes that could not start on the hung disk. It now waits until the disk responds.
 
-**Limits.** A node that restarts on the hung disk waits for it. A terminal host restarts only after the disk has returned, because it needs a new history segment. `down` waits for the disk too, and for a replica that cannot exit, because that can still complete a write (`known_issues/test_open_launcher_issues.py`).
+**Limits.** A node that restarts on the hung disk waits for it. A terminal host restarts only after the disk has returned, because it needs a new history segment. `down` waits for the state disk too.
 
 **Tests.** `tests/end_to_end/test_hung_disk.py`. On a frozen ext4 file system, `status` answered in 0.07 s.

@@ -1,14 +1,17 @@
 """A launcher keeps working while a disk operation or the exit of a node does not complete."""
 
+import fcntl
 import json
 import os
 import signal
+import socket
 import subprocess
+import time
 
 import pytest
 
 from hung_disks import block_exit, block_writes
-from lasting_cluster import USER_COUNT, Cluster, write_scenario
+from lasting_cluster import SUBNET, USER_COUNT, Cluster, start_hosts, write_scenario
 from process_cluster import find_node_processes, wait_until
 
 
@@ -94,6 +97,35 @@ def test_launcher_works_while_a_killed_replica_does_not_exit(cluster):
         assert find_node_processes(cluster.directory).get("controller-2") in (None, old_pid)
     cluster.wait_until_healthy()
     assert not marker_path.exists()
+
+
+def test_down_ends_while_a_killed_replica_does_not_exit(cluster):
+    with block_exit(find_node_processes(cluster.directory)["controller-2"]):
+        cluster.run_command("fault", "kill", "controller:0.2", "duration_s=0")
+        cluster.run_command("down")
+        cluster.start_cluster()
+    cluster.wait_until_healthy()
+
+
+def test_up_serves_while_the_previous_process_of_a_replica_does_not_exit(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    host = hosts["c"]
+    log_path = host.directory / "data/controller-2/raft.log"
+    with (open(host.directory / "replicas.lock", "r+b") as locks,
+          socket.socket(type=socket.SOCK_DGRAM) as replica_socket):
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(locks, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2)
+        host.run_command("down")
+        # A process that waits for its disk keeps its lock and its port.
+        fcntl.lockf(locks, fcntl.LOCK_EX, 1, 2)
+        replica_socket.bind((f"{SUBNET}.14", 10_001))
+        log = log_path.read_bytes()
+        assert "controller:0.2" in host.start_cluster()["nodes_down"]
+        host.run_command("fault", "kill", "controller:0.2", "duration_s=0", "disk=empty")
+        wait_until(lambda: "gateway:c" not in host.get_status()["nodes_down"])
+        assert log_path.read_bytes() == log
+    hosts["edge"].wait_until_healthy()
 
 
 def test_replace_reports_a_disk_that_it_cannot_erase(cluster):

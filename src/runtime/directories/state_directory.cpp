@@ -10,6 +10,7 @@
 #include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
 #include "runtime/directories/first_start.hpp"
+#include "runtime/directories/replica_locks.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/network/keys.hpp"
 #include "runtime/node_key.hpp"
@@ -98,6 +99,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     create_element_catalog(directory_, scenario_path);
   }
   open_file(root / operation_lock_name, O_RDONLY | O_CREAT);
+  create_replica_locks(directory_);
   writer_.emplace(directory_.get_cluster_path());
 }
 

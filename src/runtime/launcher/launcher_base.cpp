@@ -9,6 +9,8 @@ namespace skylease::runtime {
 namespace {
 
 constexpr Duration load_timeout = 120s;
+/// How long a restart waits for the replicas after the other nodes have loaded.
+constexpr Duration replica_load_timeout = 10s;
 constexpr Duration clock_sampling_duration = 350ms;
 
 }  // namespace
@@ -85,10 +87,16 @@ void LauncherBase::load_nodes(bool first_start) {
   const std::vector<NodeAddress> nodes = supervisor_.list_nodes();
   const Time spawn_time = clock_.get_time();
   for (const NodeAddress node : nodes) supervisor_.spawn_node(node, first_start);
-  if (!run_until(io_, load_timeout, [this] { return supervisor_.are_all_loaded(); })) {
+  const auto are_all_loaded = [this] { return supervisor_.are_all_loaded(); };
+  if (!run_until(io_, load_timeout, [&] {
+        return first_start ? are_all_loaded() : supervisor_.are_only_replicas_loading();
+      })) {
     throw std::runtime_error(
         fmt::format("the nodes did not load within {} s", to_seconds(load_timeout)));
   }
+  // A replica whose disk hangs finds its `start` command later.
+  if (!run_until(io_, replica_load_timeout, are_all_loaded))
+    print_line("warning: continuing without the replicas that wait for their disks");
   print_line(fmt::format("started {} processes in {:.1f} s", nodes.size(),
                          to_seconds(clock_.get_time() - spawn_time)));
 }

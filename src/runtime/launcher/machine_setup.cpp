@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "core/errors.hpp"
+#include "runtime/directories/replica_locks.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/system/child_process.hpp"
@@ -87,11 +88,17 @@ bool needs_socket(const Deployment& deployment, NodeAddress node, const HostSetu
 
 /// Replaces each port 0 in `endpoints` with the port that the kernel chose.
 SocketMap bind_node_sockets(const std::vector<NodeAddress>& nodes, EndpointMap& endpoints,
-                            MachineSetup& setup) {
+                            const LaunchOptions& options, MachineSetup& setup) {
   constexpr std::size_t spare_file_count = 64;
   require_open_file_limit(2 * (setup.local_node_count + nodes.size()) + spare_file_count);
   SocketMap sockets;
+  const ClusterDirectory directory(options.output_directory);
   for (const NodeAddress node : nodes) {
+    if (endpoints[node].port != 0 && is_replica_locked(directory, node)) {
+      // The holder of the lock can still have the port, so each later process binds it itself.
+      sockets[node] = open_file("/dev/null", O_RDONLY);
+      continue;
+    }
     sockets[node] = bind_udp_socket(endpoints[node]);
     endpoints[node] = get_local_endpoint(sockets[node]);
   }
@@ -110,12 +117,13 @@ void warn_about_socket_buffers(const Network& network) {
   }
 }
 
-EndpointMap set_up_loopback(const Deployment& deployment, MachineSetup& setup) {
+EndpointMap set_up_loopback(const Deployment& deployment, const LaunchOptions& options,
+                            MachineSetup& setup) {
   setup.ipv4_address = asio::ip::address_v4::loopback().to_uint();
   setup.run_key = generate_key();
   EndpointMap endpoints;
   for (const NodeAddress node : deployment.nodes) endpoints[node] = {setup.ipv4_address, 0};
-  setup.sockets = bind_node_sockets(deployment.nodes, endpoints, setup);
+  setup.sockets = bind_node_sockets(deployment.nodes, endpoints, options, setup);
   return endpoints;
 }
 
@@ -157,7 +165,7 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
   setup.ipv4_address = host.launcher_endpoints[host.host_index].ipv4_address;
   // This fails while another launcher of this host is running, before any file has changed.
   host.launcher_socket = bind_udp_socket(host.launcher_endpoints[host.host_index]);
-  setup.sockets = bind_node_sockets(nodes, endpoints, setup);
+  setup.sockets = bind_node_sockets(nodes, endpoints, options, setup);
   for (const std::string& risk :
        list_colocation_risks(deployment.scenario, deployment.network, host.host_index)) {
     print_line("warning: " + risk);
@@ -257,7 +265,7 @@ MachineSetup set_up_machine(const Deployment& deployment, const LaunchOptions& o
   if (options.host) {
     setup.endpoints = set_up_host(deployment, options, directory, setup);
   } else {
-    setup.endpoints = set_up_loopback(deployment, setup);
+    setup.endpoints = set_up_loopback(deployment, options, setup);
     if (!options.state) directory.create_exclusively(serialize_scenario(deployment.scenario));
   }
   setup.keys = set_up_keys(options, directory, setup.run_key);
@@ -284,7 +292,7 @@ SocketMap bind_added_nodes(const Deployment& deployment, const LaunchOptions& op
     added[node] = options.host ? assigned[node] : Endpoint{setup.ipv4_address, 0};
     if (!setup.host || needs_socket(deployment, node, *setup.host)) local_nodes.push_back(node);
   }
-  SocketMap sockets = bind_node_sockets(local_nodes, added, setup);
+  SocketMap sockets = bind_node_sockets(local_nodes, added, options, setup);
   setup.endpoints.merge(added);
   // The name of a retired host can cease to resolve, or resolve again.
   for (const auto& [node, endpoint] : assigned) {

@@ -7,9 +7,11 @@
 
 #include <asio/post.hpp>
 #include <map>
+#include <thread>
 
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
+#include "runtime/directories/replica_locks.hpp"
 #include "runtime/launcher/control_channel.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/node/node_process.hpp"
@@ -19,6 +21,12 @@ namespace skylease::runtime {
 namespace {
 
 constexpr Duration stop_timeout = 60s;
+/// A replica needs no orderly stop to keep its log. With `replica_exit_timeout` and
+/// `backlog_timeout`, this is well below the default timeout of `down`.
+constexpr Duration replica_stop_timeout = 15s;
+constexpr Duration replica_exit_timeout = 2s;
+constexpr Duration backlog_timeout = 2s;
+constexpr Duration exit_poll_interval = 10ms;
 /// Well below the control channel's message limit.
 constexpr std::size_t files_chunk_bytes = 32 << 10;
 
@@ -67,7 +75,15 @@ Supervisor::Supervisor(asio::io_context& io, const Network& network, ClusterDire
 
 Supervisor::~Supervisor() {
   for (const auto& [pid, node] : nodes_by_pid_) ::kill(pid, SIGKILL);
-  for (const auto& [pid, node] : nodes_by_pid_) TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
+  const auto deadline = std::chrono::steady_clock::now() + replica_exit_timeout;
+  for (const auto& [pid, node] : nodes_by_pid_) {
+    const int flags = node.role == Role::controller ? WNOHANG : 0;
+    while (TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, flags)) == 0 &&
+           std::chrono::steady_clock::now() < deadline)
+      std::this_thread::sleep_for(exit_poll_interval);
+  }
+  const std::lock_guard lock(task_owner_->mutex);
+  task_owner_->is_destroyed = true;
 }
 
 std::vector<NodeAddress> Supervisor::list_nodes() const {
@@ -89,6 +105,12 @@ bool Supervisor::is_responsive(NodeAddress node, Duration timeout) const {
   if (!is_running(node)) return false;
   const auto& start = processes_.at(node)->silence_start;
   return !start || std::chrono::steady_clock::now() < *start + timeout;
+}
+
+bool Supervisor::are_only_replicas_loading() const {
+  return std::ranges::all_of(processes_, [](const auto& entry) {
+    return entry.second->is_loaded || entry.first.role == Role::controller;
+  });
 }
 
 void Supervisor::clear_failures() {
@@ -162,33 +184,44 @@ void Supervisor::move_killed_process_to_backlog(NodeAddress node) {
 
 void Supervisor::advance_backlog(NodeAddress node) {
   Backlog& backlog = backlogs_[node];
-  if (backlog.killed_process || backlog.task_thread.joinable()) return;
+  if (backlog.killed_process || backlog.is_task_running) return;
   if (!backlog.tasks.empty()) {
-    backlog.task_thread =
-        std::jthread([this, node, task = backlog.tasks.front()] { run_disk_task(node, task); });
+    start_disk_task(node, backlog.tasks.front());
+    backlog.is_task_running = true;
     return backlog.tasks.pop_front();
   }
   backlogs_.erase(node);
   if (Process* const process = find_process(node); process && !process->pid) fork_process(*process);
 }
 
-/// Runs on the task's thread.
-void Supervisor::run_disk_task(NodeAddress node, const std::function<void()>& task) {
-  std::optional<std::string> failure;
-  try {
-    task();
-  } catch (const std::exception& error) {
-    failure = error.what();
-  }
-  asio::post(io_, [this, node, failure] {
-    backlogs_.at(node).task_thread.join();
-    disk_errors_.erase(node);
-    if (failure) {
-      print_line(disk_errors_[node] = fmt::format("cannot change the disk of {}: {}",
-                                                  get_node_name(network_, node), *failure));
+void Supervisor::start_disk_task(NodeAddress node, std::function<void()> task) {
+  const Process* const process = find_process(node);
+  // A task beside a running process only reads its files.
+  const bool needs_lock = !process || !process->pid;
+  std::thread([this, node, needs_lock, task = std::move(task), directory = directory_,
+               owner = task_owner_] {
+    std::optional<std::string> failure;
+    try {
+      const FileDescriptor replica_lock =
+          needs_lock ? lock_replica(directory, node) : FileDescriptor();
+      if (const std::lock_guard lock(owner->mutex); owner->is_destroyed) return;
+      task();
+    } catch (const std::exception& error) {
+      failure = error.what();
     }
-    advance_backlog(node);
-  });
+    if (const std::lock_guard lock(owner->mutex); !owner->is_destroyed)
+      asio::post(io_, [this, node, failure] { finish_disk_task(node, failure); });
+  }).detach();
+}
+
+void Supervisor::finish_disk_task(NodeAddress node, const std::optional<std::string>& failure) {
+  backlogs_.at(node).is_task_running = false;
+  disk_errors_.erase(node);
+  if (failure) {
+    print_line(disk_errors_[node] = fmt::format("cannot change the disk of {}: {}",
+                                                get_node_name(network_, node), *failure));
+  }
+  advance_backlog(node);
 }
 
 void Supervisor::send_files(NodeAddress node) {
@@ -248,7 +281,7 @@ void Supervisor::stop_nodes() {
   // Terminals would record the end of any other node as an outage.
   stop_matching_nodes([](NodeAddress node) { return node.role == Role::terminal_host; });
   stop_matching_nodes([](NodeAddress) { return true; });
-  run_until(io_, stop_timeout, [this] { return backlogs_.empty(); });
+  run_until(io_, backlog_timeout, [this] { return backlogs_.empty(); });
 }
 
 void Supervisor::remove_node(NodeAddress node) {
@@ -272,13 +305,22 @@ void Supervisor::stop_matching_nodes(const std::function<bool(NodeAddress)>& mat
     if (matches(node)) nodes.push_back(node);
   }
   for (const NodeAddress node : nodes) request_stop(*processes_.at(node));
-  run_until(io_, stop_timeout, [&] {
+  // The replicas' timeout starts when the other nodes no longer compete for the CPUs.
+  const auto first_replica = std::ranges::partition(nodes, [](NodeAddress node) {
+                               return node.role != Role::controller;
+                             }).begin();
+  wait_for_stops({nodes.begin(), first_replica}, stop_timeout);
+  wait_for_stops({first_replica, nodes.end()}, replica_stop_timeout);
+}
+
+void Supervisor::wait_for_stops(std::vector<NodeAddress> nodes, Duration timeout) {
+  run_until(io_, timeout, [&] {
     while (!nodes.empty() && !processes_.contains(nodes.back())) nodes.pop_back();
     return nodes.empty();
   });
   for (const NodeAddress node : nodes) {
     if (!processes_.contains(node)) continue;
-    report_failure(node, fmt::format("did not stop within {} s", to_seconds(stop_timeout)));
+    report_failure(node, fmt::format("did not stop within {} s", to_seconds(timeout)));
     kill_node(node);
   }
 }

@@ -6,8 +6,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "core/node.hpp"
@@ -24,7 +25,8 @@ using PerRole = std::array<Value, role_count>;
 using SocketMap = std::map<NodeAddress, FileDescriptor>;
 using AnswerHandler = std::function<void(wire::NodeAnswer&&)>;
 
-/// Owns the node processes of one machine. Its destructor kills those that still run.
+/// Owns the node processes of one machine. Its destructor kills those that still run, and does not
+/// wait for a replica whose disk hangs. See replica_locks.hpp.
 class Supervisor {
  public:
   /// `sockets` has the bound socket of each local node. It stays open while its node is dead, so no
@@ -54,6 +56,8 @@ class Supervisor {
   /// disk tasks are complete, the new one counts as loading.
   void spawn_node(NodeAddress node, bool first_start);
   bool are_all_loaded() const { return loading_count_ == 0; }
+  /// Whether every node that is loading is a replica.
+  bool are_only_replicas_loading() const;
   /// Runs `task` on another thread, after the earlier tasks of `node` and the exit of its killed
   /// process. A disk that hangs can delay either indefinitely.
   void submit_disk_task(NodeAddress node, std::function<void()> task);
@@ -103,7 +107,13 @@ class Supervisor {
   struct Backlog {
     std::unique_ptr<Process> killed_process;
     std::deque<std::function<void()>> tasks;
-    std::jthread task_thread;  ///< Joinable while a task runs.
+    bool is_task_running = false;
+  };
+
+  /// Shared with the threads of disk tasks, which can outlive the supervisor.
+  struct TaskOwner {
+    std::mutex mutex;
+    bool is_destroyed = false;
   };
 
   Process* find_process(NodeAddress node);
@@ -111,7 +121,8 @@ class Supervisor {
   void fork_process(Process& process);
   void move_killed_process_to_backlog(NodeAddress node);
   void advance_backlog(NodeAddress node);
-  void run_disk_task(NodeAddress node, const std::function<void()>& task);
+  void start_disk_task(NodeAddress node, std::function<void()> task);
+  void finish_disk_task(NodeAddress node, const std::optional<std::string>& failure);
   void finish_process(std::unique_ptr<Process> process);
   void send_files(NodeAddress node);
   void watch_child_exits();
@@ -123,6 +134,7 @@ class Supervisor {
   void report_failure(NodeAddress node, std::string_view description);
   void request_stop(Process& process);
   void stop_matching_nodes(const std::function<bool(NodeAddress)>& matches);
+  void wait_for_stops(std::vector<NodeAddress> nodes, Duration timeout);
 
   asio::io_context& io_;
   const Network& network_;
@@ -134,6 +146,7 @@ class Supervisor {
   std::map<pid_t, NodeAddress> nodes_by_pid_;
   std::map<NodeAddress, std::string> disk_errors_;
   std::map<NodeAddress, Backlog> backlogs_;
+  std::shared_ptr<TaskOwner> task_owner_ = std::make_shared<TaskOwner>();
   std::size_t loading_count_ = 0;
   std::function<void(const wire::HeldDatagram&)> held_datagram_handler_;
   std::function<void(NodeAddress, wire::NodeAnswer&)> answer_annotator_;

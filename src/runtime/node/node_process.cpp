@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <thread>
@@ -15,6 +16,7 @@
 #include "history/segments.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/directories/data_directory.hpp"
+#include "runtime/directories/replica_locks.hpp"
 #include "runtime/network/key_ring.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
@@ -43,7 +45,13 @@ FileDescriptor create_signal_descriptor() {
 
 FileDescriptor open_node_socket(const NodeProcessOptions& options,
                                 const wire::ClusterConfig& config) {
-  if (options.supervised) return FileDescriptor(inherited_socket_descriptor);
+  if (options.supervised) {
+    // The launcher has no socket for a replica whose previous process still had the port.
+    FileDescriptor inherited(inherited_socket_descriptor);
+    struct stat status {};
+    check_system_call(::fstat(inherited.get(), &status), "fstat");
+    if (S_ISSOCK(status.st_mode)) return inherited;
+  }
   const std::optional<Endpoint> endpoint = find_endpoint(config, options.address);
   if (!endpoint) {
     throw InputError(fmt::format("--index {}: the cluster in {} has no {}", options.address.index,
@@ -128,6 +136,7 @@ void run_node_process(const NodeProcessOptions& options) {
 
   const ClusterDirectory directory(options.output_directory);
   if (options.supervised) redirect_output_to_log(directory.get_log_path(address));
+  const FileDescriptor replica_lock = lock_replica(directory, address);
   TaskThread output_thread(max_output_backlog_bytes);
   const BackgroundLogging logging(output_thread);
 

@@ -178,7 +178,8 @@ void Service::stop_nodes() {
   }
   RunSummary summary = summarize_segment();
   supervisor_.stop_nodes();
-  std::ranges::copy(supervisor_.get_failures(), std::back_inserter(summary.invalid_reasons));
+  for (const std::string& failure : supervisor_.get_failures())
+    progress_.print_timed_line(summary.invalid_reasons.emplace_back(failure));
   run_step("store the scenario", [this] { store_deployed_scenario(); });
   const bool has_failed_host = std::ranges::count(supervisor_.get_failed_nodes(),
                                                   Role::terminal_host, &NodeAddress::role) > 0;

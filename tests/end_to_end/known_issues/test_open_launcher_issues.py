@@ -5,10 +5,9 @@ import time
 
 from expected_failure import assert_promise, mark_known_issue, poll_condition
 from host_backups import create_backups, restore_backups
-from hung_disks import block_exit
-from lasting_cluster import Cluster, start_hosts, write_ring, write_scenario
+from lasting_cluster import start_hosts, write_ring
 from layout_recovery import run_without_waiting
-from process_cluster import find_node_processes, wait_until
+from process_cluster import wait_until
 
 
 @mark_known_issue("a region needs recover if most of its replicas moved between the backups")
@@ -24,18 +23,6 @@ def test_restore_serves_after_most_replicas_moved_between_backups(make_hosts):
     for host in hosts.values():
         run_without_waiting(host, "up", *host.up_arguments)
     assert_promise(poll_condition(lambda: edge.get_region()["leader"], 15), edge.get_region())
-
-
-@mark_known_issue("down waits for a replica whose disk hangs, and up is refused meanwhile")
-def test_down_ends_while_a_killed_replica_does_not_exit(program, tmp_path):
-    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
-        cluster.start_cluster()
-        with block_exit(find_node_processes(cluster.directory)["controller-2"]):
-            result = cluster.run_program("down", "--state", cluster.directory, "--timeout-s", 70,
-                                         expected_statuses=(0, 3))
-        wait_until(lambda: "no cluster" in cluster.run_program(
-            "status", "--state", cluster.directory, expected_statuses=(2, 3)).stderr)
-        assert_promise(result.returncode == 0, result.stderr)
 
 
 @mark_known_issue("a first up that is repeated after --start-time counts as a lost log")
