@@ -10,6 +10,9 @@
 for each initial replica before `state.bin`. It does so after the replicas have read their directories, because a replica that starts from a file does not vote at once.
 A first `up` now also waits for disk space.
 
-**Cost and limits.** Three syncs per replica at the first start. On several machines, a first `up` that is repeated after `--start-time` counts as a machine with a lost disk (`known_issues/test_open_launcher_issues.py`).
+On several machines, a repetition after `--start-time` still counted as a lost disk. A first `up` before that time now begins with an empty file `first-start-DIGEST`, of the host's name and the time,
+and removes it before any node starts. While it exists, no replica has voted, so a later `up` gives them empty logs.
+
+**Cost and limits.** Three syncs per replica at the first start. A machine whose very first `up` follows `--start-time` still counts as one with a lost disk, because nothing distinguishes the two.
 
 **Tests.** `tests/end_to_end/test_first_start.py`, `test_first_up_can_be_repeated_after_a_full_disk`.

@@ -2,10 +2,11 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 
-from lasting_cluster import Cluster, write_scenario
+from lasting_cluster import Cluster, start_hosts, write_scenario
 from process_cluster import find_node_processes, wait_until
 
 
@@ -31,3 +32,18 @@ def test_repeated_up_keeps_the_files_of_another_program(program, tmp_path):
         for _ in range(2):
             assert "contains 'logs'" in cluster.read_error("up", *cluster.up_arguments)
         assert path.read_text() == "text"
+
+
+def test_first_up_can_be_repeated_after_the_start_time(make_hosts):
+    start_time_s = time.time() + 10
+    hosts = make_hosts(start_time_s)
+    last_names = {"a": "scenario.bin", "b": "cluster", "c": "data/controller-2/raft.log"}
+    for name, last_name in last_names.items():
+        host = hosts[name]
+        with subprocess.Popen([host.program, "up", *map(str, host.up_arguments), "--foreground",
+                               "--state", host.directory]) as launcher:
+            wait_until(lambda: (host.directory / last_name).exists() or time.time() > start_time_s)
+            launcher.kill()
+    wait_until(lambda: time.time() > start_time_s)
+    start_hosts(hosts)
+    assert not [path for host in hosts.values() for path in host.directory.glob("first-start-*")]

@@ -33,6 +33,12 @@ constexpr Duration drain_write_timeout = 2s;
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
 
+/// The file is empty, so a disk without free blocks can store it.
+fs::path get_first_start_marker_path(const fs::path& root, const HostOptions& host) {
+  return root / ("first-start-" +
+                 compute_digest(fmt::format("{} {}", host.name, format_utc_time(host.start_time))));
+}
+
 }  // namespace
 
 bool is_launcher_running(const fs::path& root) { return is_file_locked(get_lock_path(root)); }
@@ -73,8 +79,10 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
   if (lock_.get() < 0) {
     throw InputError(fmt::format("--state {}: the cluster is already running", root.string()));
   }
+  if (host) first_start_marker_path_ = get_first_start_marker_path(root, *host);
   if (fs::exists(state_path)) {
     state_ = read_state(state_path);
+    remove_first_start_marker();
     lock_identity();
     if (is_restored()) {
       const Time now = std::chrono::floor<Duration>(opening_time_) - get_start_time();
@@ -85,6 +93,10 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
     for (const char* name : {"data", "logs", "segments"}) fs::create_directory(root / name);
     directory_.create_temporary_directories();
   } else {
+    if (host && is_first_start(host)) {
+      open_file(first_start_marker_path_, O_RDONLY | O_CREAT);
+      sync_path(root);
+    }
     Scenario scenario = load_scenario(scenario_path, find_start_time(host));
     record_input_digests(scenario_path);
     print_input_notices(scenario);
@@ -201,6 +213,16 @@ bool StateDirectory::is_first_start(const std::optional<HostOptions>& host) cons
   return !has_started() && (!host || opening_time_ < host->start_time);
 }
 
+bool StateDirectory::has_incomplete_first_start() const {
+  return !has_started() && fs::exists(first_start_marker_path_);
+}
+
+void StateDirectory::remove_first_start_marker() const {
+  if (!fs::exists(first_start_marker_path_)) return;
+  fs::remove(first_start_marker_path_);
+  sync_path(directory_.get_root());
+}
+
 void StateDirectory::check_restart(const std::string& host_name, UtcTime start_time) const {
   const std::string root = directory_.get_root();
   if (host_name != state_.host_name()) {
@@ -233,6 +255,7 @@ void StateDirectory::record_start(const std::string& host_name, UtcTime start_ti
   sync_path(directory_.get_root() / "data");
   write_state();
   wait_until_synced();
+  remove_first_start_marker();
 }
 
 NodeSet StateDirectory::get_drained_nodes() const {

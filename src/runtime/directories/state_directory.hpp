@@ -62,6 +62,9 @@ class StateDirectory {
   bool has_started() const { return state_.has_start_time_us(); }
   /// False also for a host that joins after time 0: the others have created the Raft groups.
   bool is_first_start(const std::optional<HostOptions>& host) const;
+  /// Whether a first `up` of this host began here before time 0, and none has started a node. Its
+  /// replicas have then lost no log.
+  bool has_incomplete_first_start() const;
   /// Returns the last value of `record_time`, or 0.
   Time get_last_time() const { return Time(state_.last_time_us()); }
   /// Returns the wall-clock instant of time 0.
@@ -81,11 +84,13 @@ class StateDirectory {
   void check_scenario_file(const std::filesystem::path& path);
   void record_input_digests(const std::filesystem::path& path);
   void reject_edits(const std::filesystem::path& path) const;
+  void remove_first_start_marker() const;
   void lock_identity();
   void write_state();
 
   ClusterDirectory directory_;
   std::chrono::system_clock::time_point opening_time_ = std::chrono::system_clock::now();
+  std::filesystem::path first_start_marker_path_;  ///< Empty on one machine.
   FileDescriptor lock_;
   FileDescriptor identity_lock_;
   wire::ServiceState state_;

@@ -118,6 +118,8 @@ void Service::run_completions(AnswerGatherer& gatherer) {
 void Service::start_nodes() {
   if (state_.has_started())
     remove_retired_nodes(RunClock::from_start_time(state_.get_start_time()).get_time());
+  if (!setup_.is_first_start && state_.has_incomplete_first_start())
+    create_initial_logs(directory_, deployment_.network, supervisor_.list_nodes());
   load_nodes(setup_.is_first_start);
   // After the first start, the main loop restarts a node that fails while others run.
   if (const auto& failures = supervisor_.get_failures();

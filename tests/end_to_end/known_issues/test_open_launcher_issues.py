@@ -1,13 +1,11 @@
 """Open bugs of `up`, `down` and `restore`."""
 
-import subprocess
 import time
 
 from expected_failure import assert_promise, mark_known_issue, poll_condition
 from host_backups import create_backups, restore_backups
 from lasting_cluster import start_hosts, write_ring
 from layout_recovery import run_without_waiting
-from process_cluster import wait_until
 
 
 @mark_known_issue("a region needs recover if most of its replicas moved between the backups")
@@ -23,22 +21,6 @@ def test_restore_serves_after_most_replicas_moved_between_backups(make_hosts):
     for host in hosts.values():
         run_without_waiting(host, "up", *host.up_arguments)
     assert_promise(poll_condition(lambda: edge.get_region()["leader"], 15), edge.get_region())
-
-
-@mark_known_issue("a first up that is repeated after --start-time counts as a lost log")
-def test_first_up_can_be_repeated_after_the_start_time(make_hosts):
-    start_time_s = time.time() + 8
-    hosts = make_hosts(start_time_s)
-    for index, name in enumerate("abc"):
-        host = hosts[name]
-        with subprocess.Popen([host.program, "up", *map(str, host.up_arguments), "--foreground",
-                               "--state", host.directory]) as launcher:
-            wait_until((host.directory / f"data/controller-{index}/raft.log").exists)
-            launcher.kill()
-    wait_until(lambda: time.time() > start_time_s + 1)
-    for host in hosts.values():
-        run_without_waiting(host, "up", *host.up_arguments)
-    assert_promise(poll_condition(lambda: hosts["edge"].get_region()["leader"], 15), "no leader")
 
 
 @mark_known_issue("up compares the scenario file before it fetches a missed apply")
