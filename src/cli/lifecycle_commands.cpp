@@ -11,6 +11,7 @@
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
+#include "runtime/service/element_catalog.hpp"
 #include "runtime/service/layout_exchange.hpp"
 #include "runtime/service/lost_layout.hpp"
 #include "runtime/service/network_transfer.hpp"
@@ -48,10 +49,16 @@ void add_customer_hosts(const runtime::StateDirectory& state,
   if (get_customer_host_count(scenario) != stored_count) state.store_scenario(scenario);
 }
 
+void adopt_element_catalog(const runtime::ClusterDirectory& directory, std::string_view text) try {
+  runtime::extend_element_catalog(directory, text);
+} catch (const InputError& error) {
+  fmt::print(stderr, "warning: {}\n", error.what());  // The local catalogue is damaged.
+}
+
 void update_from_other_hosts(const runtime::LaunchOptions& options,
                              const std::optional<HostSpec>& joining_host, Scenario& scenario) {
   Scenario updated = options.state->read_scenario();
-  runtime::fetch_layout_changes(options, joining_host, updated);
+  const std::string element_catalog = runtime::fetch_layout_changes(options, joining_host, updated);
   if (updated.revision == scenario.revision && updated.changes == scenario.changes &&
       get_customer_host_count(updated) == get_customer_host_count(scenario))
     return;
@@ -65,9 +72,11 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
     });
     runtime::create_restored_logs(*options.state, directory, Deployment(scenario).network,
                                   next.network, nodes);
+    if (!element_catalog.empty()) adopt_element_catalog(directory, element_catalog);
     options.state->store_scenario(updated);
   } catch (const std::runtime_error& error) {
-    if (!find_named_host(scenario, options.host->name)) throw;
+    if (!find_named_host(scenario, options.host->name) || options.state->has_scenario_difference())
+      throw;
     // The launcher learns the changes again, and retries.
     return fmt::print(stderr, "warning: cannot store the other hosts' changes: {}\n", error.what());
   }
@@ -79,14 +88,19 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
                        const std::function<void()>& start_handler) {
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
+  launch.options.output_directory = arguments.state_directory;
+  launch.options.state = &state;
+  if (state.has_scenario_difference()) {
+    // A start that is refused must not have joined the cluster.
+    update_from_other_hosts(launch.options, /*joining_host=*/std::nullopt, scenario);
+    state.check_scenario_file(arguments.scenario_path);
+  }
   add_customer_hosts(state, launch.customer_host_count, scenario);
   if (!state.is_first_start(launch.options.host)) {
     fmt::print(stderr, "restarting with the scenario in {}, without its [[faults]]\n",
                arguments.state_directory.string());
     remove_faults(scenario);
   }
-  launch.options.output_directory = arguments.state_directory;
-  launch.options.state = &state;
   std::optional<HostSpec> joining_host;
   if (!arguments.join_address.empty())
     joining_host = {launch.host.name, arguments.join_address, {}, arguments.join_zone};

@@ -88,7 +88,12 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
       const Time now = std::chrono::floor<Duration>(opening_time_) - get_start_time();
       state_.set_min_term(get_term_bound(std::max(now, Time::zero())));
     }
-    if (!scenario_path.empty()) check_scenario_file(scenario_path);
+    try {
+      if (!scenario_path.empty()) check_scenario_file(scenario_path);
+    } catch (const InputError&) {
+      if (!host || host->name != state_.host_name() || host->start_time != get_start_time()) throw;
+      has_scenario_difference_ = true;
+    }
     directory_.remove_temporary_files();
     for (const char* name : {"data", "logs", "segments"}) fs::create_directory(root / name);
     directory_.create_temporary_directories();

@@ -33,9 +33,15 @@ Term get_term_bound(Time now);
 class StateDirectory {
  public:
   /// Creates the directory if needed. Only a first start needs `scenario_path`. Throws InputError
-  /// if the directory is in use, or holds anything but the state of that scenario.
+  /// if the directory is in use, or holds anything but the state of that scenario. With `host`, it
+  /// defers a difference of the scenario file, because a missed `apply` can explain that.
   StateDirectory(const std::filesystem::path& root, const std::filesystem::path& scenario_path,
                  const std::optional<HostOptions>& host);
+
+  /// If true, the caller must fetch the other hosts' network and then call `check_scenario_file`.
+  bool has_scenario_difference() const { return has_scenario_difference_; }
+  /// Throws InputError if `path` or its input files were edited, other than to match an `apply`.
+  void check_scenario_file(const std::filesystem::path& path);
 
   /// Includes the changes that `store_scenario` has made, and has an unlimited duration.
   Scenario read_scenario() const;
@@ -81,7 +87,6 @@ class StateDirectory {
   void wait_until_synced() { writer_->wait_until_idle(); }
 
  private:
-  void check_scenario_file(const std::filesystem::path& path);
   void record_input_digests(const std::filesystem::path& path);
   void reject_edits(const std::filesystem::path& path) const;
   void remove_first_start_marker() const;
@@ -94,6 +99,7 @@ class StateDirectory {
   FileDescriptor lock_;
   FileDescriptor identity_lock_;
   wire::ServiceState state_;
+  bool has_scenario_difference_ = false;
   std::optional<DiskWriter> writer_;
 };
 

@@ -142,6 +142,13 @@ std::string encode_element_files(const ElementFiles& files) {
   return nlohmann::json(add_files({}, files)).dump();
 }
 
+std::string read_encoded_catalog(const ClusterDirectory& directory) try {
+  const std::optional<ElementCatalog> catalog = read_catalog(directory);
+  return catalog ? nlohmann::json(*catalog).dump() : "";
+} catch (const InputError&) {
+  return "";  // `up` and `apply` report a damaged catalogue.
+}
+
 void extend_element_catalog(const ClusterDirectory& directory, std::string_view encoded_files) {
   const std::optional<ElementCatalog> catalog = read_catalog(directory);
   if (!catalog) return;

@@ -18,6 +18,8 @@ void create_element_catalog(const ClusterDirectory& directory,
                             const std::filesystem::path& scenario_path);
 /// Returns what `extend_element_catalog` needs to know about the files of an `apply`.
 std::string encode_element_files(const ElementFiles& files);
+/// Returns the stored catalogue in the same form, or an empty string if there is none.
+std::string read_encoded_catalog(const ClusterDirectory& directory);
 /// Records the files of an `apply`. This and `find_catalog_edit` do nothing in a directory that an
 /// earlier version created without a catalogue.
 void extend_element_catalog(const ClusterDirectory& directory, std::string_view encoded_files);

@@ -94,6 +94,11 @@ LayoutExchange::LayoutExchange(asio::io_context& io, const RunClock& clock,
   if (hosts_) hosts_->set_gossip_handler(std::bind_front(&LayoutExchange::handle_gossip, this));
 }
 
+void LayoutExchange::set_element_catalog(std::string text) {
+  own_gossip_.set_element_catalog_digest(text.empty() ? "" : compute_digest(text));
+  element_catalog_ = std::move(text);
+}
+
 void LayoutExchange::propose_change(std::size_t index, const LayoutChange& change) {
   if (index != get_change_count() || index != deployment_.scenario.changes.size()) return;
   wire::LayoutGossip gossip = make_gossip();
@@ -293,8 +298,12 @@ void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
 
 void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {
   if (gossip.has_network_chunk()) {
-    if (gossip.network_chunk().network_digest() == make_gossip().network_digest())
-      hosts_->reply_to_gossip(gossip, make_chunk_reply(gossip.network_chunk(), applied_parts_));
+    const wire::NetworkChunk& request = gossip.network_chunk();
+    if (request.digest() == make_gossip().network_digest()) {
+      hosts_->reply_to_gossip(gossip, make_chunk_reply(request, applied_parts_));
+    } else if (request.digest() == own_gossip_.element_catalog_digest()) {
+      hosts_->reply_to_gossip(gossip, make_chunk_reply(request, element_catalog_));
+    }
     return;
   }
   if (host_index != HostChannel::unknown_index) contacts_[host_index] = {clock_.get_time(), gossip};
@@ -346,10 +355,10 @@ std::optional<std::string> append_numbered_change(const wire::NumberedChange& ch
   return reason;
 }
 
-void fetch_layout_changes(const LaunchOptions& options, const std::optional<HostSpec>& joining_host,
-                          Scenario& scenario) {
+std::string fetch_layout_changes(const LaunchOptions& options,
+                                 const std::optional<HostSpec>& joining_host, Scenario& scenario) {
   const std::optional<std::size_t> own_index = find_named_host(scenario, options.host->name);
-  if (!joining_host && !own_index) return;
+  if (!joining_host && !own_index) return "";
   const HostSpec host = joining_host ? *joining_host : scenario.hosts[*own_index];
   const std::uint16_t base_port = options.host->base_port;
   asio::io_context io;
@@ -366,6 +375,7 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
   std::uint32_t cluster_revision = 0;
   Term newest_term = get_last_term(scenario.changes);
   std::optional<NetworkDownload> download;
+  std::string element_catalog;
   std::set<std::size_t> failed_hosts;
   channel.set_gossip_handler([&](std::size_t host_index, const wire::LayoutGossip& reply) {
     if (reply.has_network_chunk()) {
@@ -398,7 +408,7 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
     wire::LayoutGossip gossip;
     gossip.mutable_query()->set_change_count(count);
     if (cluster_count && *cluster_count <= count) {
-      if (!needs_join()) return;
+      if (!needs_join()) return element_catalog;
       if (cluster_revision > scenario.revision) {
         throw InputError(
             "--join: the cluster has had an `apply`; prepare an empty directory with `skylease "
@@ -430,6 +440,7 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
     if (!download) continue;
     if (download->update_scenario(io, channel, scenario)) {
       print_line(fmt::format("adopted network revision {} of another host", scenario.revision));
+      element_catalog = download->get_element_catalog();
       network = make_network(scenario, make_world(scenario));
     } else {
       failed_hosts.insert(download->get_host_index());
@@ -438,7 +449,7 @@ void fetch_layout_changes(const LaunchOptions& options, const std::optional<Host
     cluster_count.reset();
     start = clock.get_time();
   }
-  if (!needs_join()) return;
+  if (!needs_join()) return element_catalog;
   throw std::runtime_error(fmt::format(
       "--join: timeout after {} s: {}", to_seconds(join_timeout),
       cluster_count ? "region 0 has not committed the change"

@@ -21,6 +21,9 @@ class LayoutExchange {
 
   void start_polling() { timer_.schedule_call(clock_.get_time()); }
 
+  /// A machine that has missed an `apply` downloads `text` with the network.
+  void set_element_catalog(std::string text);
+
   /// The proposal can be lost, or lose against another with the same `index`.
   void propose_change(std::size_t index, const LayoutChange& change);
   /// Returns the committed changes that follow the first `get_applied_count()`.
@@ -81,6 +84,7 @@ class LayoutExchange {
   std::map<std::size_t, Contact> contacts_;  ///< By host index.
   wire::LayoutGossip own_gossip_;            ///< Caches the digests.
   std::string applied_parts_;                ///< The input of its `network_digest`.
+  std::string element_catalog_;
   RepeatingTimer timer_;
 };
 
@@ -90,8 +94,9 @@ std::optional<std::string> append_numbered_change(const wire::NumberedChange& ch
 
 /// Adds the network updates, changes and customer hosts that the other launchers have to
 /// `scenario`, before the nodes start, and removes the changes that theirs have replaced. With
-/// `joining_host`, it also makes the cluster add that host.
-void fetch_layout_changes(const LaunchOptions& options, const std::optional<HostSpec>& joining_host,
-                          Scenario& scenario);
+/// `joining_host`, it also makes the cluster add that host. Returns the element catalogue of the
+/// network that it has adopted, or an empty string.
+std::string fetch_layout_changes(const LaunchOptions& options,
+                                 const std::optional<HostSpec>& joining_host, Scenario& scenario);
 
 }  // namespace skylease::runtime

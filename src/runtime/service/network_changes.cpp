@@ -140,10 +140,18 @@ void Service::store_deployed_scenario() {
   for (; !unrecorded_element_files_.empty(); unrecorded_element_files_.pop_front()) {
     try {
       run_disk_task([&] { extend_element_catalog(directory_, unrecorded_element_files_.front()); });
+      publish_element_catalog();
     } catch (const InputError& error) {
       progress_.print_timed_line(error.what());  // A retry cannot repair a damaged catalogue.
     }
   }
+}
+
+void Service::publish_element_catalog() {
+  if (!host_channel_) return;
+  std::string text;
+  run_disk_task([&] { text = read_encoded_catalog(directory_); });
+  layout_.set_element_catalog(std::move(text));
 }
 
 nlohmann::json Service::describe_scenario(const Json& /*request*/) {

@@ -29,26 +29,29 @@ std::string serialize_applied_parts(const Scenario& scenario) {
                              .ground_cells = scenario.ground_cells});
 }
 
-wire::LayoutGossip make_chunk_reply(const wire::NetworkChunk& request,
-                                    std::string_view applied_parts) {
+wire::LayoutGossip make_chunk_reply(const wire::NetworkChunk& request, std::string_view text) {
   wire::LayoutGossip reply;
   wire::NetworkChunk& chunk = *reply.mutable_network_chunk() = request;
-  chunk.set_count((applied_parts.size() + chunk_bytes - 1) / chunk_bytes);
+  chunk.set_count((text.size() + chunk_bytes - 1) / chunk_bytes);
   if (request.index() < chunk.count())
-    chunk.set_data(std::string(applied_parts.substr(request.index() * chunk_bytes, chunk_bytes)));
+    chunk.set_data(std::string(text.substr(request.index() * chunk_bytes, chunk_bytes)));
   return reply;
 }
 
 void NetworkDownload::add_chunk(const wire::NetworkChunk& chunk) {
-  if (chunk.network_digest() != digest_ || chunk.index() >= chunk.count()) return;
+  if (chunk.digest() != digest_ || chunk.index() >= chunk.count()) return;
   chunk_count_ = chunk.count();
   chunks_[chunk.index()] = chunk.data();
 }
 
-bool NetworkDownload::update_scenario(asio::io_context& io, HostChannel& channel,
-                                      Scenario& scenario) {
+std::optional<std::string> NetworkDownload::download_text(asio::io_context& io,
+                                                          HostChannel& channel,
+                                                          const std::string& digest) {
+  digest_ = digest;
+  chunk_count_ = 1;
+  chunks_.clear();
   wire::LayoutGossip request;
-  request.mutable_network_chunk()->set_network_digest(digest_);
+  request.mutable_network_chunk()->set_digest(digest_);
   for (int silent_window_count = 0; chunks_.size() < chunk_count_;) {
     const std::size_t previous_count = chunks_.size();
     std::size_t request_count = 0;
@@ -61,12 +64,22 @@ bool NetworkDownload::update_scenario(asio::io_context& io, HostChannel& channel
     }
     run_until(io, window_timeout, [&] { return chunks_.size() >= previous_count + request_count; });
     silent_window_count = chunks_.size() > previous_count ? 0 : silent_window_count + 1;
-    if (silent_window_count == max_silent_window_count) return false;
+    if (silent_window_count == max_silent_window_count) return std::nullopt;
   }
   std::string text;
   for (const auto& [index, data] : chunks_) text += data;
-  if (compute_digest(text) != digest_) return false;
-  Scenario parts = deserialize_scenario(text);
+  if (compute_digest(text) != digest_) return std::nullopt;
+  return text;
+}
+
+bool NetworkDownload::update_scenario(asio::io_context& io, HostChannel& channel,
+                                      Scenario& scenario) {
+  const std::optional<std::string> text = download_text(io, channel, network_digest_);
+  if (!text) return false;
+  // The network must not depend on the catalogue, which only serves to detect edits.
+  if (!catalog_digest_.empty())
+    element_catalog_ = download_text(io, channel, catalog_digest_).value_or("");
+  Scenario parts = deserialize_scenario(*text);
   scenario.revision = revision_;
   scenario.satellites = std::move(parts.satellites);
   scenario.gateways = std::move(parts.gateways);

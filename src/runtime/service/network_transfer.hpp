@@ -12,9 +12,8 @@ void copy_changeable_parts(const Scenario& source, Scenario& target);
 /// Serializes what `apply` changes: the satellites, cells and gateways.
 std::string serialize_applied_parts(const Scenario& scenario);
 
-/// Answers `request` from `applied_parts`, a result of `serialize_applied_parts`.
-wire::LayoutGossip make_chunk_reply(const wire::NetworkChunk& request,
-                                    std::string_view applied_parts);
+/// Answers `request` from `text`, whose digest it names.
+wire::LayoutGossip make_chunk_reply(const wire::NetworkChunk& request, std::string_view text);
 
 class NetworkDownload {
  public:
@@ -22,18 +21,27 @@ class NetworkDownload {
   NetworkDownload(std::size_t host_index, const wire::LayoutGossip& gossip)
       : host_index_(host_index),
         revision_(gossip.network_revision()),
-        digest_(gossip.network_digest()) {}
+        network_digest_(gossip.network_digest()),
+        catalog_digest_(gossip.element_catalog_digest()) {}
 
   std::size_t get_host_index() const { return host_index_; }
   void add_chunk(const wire::NetworkChunk& chunk);
   /// Runs `io`, whose gossip handler must call `add_chunk`, and updates `scenario`. Returns false,
   /// without an effect, if the host stops answering or changes its network.
   bool update_scenario(asio::io_context& io, HostChannel& channel, Scenario& scenario);
+  /// Returns the host's element catalogue after `update_scenario`. It is empty if there is none.
+  const std::string& get_element_catalog() const { return element_catalog_; }
 
  private:
+  std::optional<std::string> download_text(asio::io_context& io, HostChannel& channel,
+                                           const std::string& digest);
+
   std::size_t host_index_;
   std::uint32_t revision_;
-  std::string digest_;
+  std::string network_digest_;
+  std::string catalog_digest_;
+  std::string element_catalog_;
+  std::string digest_;             ///< Of the text that `chunks_` is a part of.
   std::uint32_t chunk_count_ = 1;  ///< Until the first chunk arrives.
   std::map<std::uint32_t, std::string> chunks_;
 };

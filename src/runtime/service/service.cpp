@@ -40,6 +40,7 @@ Service::Service(Deployment& deployment, const LaunchOptions& options)
 }
 
 void Service::run_cluster() {
+  publish_element_catalog();
   start_nodes();
   layout_.start_polling();
   ledger_relay_.start_polling();

@@ -162,6 +162,7 @@ class Service : private LauncherBase {
   Scenario read_deployed_scenario();
   Scenario read_stored_scenario();
   void store_deployed_scenario();
+  void publish_element_catalog();
   void check_remote_revisions();
   bool may_be_member(NodeAddress node) const;
   /// Adds the removed replicas whose successor votes to `replaced_replicas_`.

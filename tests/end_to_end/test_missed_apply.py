@@ -1,0 +1,28 @@
+"""A machine was down during the `apply` of an overwritten input file of the scenario."""
+
+import time
+
+import pytest
+
+from lasting_cluster import SATELLITE_COUNT, start_hosts, write_ring
+from process_cluster import wait_until
+
+
+@pytest.mark.parametrize("skipped_count", [0, 1])
+def test_up_accepts_the_element_file_of_a_missed_apply(make_hosts, tmp_path, skipped_count):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    absent = hosts.pop("c")
+    absent.run_command("down")
+    path = write_ring(tmp_path / "ring.csv", 0.02, SATELLITE_COUNT + skipped_count)
+    assert "differ from the scenario" in absent.read_error("up", *absent.up_arguments)
+    epoch = hosts["edge"].get_status()["epoch"] + 3000
+    for host in hosts.values():
+        host.run_command("apply", "--epoch", epoch, "--elements", path)
+
+    # A launcher with busy CPUs can answer too late for one attempt.
+    wait_until(lambda: absent.run_program("up", "--state", absent.directory, *absent.up_arguments,
+                                          expected_statuses=(0, 2)).returncode == 0)
+    absent.run_command("down")
+    write_ring(path, 0.02, SATELLITE_COUNT + 2)
+    assert "is new" in absent.read_error("up", *absent.up_arguments)
