@@ -154,10 +154,16 @@ void ClusterClient::set_draining(std::span<const NodeState> nodes, bool is_drain
   }
 }
 
-void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk disk) const {
-  send_operator_request(directory_, {{"command", "restart"},
-                                     {"keys", list_keys(nodes)},
-                                     {"erases_disk", disk == RestartDisk::empty}});
+void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk disk,
+                                  const std::function<void()>& check_preconditions) const {
+  const json request = {{"command", "restart"},
+                        {"keys", list_keys(nodes)},
+                        {"erases_disk", disk == RestartDisk::empty}};
+  wait_for([&]() -> std::optional<std::string> {
+    check_preconditions();
+    if (send_operator_request(directory_, request) != json(false)) return std::nullopt;
+    return "the disk of the state directory does not respond";
+  });
 }
 
 void ClusterClient::force_recovery(RegionId region, std::span<const NodeState> replicas,

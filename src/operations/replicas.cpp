@@ -62,10 +62,9 @@ std::optional<std::string> find_restart_risk(const Group& group, const NodeState
 
 void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, RestartDisk disk) {
   if (replicas.empty()) return;
-  check_replica_restarts(client, replicas, disk);
   fmt::print(stderr, "{} {}\n", disk == RestartDisk::empty ? "replacing" : "restarting",
              describe_nodes(replicas));
-  client.restart_nodes(replicas, disk);
+  client.restart_nodes(replicas, disk, [&] { check_replica_restarts(client, replicas, disk); });
   client.wait_for([&]() -> std::optional<std::string> {
     for (const NodeState& replica : client.refresh_nodes(replicas)) {
       if (!replica.has_answered) return replica.name + " does not answer yet";

@@ -62,6 +62,20 @@ def test_restart_kills_no_node_while_the_state_disk_hangs(cluster):
     assert [command.wait() for command in commands] == [0, 0]
 
 
+def test_replace_that_times_out_on_a_hung_state_disk_has_no_effect(cluster):
+    marker_path = cluster.directory / "data/controller-2/marker"
+    marker_path.touch()
+    cluster.run_command("fault", "kill", "controller:0.2")
+    with block_writes(cluster.directory / "cluster/config.bin.new"):
+        rotation = start_command(cluster, "rotate-keys")
+        wait_until(lambda: cluster.get_status()["rotating_keys"])
+        command = start_command(cluster, "replace", "controller:0.2", "--timeout-s", "3")
+        assert command.wait(timeout=30) in (2, 3)
+    assert rotation.wait() == 0
+    cluster.run_command("restart", "controller:0.2")
+    assert marker_path.exists()
+
+
 def test_apply_is_postponed_after_a_write_that_hung(cluster):
     path = cluster.directory / "cluster/network.bin.new"
     os.mkfifo(path)

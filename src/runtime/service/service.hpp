@@ -134,6 +134,8 @@ class Service : private LauncherBase {
   Json inject_fault(const Json& request);
   Json end_faults(const Json& request);
   Json drain_nodes(const Json& request);
+  void accept_restart(const Json& request, const Responder& respond);
+  void probe_disk();
   void restart_nodes(const Json& request, const Responder& respond);
   void require_erased_disk(NodeAddress node) const;
   void recover_replicas(const Json& request, const Responder& respond);
@@ -188,6 +190,7 @@ class Service : private LauncherBase {
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
   AnswerGatherer request_gatherer_{io_, supervisor_, observer_};  ///< Its handlers use no disk.
   std::deque<std::function<void()>> disk_requests_;  ///< Only the main loop dispatches these.
+  Time disk_probe_expiry_ = Time::min();
   bool is_serving_ = false;
   std::optional<Rollout> rollout_;
   bool is_scenario_stored_ = true;

@@ -15,6 +15,9 @@ namespace {
 
 using Json = nlohmann::json;
 
+/// The client's quorum check, and a probe of the disk, are valid for this long.
+constexpr Duration restart_check_lifetime = 2s;
+
 Json describe_membership(const Network& network, NodeAddress node, Time now) {
   const bool is_controller = node.role == Role::controller;
   const RegionId id = is_controller ? network.controllers[node.index].region : RegionId{};
@@ -39,6 +42,7 @@ void Service::accept_request(const Json& request, const Responder& respond) {
       "describe", "drain", "end_faults", "inject_fault", "recover", "retire", "stop"};
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
+  if (request["command"] == "restart") return accept_restart(request, respond);
   disk_requests_.emplace_back([=, this] {
     try {
       dispatch_request(request, respond);
@@ -185,8 +189,29 @@ Json Service::drain_nodes(const Json& request) {
       schedule_.inject_fault({.action = FaultAction::drain}, nodes, clock_.get_time()));
 }
 
-void Service::restart_nodes(const Json& request, const Responder& respond) {
-  // A new process needs the disk, so no node may be killed while that hangs.
+/// A new process needs the disk, so no node may be killed while that hangs. The response is false,
+/// and the request has no effect, if the client's checks expire meanwhile.
+void Service::accept_restart(const Json& request, const Responder& respond) {
+  const auto timer = std::make_shared<asio::steady_timer>(io_, restart_check_lifetime);
+  const auto is_answered = std::make_shared<bool>(false);
+  timer->async_wait([timer, is_answered, respond](std::error_code) {
+    if (!std::exchange(*is_answered, true)) respond([] { return Json(false); });
+  });
+  disk_requests_.emplace_back([=, this] {
+    run_step("probe the disk", [this] { probe_disk(); });
+    if (std::chrono::steady_clock::now() >= timer->expiry() || std::exchange(*is_answered, true))
+      return;
+    try {
+      dispatch_request(request, respond);
+    } catch (const std::exception&) {
+      respond([]() -> Json { throw; });
+    }
+  });
+}
+
+/// A probe also covers the client's next request, so a slow disk does not prevent a restart.
+void Service::probe_disk() {
+  if (clock_.get_time() < disk_probe_expiry_) return;
   run_disk_task([this] {
     try {
       std::filesystem::create_directory(directory_.get_keys_path());  // It exists already.
@@ -195,6 +220,10 @@ void Service::restart_nodes(const Json& request, const Responder& respond) {
       // A disk that fails has responded.
     }
   });
+  disk_probe_expiry_ = clock_.get_time() + restart_check_lifetime;
+}
+
+void Service::restart_nodes(const Json& request, const Responder& respond) {
   const NodeSet nodes = select_local_nodes(request);
   const RestartDisk disk = request.at("erases_disk") ? RestartDisk::empty : RestartDisk::kept;
   schedule_.inject_fault({.action = FaultAction::kill, .disk = disk}, nodes, clock_.get_time());
