@@ -30,6 +30,7 @@ void print_nodes(const Arguments& arguments, const char* outcome, const Nodes& n
 /// Lets an operator run one command line on every host.
 Nodes select_local_nodes(const ClusterClient& client, const SelectorList& selectors) {
   const Nodes nodes = client.select_nodes(selectors);
+  if (nodes.empty()) return {};
   const Nodes remote = filter_nodes(nodes, std::not_fn(&NodeState::is_local));
   const std::string notice =
       fmt::format("run the command on the hosts of {}", describe_nodes(remote));
@@ -75,7 +76,7 @@ void run_restart(const Arguments& arguments, ClusterClient& client) {
 void run_replace(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
   const Nodes nodes = select_local_nodes(client, arguments.selectors);
-  if (nodes.back().get_address().role != Role::controller) {
+  if (!nodes.empty() && nodes.back().get_address().role != Role::controller) {
     throw InputError(fmt::format("{} is not a controller and has no disk; use `skylease restart`",
                                  nodes.back().name));
   }

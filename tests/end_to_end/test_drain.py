@@ -3,8 +3,9 @@
 import contextlib
 import os
 import signal
+import time
 
-from lasting_cluster import REPLICAS, Cluster, write_scenario
+from lasting_cluster import REPLICAS, Cluster, make_joining_host, start_hosts, write_scenario
 from process_cluster import find_node_processes
 
 
@@ -63,3 +64,14 @@ def test_restart_starts_a_hung_replica_while_another_is_down(program, tmp_path):
             with contextlib.suppress(ProcessLookupError):
                 os.kill(hung_pid, signal.SIGCONT)
         cluster.wait_until_healthy()
+
+
+def test_drain_of_a_machine_without_nodes_succeeds(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    with make_joining_host(hosts["a"]) as joined:
+        joined.start_cluster()
+        joined.run_command("retire-host", "d")
+        assert joined.run_command("drain", "host:d") == {"drained": []}
+        assert joined.run_command("drain", "--undo", "host:d") == {"undrained": []}
+        assert "matches nothing" in joined.read_error("drain", "host:e")

@@ -154,6 +154,12 @@ def test_failing_terminal_host_delays_no_other_host(cluster):
     assert read_log(cluster).count("terminal_host:2 exited") == 6
 
 
+def test_crashed_terminal_host_is_not_reported_as_silent(cluster):
+    cluster.crash_node("terminal-host-0")
+    log = (cluster.directory / "logs/launcher.log").read_text()
+    assert "terminated by signal" in log and "did not answer" not in log
+
+
 def test_history_expires_while_no_segment_can_be_created(cluster):
     wait_until(lambda: len(list_segments(cluster)) >= 4)
     last_number = int(list_segments(cluster)[-1].name)

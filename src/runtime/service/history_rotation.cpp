@@ -66,11 +66,13 @@ void Service::rotate_segment() {
 
 void Service::handle_rotation_answers(std::uint64_t number, const Answers& answers) {
   if (!rotation_ || rotation_->number != number) return;
+  // An earlier empty answer is from a process that has exited, even if its successor runs.
+  const bool has_timed_out = clock_.get_time() >= rotation_->summary.end + command_timeout;
   NodeSet failed_hosts;
   for (const auto& [host, answer] : answers) {
     if (answer.metrics().empty() || get_metric(answer, "history_failing") > 0)
       failed_hosts.insert(host);
-    if (answer.metrics().empty() && supervisor_.is_running(host)) {
+    if (has_timed_out && answer.metrics().empty() && supervisor_.is_running(host)) {
       progress_.print_timed_line(segment_failures_.emplace_back(
           fmt::format("{} did not answer within {} s", get_node_name(deployment_.network, host),
                       to_seconds(command_timeout))));

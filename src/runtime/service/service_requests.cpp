@@ -308,7 +308,11 @@ NodeSet Service::select_nodes(const Json& request) {
       if (const auto problem = checker.find_problem(text)) throw InputError(*problem);
     }
     NodeSet nodes = schedule_.resolve_targets(spec, clock_.get_time());
-    if (nodes.empty())
+    // The maintenance procedure of a machine also applies to one without nodes.
+    const auto names_host = [](const std::string& text) {
+      return parse_selector(text).value().kind == SelectorKind::host;
+    };
+    if (nodes.empty() && !std::ranges::all_of(spec.target, names_host))
       throw InputError(fmt::format("{} matches no node", fmt::join(spec.target, ", ")));
     return nodes;
   }
