@@ -13,7 +13,7 @@ It showed at a layout change, and at `replace` of a replica whose own disk hung.
 - A node opens its own log, and the launcher writes its log on another thread.
 - `Service::run_disk_task` runs each access to the state directory on another thread. Meanwhile the launcher answers queries and the requests that need no disk, restarts nodes and executes faults.
   The other steps keep their order, so no change needed a state machine.
-- A drain waits at most 2 s for its record, and the write continues in the background.
+- A drain waits at most 2 s for its record, and the write continues in the background. It answers other machines meanwhile: an independent model tester saw them report an outage for those 2 s.
 
 **Regressions of the first fix**, found by an independent model tester. An `apply` took effect in the past, because only a failed write postponed it; a slow one now does too. `restart` killed nodes that could not start on the hung disk. It now waits until the disk responds.
 

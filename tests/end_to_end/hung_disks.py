@@ -7,14 +7,28 @@ import signal
 
 import pytest
 
+from process_cluster import wait_until
+
 PTRACE_SEIZE = 0x4206
 
 
+def try_create_fifo(path):
+    try:
+        os.mkfifo(path)
+    except FileExistsError:
+        return False
+    return True
+
+
 @contextlib.contextmanager
-def block_writes(path):
-    """Opening a FIFO without a reader blocks, as any write to a frozen file system does."""
-    path.unlink(missing_ok=True)
-    os.mkfifo(path)
+def block_writes(path, is_periodic=False):
+    """Opening a FIFO without a reader blocks, as any write to a frozen file system does.
+
+    With `is_periodic`, `path` is a temporary file that a write in progress will rename.
+    """
+    if not is_periodic:
+        path.unlink(missing_ok=True)
+    wait_until(lambda: try_create_fifo(path))
     try:
         yield
     finally:

@@ -142,6 +142,20 @@ def test_up_serves_while_the_previous_process_of_a_replica_does_not_exit(make_ho
     hosts["edge"].wait_until_healthy()
 
 
+def test_other_machines_see_the_nodes_during_a_drain_on_a_hung_disk(make_hosts):
+    hosts = make_hosts(time.time() + 8)
+    start_hosts(hosts)
+    host = hosts["c"]
+    with block_writes(host.directory / "cluster/.replacement", is_periodic=True):
+        seen_count = 0
+        for _ in range(3):
+            command = start_command(host, "drain", "--undo", "gateway:c")
+            time.sleep(0.3)
+            seen_count += "gateway:c" not in hosts["edge"].get_status()["nodes_down"]
+            assert command.wait() == 0
+    assert seen_count > 0  # On busy CPUs, a single query can time out.
+
+
 def test_replace_reports_a_disk_that_it_cannot_erase(cluster):
     path = cluster.directory / "data/controller-2"
     cluster.run_command("fault", "kill", "controller:0.2")

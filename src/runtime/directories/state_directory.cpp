@@ -30,6 +30,7 @@ constexpr std::uint32_t state_version = 4;
 constexpr const char* state_name = "state.bin";
 constexpr const char* token_key_name = "token.key";
 constexpr Duration drain_write_timeout = 2s;
+constexpr Duration event_poll_interval = 5ms;
 
 fs::path get_lock_path(const fs::path& root) { return root / "launcher.lock"; }
 
@@ -271,7 +272,8 @@ NodeSet StateDirectory::get_drained_nodes() const {
   return nodes;
 }
 
-void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained) {
+void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained,
+                                   const std::function<void()>& poll_events) {
   NodeSet drained = get_drained_nodes();
   drained.insert(nodes.begin(), nodes.end());
   state_.clear_drained_node_keys();
@@ -279,11 +281,16 @@ void StateDirectory::record_drains(const NodeSet& nodes, bool is_drained) {
     if (is_drained || !nodes.contains(node)) state_.add_drained_node_keys(to_filter_key(node));
   }
   write_state();
-  try {
-    writer_->wait_until_idle(drain_write_timeout);
-  } catch (const std::runtime_error& error) {
-    // A machine with a full or hung disk must still be drained. `record_time` repeats the write.
-    print_line(fmt::format("warning: the drains are not stored yet: {}", error.what()));
+  const auto deadline = std::chrono::steady_clock::now() + drain_write_timeout;
+  while (true) {
+    try {
+      return writer_->wait_until_idle(event_poll_interval);
+    } catch (const std::system_error& error) {
+      // A machine with a full or hung disk must still be drained. `record_time` repeats the write.
+      if (error.code() != std::errc::timed_out || std::chrono::steady_clock::now() >= deadline)
+        return print_line(fmt::format("warning: the drains are not stored yet: {}", error.what()));
+    }
+    poll_events();
   }
 }
 

@@ -80,8 +80,10 @@ class StateDirectory {
   /// Returns once the record is durable.
   void record_start(const std::string& host_name, UtcTime start_time);
   NodeSet get_drained_nodes() const;
-  /// Returns once the record is durable, or with a warning if the write fails or stalls.
-  void record_drains(const NodeSet& nodes, bool is_drained);
+  /// Returns once the record is durable, or with a warning if the write fails or stalls. Calls
+  /// `poll_events` repeatedly while it waits.
+  void record_drains(
+      const NodeSet& nodes, bool is_drained, const std::function<void()>& poll_events = [] {});
   /// Records in the background that the cluster has reached `time`.
   void record_time(Time time);
   void wait_until_synced() { writer_->wait_until_idle(); }

@@ -214,9 +214,9 @@ void Service::remove_retired_nodes(Time now) {
   for (const NodeAddress node : retired) supervisor_.remove_node(node);
   schedule_.end_faults(
       retired, [](FaultAction) { return true; }, now);
-  state_.record_drains(retired, /*is_drained=*/false);
   start_rollout().changes_peers = true;  // Their peers must drop their keys.
   if (control_) control_->publish_deployment(deployment_);
+  record_drains(retired, /*is_drained=*/false);
 }
 
 }  // namespace skylease::runtime

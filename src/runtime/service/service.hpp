@@ -133,6 +133,7 @@ class Service : private LauncherBase {
   void add_launcher_state(NodeAddress node, wire::NodeAnswer& answer) const;
   Json inject_fault(const Json& request);
   Json end_faults(const Json& request);
+  void record_drains(const NodeSet& nodes, bool is_drained);
   Json drain_nodes(const Json& request);
   void accept_restart(const Json& request, const Responder& respond);
   void probe_disk();

@@ -176,15 +176,21 @@ Json Service::inject_fault(const Json& request) {
 Json Service::end_faults(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
   const bool ends_drains = request.at("ends_drains");
-  if (ends_drains) state_.record_drains(nodes, /*is_drained=*/false);
+  if (ends_drains) record_drains(nodes, /*is_drained=*/false);
   return list_names(schedule_.end_faults(
       nodes, [&](FaultAction action) { return (action == FaultAction::drain) == ends_drains; },
       clock_.get_time()));
 }
 
+/// Other machines take the local nodes for down unless their queries are answered meanwhile.
+void Service::record_drains(const NodeSet& nodes, bool is_drained) {
+  state_.record_drains(nodes, is_drained,
+                       [this] { run_step("handle an event", [this] { io_.poll(); }); });
+}
+
 Json Service::drain_nodes(const Json& request) {
   const NodeSet nodes = select_local_nodes(request);
-  state_.record_drains(nodes, /*is_drained=*/true);
+  record_drains(nodes, /*is_drained=*/true);
   return list_names(
       schedule_.inject_fault({.action = FaultAction::drain}, nodes, clock_.get_time()));
 }
