@@ -20,4 +20,7 @@ In a restored cluster, a moved replica stops about 1 s later.
 
 Starting the removed replicas was considered and not tried. If every slot moved, the old and the new members could each elect a leader. And a late backup has no log of a removed replica, so a majority can be in no backup.
 
+Two more designs were considered and not built. A successor could start from its predecessor's log, but that is on another machine or in no backup, and a successor that loses its disk later must not get it again.
+The remaining member could lead alone, but its log can lack an entry that the other two had committed before the first backup. That is the loss that `recover` asks the operator to accept.
+
 **Tests.** `tests/end_to_end/test_host_backups.py`. The limit is an expected failure in `known_issues/test_open_launcher_issues.py`.

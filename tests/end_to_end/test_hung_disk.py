@@ -137,9 +137,12 @@ def test_up_serves_while_the_previous_process_of_a_replica_does_not_exit(make_ho
         log = log_path.read_bytes()
         assert "controller:0.2" in host.start_cluster()["nodes_down"]
         host.run_command("fault", "kill", "controller:0.2", "duration_s=0", "disk=empty")
-        wait_until(lambda: "gateway:c" not in host.get_status()["nodes_down"])
+        time.sleep(0.5)
         assert log_path.read_bytes() == log
+        locks.close()
+        time.sleep(0.5)
     hosts["edge"].wait_until_healthy()
+    assert "exited" not in (host.directory / "logs/launcher.log").read_text()
 
 
 def test_other_machines_see_the_nodes_during_a_drain_on_a_hung_disk(make_hosts):

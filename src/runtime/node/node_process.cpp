@@ -32,6 +32,8 @@ namespace {
 
 /// A terminal host with 50,000 users records this much in several minutes.
 constexpr std::size_t max_output_backlog_bytes = std::size_t{64} << 20;
+constexpr Duration port_release_timeout = 10s;
+constexpr Duration bind_retry_interval = 20ms;
 
 /// Must precede the creation of threads, which inherit the signal mask.
 FileDescriptor create_signal_descriptor() {
@@ -58,7 +60,16 @@ FileDescriptor open_node_socket(const NodeProcessOptions& options,
                                  options.output_directory.string(),
                                  get_file_stem(options.address)));
   }
-  return bind_udp_socket(*endpoint);
+  // The kernel can release the previous process's lock before its port.
+  const auto deadline = std::chrono::steady_clock::now() + port_release_timeout;
+  while (true) {
+    try {
+      return bind_udp_socket(*endpoint);
+    } catch (const InputError&) {
+      if (!options.supervised || std::chrono::steady_clock::now() >= deadline) throw;
+    }
+    std::this_thread::sleep_for(bind_retry_interval);
+  }
 }
 
 /// Only terminal hosts may know the scenario.
