@@ -5,7 +5,6 @@ import time
 import pytest
 
 from lasting_cluster import SATELLITE_COUNT, start_hosts, write_ring
-from process_cluster import wait_until
 
 
 @pytest.mark.parametrize("skipped_count", [0, 1])
@@ -20,9 +19,7 @@ def test_up_accepts_the_element_file_of_a_missed_apply(make_hosts, tmp_path, ski
     for host in hosts.values():
         host.run_command("apply", "--epoch", epoch, "--elements", path)
 
-    # A launcher with busy CPUs can answer too late for one attempt.
-    wait_until(lambda: absent.run_program("up", "--state", absent.directory, *absent.up_arguments,
-                                          expected_statuses=(0, 2)).returncode == 0)
+    absent.start_cluster()
     absent.run_command("down")
     write_ring(path, 0.02, SATELLITE_COUNT + 2)
     assert "is new" in absent.read_error("up", *absent.up_arguments)

@@ -401,9 +401,12 @@ std::string fetch_layout_changes(const LaunchOptions& options,
   // The others need not run when a machine that has joined starts again.
   const auto needs_join = [&] { return joining_host && !has_joined(scenario, *joining_host); };
 
+  // Without an answer, a start whose scenario file differs is refused, so it waits longer.
+  const Duration answer_timeout =
+      options.state->has_scenario_difference() ? contact_timeout : fetch_timeout;
   Time start = clock.get_time();
   while (clock.get_time() <
-         start + (needs_join() || cluster_count ? join_timeout : fetch_timeout)) {
+         start + (needs_join() || cluster_count ? join_timeout : answer_timeout)) {
     const std::size_t count = scenario.changes.size();
     wire::LayoutGossip gossip;
     gossip.mutable_query()->set_change_count(count);
