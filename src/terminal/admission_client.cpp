@@ -37,7 +37,7 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   }
   admission.token = token;
   if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
-  if (admission.has_unreported_move) admission.request_review_token();
+  admission.continue_review_request();
   return true;
 }
 

@@ -49,6 +49,8 @@ struct AdmissionState {
   Time first_transmission = initial_time;  ///< Since the last answer.
   Time last_transmission = initial_time;
   Time token_renewal_time = initial_time;  ///< From when an admitted terminal asks for a token.
+  /// If positive, all of its rows from this batch on report its last move and ask for a token.
+  std::uint64_t move_batch_id = 0;
   AdmissionToken token;          ///< The newest of this admission. Read it with `get_token`.
   ServiceTerms terms;            ///< Those in force, or those of the request until it is admitted.
   ServiceTerms requested_terms;  ///< Valid while `is_changing`.
@@ -89,8 +91,8 @@ struct AdmissionState {
   /// The lowest link limit of the undecided requests that `terms` has replaced. Any can be
   /// admitted.
   std::uint8_t replaced_max_links = max_links_per_user;
-  /// The terminal has moved since a request first stated its position, and no report has asked for
-  /// a token since. A token that arrives meanwhile does not cover the move.
+  /// The terminal has moved since a request first stated its position, and no later report that
+  /// asks for a token has had a receipt. A token that arrives meanwhile may not cover the move.
   bool has_unreported_move = false;
   bool has_moved_since_request =
       false;  ///< Since the first transmission of the last sequence number.
@@ -109,7 +111,11 @@ struct AdmissionState {
   /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
   void request_review_token() {
     has_unreported_move = true;
-    if (terms.min_rate_bps > 0) token_renewal_time = initial_time;
+    move_batch_id = 0;
+    continue_review_request();
+  }
+  void continue_review_request() {
+    if (has_unreported_move && terms.min_rate_bps > 0) token_renewal_time = initial_time;
   }
   std::uint32_t get_owed_rate_bps(Epoch epoch) const {
     return change_end_epoch > 0 && epoch < change_end_epoch ? transitional_min_rate_bps
