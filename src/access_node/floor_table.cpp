@@ -55,9 +55,19 @@ void FloorTable::write_entry(UserId user, const Entry& entry) {
   updated_users_.push_back(user);
 }
 
-void FloorTable::hold_floor(const Rank& rank, Floor floor) {
+bool FloorTable::hold_floor(const Rank& rank, Floor floor) {
   sent_notices_.erase(rank.user);
+  const Entry previous = get_entry(rank.user);
   write_entry(rank.user, {rank, floor});
+  // The remainder of the larger floor could carry less than the held one, which may still work.
+  const bool lowers_modulation =
+      previous.rank.kind >= FloorKind::offered && previous.held.beam == floor.beam &&
+      floor.cqi < previous.held.cqi && floor.unit_count > previous.held.unit_count;
+  if (!lowers_modulation ||
+      std::ranges::count(list_cuts(floor.beam, true), rank.user, &Cut::user) == 0)
+    return true;
+  write_entry(rank.user, {rank, previous.held});
+  return false;
 }
 
 bool FloorTable::request_floor(const Rank& rank, Floor floor,

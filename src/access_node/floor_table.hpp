@@ -40,8 +40,9 @@ class FloorTable {
   /// A held floor on another beam ends now, so that waiters can claim its units for the same map.
   void guarantee_request(UserId user);
   /// Makes `floor` held now. The link has its units in the last map, so only requests can conflict
-  /// with it, and `take_notices` decides between them by rank.
-  void hold_floor(const Rank& rank, Floor floor);
+  /// with it, and `take_notices` decides between them by rank. Returns false, and keeps only the
+  /// held floor, if `floor` lowers its modulation and higher ranks leave no room for that.
+  bool hold_floor(const Rank& rank, Floor floor);
   void release_floor(UserId user) { write_entry(user, {}); }
   /// Lowers a confirmed floor to the kind `offered`.
   void demote_floor(UserId user);

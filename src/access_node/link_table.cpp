@@ -103,7 +103,7 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   if (claim.floor.is_empty()) {
     floors_.release_floor(user);
   } else if (has_units) {
-    floors_.hold_floor(rank, claim.floor);
+    if (!floors_.hold_floor(rank, claim.floor)) return ClaimOutcome::full;
   } else {
     std::optional<Epoch> preemption_epoch;
     if (claim.preemption_delay_epochs) preemption_epoch = epoch + *claim.preemption_delay_epochs;

@@ -131,6 +131,23 @@ TEST_F(ClaimTest, NewSessionGetsUnadoptedClaimsWithItsLeases) {
   }
 }
 
+TEST_F(ClaimTest, LowerModulationThatDoesNotFitKeepsTheHeldFloor) {
+  send_plan(leader, {make_lease(1, 200, 10'000)});
+  run_for(100ms);
+  send_claim(make_claim(1, 200, 10'000));
+  run_for(100ms);
+  const Floor held_floor = get_grant(1).get_floor();
+  take_results();
+  send_claim(make_claim(0, units_per_beam - 300, units_per_beam - 300));
+  Claim claim = make_claim(1, 400, 400);
+  --claim.floor.cqi;
+  send_claim(claim);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(0, granted), IsResult(1, full)));
+  run_for(500ms);
+  EXPECT_EQ(get_grant(1).get_floor(), held_floor);
+  EXPECT_EQ(get_units(0), units_per_beam - 300);
+}
+
 TEST_F(ClaimTest, NeedsTheUsersOwnHost) {
   deliver_message({Role::terminal_host, 1},
                   make_claim_request(make_claim(0, 30, 30), make_token(UserId{0})));
