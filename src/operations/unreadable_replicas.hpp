@@ -1,7 +1,8 @@
-// Whether a backup is complete without the replicas whose disk cannot be read.
+// Whether a backup is complete without the logs that cannot be read.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "runtime/directories/cluster_directory.hpp"
 
@@ -11,6 +12,9 @@ namespace skylease::operations {
 using UnreadableReplicas = std::map<std::filesystem::path, std::string>;
 
 UnreadableReplicas find_unreadable_replicas(const runtime::ClusterDirectory& state);
+
+/// Returns the unreadable terminal logs whose other copy is readable.
+std::set<std::filesystem::path> find_unreadable_log_copies(const runtime::ClusterDirectory& state);
 
 /// Throws `std::runtime_error` unless a majority of each region of `omitted` has an intact log, in
 /// `backup` or on another machine. Every committed entry is then in one of these logs.

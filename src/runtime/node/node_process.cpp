@@ -17,6 +17,7 @@
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/directories/replica_locks.hpp"
+#include "runtime/directories/unreadable_files.hpp"
 #include "runtime/network/key_ring.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
@@ -89,10 +90,10 @@ std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOpt
     return nullptr;
   }
   std::filesystem::create_directory(data_path);
-  options.disk = read_data_directory(data_path);
+  options.disk = load_node_files(data_path);
   if (role == Role::terminal_host) {
     std::filesystem::create_directory(backup_path);
-    options.disk.merge(read_data_directory(backup_path));
+    options.disk.merge(load_node_files(backup_path));
   }
   return std::make_unique<DiskWriter>(data_path, backup_path);
 }
