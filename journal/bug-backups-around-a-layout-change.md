@@ -23,4 +23,7 @@ Starting the removed replicas was considered and not tried. If every slot moved,
 Two more designs were considered and not built. A successor could start from its predecessor's log, but that is on another machine or in no backup, and a successor that loses its disk later must not get it again.
 The remaining member could lead alone, but its log can lack an entry that the other two had committed before the first backup. That is the loss that `recover` asks the operator to accept.
 
+If the machines with the older backups start first, their group elects a leader and repeats the moves: 5 of 5 runs kept all 120 admissions without `recover`. The launchers do not enforce that order, because one cannot tell
+whether the other old logs exist, and would have to wait for them indefinitely.
+
 **Tests.** `tests/end_to_end/test_host_backups.py`. The limit is an expected failure in `known_issues/test_open_launcher_issues.py`.
