@@ -50,10 +50,7 @@ void add_orbit_update(Satellite& satellite, const OrbitUpdate& update, Time now)
   std::erase_if(updates,
                 [&](const OrbitUpdate& each) { return each.first_epoch >= update.first_epoch; });
   updates.push_back(update);
-  while (get_epoch_start(updates.front().first_epoch) < now - superseded_orbit_retention) {
-    satellite.orbit = updates.front().orbit;
-    updates.erase(updates.begin());
-  }
+  discard_superseded_orbits(satellite, now);
 }
 
 /// The previous `end_epoch` of each node that `--retire` matches.
@@ -439,6 +436,15 @@ class ScenarioUpdater {
 };
 
 }  // namespace
+
+void discard_superseded_orbits(Satellite& satellite, Time now) {
+  std::vector<OrbitUpdate>& updates = satellite.updates;
+  while (!updates.empty() &&
+         get_epoch_start(updates.front().first_epoch) < now - superseded_orbit_retention) {
+    satellite.orbit = updates.front().orbit;
+    updates.erase(updates.begin());
+  }
+}
 
 void check_update_epoch(Epoch first_epoch, Time now) {
   const Epoch min_epoch = get_epoch(now + min_update_lead);

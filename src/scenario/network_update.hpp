@@ -48,6 +48,9 @@ struct NetworkChanges {
   ElementFiles element_files;         ///< Including skipped records.
 };
 
+/// Discards the orbits that were superseded more than an hour before `now`.
+void discard_superseded_orbits(Satellite& satellite, Time now);
+
 /// Throws InputError unless `first_epoch` is at least `min_update_lead`, and at most a year, ahead.
 void check_update_epoch(Epoch first_epoch, Time now);
 

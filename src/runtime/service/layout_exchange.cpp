@@ -63,7 +63,8 @@ std::optional<std::string> describe_difference(const wire::LayoutGossip& own,
     return fmt::format("has --customer-hosts {}, and this one {}; restart the one with fewer",
                        other.customer_host_count(), own.customer_host_count());
   }
-  if (other.network_digest() != own.network_digest()) {
+  if (other.network_digest() != own.network_digest() &&
+      other.comparable_network_digest() != own.comparable_network_digest()) {
     return fmt::format(
         "has another network (revision {}) than this one (revision {}); run the missing `apply` "
         "or restart the one with the lower revision, or else continue the wrong one from "
@@ -220,6 +221,7 @@ wire::LayoutGossip LayoutExchange::make_gossip() {
   if (hosts_ && (!gossip.has_query() || gossip.network_revision() != scenario.revision)) {
     applied_parts_ = serialize_applied_parts(scenario);
     gossip.set_network_digest(compute_digest(applied_parts_));
+    gossip.set_comparable_network_digest(compute_comparable_digest(scenario));
   }
   if (!gossip.has_query() || gossip.applied_count() != applied_count_) {
     std::string text;

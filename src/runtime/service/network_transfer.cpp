@@ -2,6 +2,7 @@
 
 #include "runtime/network/keys.hpp"
 #include "runtime/system/event_sources.hpp"
+#include "scenario/network_update.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -27,6 +28,17 @@ std::string serialize_applied_parts(const Scenario& scenario) {
   return serialize_scenario({.satellites = scenario.satellites,
                              .gateways = scenario.gateways,
                              .ground_cells = scenario.ground_cells});
+}
+
+std::string compute_comparable_digest(const Scenario& scenario) {
+  Scenario parts;
+  copy_changeable_parts(scenario, parts);
+  // Each `apply` discards orbits by its own time, which precedes a satellite's last update.
+  for (Satellite& satellite : parts.satellites) {
+    if (!satellite.updates.empty())
+      discard_superseded_orbits(satellite, get_epoch_start(satellite.updates.back().first_epoch));
+  }
+  return compute_digest(serialize_applied_parts(parts));
 }
 
 wire::LayoutGossip make_chunk_reply(const wire::NetworkChunk& request, std::string_view text) {
