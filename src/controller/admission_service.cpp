@@ -366,6 +366,8 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     user = planner_.find_user(report.user);
   }
   if (user) {
+    if (version > user->report_version && ranks_.may_lack_review(*user, report))
+      protection_.request_review(report.user);
     apply_report(report, version, node);
     if (report.needs_token) send_token(user->id);
   }

@@ -134,7 +134,7 @@ class AdmissionService {
   DownlinkQueue& downlinks_;
   TransferService& transfers_;
   Random random_;
-  RankReviewer ranks_{environment_, loads_, proposals_};
+  RankReviewer ranks_{environment_, loads_, proposals_, transfers_};
   ProtectionSweeper protection_{environment_, planner_, recovery_, ranks_, [this](UserId user) {
                                   return proposals_.contains(user) || delayed_users_.contains(user);
                                 }};

@@ -87,7 +87,7 @@ void ProtectionSweeper::continue_sweep(Epoch epoch) {
     if (try_queue_review(user, false)) {
       waiting_users_.erase(user);
     } else {
-      waiting_users_[user] = false;
+      request_review(user);
     }
   }
   retry_waiting_users();

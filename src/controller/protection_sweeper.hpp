@@ -22,6 +22,7 @@ class ProtectionSweeper {
 
   /// Reviews `entry` once two access nodes over its user respond, if it is marked `unprotected`.
   void watch_marked_entry(const LedgerEntry& entry);
+  void request_review(UserId user) { waiting_users_[user] = false; }
   /// Call once per epoch. Queues a bounded number of reviews.
   void continue_sweep(Epoch epoch);
   /// Returns true once after a review of `user` was queued, whose token the user has not asked for.

@@ -44,10 +44,25 @@ void RankReviewer::handle_report(const TerminalReport& report) {
     queue_review(report);
 }
 
+bool RankReviewer::may_lack_review(const scheduler::UserState& user, const TerminalReport& report) {
+  if (!user.has_minimum() || !report.moving || report.needs_token ||
+      !transfers_.owns_tile(report.tile))
+    return false;
+  const bool is_first_report = user.report_version == 0;
+  // The ledger does not record the cells of a review.
+  if (loads_.has_cells(report.tile) &&
+      (is_first_report || !loads_.have_same_cells(make_location_report(user), report)))
+    return true;
+  if (!is_first_report && report.tile == user.tile) return false;
+  const LedgerEntry* entry = environment_.ledger.find_entry(user.id);
+  return contains(user.id) || proposals_.contains(user.id) ||
+         (entry && entry->admission_tile != get_destination_tile(report));
+}
+
 void RankReviewer::queue_protection_review(const scheduler::UserState& user) {
   if (contains(user.id)) return;
   TerminalReport report = make_location_report(user);
-  report.tile = loads_.find_tile(user.id).value_or(user.tile);
+  if (user.next_tile != user.tile) report.next_tile = user.next_tile;
   report.move_epoch = 1;  // It states no move.
   queue_review(report);
 }
@@ -78,7 +93,8 @@ std::optional<UserId> RankReviewer::start_next_review() {
   const UserId user = report.user;
   const LedgerEntry* committed = find_stable_entry(user);
   defer_review(report);
-  if (!committed) return user;
+  // Only the owner of a tile knows its load. It reviews the move after the transfer.
+  if (!committed || !transfers_.owns_tile(report.tile)) return user;
   TerminalReport destination = report;
   destination.tile = get_destination_tile(report);
   loads_.update_user(destination);

@@ -8,17 +8,22 @@
 
 #include "controller/load_registry.hpp"
 #include "controller/proposal_queue.hpp"
+#include "controller/transfer_service.hpp"
 
 namespace skylease::controller {
 
 class RankReviewer {
  public:
-  RankReviewer(Environment& environment, LoadRegistry& loads, ProposalQueue& proposals)
-      : environment_(environment), loads_(loads), proposals_(proposals) {}
+  RankReviewer(Environment& environment, LoadRegistry& loads, ProposalQueue& proposals,
+               const TransferService& transfers)
+      : environment_(environment), loads_(loads), proposals_(proposals), transfers_(transfers) {}
 
   /// Queues a review if a minimum's latest report, which the forecast does not reflect yet, asks
   /// for a token for another tile, after a move that no leader has reviewed, or near a cell.
   void handle_report(const TerminalReport& report);
+  /// Returns true if `report`, the next of `user`, asks for no token although the last review can
+  /// be for another position: a leader has failed, or has reviewed a repeated older report.
+  bool may_lack_review(const scheduler::UserState& user, const TerminalReport& report);
   /// Queues a review that cannot lower the rank, unless the user has one.
   void queue_protection_review(const scheduler::UserState& user);
   /// Queues the review that waited for the user's proposal, if there is one.
@@ -55,6 +60,7 @@ class RankReviewer {
   Environment& environment_;
   LoadRegistry& loads_;
   ProposalQueue& proposals_;
+  const TransferService& transfers_;
   std::deque<UserId> queue_;
   std::map<UserId, TerminalReport> reports_;  ///< The latest of each user in `queue_`.
   std::map<UserId, TerminalReport> deferred_reports_;

@@ -76,6 +76,21 @@ TEST_F(ArrivalRankTest, ChangeOfTermsKeepsTheRanksOfEarlyArrivals) {
   EXPECT_EQ(list_admission_epochs(users, region), epochs);
 }
 
+TEST_F(ArrivalRankTest, OwnerOfTheTileReviewsAMoveDuringAChangeOfTerms) {
+  constexpr LatLon distant_origin{0, -20};
+  ASSERT_NE(get_region(distant_origin), region);
+  const Users users = admit_group(distant_origin, 30);
+  fill_area(destination);
+  for (const std::uint32_t user : users) {
+    change_terminal(user, {make_request(min_rate_bps - 1)});
+    run_for(10ms * (user - users.front()));
+    change_terminal(user, {make_move(destination)});
+  }
+  run_for(4s);
+  for (const std::uint32_t user : users)
+    EXPECT_EQ(find_entry(region, user)->reason, AdmissionReason::no_capacity) << "user " << user;
+}
+
 TEST_F(ArrivalRankTest, ReturningLeaderKeepsTheOrderOfArrivals) {
   // The second early group is transferred.
   for (const LatLon& early_origin : {LatLon{0, 100}, LatLon{0, -20}}) {

@@ -11,14 +11,15 @@ namespace {
 class MoveReviewTest : public ScriptedClusterTest {
  protected:
   /// Reports that the users below `user_count` have moved out of their tile in `move_epoch`.
-  void report_moves(std::uint32_t user_count, Epoch move_epoch) {
+  void report_moves(std::uint32_t user_count, Epoch move_epoch, bool needs_token = true) {
     wire::UplinkBatch batch;
     for (std::uint32_t user = 0; user < user_count; ++user) {
       TerminalReport report = make_report(user);
       report.lat_deg += 0.5;
       report.tile = get_tile(to_position({report.lat_deg, report.lon_deg}));
       ASSERT_EQ(network.get_tile_region(report.tile), home_region);
-      report.moving = report.needs_token = true;
+      report.moving = true;
+      report.needs_token = needs_token;
       report.move_epoch = move_epoch;
       append_row(*batch.mutable_reports(), report);
     }
@@ -58,6 +59,54 @@ TEST_F(MoveReviewTest, NewLeaderKeepsTheChangesThatItInherits) {
   }
   for (std::uint32_t user = 0; user < user_count; ++user)
     EXPECT_NE(get_entry(user, find_leader()).admission_tile, make_report(user).tile);
+}
+
+TEST_F(MoveReviewTest, NewLeaderReviewsAMoveWhoseTerminalHasStoppedAsking) {
+  ASSERT_EQ(request_answer(make_request(0, 1, 256'000)).kind, AnswerKind::admitted);
+  apply_operation(FaultCommand::Operation::kill, find_leader());
+  run_for(2s);
+  report_moves(1, get_epoch(cluster.get_time()), /*needs_token=*/false);
+  run_for(2s);
+  EXPECT_NE(get_entry(0, find_leader()).admission_tile, make_report(0).tile);
+}
+
+TEST_F(MoveReviewTest, ReviewOfARepeatedOlderReportDoesNotLast) {
+  ASSERT_EQ(request_answer(make_request(0, 1, 256'000)).kind, AnswerKind::admitted);
+  TerminalReport latest = make_report(0);
+  latest.moving = true;
+  wire::UplinkBatch batch;
+  append_row(*batch.mutable_reports(), latest);
+  for (const Duration delay : {0ms, 20ms, 1000ms}) {
+    report_moves(1, get_epoch(cluster.get_time()));
+    run_for(delay);
+    host->enqueue_batch(home_region, batch);
+    run_for(2s);
+    EXPECT_EQ(get_entry(0, find_leader()).admission_tile, latest.tile) << delay / 1ms;
+  }
+}
+
+TEST_F(MoveReviewTest, NewLeaderMarksAMinimumThatHasLeftACellWithinItsTile) {
+  AdmissionRequest request = make_request(0, 1, 256'000);
+  const auto count_cells = [&](const TerminalReport& report) {
+    return std::ranges::count_if(network.cells, [&](const GroundCell& cell) {
+      return cell.covers_point(to_position({report.lat_deg, report.lon_deg}));
+    });
+  };
+  TerminalReport outside = request.report;
+  while (count_cells(outside) == 2) outside.lat_deg += 0.001F;
+  request.report.lat_deg = outside.lat_deg - 0.002F;
+  outside.lat_deg += 0.001F;
+  outside.tile = request.report.tile = get_tile(to_position({outside.lat_deg, outside.lon_deg}));
+  ASSERT_EQ(request_answer(request).kind, AnswerKind::admitted);
+  ASSERT_EQ(get_entry(0, find_leader()).reason, AdmissionReason::none);
+  apply_operation(FaultCommand::Operation::kill, find_leader());
+  run_for(2s);
+  outside.moving = true;
+  wire::UplinkBatch batch;
+  append_row(*batch.mutable_reports(), outside);
+  host->enqueue_batch(home_region, batch);
+  run_for(3s);
+  EXPECT_EQ(get_entry(0, find_leader()).reason, AdmissionReason::unprotected);
 }
 
 }  // namespace
