@@ -24,14 +24,21 @@ def wait_for_reason(client, reason):
                            for state in client.list_terminals()))
 
 
+def expect_protection(client, positions):
+    """Requests protected minimums. Their first decisions must admit them."""
+    request_minimums(client, positions, True)
+    client.wait_for_answers(timeout_s=60)
+    assert {state.reason for state in client.list_terminals()} <= {None, "commit_timeout"}
+    wait_for_reason(client, None)
+
+
 def test_scheduled_resize_of_a_cell_refuses_nobody(program, tmp_path):
     with start_regions(program, tmp_path, (10,), CELLS) as (cluster, client):
         path = tmp_path / "cells.csv"
         path.write_text("name,lat_deg,lon_deg,radius_km\ncell1,80.01,10,20\n")
         cluster.run_command("apply", "--retire", "cell:cell1", "--cells", path, "--epoch", 36_000)
         time.sleep(3)
-        request_minimums(client, [(80, 10)], True)
-        wait_for_reason(client, None)
+        expect_protection(client, [(80, 10)])
 
 
 def test_added_satellites_protect_once_they_serve(program, tmp_path):
@@ -47,5 +54,4 @@ def test_added_satellites_protect_once_they_serve(program, tmp_path):
         (tmp_path / "shell.toml").write_text(SHELL)
         cluster.run_command("apply", "--shells", tmp_path / "shell.toml")
         wait_for_reason(client, None)
-        request_minimums(client, positions, True)
-        wait_for_reason(client, None)
+        expect_protection(client, positions)
