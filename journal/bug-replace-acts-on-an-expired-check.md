@@ -7,6 +7,8 @@ the launcher erased the second log of three, and the region needed `recover`.
 
 **Missing invariant.** A restart follows its checks within 2 s, or has no effect.
 
-**Fix.** The launcher answers after 2 s that it has done nothing. The command then repeats its checks and its request until its timeout. A completed probe of the disk covers the requests of the next 2 s, so a slow disk still permits a restart.
+**Fix.** The launcher answers after 2 s that it has done nothing. The command then repeats its checks and its request until its timeout. A probe of the disk that outlasts its request covers the next one, so a slow disk still permits a restart.
 
-**Test.** `test_replace_that_times_out_on_a_hung_state_disk_has_no_effect`.
+**Regression of the first fix**, found by an independent model tester. Every probe covered the next 2 s, so a rolling `restart` killed a node after the disk had begun to hang.
+
+**Tests.** `test_replace_that_times_out_on_a_hung_state_disk_has_no_effect`, `test_each_restart_probes_the_state_disk`.

@@ -14,6 +14,17 @@ from hung_disks import block_exit, block_writes
 from lasting_cluster import SUBNET, USER_COUNT, Cluster, start_hosts, write_scenario
 from process_cluster import find_node_processes, wait_until
 
+# The sync of a directory hangs while that has an entry "hang", and takes 3 s with an entry "slow".
+SLOW_SYNC_SOURCE = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+  while (faccessat(descriptor, "hang", F_OK, 0) == 0) usleep(10000);
+  if (faccessat(descriptor, "slow", F_OK, 0) == 0) sleep(3);
+  return syscall(SYS_fsync, descriptor);
+}
+"""
+
 
 @pytest.fixture
 def cluster(program, tmp_path):
@@ -74,6 +85,28 @@ def test_replace_that_times_out_on_a_hung_state_disk_has_no_effect(cluster):
     assert rotation.wait() == 0
     cluster.run_command("restart", "controller:0.2")
     assert marker_path.exists()
+
+
+def test_each_restart_probes_the_state_disk(program, tmp_path, monkeypatch):
+    library = tmp_path / "slow_sync.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"],
+                   input=SLOW_SYNC_SOURCE, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.run_command("fault", "kill", "gateway:b", "gateway:c")
+        cluster.run_program("restart", "--state", cluster.directory, "gateway:b", "--timeout-s", 0,
+                            expected_statuses=(0, 3))
+        marker_path = cluster.directory / "hang"
+        marker_path.touch()
+        try:
+            cluster.run_program("restart", "--state", cluster.directory, "gateway:c",
+                                "--timeout-s", 1, expected_statuses=(0, 3))
+            assert "gateway-2" not in find_node_processes(cluster.directory)
+        finally:
+            marker_path.rename(marker_path.with_name("slow"))
+        cluster.run_command("restart", "gateway:b", "gateway:c")
+        marker_path.with_name("slow").unlink()
 
 
 def test_apply_is_postponed_after_a_write_that_hung(cluster):

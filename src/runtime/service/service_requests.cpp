@@ -204,9 +204,16 @@ void Service::accept_restart(const Json& request, const Responder& respond) {
     if (!std::exchange(*is_answered, true)) respond([] { return Json(false); });
   });
   disk_requests_.emplace_back([=, this] {
-    run_step("probe the disk", [this] { probe_disk(); });
-    if (std::chrono::steady_clock::now() >= timer->expiry() || std::exchange(*is_answered, true))
+    const auto has_expired = [&] { return std::chrono::steady_clock::now() >= timer->expiry(); };
+    if (has_expired()) return;
+    if (clock_.get_time() >= std::exchange(disk_probe_expiry_, Time::min()))
+      run_step("probe the disk", [this] { probe_disk(); });
+    if (has_expired()) {
+      // The probe covers one repetition of the request, so a slow disk does not prevent a restart.
+      disk_probe_expiry_ = clock_.get_time() + restart_check_lifetime;
       return;
+    }
+    *is_answered = true;
     try {
       dispatch_request(request, respond);
     } catch (const std::exception&) {
@@ -215,9 +222,7 @@ void Service::accept_restart(const Json& request, const Responder& respond) {
   });
 }
 
-/// A probe also covers the client's next request, so a slow disk does not prevent a restart.
 void Service::probe_disk() {
-  if (clock_.get_time() < disk_probe_expiry_) return;
   run_disk_task([this] {
     try {
       std::filesystem::create_directory(directory_.get_keys_path());  // It exists already.
@@ -226,7 +231,6 @@ void Service::probe_disk() {
       // A disk that fails has responded.
     }
   });
-  disk_probe_expiry_ = clock_.get_time() + restart_check_lifetime;
 }
 
 void Service::restart_nodes(const Json& request, const Responder& respond) {
