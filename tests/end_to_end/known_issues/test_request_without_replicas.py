@@ -1,0 +1,36 @@
+"""A request while no replica of its region runs. `check` excuses the wait as `no_quorum`."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from expected_failure import assert_promise, mark_known_issue
+from process_cluster import export_table
+
+SCENARIO = """
+run = { start = 2024-11-18T12:00:00Z, duration_s = 12, seed = 1 }
+shells = [{ satellites = 48, planes = 1, inclination_deg = 0 }]
+gateways = [{ lat_deg = 0, lon_deg = 9 }]
+
+[[populations]]
+name = "users"
+count = 1
+area = { lat_deg = 0, lon_deg = 10, radius_km = 1 }
+arrival_s = [4, 4]
+"""
+KILL = '[[faults]]\nat_s = 2\naction = "kill"\ntarget = "controller:0.{}"\n'
+
+
+@pytest.mark.parametrize("kill_count", [
+    2, pytest.param(3, marks=mark_known_issue("only replicas send commit_timeout", strict=True))])
+def test_request_is_answered(run_skylease: Callable, tmp_path: Path, kill_count: int) -> None:
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text(SCENARIO + "".join(map(KILL.format, range(kill_count))))
+    output_directory = tmp_path / "output"
+    run_skylease("simulate", scenario_path, "--output", output_directory)
+    rows = export_table(run_skylease, output_directory, "admissions")
+    assert rows[0]["event"] == "request"
+    deadline_ms = float(rows[0]["time_ms"]) + 5000
+    assert_promise(
+        any(row["event"] == "refused" and float(row["time_ms"]) <= deadline_ms for row in rows),
+        f"events: {sorted({row['event'] for row in rows})}")
