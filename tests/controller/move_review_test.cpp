@@ -85,6 +85,17 @@ TEST_F(MoveReviewTest, ReviewOfARepeatedOlderReportDoesNotLast) {
   }
 }
 
+TEST_F(MoveReviewTest, MoveThatOnlyARequestStatesIsReviewed) {
+  ASSERT_EQ(request_answer(make_request(0, 1, 256'000)).kind, AnswerKind::admitted);
+  AdmissionRequest request = make_request(0, 2, 256'000);
+  request.report.lat_deg += 0.5;
+  request.report.tile = get_tile(to_position({request.report.lat_deg, request.report.lon_deg}));
+  request.report.moving = true;
+  ASSERT_EQ(request_answer(request).kind, AnswerKind::admitted);
+  run_for(2s);
+  EXPECT_EQ(get_entry(0, find_leader()).admission_tile, request.report.tile);
+}
+
 TEST_F(MoveReviewTest, NewLeaderMarksAMinimumThatHasLeftACellWithinItsTile) {
   AdmissionRequest request = make_request(0, 1, 256'000);
   const auto count_cells = [&](const TerminalReport& report) {
