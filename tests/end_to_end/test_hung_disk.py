@@ -95,8 +95,14 @@ def test_each_restart_probes_the_state_disk(program, tmp_path, monkeypatch):
     with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
         cluster.start_cluster()
         cluster.run_command("fault", "kill", "gateway:b", "gateway:c")
-        cluster.run_program("restart", "--state", cluster.directory, "gateway:b", "--timeout-s", 0,
-                            expected_statuses=(0, 3))
+
+        def try_restart():
+            """A request that expires on a busy machine would leave its probe to the next one."""
+            cluster.run_program("restart", "--state", cluster.directory, "gateway:b",
+                                "--timeout-s", 0, expected_statuses=(0, 3))
+            return "gateway-1" in find_node_processes(cluster.directory)
+
+        wait_until(try_restart)
         marker_path = cluster.directory / "hang"
         marker_path.touch()
         try:
