@@ -12,6 +12,6 @@ An independent model tester then showed that `up` refused the scenario file if t
 and also downloads the element catalogue, which has the records that the `apply` skipped.
 
 **Cost and limits.** `LayoutGossip` has two new fields. A running machine does not download, because the operator's `apply` can still be on its way, and neither does one that starts while no other runs. While no machine
-with the `apply` runs, `up` still takes overwritten input files for an edit.
+with the `apply` runs, `up` still takes overwritten input files for an edit. So it does after an `apply` that skipped all records, which changes no revision (`known_issues/test_open_launcher_issues.py`).
 
 **Test.** `test_machine_that_stops_before_it_can_store_an_apply_gets_it_from_another`, `tests/end_to_end/test_missed_apply.py`.
