@@ -209,7 +209,7 @@ class AccessNode final : public Node, public BeamInspector {
     ClaimService::NodeStatus status{shared_.serving, shared_.draining,
                                     next_epoch_.value_or(get_due_epoch() + 1)};
     for (const auto& [region, session] : sessions_) {
-      if (session.get_term() > 0) status.fenced_regions.push_back(region);
+      if (session.may_grant_claims()) status.fenced_regions.push_back(region);
     }
     return status;
   }

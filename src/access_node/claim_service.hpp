@@ -20,7 +20,7 @@ class ClaimService {
     bool is_serving = false;  ///< Otherwise no reply is sent.
     bool is_draining = false;
     Epoch next_map_epoch = 0;
-    std::vector<RegionId> fenced_regions;  ///< Those whose term this incarnation has accepted.
+    std::vector<RegionId> fenced_regions;  ///< See `RegionSession::may_grant_claims`.
   };
 
   ClaimService(const Identity& self, const TokenKey& token_key, LinkTable& links)

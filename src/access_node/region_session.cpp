@@ -12,6 +12,9 @@ namespace {
 
 /// A leader sends each fence through this many gateways.
 constexpr int fence_path_count = 2;
+/// Exceeds a lost Hello and the three round trips of a confirmed fence.
+constexpr Duration term_request_timeout = 800ms;
+static_assert(term_request_timeout > hello_interval + 3 * max_round_trip);
 /// A segment also carries a foreign load row of up to 8 bytes for each beam.
 constexpr std::size_t report_budget_bytes = row_budget_bytes - 8 * beams_per_satellite;
 
@@ -237,7 +240,14 @@ void RegionSession::report_claims(int interval_epochs) {
 }
 
 void RegionSession::require_term() {
-  if (term_ == 0) route_.expect_reply();
+  if (term_ > 0) return;
+  route_.expect_reply();
+  term_request_deadline_ =
+      std::min(term_request_deadline_, self_.context.get_time() + term_request_timeout);
+}
+
+bool RegionSession::may_grant_claims() const {
+  return term_ > 0 || self_.context.get_time() >= term_request_deadline_;
 }
 
 bool RegionSession::is_idle() const {

@@ -50,8 +50,11 @@ class RegionSession {
   void handle_offer(ControllerId replica) { route_.note_offer(replica); }
   void forward_uplink(std::string payload, const wire::Uplink& uplink);
   void send_to_replicas(const std::string& payload) { route_.send_to_replicas(payload); }
-  /// A terminal of the region looks for units, which this node can grant only with a term.
+  /// A terminal of the region looks for units. Without a term, the node asks the leader for one.
   void require_term();
+  /// True with a term, and once `require_term` has had no result for `term_request_timeout`. Claims
+  /// are then granted under term 0, because their authority is a token and no leader's plan.
+  bool may_grant_claims() const;
   void send_heartbeat();
 
   /// Removes the region's leases and closes the session if no plan has renewed them in time.
@@ -96,6 +99,7 @@ class RegionSession {
   /// The highest (term, session) that this incarnation accepted.
   Term term_ = 0;
   std::uint64_t session_ = 0;
+  Time term_request_deadline_ = infinite_time;
   /// A provisional fence must exceed it, or each delayed copy would close the leader's session.
   SessionId highest_opened_id_;
   SessionId open_id_;                     ///< Of the session that was opened last.

@@ -170,6 +170,36 @@ TEST_F(ClaimTest, NeedsATermOfItsRegionInThisIncarnation) {
   EXPECT_EQ(get_units(0), 30);
 }
 
+TEST_F(ClaimTest, IsGrantedWithoutATermIfNoLeaderAnswers) {
+  open_session(successor);
+  restart_node();
+  run_for(1500ms);
+  const Claim claim = make_claim(0, 30, 30);
+  wire::Message request = make_claim_request(claim, std::nullopt);
+  request.mutable_claim_request()->clear_claims();
+  request.mutable_claim_request()->add_regions(to_index(claim.region));
+  deliver_message(first_host, request);
+  run_for(600ms);
+  expect_unauthorized(claim, make_token(claim.user));
+  run_for(100ms);
+  expect_unauthorized(claim, std::nullopt);
+  send_claim(claim);
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 30);
+  EXPECT_EQ(hosts[0].maps.back().terms(0).term(), 0);
+
+  // The claim confirms no term, so a deposed leader's fence is still rejected.
+  leader.rejections.clear();
+  send_fence(leader);
+  ASSERT_THAT(leader.rejections, testing::SizeIs(1));
+  EXPECT_EQ(leader.rejections[0].reason(), wire::Rejection::WRONG_INCARNATION);
+  open_session(successor);
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 30);
+  EXPECT_EQ(hosts[0].maps.back().terms(0).term(), successor.term);
+  EXPECT_THAT(successor.claim_reports, testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(ClaimTest, ReplayedClaimDoesNotUndoALaterRelease) {
   const wire::Message request = make_claim_request(make_claim(0, 30, 30), make_token(UserId{0}));
   deliver_message(first_host, request);

@@ -84,6 +84,25 @@ TEST_F(SafetyTest, GrantIsStaleOnlyIfFirstSentAfterAHigherTermOfItsRegion) {
   EXPECT_EQ(count_violations(), (Counts{{"stale_term", 1}}));
 }
 
+TEST_F(SafetyTest, OnlyAClaimOnAnUnfencedIncarnationMayLackATerm) {
+  const Counts stale{{"stale_term", 1}};
+  add_plan(4s, 2);
+  GrantRecord& grant = add_grant(2, cell_a, {60, 61}, 100);
+  grant.term = 0;
+  grant.origin = GrantOrigin::restore;
+  EXPECT_EQ(count_violations(), stale) << "the node has not restarted";
+  add_plan(7s, 2, PlanResult::accepted, 1);
+  EXPECT_EQ(count_violations(), Counts{});
+  grant.origin = GrantOrigin::plan;
+  EXPECT_EQ(count_violations(), stale);
+  grant.origin = GrantOrigin::restore;
+  grant.term = 1;
+  EXPECT_EQ(count_violations(), stale);
+  grant.term = 0;
+  plans_by_incarnation[1].front().time = 5s;
+  EXPECT_EQ(count_violations(), stale) << "the new incarnation has a term";
+}
+
 TEST_F(SafetyTest, LowerVersionSentLaterIsARegressionEvenIfDiscarded) {
   add_grant(2, cell_a, {50, 60}, 100);
   GrantRecord& later = add_grant(2, cell_a, {60, 61}, 100);

@@ -23,6 +23,12 @@ def keeps_gateways(fault, gateway_count):
     return isinstance(fault.peers, str) and (gateway_count or "gateway:" not in fault.peers)
 
 
+def get_node_indexes(history):
+    """Returns the index of each access node by its name in `faults`."""
+    nodes = iterate_rows(history.access_nodes, "access_node", "kind", "name")
+    return {f"{kind}:{name}": index for index, kind, name in nodes}
+
+
 def list_peers(fault):
     """Returns the names of the peers of a partial cut, and None for any other fault."""
     return fault.peers.split(";") if isinstance(fault.peers, str) else None
@@ -63,8 +69,7 @@ class Network:
         self.epoch_count = epoch_count
         self.replica_count = replica_count
         self.accepted_plans = history.plans[history.plans.result == "accepted"]
-        nodes = iterate_rows(history.access_nodes, "access_node", "kind", "name")
-        indexes = {f"{kind}:{name}": index for index, kind, name in nodes}
+        indexes = get_node_indexes(history)
         self.controller_cuts = defaultdict(list)  # By access node.
         self.running_epochs = defaultdict(self.make_mask)  # It runs and reaches a gateway.
         self.node_faults = defaultdict(list)  # Those that make the access node unusable.

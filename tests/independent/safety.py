@@ -1,10 +1,13 @@
 """Checks that need no coverage. Each returns the rows that break a promise."""
 
+from functools import cache
+
 import numpy as np
 import pandas as pd
 
+from .faults import get_node_indexes
 from .parallel import map_in_processes
-from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM
+from .tables import BEAMS_PER_SATELLITE, EPOCH_MS, UNITS_PER_BEAM, iterate_rows
 from .terms import select_acknowledgements, select_events, select_unreleased
 
 TERMS = ["min_rate_bps", "priority"]
@@ -72,11 +75,31 @@ def pack_keys(table, keys):
     return high << 32 | low
 
 
+def find_unfenced_claims(history, accepted):
+    """Returns a mask of the claimed grants under term 0 whose node has accepted no plan of their
+    region since it last started. They carry no term."""
+    grants = history.grants
+    mask = ((grants.term == 0) & (grants.origin == "restore")).to_numpy()
+    kills = history.faults[history.faults.action == "kill"]
+    kill_nodes = kills.node.map(get_node_indexes(history))
+
+    @cache
+    def is_unfenced(node, region, sent_ms):
+        start_ms = max([-np.inf, *kills.end_ms[(kill_nodes == node) & (kills.end_ms <= sent_ms)]])
+        times_ms = accepted.time_ms[(accepted.access_node == node) & (accepted.region == region)]
+        return not ((times_ms >= start_ms) & (times_ms < sent_ms)).any()
+
+    rows = iterate_rows(grants[mask], "access_node", "region", "sent_ms")
+    mask[mask] = [is_unfenced(*row) for row in rows]
+    return mask
+
+
 def find_stale_terms(history):
     """A grant also proves that its term was accepted, if a kill has lost the row in `plans`."""
     keys = ["access_node", "region"]
     accepted = history.plans[history.plans.result == "accepted"]
-    versions = select_versions(history.grants, "sent_ms", "region", "term")
+    grants = history.grants[~find_unfenced_claims(history, accepted)]
+    versions = select_versions(grants, "sent_ms", "region", "term")
     terms = pd.concat(
         [rows[[*keys, "time_ms", "term"]] for rows in (accepted, versions)], ignore_index=True
     )

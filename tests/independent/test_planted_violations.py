@@ -29,6 +29,26 @@ def test_lower_term_after_a_grant_whose_plan_row_was_lost(run, excess):
     run.assert_counters("stale_term", is_broken=excess)
 
 
+@pytest.mark.parametrize(
+    "term, origin, has_restarted, plan_ms, is_broken",
+    [
+        (0, "restore", True, 11000, False),
+        (0, "restore", False, 11000, True),
+        (0, "restore", True, 9000, True),
+        (0, "plan", True, 11000, True),
+        (1, "restore", True, 11000, True),
+    ],
+)
+def test_only_an_unfenced_claim_may_lack_a_term(
+    run, term, origin, has_restarted, plan_ms, is_broken
+):
+    if has_restarted:
+        run.add_fault("satellite:0", 8010, 8020)
+    run.add_plan(plan_ms, term=2)
+    run.add_grant(BEST_EFFORT_USER, 100, end_epoch=101, first_unit=9000, term=term, origin=origin)
+    run.assert_counters("stale_term", is_broken=is_broken)
+
+
 def test_grant_first_sent_under_a_lower_term(run, excess):
     run.add_plan(run.minimum_grant["sent_ms"] - excess, term=3)
     run.assert_counters("stale_term", is_broken=excess)

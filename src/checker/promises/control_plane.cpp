@@ -101,8 +101,9 @@ class ControlPlaneScan {
   }
 
   /// Thread-safe. Call for the files of one node in the order of its incarnations.
-  void scan_file(const RecordFile& file) {
+  void scan_file(const RecordFile& file, bool is_last_incarnation) {
     const HistoryReader reader(file);
+    std::map<std::pair<AccessNodeId, RegionId>, TimeSpan> plan_times;
     const auto require_index = [&](std::string_view name, std::size_t index, std::size_t count) {
       if (index >= count)
         reader.throw_input_error(fmt::format("{} {} does not exist", name, index));
@@ -112,7 +113,12 @@ class ControlPlaneScan {
       require_index("access node", to_index(plan.access_node),
                     context_.network.get_access_node_count());
       add_plan(plan);
+      if (plan.result != PlanResult::accepted) return;
+      plan_times.try_emplace({plan.access_node, plan.region}, TimeSpan{plan.time, plan.time})
+          .first->second.end = plan.time;
     });
+    for (const auto& [key, times] : plan_times)
+      add_fenced_times(key.first, key.second, times, is_last_incarnation);
     visit_rows_with_lock<EpochRecord>(reader, [&](const EpochRecord& pass) {
       require_index("region", to_index(pass.region), regions_.size());
       add_planning_pass(file.node, pass);
@@ -146,6 +152,18 @@ class ControlPlaneScan {
       if (rows.size() == history::max_block_rows) flush_rows();
     });
     flush_rows();
+  }
+
+  /// No row marks the end of an incarnation, so only the last one is known to outlast its plans.
+  void add_fenced_times(AccessNodeId node, RegionId region, TimeSpan plan_times,
+                        bool is_last_incarnation) {
+    if (is_last_incarnation) {
+      const auto kill = context_.connectivity.get_fault_times(to_address(node), "kill")
+                            .find_next_span(plan_times.end);
+      plan_times.end = kill ? std::max(kill->start, plan_times.end) : infinite_time;
+    }
+    const std::scoped_lock lock(mutex_);
+    result_.terms.add_fenced_times(node, region, plan_times);
   }
 
   void add_plan(const PlanRecord& plan) {
@@ -220,6 +238,11 @@ Term AcceptedTerms::get_highest_term(AccessNodeId node, RegionId region, Time ti
   return term;
 }
 
+bool AcceptedTerms::is_fenced(AccessNodeId node, RegionId region, Time time) const {
+  const auto times = fenced_times_.find({node, region});
+  return times != fenced_times_.end() && times->second.contains(time);
+}
+
 ControlPlane check_control_plane(const RunContext& context, Threading threading,
                                  ViolationLog& log) {
   boost::container::flat_map<NodeAddress, std::vector<const RecordFile*>> files_by_node;
@@ -230,7 +253,8 @@ ControlPlane check_control_plane(const RunContext& context, Threading threading,
   run_batches(files_by_node.size(), 1, threading, [&](std::size_t index, std::size_t) {
     std::vector<const RecordFile*>& files = files_by_node.nth(index)->second;
     std::ranges::sort(files, {}, &RecordFile::incarnation);
-    for (const RecordFile* file : files) scan.scan_file(*file);
+    for (const RecordFile* file : files)
+      scan.scan_file(*file, file->incarnation == files.back()->incarnation);
   });
   return scan.take_result();
 }

@@ -23,6 +23,11 @@ class AcceptedTerms {
   Term add_accepted_plan(const PlanRecord& plan);
   /// Returns the highest term of `region` that `node` accepted before `time`, or 0.
   Term get_highest_term(AccessNodeId node, RegionId region, Time time) const;
+  /// Notes that one incarnation of `node` had a term of `region` throughout `times`.
+  void add_fenced_times(AccessNodeId node, RegionId region, TimeSpan times) {
+    fenced_times_[{node, region}].add_span(times);
+  }
+  bool is_fenced(AccessNodeId node, RegionId region, Time time) const;
   /// Returns when each node last accepted each term of each region.
   const std::map<std::tuple<AccessNodeId, RegionId, Term>, Time>& get_last_plan_times() const {
     return last_plan_times_;
@@ -31,6 +36,7 @@ class AcceptedTerms {
  private:
   std::vector<std::vector<PlanRecord>> first_plans_;
   std::map<std::tuple<AccessNodeId, RegionId, Term>, Time> last_plan_times_;
+  std::map<std::pair<AccessNodeId, RegionId>, TimeSet> fenced_times_;
 };
 
 struct ControlPlaneMeasures {

@@ -6,6 +6,8 @@
 #include <set>
 #include <tuple>
 
+#include "checker/promises/granted_terms.hpp"
+
 namespace skylease::checker {
 namespace {
 
@@ -63,6 +65,7 @@ void check_version_term(GrantRows rows, const AcceptedTerms& terms, ViolationLog
   const GrantRecord& grant = *std::ranges::min(rows, {}, &GrantRecord::sent);
   const Term accepted_term = terms.get_highest_term(grant.access_node, grant.region, grant.sent);
   if (grant.term >= accepted_term) return;
+  if (!has_term(grant) && !terms.is_fenced(grant.access_node, grant.region, grant.sent)) return;
   log.add_violation(
       ViolationKind::stale_term,
       make_violation(grant, fmt::format("version {} was first sent at {:.3f} s under term {} of "

@@ -10,8 +10,10 @@ void GrantedTerms::add_times(const Key& key, TimeSpan times) {
 }
 
 void GrantedTerms::add_grants(std::span<const GrantRecord> grants) {
-  for (const GrantRecord& grant : grants)
-    add_times({grant.access_node, grant.region, grant.term}, {grant.sent, grant.sent});
+  for (const GrantRecord& grant : grants) {
+    if (has_term(grant))
+      add_times({grant.access_node, grant.region, grant.term}, {grant.sent, grant.sent});
+  }
 }
 
 void GrantedTerms::merge_terms(const GrantedTerms& other) {

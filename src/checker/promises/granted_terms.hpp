@@ -9,6 +9,11 @@
 
 namespace skylease::checker {
 
+/// False for a claimed grant under term 0, which only an incarnation without a term may send.
+inline bool has_term(const GrantRecord& grant) {
+  return grant.term > 0 || grant.origin != GrantOrigin::restore;
+}
+
 class GrantedTerms {
  public:
   /// `grants` are the rows of one user.

@@ -1,10 +1,9 @@
-"""Access nodes that restart while no controller runs. `check` excuses the outage."""
+"""Access nodes that restart while no controller runs. `check` would excuse an outage."""
 
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from expected_failure import assert_promise, mark_known_issue
 from process_cluster import export_table
 
 USER_COUNT = 20
@@ -39,8 +38,7 @@ target = "controller:*"
 
 @pytest.mark.parametrize("controller_fault", [
     pytest.param("", id="with_leader"),
-    pytest.param(CONTROLLER_KILL, id="without_leader", marks=mark_known_issue(
-        "a restarted access node grants no claim until a leader has fenced it", strict=True)),
+    pytest.param(CONTROLLER_KILL, id="without_leader"),
 ])
 def test_restarted_access_nodes_serve_minimums(
         run_skylease: Callable, tmp_path: Path, controller_fault: str) -> None:
@@ -52,4 +50,4 @@ def test_restarted_access_nodes_serve_minimums(
         grant["user"] for grant in export_table(run_skylease, output_directory, "grants")
         if int(grant["rate_bps"]) > 0
         and int(grant["start_epoch"]) <= FIRST_DUE_EPOCH < int(grant["end_epoch"])}
-    assert_promise(len(served_users) == USER_COUNT, f"served users: {sorted(served_users)}")
+    assert len(served_users) == USER_COUNT
