@@ -16,3 +16,7 @@ shorten the cuts that stay hidden. Giving every waiter a unit in every 2 s needs
 **A hold on a reordering relay** is also open. After a hold of 319 ms, idle users get no unit in 14 of 41 seeds of `known_failures/hold_on_a_reordering_relay`.
 Every probe is answered in the end. Measuring the silence in `detect_past_cut` without late replies also gave 14. A threshold below 300 ms is untried, because
 one lost probe could then start the recovery of all users of a node.
+
+**Further seeds** have the same cause, by their histories: `several` 5182, 5238 and 5298, and `single` 5500053. Each has a cut or hold of 63 to 123 ms,
+after which no recovery starts. In 5238 and 5500053 the user then waits for a turn in a shortage.
+In 5182 its new demand waits 0.6 s for a plan.
