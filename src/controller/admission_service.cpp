@@ -481,6 +481,11 @@ void AdmissionService::begin_epoch(Epoch epoch) {
       delayed_answers_.push_back(delayed);
       continue;
     }
+    // A review can have changed the reason meanwhile.
+    const LedgerEntry* entry = environment_.ledger.find_entry(delayed.answer.user);
+    if (entry && entry->is_served() && entry->sequence == delayed.answer.sequence &&
+        delayed.answer.kind == AnswerKind::admitted && entry->reason != delayed.answer.reason)
+      delayed.answer = make_answer(*entry);
     downlinks_.add_answer(delayed.node, delayed.answer);
     delayed_users_.erase(delayed.answer.user);
   }

@@ -78,12 +78,20 @@ void ProtectionSweeper::continue_sweep(Epoch epoch) {
     sweep_start_epoch_.reset();
     remaining_users_ = environment_.ledger.list_users();
   }
+  const auto is_marked = [&](UserId user) {
+    const LedgerEntry* entry = environment_.ledger.find_entry(user);
+    return entry && entry->reason == AdmissionReason::unprotected;
+  };
   review_count_ = 0;
   for (int count = 0; count < environment_.get_limits().reassigned_users_per_epoch &&
                       review_count_ < max_reviews_per_epoch && !remaining_users_.empty();
        ++count) {
     const UserId user = remaining_users_.back();
     remaining_users_.pop_back();
+    // A review counts failed access nodes too, so it would clear the mark of a watched user.
+    if (const auto waiting = waiting_users_.find(user);
+        waiting != waiting_users_.end() && waiting->second && is_marked(user))
+      continue;
     if (try_queue_review(user, false)) {
       waiting_users_.erase(user);
     } else {

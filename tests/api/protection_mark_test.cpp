@@ -69,6 +69,17 @@ TEST(ProtectionMark, ClearsWhenAFailedNodeReturns) {
   }
 }
 
+TEST(ProtectionMark, UnrelatedChangeKeepsTheMarkOfAFailedNode) {
+  Scenario scenario = make_cell_scenario();
+  scenario.satellites.back().lifetime.end_epoch = change_epoch;
+  ProtectionCluster cluster(scenario);
+  cluster.kill_nodes({cluster.get_cell(0)});
+  cluster.run_for(1s);
+  const std::uint32_t user = cluster.create_terminal(site, {cluster.make_request()});
+  cluster.run_until_epoch(change_epoch + 40);
+  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
+}
+
 TEST(ProtectionMark, FollowsAMoveThatPrecedesTheDecision) {
   constexpr LatLon equator{0, 70};
   constexpr LatLon edge{12.6, 70};

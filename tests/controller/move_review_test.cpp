@@ -96,6 +96,25 @@ TEST_F(MoveReviewTest, MoveThatOnlyARequestStatesIsReviewed) {
   EXPECT_EQ(get_entry(0, find_leader()).admission_tile, request.report.tile);
 }
 
+TEST_F(MoveReviewTest, DelayedAnswerHasTheReasonOfALaterReview) {
+  run_for(2s);
+  for (std::uint32_t user = 0; user < 40; ++user) {
+    send_requests({make_request(user, 1, 256'000)});
+    run_for(100ms + user * 10ms);
+    TerminalReport report = make_report(user);
+    report.lat_deg += 2.5;  // No cell covers it.
+    report.tile = get_tile(to_position({report.lat_deg, report.lon_deg}));
+    report.moving = report.needs_token = true;
+    wire::UplinkBatch batch;
+    append_row(*batch.mutable_reports(), report);
+    host->enqueue_batch(home_region, batch);
+    run_for(2s);
+    const std::vector<Answer> answers = host->take_answers();
+    ASSERT_FALSE(answers.empty());
+    EXPECT_EQ(answers.back().reason, get_entry(user, find_leader()).reason) << "user " << user;
+  }
+}
+
 TEST_F(MoveReviewTest, NewLeaderMarksAMinimumThatHasLeftACellWithinItsTile) {
   AdmissionRequest request = make_request(0, 1, 256'000);
   const auto count_cells = [&](const TerminalReport& report) {
