@@ -8,3 +8,4 @@
 - **Requests too.** Another model tester restarted a host from an older directory, whose terminals then stated their moves only in requests for the committed terms. The same rule applies to a request's position.
 - **Cost.** One forecast query and one token for each such report, and per failover for each moved minimum near a cell; at most 64 per epoch and region.
 - **Tests.** `MoveReviewTest.ReviewOfARepeatedOlderReportDoesNotLast` and the three beside it.
+- **Open.** A review's token is sent once. A model tester paused leaders after quick moves, and up to 9 of 500 terminals kept a reason that the ledger no longer had, against 21 to 25 before. No fix was attempted, and no test shows it.
