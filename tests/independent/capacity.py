@@ -1,7 +1,7 @@
 """The units of each beam that minimums need, and those that are spare for a waiting user."""
 
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 
@@ -52,6 +52,12 @@ class BeamLoad:
     is_waiting: np.ndarray  # Admitted, with grants on running nodes for less than the minimum.
     free_units: np.ndarray  # By epoch.
     announced_units: np.ndarray  # By epoch: those of users that released after its map was sent.
+
+    @cached_property
+    def recently_freed_units(self):
+        """By epoch: those that minimums stopped needing in the last `TRANSFER_EPOCHS`."""
+        losses = (-np.diff(self.units, prepend=0)).clip(0).sum(axis=0)
+        return sum_windows(losses, TRANSFER_EPOCHS + 1)
 
     def get_own_units(self, user, epochs):
         return self.units[self.users == user, epochs].sum(axis=0)
@@ -172,6 +178,8 @@ class BeamLoads:
         withdrawn_units = ((-changes).clip(0) * load.is_admitted[rows, epochs]).sum(axis=0)
         withdrawn_units *= sum_windows(is_fading, TRANSFER_EPOCHS) == 0
         awaited_units -= sum_windows(withdrawn_units, TRANSFER_EPOCHS)
+        # Units that no minimum held, as those of a restarted node, are spare at once.
+        awaited_units = np.minimum(awaited_units, load.recently_freed_units[epochs])
         if excludes_announced:
             awaited_units = np.maximum(awaited_units, load.announced_units[epochs])
         return (spare_units - awaited_units.clip(0, load.free_units[epochs].clip(0))).clip(0)

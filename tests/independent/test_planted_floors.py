@@ -404,18 +404,28 @@ def test_handover_under_the_previous_rank_is_no_arrival(run, excess):
     run.assert_counters("overcommit", "displaced_minimum", is_broken=excess, exemption="preemption")
 
 
-@pytest.mark.parametrize(
-    "admission_ms, start_epoch, is_broken", [(6500, 75, False), (6500, 76, True), (7200, 75, True)]
-)
-def test_free_unit_is_needed_only_shortly_before_a_waiter_gets_it(
-    run, admission_ms, start_epoch, is_broken
+@pytest.mark.parametrize("admission_ms, start_epoch", [(6500, 75), (6500, 76), (7200, 75)])
+def test_unit_that_was_not_just_freed_is_spare_although_a_waiter_gets_it(
+    run, admission_ms, start_epoch
 ):
     run.keep_one_satellite()
     run.parameters.has_radio_loss = True
     run.minimum_grant["end_epoch"] = 50
     run.add_event(MINIMUM_USER, 5000, "suspended")
     run.add_second_minimum(admission_ms, 6001, END_EPOCH, start_epoch, priority=1)
-    run.assert_counters("unserved_minimum", is_broken=is_broken, exemption="delayed_map")
+    run.assert_counters("unserved_minimum")
+
+
+def test_freed_unit_is_needed_only_shortly_before_a_waiter_gets_it(run, excess):
+    run.keep_one_satellite()
+    run.parameters.has_radio_loss = True
+    run.interrupt_minimum(39)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(4900, 6001, end_epoch=60, priority=1)
+    run.add_fade(60)
+    run.add_grant(NEW_USER, 66 + excess, 6001, end_epoch=70)
+    run.add_event(NEW_USER, 6950, "released", sequence=2)
+    run.assert_counters("unserved_minimum", is_broken=excess, exemption="delayed_map")
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])
