@@ -196,8 +196,18 @@ void export_selected_files(const ExportJob& job, std::span<const RecordFile> fil
 void require_host_files(const Recording& recording) {
   const RecordedRun& latest = recording.latest;
   find_host_files(latest.history, latest.network);
-  for (const history::Window& window : recording.windows)
-    find_host_files(load_window(window), latest.network);
+  for (const history::Window& window : recording.windows) {
+    const RunHistory history = load_window(window);
+    const auto is_host = [](const RecordFile& file) {
+      return file.node.role == Role::terminal_host;
+    };
+    // An earlier window can have fewer customer hosts. Its own network is slow to build.
+    if (std::ranges::count_if(history.files, is_host) == latest.network.get_terminal_host_count()) {
+      find_host_files(history, latest.network);
+    } else {
+      find_host_files(history, load_recorded_window(window).network);
+    }
+  }
 }
 
 template <typename Record>
