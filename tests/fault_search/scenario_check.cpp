@@ -55,13 +55,6 @@ std::string describe_first_violation(const nlohmann::json& examples) {
                      first.at("explanation").get<std::string>());
 }
 
-/// Lowered limits delay work, so they can break the deadlines of service, but no other promise.
-bool is_tolerated(std::string_view violation, const Scenario& scenario) {
-  return scenario.tunables.load_limits != default_load_limits &&
-         (violation == "unserved_minimum" || violation == "slow_restore" ||
-          violation == "unadopted_claim");
-}
-
 CheckResult check_run(const Deployment& deployment, const RunHistory& history, int limit_percent) {
   const Scenario& scenario = deployment.scenario;
   // A drawn fault can miss its target, for example when all replicas are dead. That is no failure.
@@ -76,7 +69,7 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
                          report.at("admissions").at("refused_by_reason").contains("no_capacity"),
                      .min_rate_availability = verdict.min_rate_availability};
   for (const auto& [name, count] : report.at("violations").items()) {
-    if (count > 0 && !is_tolerated(name, scenario)) result.counters[name] = count;
+    if (count > 0) result.counters[name] = count;
   }
   if (const nlohmann::json& count = report.at("interfered_grant_epochs"); count > 0) {
     result.counters["interfered_grant_epochs"] = count;
@@ -86,11 +79,7 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
     result.counters["unserved_after_healing"] = verdict.unserved_user_count_at_end;
     result.first_description = "users are unserved throughout the last second";
   }
-  nlohmann::json::array_t examples = report.at("violation_examples");
-  std::erase_if(examples, [&](const nlohmann::json& example) {
-    return is_tolerated(example.at("kind").get<std::string>(), scenario);
-  });
-  if (!examples.empty()) {
+  if (const nlohmann::json& examples = report.at("violation_examples"); !examples.empty()) {
     result.first_description = describe_first_violation(examples);
   }
   return result;
