@@ -379,6 +379,14 @@ TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
   EXPECT_EQ(count_violations()["overcommit"], 1);
 }
 
+TEST_F(DisplacementTest, FadeExcusesNoOvercommitByARecentArrival) {
+  revoke_grant();
+  add_waiting_successor(9s);
+  add_fade(0s, 30s, {.rain_loss_db = 1});
+  grants[1].start_epoch = 120;
+  EXPECT_EQ(count_violations()["overcommit"], 1);
+}
+
 /// User 1, a train of a higher rank, preempts user 0. It starts to use cell A in epoch 103.
 class MovingSuccessorTest : public DisplacementTest {
  protected:
