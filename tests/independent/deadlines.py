@@ -5,7 +5,12 @@ from itertools import pairwise
 
 import numpy as np
 
-from .exemptions import apply_clock_exemptions, find_idle_exemption, find_return_exemption
+from .exemptions import (
+    apply_clock_exemptions,
+    find_idle_exemption,
+    find_return_exemption,
+    list_answer_exemptions,
+)
 from .tables import (
     ANSWER_EPOCHS,
     EPOCH_MS,
@@ -61,14 +66,11 @@ class DeadlineChecker:
 
     def check_deadlines(self, timeline, drops):
         """Returns, by counter, rows of (start epoch, end epoch, exemption or None)."""
-        checks = {
-            "lost_admission": find_forgotten_periods,
-            "unanswered_request": find_unanswered_requests,
-        }
         return {
-            counter: apply_clock_exemptions(find_intervals, timeline, self.network)
-            for counter, find_intervals in checks.items()
-        } | {
+            "lost_admission": apply_clock_exemptions(
+                find_forgotten_periods, timeline, self.network),
+            "unanswered_request": apply_clock_exemptions(
+                find_unanswered_requests, timeline, self.network, list_answer_exemptions),
             "slow_restore": self.find_slow_restores(timeline, drops),
             "unserved_minimum": self.find_unserved_minimums(timeline, drops),
         }

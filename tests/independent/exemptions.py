@@ -28,14 +28,25 @@ def list_clock_exemptions(timeline, network):
     return masks
 
 
-def apply_clock_exemptions(find_intervals, timeline, network):
+def list_answer_exemptions(timeline, network):
+    """As `list_clock_exemptions`. A token suffices for a grant, but only a replica can answer."""
+    has_path = timeline.make_array()
+    for tile in timeline.tiles:
+        epochs = slice(get_next_epoch(tile.start_ms), get_next_epoch(tile.end_ms))
+        for node, is_usable in timeline.usable.items():
+            reaches_replica = network.compute_reachable_epochs(tile.region, node).any(axis=0)
+            has_path[epochs] |= (is_usable & reaches_replica)[epochs]
+    return list_clock_exemptions(timeline, network) | {"no_replica_path": ~has_path}
+
+
+def apply_clock_exemptions(find_intervals, timeline, network, list_masks=list_clock_exemptions):
     """Yields (start epoch, end epoch, exemption or None).
 
     `find_intervals` takes `timeline` and a mask of the epochs in which the clocks run.
     """
     is_clock_running = np.ones(timeline.epoch_count, bool)
     intervals = list(find_intervals(timeline, is_clock_running))
-    for reason, is_exempt in list_clock_exemptions(timeline, network).items() if intervals else []:
+    for reason, is_exempt in list_masks(timeline, network).items() if intervals else []:
         if not (is_exempt & is_clock_running).any():
             continue
         is_clock_running &= ~is_exempt

@@ -136,12 +136,19 @@ class Network:
                 remaining_epochs = (remaining_epochs - is_working[:, epoch]).clip(0)
         return is_voting
 
+    def compute_reachable_epochs(self, region, node):
+        """Returns a mask per replica, of the epochs in which it is not cut from `node`."""
+        names = self.list_replica_names(region)
+        is_reachable = np.array([self.make_mask() for _ in names])
+        for cut in self.controller_cuts.get(node, []):
+            is_reachable[np.isin(names, list_peers(cut)), get_fault_epochs(cut)] = False
+        return is_reachable
+
     def compute_quorum_epochs(self, region, node=None):
         """Returns when `region` has a quorum, without replicas that are cut from `node`."""
         names = self.list_replica_names(region)
         is_working = np.array([self.replica_epochs[name] for name in names])
-        for cut in self.controller_cuts.get(node, []):
-            is_working[np.isin(names, list_peers(cut)), get_fault_epochs(cut)] = False
+        is_working &= self.compute_reachable_epochs(region, node)
         has_gateway = np.any(is_working & [self.gateway_epochs[name] for name in names], axis=0)
         return has_gateway & has_quorum(is_working, is_working & self.get_voting_epochs(region))
 

@@ -438,12 +438,16 @@ def test_isolated_node_is_exempt_only_without_a_term(run, has_restarted):
     run.assert_counters("unserved_minimum", is_broken=not has_restarted, exemption="no_term")
 
 
-@pytest.mark.parametrize("user, is_broken", [(NEW_USER, False), (BEST_EFFORT_USER, True)])
-def test_request_at_an_isolated_node_is_exempt_only_without_a_token(run, user, is_broken):
+@pytest.mark.parametrize(
+    "user, exemption", [(NEW_USER, "no_valid_token"), (BEST_EFFORT_USER, "no_replica_path")]
+)
+def test_request_at_an_isolated_node_is_exempt_only_until_it_reconnects(run, user, exemption):
     run.keep_one_satellite()
     run.isolate_node(0, 3000)
     run.add_event(user, 4000, "request")
-    run.assert_counters("unanswered_request", is_broken=is_broken, exemption="no_valid_token")
+    run.assert_counters(is_broken=False, exemption=exemption)
+    run.faults[-1]["end_ms"] = 6000
+    run.assert_counters("unanswered_request")
 
 
 @pytest.fixture

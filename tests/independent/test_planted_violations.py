@@ -346,6 +346,14 @@ def test_repeated_request_without_an_answer(run):
     run.assert_counters("unanswered_request")
 
 
+def test_repeated_request_needs_a_path_to_one_replica(run, excess):
+    peers = ";".join(f"controller:0.{rank}" for rank in range(5 - excess))
+    for node in "satellite:0", "satellite:1", "satellite:2", f"cell:{CELL}":
+        run.add_fault(node, 2000, None, "cut", peers)
+    run.add_event(BEST_EFFORT_USER, 3000, "request")
+    run.assert_counters("unanswered_request", is_broken=excess, exemption="no_replica_path")
+
+
 @pytest.mark.parametrize(
     "column, limit, access_node", [("first_unit", 9990, 0), ("beam", 15, 0), ("beam", 0, CELL)]
 )

@@ -38,9 +38,13 @@ ControllerPaths find_controller_paths(const Network& network, const RunHistory& 
         find_isolated_times(connectivity, network.get_region(region), quorum, node);
     Isolation& isolation = paths.isolations.emplace_back();
     if (times.is_empty()) continue;
+    TimeSet replica_times;
+    for (const ControllerId replica : network.get_region(region).replicas)
+      replica_times |= connectivity.get_relay_times(node, to_address(replica));
     isolation = {
         get_overlapped_epochs(times),
-        get_overlapped_epochs(times - find_term_times(history, connectivity, region, node))};
+        get_overlapped_epochs(times - find_term_times(history, connectivity, region, node)),
+        get_overlapped_epochs(times - replica_times)};
   }
   return paths;
 }

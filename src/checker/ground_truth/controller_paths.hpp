@@ -11,6 +11,8 @@ struct Isolation {
   EpochSet epochs;
   /// Those of `epochs` in which the node's incarnation has accepted no term of the region.
   EpochSet epochs_without_term;
+  /// Those of `epochs` in which it has no path to any replica of the region.
+  EpochSet epochs_without_replica;
 };
 
 /// The paths between access nodes and the controllers of one region.

@@ -121,6 +121,7 @@ Isolation UserChannel::get_isolation(AccessNodeId node) const {
           context_.controller_paths[to_index(region)].isolations[to_index(node)];
       total.epochs |= isolation.epochs & responsible;
       total.epochs_without_term |= isolation.epochs_without_term & responsible;
+      total.epochs_without_replica |= isolation.epochs_without_replica & responsible;
     }
   }
   return total;

@@ -29,9 +29,22 @@ void visit_overdue_spans(const UserTimeline& user, const TimeSet& times, Violati
   }
 }
 
+/// A token makes an access node grant units, but only a replica can answer a request.
+bool has_replica_path_until_timeout(const UserTimeline& user, TimeSpan pending) {
+  if (!user.context.has_isolations()) return true;
+  const EpochSet unreachable = user.channel.find_unusable_epochs(
+      get_overlapped_epochs(pending),
+      [&](AccessNodeId node) { return user.channel.get_isolation(node).epochs_without_replica; });
+  return std::ranges::any_of(TimeSet(pending) - to_times(unreachable), [&](TimeSpan span) {
+    return span.get_length() > user.context.scale_deadline(answer_timeout);
+  });
+}
+
 void check_answers(const UserTimeline& user, ViolationLog& log) {
   for (const Exchange& exchange : user.admission.exchanges) {
     visit_overdue_spans(user, exchange.pending, log, [&](TimeSpan pending) {
+      if (!has_replica_path_until_timeout(user, pending))
+        return log.add_exemption(Exemption::no_replica_path);
       log.add_violation(
           ViolationKind::unanswered_request,
           {pending.start, user.id, std::nullopt,

@@ -47,10 +47,11 @@ enum class Exemption : std::uint8_t {
   cpu_late_map,
   unrecorded_users,
   release_after_map,
+  no_replica_path,
 };
 
 /// Indexed by `Exemption`.
-inline constexpr std::array<std::string_view, 12> exemption_names = {"no_quorum",
+inline constexpr std::array<std::string_view, 13> exemption_names = {"no_quorum",
                                                                      "no_term",
                                                                      "no_valid_token",
                                                                      "idle_short_interruption",
@@ -61,7 +62,8 @@ inline constexpr std::array<std::string_view, 12> exemption_names = {"no_quorum"
                                                                      "unobserved_preemption",
                                                                      "cpu_late_map",
                                                                      "unrecorded_users",
-                                                                     "release_after_map"};
+                                                                     "release_after_map",
+                                                                     "no_replica_path"};
 
 struct Violation {
   Time time{};
