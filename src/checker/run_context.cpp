@@ -36,15 +36,17 @@ RunContext::RunContext(const Scenario& scenario, const Network& network, const W
     operating_epochs.push_back(get_contained_epochs(operating_times.back()));
   }
   for (const Region& region : network.regions) {
-    const QuorumHistory quorum = replay_quorum(network, history.summary, connectivity, region);
+    const auto id = to_id<RegionId>(controller_paths.size());
+    const std::set<Time> term_starts = find_term_starts(history, id);
+    const QuorumHistory quorum =
+        replay_quorum(network, history.summary, connectivity, region, term_starts);
     no_quorum_times.push_back(quorum.excused_times -
-                              find_slow_quorum_times(network, history, region));
+                              find_slow_quorum_times(network, history, region, term_starts));
     if (region.parent) {
       const Time split_time = get_epoch_start(std::min(region.first_epoch, epochs.end + 1));
       no_quorum_times.back() = no_quorum_times.back() - TimeSpan{Time(0), split_time};
     }
-    controller_paths.push_back(find_controller_paths(
-        network, history, connectivity, to_id<RegionId>(controller_paths.size()), quorum));
+    controller_paths.push_back(find_controller_paths(network, history, connectivity, id, quorum));
   }
   for (std::size_t index = 0; index < network.regions.size(); ++index) {
     split_end_epochs.push_back(find_split_end(*this, to_id<RegionId>(index)));

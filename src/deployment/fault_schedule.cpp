@@ -370,7 +370,8 @@ void FaultSchedule::add_record(const Fault& fault, NodeAddress node) {
                       .peers = fault.recorded_peers,
                       .cuts_inbound = fault.spec.direction != CutDirection::out,
                       .cuts_outbound = fault.spec.direction != CutDirection::in,
-                      .sync_duration = fault.spec.sync_duration});
+                      .sync_duration = fault.spec.sync_duration,
+                      .empties_disk = fault.spec.disk == RestartDisk::empty});
   if (node.role == Role::controller) {
     records_.back().region = network.controllers[node.index].region;
   }

@@ -45,6 +45,7 @@ json encode_fault(const FaultRecord& fault) {
                  {"cuts_inbound", fault.cuts_inbound}, {"cuts_outbound", fault.cuts_outbound}};
   if (fault.end != infinite_time) object["end_us"] = fault.end.count();
   if (fault.sync_duration > 0us) object["sync_us"] = fault.sync_duration.count();
+  if (fault.empties_disk) object["empties_disk"] = true;
   if (fault.node) object["node"] = *fault.node;
   if (fault.region) object["region"] = *fault.region;
   return object;
@@ -62,7 +63,8 @@ FaultRecord decode_fault(const json& object) {
                     .peers = object.at("peers"),
                     .cuts_inbound = object.at("cuts_inbound"),
                     .cuts_outbound = object.at("cuts_outbound"),
-                    .sync_duration = decode_duration(object.value("sync_us", json(0)))};
+                    .sync_duration = decode_duration(object.value("sync_us", json(0))),
+                    .empties_disk = object.value("empties_disk", false)};
   if (object.contains("node")) fault.node = object.at("node").get<NodeAddress>();
   if (object.contains("region"))
     fault.region = RegionId{decode_integer<std::uint16_t>(object.at("region"))};

@@ -25,6 +25,7 @@ struct FaultRecord {
   bool cuts_inbound = true;         ///< `cut` only: drops messages from `peers` to `node`.
   bool cuts_outbound = true;        ///< `cut` only: drops messages from `node` to `peers`.
   Duration sync_duration{};         ///< `slow_disk` only.
+  bool empties_disk = false;        ///< `kill` only.
 
   bool operator==(const FaultRecord&) const = default;
 };

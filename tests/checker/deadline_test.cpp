@@ -311,6 +311,21 @@ TEST_F(DeadlineTest, ComparisonOfAllLogsNeedsEveryPairOfReplicasConnected) {
             R"([{"region": 0, "start_ms": 6000, "end_ms": 15000}])"_json);
 }
 
+TEST_F(DeadlineTest, MajorityOfLostLogsLeavesNoQuorumUntilTheNextTerm) {
+  admit_user(0, 0);
+  add_link(0, cell_a, 1s);
+  add_plan(500ms, 1);
+  add_grant(0, cell_a, {60, 120}).origin = GrantOrigin::restore;
+  add_fault("kill", Role::controller, 0, 5s, 5100ms).empties_disk = true;
+  FaultRecord& second_kill = add_fault("kill", Role::controller, 1, 5s, 5100ms);
+  EXPECT_EQ(count_violations(), (Counts{{"unadopted_claim", 1}}));
+  second_kill.empties_disk = true;
+  EXPECT_EQ(count_violations(), Counts{});
+  add_plan(9s, 2);
+  EXPECT_EQ(get_report()["no_quorum"], R"([{"region": 0, "start_ms": 5000, "end_ms": 9000}])"_json);
+  EXPECT_EQ(count_violations()["unadopted_claim"], 1);
+}
+
 TEST_F(DeadlineTest, AnswerIsOwedWhileAnyAccessNodeReachesAnyReplicaWithAQuorum) {
   add_event(0, 1s, request);
   add_plan(-1s, 1);
@@ -320,6 +335,28 @@ TEST_F(DeadlineTest, AnswerIsOwedWhileAnyAccessNodeReachesAnyReplicaWithAQuorum)
   EXPECT_EQ(count_violations(), Counts{});
   EXPECT_EQ(count_exemptions(), (Counts{{"no_valid_token", 1}}));
   last_cut.peers.pop_back();
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+}
+
+TEST_F(DeadlineTest, RepeatedRequestIsOwedAnAnswerWhileAnyAccessNodeReachesAnyReplica) {
+  admit_user(0, 0);
+  add_link(0, cell_a, 1s);
+  add_plan(500ms, 1);
+  add_event(0, 6s, request);
+  isolate_node(cell_b, 5s);
+  isolate_node(cell_c, 5s);
+  FaultRecord& cut = isolate_node(cell_a, 5s);
+  EXPECT_EQ(count_violations(), Counts{});
+  EXPECT_EQ(count_exemptions(), (Counts{{"no_replica_path", 1}}));
+  cut.end = summary.end - 5s;
+  EXPECT_EQ(count_violations(), Counts{});
+  cut.end -= epoch_duration;
+  EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
+
+  // A replica without a quorum still answers from its ledger.
+  cut.end = infinite_time;
+  std::erase(cut.peers, NodeAddress{Role::controller, 0});
+  add_fault("cut", Role::controller, 0, 5s).peers = {{Role::controller, 1}, {Role::controller, 2}};
   EXPECT_EQ(count_violations(), (Counts{{"unanswered_request", 1}}));
 }
 

@@ -1,6 +1,6 @@
 #include "checker/ground_truth/quorum.hpp"
 
-#include <set>
+#include <map>
 
 #include "history/history_reader.hpp"
 
@@ -16,8 +16,10 @@ struct Replica {
   TimeSet gateway_times;
   std::vector<TimeSet> peer_times;  ///< By rank: when both can replicate to each other.
   std::set<Time> restarts;
-  std::set<Time> voting_times;  ///< Of its `VotingRecord`s.
+  std::set<Time> empty_restarts;  ///< Those of `restarts` with an empty disk.
+  std::set<Time> voting_times;    ///< Of its `VotingRecord`s.
   bool votes = true;
+  bool has_lost_log = false;
   std::optional<Time> catch_up_start;
   std::size_t slot = 0;
   Membership membership = Membership::member;
@@ -48,6 +50,10 @@ std::vector<Replica> make_replicas(const Network& network, const RunSummary& sum
     }
     for (const TimeSpan dead : connectivity.get_fault_times(replica.address, "kill")) {
       replica.restarts.insert(dead.end);
+      for (const FaultRecord* fault : connectivity.get_faults(replica.address)) {
+        if (fault->empties_disk && dead.start <= fault->start && fault->start <= dead.end)
+          replica.empty_restarts.insert(dead.end);
+      }
     }
     for (const VotingRecord& record : summary.voting_replicas) {
       if (record.replica == replica.address) replica.voting_times.insert(record.time);
@@ -61,6 +67,7 @@ bool can_lead(const Replica& candidate, std::span<const Replica> replicas, Time 
   bool is_fully_connected = true;
   std::set<std::size_t> slots;
   std::set<std::size_t> failed_slots;
+  std::set<std::size_t> lost_slots;
   for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
     const Replica& replica = replicas[rank];
     if (!replica.is_counted()) continue;
@@ -68,11 +75,13 @@ bool can_lead(const Replica& candidate, std::span<const Replica> replicas, Time 
       return !peer.is_counted() || peer.peer_times[rank].contains(time);
     });
     slots.insert(replica.slot);
+    if (replica.has_lost_log) lost_slots.insert(replica.slot);
     if (!replica.votes || !candidate.peer_times[rank].contains(time))
       failed_slots.insert(replica.slot);
   }
   return candidate.is_counted() && candidate.gateway_times.contains(time) &&
-         (is_fully_connected || (candidate.votes && 2 * failed_slots.size() < slots.size()));
+         ((is_fully_connected && 2 * lost_slots.size() <= slots.size()) ||
+          (candidate.votes && 2 * failed_slots.size() < slots.size()));
 }
 
 void complete_moves(std::span<Replica> replicas, Time time) {
@@ -90,13 +99,16 @@ void complete_moves(std::span<Replica> replicas, Time time) {
 }
 
 /// Applies the events at `time` and returns whether the group has a quorum from then on.
-bool advance_group(std::span<Replica> replicas, Time time) {
+bool advance_group(std::span<Replica> replicas, Time time, bool starts_term) {
   for (Replica& replica : replicas) {
     if (replica.catch_up_start && time - *replica.catch_up_start >= replica_catch_up_time) {
       replica.votes = true;
     }
     if (replica.restarts.contains(time)) replica.votes = false;
     if (replica.voting_times.contains(time)) replica.votes = true;
+    if (replica.empty_restarts.contains(time)) replica.has_lost_log = true;
+    // A new term shows that the lost logs prevent no election, as after `recover`.
+    if (replica.votes || starts_term) replica.has_lost_log = false;
   }
   complete_moves(replicas, time);
   std::vector<std::size_t> leader_ranks;
@@ -139,9 +151,27 @@ bool has_several_failures(const Network& network, const Connectivity& connectivi
 
 }  // namespace
 
+std::set<Time> find_term_starts(const RunHistory& history, RegionId region) {
+  if (std::ranges::none_of(history.summary.faults, &FaultRecord::empties_disk)) return {};
+  std::map<Term, Time> starts_by_term;
+  for (const RecordFile& file : history.files) {
+    if (file.node.role != Role::access_node) continue;
+    HistoryReader(file).visit_rows<PlanRecord>([&](const PlanRecord& plan) {
+      if (plan.region != region || plan.result != PlanResult::accepted) return;
+      Time& start = starts_by_term.try_emplace(plan.term, plan.time).first->second;
+      start = std::min(start, plan.time);
+    });
+  }
+  std::set<Time> starts;
+  for (const auto& [term, start] : starts_by_term) starts.insert(start);
+  return starts;
+}
+
 QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
-                            const Connectivity& connectivity, const Region& region) {
+                            const Connectivity& connectivity, const Region& region,
+                            const std::set<Time>& term_starts) {
   std::set<Time> event_times = {summary.end};
+  for (const Time time : term_starts) event_times.insert({time, time + replica_catch_up_time});
   for (const FaultRecord& fault : summary.faults) {
     for (const Time time : {fault.start, std::min(fault.end, summary.end) + fault.sync_duration}) {
       if (time < summary.end) event_times.insert({time, time + replica_catch_up_time});
@@ -157,7 +187,7 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
   QuorumHistory quorum{.eligible_times = std::vector<TimeSet>(replicas.size())};
   for (Time time{}; time < summary.end;) {
     const Time next_time = *event_times.upper_bound(time);
-    if (!advance_group(replicas, time) &&
+    if (!advance_group(replicas, time, term_starts.contains(time)) &&
         has_several_failures(network, connectivity, replicas, time)) {
       quorum.excused_times.add_span({time, next_time});
     }
@@ -172,7 +202,7 @@ QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
 }
 
 TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,
-                               const Region& region) {
+                               const Region& region, const std::set<Time>& term_starts) {
   RunSummary summary = history.summary;
   const auto is_slow_disk = [](const FaultRecord& fault) { return fault.action == "slow_disk"; };
   if (std::erase_if(summary.faults, is_slow_disk) == 0) return {};
@@ -188,7 +218,8 @@ TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history
     });
   }
   return leading_times -
-         replay_quorum(network, summary, Connectivity(network, summary), region).excused_times;
+         replay_quorum(network, summary, Connectivity(network, summary), region, term_starts)
+             .excused_times;
 }
 
 TimeSet find_isolated_times(const Connectivity& connectivity, const Region& region,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "checker/containers/interval_set.hpp"
 #include "checker/ground_truth/connectivity.hpp"
 #include "history/run_history.hpp"
@@ -17,11 +19,17 @@ struct QuorumHistory {
   std::vector<TimeSet> eligible_times;
 };
 
+/// Returns when an access node first accepted each term of `region`. Reads no file, and returns
+/// nothing, unless a fault emptied a disk.
+std::set<Time> find_term_starts(const RunHistory& history, RegionId region);
+
 /// A region has a quorum while a replica reaches a gateway and either a majority of voting replicas
-/// or all replicas. No time is excused in which the failures are those of one node or, in a network
-/// with three or more zones, of one zone.
+/// or all replicas, unless a majority has lost its logs since the last of `term_starts`. No time is
+/// excused in which the failures are those of one node or, in a network with three or more zones,
+/// of one zone.
 QuorumHistory replay_quorum(const Network& network, const RunSummary& summary,
-                            const Connectivity& connectivity, const Region& region);
+                            const Connectivity& connectivity, const Region& region,
+                            const std::set<Time>& term_starts);
 
 /// Returns when `region` has a quorum, but `access_node` has no path to any replica that has one.
 TimeSet find_isolated_times(const Connectivity& connectivity, const Region& region,
@@ -30,6 +38,6 @@ TimeSet find_isolated_times(const Connectivity& connectivity, const Region& regi
 /// Returns when a leader plans for `region` and lacks a quorum at most because of slow disks. Those
 /// delay an election, but no plan.
 TimeSet find_slow_quorum_times(const Network& network, const RunHistory& history,
-                               const Region& region);
+                               const Region& region, const std::set<Time>& term_starts);
 
 }  // namespace skylease::checker
