@@ -11,6 +11,7 @@ def test_region_that_needs_recovery_has_no_quorum(program, tmp_path):
         cluster.run_command("fault", "kill", "controller:*", "disk=empty", "duration_s=0")
         wait_until(lambda: "disks to be restored" in (cluster.get_region()["waiting_for"] or ""))
         cluster.wait_until_time(cluster.get_status()["time_s"] + 4)
+        cluster.run_command("down")
         (report,) = cluster.read_window_reports()
         durations_ms = [period["end_ms"] - period["start_ms"] for period in report["no_quorum"]]
         assert sum(durations_ms) >= 3000, report["no_quorum"]
