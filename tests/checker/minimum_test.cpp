@@ -1,6 +1,4 @@
 // Plants displaced, starved and intermittently served minimums, and the cases that excuse them.
-#include <gtest/gtest-spi.h>
-
 #include "checker/planted_history.hpp"
 
 namespace skylease::checker {
@@ -381,13 +379,12 @@ TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
   EXPECT_EQ(count_violations()["overcommit"], 1);
 }
 
-// A known issue, and an expected failure.
 TEST_F(DisplacementTest, FadeExcusesNoOvercommitByARecentArrival) {
   revoke_grant();
   add_waiting_successor(9s);
   add_fade(0s, 30s, {.rain_loss_db = 1});
   grants[1].start_epoch = 120;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_violations()["overcommit"], 1), "overcommit");
+  EXPECT_EQ(count_violations()["overcommit"], 1);
 }
 
 /// User 1, a train of a higher rank, preempts user 0. It starts to use cell A in epoch 103.

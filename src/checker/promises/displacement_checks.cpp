@@ -262,10 +262,6 @@ class DisplacementCheck {
   }
 
   void check_overcommit(const Displacement& displacement, ViolationLog& log) {
-    if (displacement.is_in_fade && displacement.epochs.get_length() * epoch_duration <=
-                                       context_.scale_deadline(restore_timeout)) {
-      return;
-    }
     for (const LostBeam& lost : displacement.lost_beams) {
       if (lost.is_immaterial) continue;
       const std::optional<NeededUnits> successor = find_later_arrival(displacement, lost);
@@ -393,7 +389,12 @@ class DisplacementCheck {
         units_per_beam) {
       return std::nullopt;
     }
+    const bool is_short_in_fade =
+        displacement.is_in_fade && displacement.epochs.get_length() * epoch_duration <=
+                                       context_.scale_deadline(restore_timeout);
     for (const NeededUnits* row : first_grants) {
+      // A fade also leaves users waiting that arrived, and were served, long before.
+      if (is_short_in_fade && row->arrival_epoch < epoch - restore_timeout_epochs) continue;
       // If earlier arrivals alone left no room meanwhile, the later one displaced nobody.
       const int earlier_count = *std::max_element(
           earlier_counts.begin(), earlier_counts.begin() + (row->epochs.start - epochs.start) + 1);

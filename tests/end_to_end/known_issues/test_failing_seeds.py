@@ -6,7 +6,8 @@ import pytest
 from expected_failure import mark_known_issue
 from search_replay import assert_search_passes
 
-SEEDS = [("clocks", 469), ("single", 5300056), ("single", 5500053), ("single", 5500063),
+SEEDS = [("clocks", 469), ("single", 5300056), ("single", 5500004),
+         ("single", 5500053), ("single", 5500063),
          *(("several", seed) for seed in (5182, 5238, 5298, 4100429, 4100631, 5500007))]
 
 
