@@ -184,11 +184,31 @@ class Allocator {
                candidate.free_floor_units;
   }
 
+  /// Returns the nearest cell if it can take the minimum instead of `backup`, and else `backup`.
+  const Candidate& prefer_nearest_cell(const Candidate& backup) const {
+    const auto nearest = std::ranges::find(candidates_, CellRole::nearest, &Candidate::cell_role);
+    if (nearest == candidates_.end() || nearest->score == 0 || !nearest->is_durable() ||
+        !can_place_minimum(*nearest)) {
+      return backup;
+    }
+    const auto has_margin = [&](const Candidate& cell) {
+      return choose_minimum_cqi(cell) == cell.margin_cqi;
+    };
+    // Both cells serve during a handover. `dwell_epochs` limits the returns to a cell that
+    // fails repeatedly.
+    const bool may_move = !backup.is_serving() || nearest->is_serving() ||
+                          user_.blocks_backup_cell ||
+                          epoch_ - user_.last_move_epoch >= tunables_.dwell_epochs;
+    return may_move && (has_margin(*nearest) || !has_margin(backup)) ? *nearest : backup;
+  }
+
   bool place_minimum() {
     const Candidate* best = find_best([&](const Candidate& candidate) {
       return can_place_minimum(candidate) ? candidate.score : 0;
     });
     if (!best) return false;
+    if (best->cell_role == CellRole::backup) best = &prefer_nearest_cell(*best);
+    result_.uses_backup_cell = best->cell_role == CellRole::backup;
     const Cqi cqi = choose_minimum_cqi(*best);
     add_traffic_link(*best, cqi, get_units(user_.terms.min_rate_bps, cqi),
                      get_units(user_.get_offered_rate_bps(), cqi));

@@ -39,6 +39,8 @@ struct Allocation {
   bool robust = true;
   /// False if idle units do not carry the whole demand and the protection copy.
   bool uncontended = true;
+  /// The minimum is on a cell with `CellRole::backup`.
+  bool uses_backup_cell = false;
   LeaseValidity validity;
 };
 

@@ -69,6 +69,7 @@ class CandidateFinder::Search {
   void add_node(AccessNodeId node, const PlannedLink* link);
   void add_pass(const TilePass& pass, const PlannedLink* link);
   void add_cell(AccessNodeId node, const PlannedLink* link);
+  CellRole get_cell_role(AccessNodeId node, const Vec3& position) const;
   /// Adds the load to `*end_`, whose geometry and link are set, and keeps it if it is usable.
   void complete_candidate();
 
@@ -213,11 +214,26 @@ void CandidateFinder::Search::add_cell(AccessNodeId node, const PlannedLink* lin
   const bool may_be_outside = distance_km > cell.radius_km - fixed_position_error_km;
   *end_ = {.node = node,
            .avoided = may_be_outside && (user_.moving || user_.underserved),
+           .cell_role = get_cell_role(node, position),
            .snr_db = static_cast<float>(snr_db) - user_.cell_loss_db,
            .valid_epochs = epochs,
            .visible_epochs = epochs,
            .link = link};
   complete_candidate();
+}
+
+CellRole CandidateFinder::Search::get_cell_role(AccessNodeId node, const Vec3& position) const {
+  const std::span<const TilePass> passes = tile_.get_passes();  // Sorted by satellite.
+  const bool has_two_satellites = !passes.empty() && passes.front().node != passes.back().node;
+  if (!user_.has_minimum() || user_.moving || has_two_satellites) return CellRole::none;
+  const auto get_order = [&](AccessNodeId id) {
+    return std::pair(get_length(finder_.network_.get_cell(id).position - position), id);
+  };
+  const auto is_nearer = [&, order = get_order(node)](AccessNodeId id) {
+    const GroundCell& cell = finder_.network_.get_cell(id);
+    return get_order(id) < order && cell.lifetime.contains(epoch_) && cell.covers_point(position);
+  };
+  return std::ranges::any_of(tile_.get_cells(), is_nearer) ? CellRole::backup : CellRole::nearest;
 }
 
 [[gnu::always_inline]] inline void CandidateFinder::Search::complete_candidate() {

@@ -20,6 +20,10 @@ constexpr bool is_plannable(Epoch start_epoch, Epoch end_epoch, Epoch epoch) {
   return start_epoch <= epoch + 1 && end_epoch > epoch + 2;
 }
 
+/// With under two satellites in view, the forecast charges a minimum to its nearest cell, and keeps
+/// room on another only for a failure. Satellites and the cells of all other users have no role.
+enum class CellRole : std::uint8_t { none, nearest, backup };
+
 struct Candidate {
   AccessNodeId node{};
   BeamIndex beam = 0;
@@ -27,6 +31,7 @@ struct Candidate {
   Cqi margin_cqi = 0;  ///< The modulation that survives a fade of `fade_margin_db`.
   bool responsive = false;
   bool avoided = false;
+  CellRole cell_role = CellRole::none;
   float snr_db = 0;
   /// The units that the user would get here without a cap: the inverse of the beam's price.
   float share_units = 0;

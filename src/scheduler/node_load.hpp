@@ -99,6 +99,8 @@ class NodeLoad {
   bool draining = false;
   /// The access node has applied every plan up to this pass.
   PassNumber confirmed_pass = 0;
+  /// Before this epoch, a lack of room on this cell queues no further users.
+  Epoch next_shortage_review_epoch = std::numeric_limits<Epoch>::min();
 
  private:
   void queue_change(UserId user, const auto& before, const auto& after) {

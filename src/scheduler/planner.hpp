@@ -134,6 +134,8 @@ class Planner {
   void queue_urgent_user(UserIndex index);
   void promote_unlinked_users();
   void queue_users_of_avoided_satellites();
+  /// Queues the users whose backup floors are on a cell among `candidates`, which had no room.
+  void queue_backup_cell_users(std::span<const Candidate> candidates);
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;
@@ -145,7 +147,7 @@ class Planner {
 
   /// Returns the number of epochs until the user's next review, or 0 to leave it as scheduled.
   int plan_user(UserIndex index);
-  int plan_with_allocator(UserState& user);
+  int plan_with_allocator(UserIndex index);
   /// Returns nothing, and changes no lease, if the user needs the general allocator.
   std::optional<int> plan_jointly(UserState& user);
   bool is_dwell_over(const UserState& user) const;
@@ -192,6 +194,8 @@ class Planner {
   std::vector<UserIndex> free_indexes_;
   /// Reserving users that wait for no periodic pass. Those of a burst do, which saves datagrams.
   std::vector<UserIndex> prompt_reservations_;
+  /// The users whose last allocation had `uses_backup_cell`.
+  std::set<UserIndex> backup_cell_users_;
   std::map<UserId, std::pair<AccessNodeId, BeamIndex>> preferred_beams_;
   TokenBucket prompt_reservation_tokens_{tunables_.load_limits.prompt_reservations};
   ReviewSchedule reviews_;

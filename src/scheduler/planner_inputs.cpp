@@ -99,6 +99,7 @@ void Planner::remove_user(UserId id) {
   leave_tile(user);
   user = {};
   preferred_beams_.erase(id);
+  backup_cell_users_.erase(*found);
   reviews_.cancel_review(*found);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
@@ -404,6 +405,20 @@ void Planner::queue_user(UserIndex index, Priority priority) {
 
 void Planner::queue_urgent_user(UserIndex index) {
   queue_user(index, users_[index].has_minimum() ? Priority::lost_minimum : Priority::lost_link);
+}
+
+void Planner::queue_backup_cell_users(std::span<const Candidate> candidates) {
+  for (const Candidate& candidate : candidates) {
+    Epoch& next_epoch = get_node(candidate.node).next_shortage_review_epoch;
+    if (network_.is_satellite(candidate.node) || epoch_ < next_epoch) continue;
+    next_epoch = epoch_ + min_review_epochs;
+    for (const UserIndex index : backup_cell_users_) {
+      const PlannedLink* link = find_link(users_[index].links, candidate.node);
+      if (!link || !link->carries_minimum()) continue;
+      users_[index].blocks_backup_cell = true;
+      queue_user(index, Priority::handover);
+    }
+  }
 }
 
 void Planner::avoid_node(UserState& user, AccessNodeId node) const {

@@ -109,13 +109,14 @@ int Planner::plan_user(UserIndex index) {
   const bool may_move =
       (joint_allocator_.accepts_user(user) && !user.inherited) || is_dwell_over(user);
   if (!fast_path_.try_plan_user(user, may_move, epoch_, result_.pass)) {
-    return plan_with_allocator(user);
+    return plan_with_allocator(index);
   }
   user.inherited = false;
   return choose_review_delay(user, fast_path_.get_validity());
 }
 
-int Planner::plan_with_allocator(UserState& user) {
+int Planner::plan_with_allocator(UserIndex index) {
+  UserState& user = users_[index];
   user.first_set_epoch = static_cast<std::uint32_t>(epoch_);
   for (PlannedLink& link : user.links) link.unconfirmed = !get_node(link.node).is_confirmed(link);
 
@@ -157,7 +158,13 @@ int Planner::plan_with_allocator(UserState& user) {
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
     user.last_search_epoch = epoch_;
   }
-  user.underserved = false;
+  user.underserved = user.blocks_backup_cell = false;
+  if (allocation.uses_backup_cell) {
+    backup_cell_users_.insert(index);
+  } else {
+    backup_cell_users_.erase(index);
+  }
+  if (!allocation.minimum_met) queue_backup_cell_users(candidates);
   mark_unconfirmed_links(user, allocation.links);
   const bool in_handover = keep_links_until_confirmed(user, candidates, allocation.links);
   replace_links(user, allocation.links);
@@ -185,6 +192,7 @@ std::optional<int> Planner::plan_jointly(UserState& user) {
 }
 
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
+  if (allocation.uses_backup_cell && (user.blocks_backup_cell || is_dwell_over(user))) return true;
   if (user.get_offered_rate_bps() == 0 || (allocation.uncontended && policy_.follows_load))
     return false;
   return !is_served(user) || is_dwell_over(user);

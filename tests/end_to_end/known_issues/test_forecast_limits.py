@@ -34,6 +34,28 @@ count = 1200
 min_rate_kbps = 2000
 area = { lat_deg = -4, lon_deg = 30, radius_km = 20 }
 """
+SHARED_BACKUP_CELL = """
+shells = [{ satellites = 8, planes = 1, inclination_deg = 0 }]
+gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }]
+ground_cells = [
+  { name = "south", lat_deg = 59.85, lon_deg = 10 },
+  { name = "middle", lat_deg = 60, lon_deg = 10 },
+  { name = "north", lat_deg = 60.15, lon_deg = 10 },
+]
+faults = [
+  { at_s = 8, action = "kill", target = "cell:north", duration_s = 2 },
+  { at_s = 13, action = "kill", target = "controller:*" },
+  { at_s = 14, action = "kill", target = "cell:south" },
+]
+run = { duration_s = 45 }
+""" + "".join(f"""
+[[populations]]
+name = "{name}"
+count = 180
+min_rate_kbps = 2000
+arrival_s = [{arrival_s}, {arrival_s + 1}]
+area = {{ lat_deg = {lat_deg}, lon_deg = 10, radius_km = 0.01 }}
+""" for name, lat_deg, arrival_s in (("north", 60.08, 0), ("south", 59.92, 3)))
 
 
 def run_scenario(program, directory, command, text, *options):
@@ -72,3 +94,13 @@ def test_retirement_leaves_room_for_the_admitted_minimums(program, tmp_path):
         time.sleep(3)
         capacity = len(create_users(client, 120, 70, min_rate_bps=5_000_000))
         assert_promise(capacity >= 0.9 * len(users), f"{len(users)} admitted, {capacity} fit")
+
+
+@mark_known_issue("only a leader returns minimums from their backup cell")
+def test_cell_failure_without_leader_soon_after_a_cell_restart(program, tmp_path):
+    report = run_scenario(program, tmp_path, "simulate", SHARED_BACKUP_CELL,
+                          "--output", tmp_path / "out")
+    assert report["admissions"]["admitted_minimums"] == 360
+    lost_epochs = report["min_rate_user_epochs"]["lost"]
+    # Each of the two cell failures may interrupt 180 minimums for 20 epochs.
+    assert_promise(lost_epochs <= 2 * 180 * 20, report["min_rate_user_epochs"])
