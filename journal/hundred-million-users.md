@@ -24,3 +24,4 @@ samples would bound the first; that was not built.
 
 Measured alone, with one shell of 42,000 satellites, a tile's view takes 5 to 6 ms, and the constructor of a planner with 129 tiles 1.07 s. The election timeout is 290 ms.
 The leader's thread also computes views in the sweep of each epoch and for each new tile, so bounding the constructor would not suffice. `add_avoidance_periods` runs on the forecast's thread.
+The bug is open. Its expected failure is `test_region_among_42000_satellites_admits_its_users` in `known_issues/test_full_size_issues.py`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -54,3 +55,12 @@ def test_mass_move_with_splits_keeps_promises(program, tmp_path):
             cwd=REPOSITORY, env={**os.environ, "PYTHONPATH": "clients/python"}, check=True)
         violations = sum_report_counters(cluster, "violations")
         assert_promise(not violations, violations)
+
+
+@mark_known_issue("with 42,000 satellites, planning around interference outlasts a leader's term")
+def test_region_among_42000_satellites_admits_its_users(program, tmp_path):
+    output = subprocess.check_output(
+        [sys.executable, REPOSITORY / "benchmarks/measure_region.py", "rural",
+         "--build", program.parent, "--output", tmp_path / "out"], text=True)
+    admitted_count = int(re.search(r"^admitted_users (\d+)$", output, re.MULTILINE)[1])
+    assert_promise(admitted_count >= 190_000, output)  # 95% of the region's users.
