@@ -115,8 +115,10 @@ TEST_F(CommitTimeoutTest, RepeatedReleaseEndsTheLeasesBeforeItCommits) {
   send_requests({make_release(0, 2)});
   run_for(250ms);
   send_requests({make_release(0, 2)});
-  host->enqueue_floor_release(UserId{0});
+  const NodeAddress nearest_cell = to_address(network.get_cell_id(1));
+  host->enqueue_floor_release(UserId{0}, nearest_cell);
   run_for(1s);
+  EXPECT_EQ(get_metric(nearest_cell, "leases"), 0);
   EXPECT_EQ(get_metric(to_address(network.get_cell_id(0)), "leases"), 0);
   EXPECT_EQ(count_occupied_units(), 0);
   EXPECT_TRUE(host->take_answers().empty());

@@ -39,14 +39,14 @@ void ScriptedHost::enqueue_batch(RegionId region, wire::UplinkBatch batch,
   if (overdue_request) {
     append_row(*message.mutable_uplink()->mutable_overdue_requests(), *overdue_request);
   }
-  payloads_.push_back(message.SerializeAsString());
+  payloads_.emplace_back(envelope_.destination, message.SerializeAsString());
 }
 
-void ScriptedHost::enqueue_floor_release(UserId user) {
+void ScriptedHost::enqueue_floor_release(UserId user, std::optional<NodeAddress> cell) {
   wire::Message message;
   message.mutable_claim_request()->set_sent_us(context_.get_time().count());
   append_row(*message.mutable_claim_request()->mutable_claims(), Claim{.user = user});
-  payloads_.push_back(message.SerializeAsString());
+  payloads_.emplace_back(cell.value_or(envelope_.destination), message.SerializeAsString());
 }
 
 void ScriptedHost::handle_message(const Envelope& /*envelope*/, std::string_view payload) {
@@ -58,7 +58,8 @@ void ScriptedHost::handle_message(const Envelope& /*envelope*/, std::string_view
 
 void ScriptedHost::handle_timer() {
   for (int count = 0; count < datagrams_per_interval && !payloads_.empty(); ++count) {
-    context_.send_message(envelope_, payloads_.front());
+    const auto& [destination, payload] = payloads_.front();
+    context_.send_message({envelope_.source, destination}, payload);
     payloads_.pop_front();
   }
   next_timer_ = context_.get_time() + send_interval;

@@ -19,7 +19,8 @@ class ScriptedHost final : public Node {
 
   void enqueue_batch(RegionId region, wire::UplinkBatch batch, std::uint32_t claimed_host = 0,
                      std::optional<OverdueRequest> overdue_request = {});
-  void enqueue_floor_release(UserId user);
+  /// Sends the release to `cell` if it is set, and else to the access node of the uplinks.
+  void enqueue_floor_release(UserId user, std::optional<NodeAddress> cell = {});
   std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
 
   void handle_message(const Envelope& envelope, std::string_view payload) override;
@@ -29,7 +30,7 @@ class ScriptedHost final : public Node {
  private:
   NodeContext& context_;
   Envelope envelope_;
-  std::deque<std::string> payloads_;
+  std::deque<std::pair<NodeAddress, std::string>> payloads_;  ///< With their destinations.
   std::vector<Answer> answers_;
   std::uint64_t last_batch_id_ = 0;
   Time next_timer_{};
