@@ -106,6 +106,7 @@ TEST_F(CommitTimeoutTest, UserThatReleasesBeforeItsAdmissionCommitsGetsNoUnits) 
   ASSERT_EQ(get_metric(find_leader(), "ledger_entries"), 1);
   EXPECT_EQ(get_metric(find_leader(), "served_users"), 0);
   EXPECT_EQ(get_metric(to_address(network.get_cell_id(0)), "leases"), 0);
+  EXPECT_EQ(get_metric(to_address(network.get_cell_id(1)), "leases"), 0);
   EXPECT_EQ(request_answer(make_release(0, 2)).kind, AnswerKind::released);
 }
 
