@@ -119,10 +119,13 @@ void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
   }
   const bool is_admitted =
       entry.kind == AnswerKind::admitted || entry.kind == AnswerKind::redirected;
-  // The stored admission has a token, and leads to the same entry.
+  // The stored admission has a token, and leads to the same entry. A restart has raised its
+  // sequence number, so only that of the token shows whether other terms of `entry` are newer.
   const terminal::Terminal& state = terminals_.get_terminal(entry.user);
   if (is_admitted && state.is_admitted() && state.admission.region == region &&
-      state.admission.sequence > entry.sequence) {
+      state.admission.sequence > entry.sequence &&
+      (entry.kind == AnswerKind::redirected || state.admission.terms == entry.terms ||
+       state.admission.token.sequence >= entry.sequence)) {
     return;
   }
   wire::ExternalTerminal& terminal = settings_[entry.user];

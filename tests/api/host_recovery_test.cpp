@@ -122,6 +122,22 @@ TEST_F(OlderDiskTest, ARefusedChangeIsNotRepeated) {
   EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 100'000);
 }
 
+TEST_F(OlderDiskTest, AnUncoveredTerminalGetsTheTermsOfItsLedger) {
+  for (const std::uint32_t initial_rate_bps : {0, 100'000}) {
+    const std::uint32_t user = create_terminal(west, {make_request(initial_rate_bps)});
+    run_for(2s);
+    const auto backup = back_up_nodes({customer_host});
+    change_terminal(user, {make_request(256'000)});
+    run_for(2s);
+    change_terminal(user, {make_move(uncovered)});
+    run_for(1s);
+    restore_host(backup, 100ms);
+    run_for(4s);
+    EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 256'000);
+    EXPECT_FALSE(get_terminal(user).is_changing());
+  }
+}
+
 TEST_F(OlderDiskTest, AnUnverifiedMinimumIsServed) {
   const std::uint32_t user = admit_terminal(west);
   restore_host(back_up_nodes({customer_host}), 4s);
