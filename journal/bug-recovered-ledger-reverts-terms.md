@@ -11,7 +11,9 @@ the bug again by recovering only the serving region.
 
 **Cost.** An older directory now undoes a change of terms that was confirmed without a copy, even if a ledger has it.
 
-**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused. If the region of its copy is silent when a recovered ledger answers,
-a restarted host cannot tell which terms are newer, and adopts the ledger's. It requests its stored terms again once that region has verified them, where it used to lose them.
+**What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused.
 
-**Tests.** `RevertedTermsTest` and `CopyOutageTest.TermsThatALedgerLostReturnOnceTheyAreVerified`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.
+**While the region of the copy is silent**, a restarted host used to adopt the ledger's older terms. It reads the ledger's entry before it sends a request, and now
+keeps its own terms if that entry precedes its token. A refusal raises no revision until the terminal is verified, because the next copy would overwrite a newer one.
+
+**Tests.** `RevertedTermsTest`, `CopyOutageTest.TermsThatALedgerLostStayInForce` and `ARefusalOfAnOutdatedChangeOverridesNoCopy`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.

@@ -51,6 +51,10 @@ void PositionVerifier::handle_answer(const wire::LedgerAnswer& answer,
     state.next_scan_time = Time::min();
     const auto entry = std::ranges::find(entries, user, &Answer::user);
     const AnswerKind kind = entry == entries.end() ? AnswerKind::unknown : entry->kind;
+    // The ledger has lost an acknowledged request, so its terms are not the newer ones.
+    if (kind == AnswerKind::admitted &&
+        entry->sequence < terminals_.get_terminal(user).admission.token.sequence)
+      terminals_.confirm_terms(user);
     if (kind == AnswerKind::redirected && followed_redirects_.emplace(user, region).second) {
       regions_[entry->region].tiles[user] = tile;
     } else if (kind != AnswerKind::admitted ||

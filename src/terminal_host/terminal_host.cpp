@@ -36,7 +36,10 @@ struct TerminalHost::Components {
     terminals.set_review_observer([this](const terminal::Terminal& terminal) {
       lister.detect_changes(terminal.user);
       external_terminals.handle_review(terminal);
-      if (external_terminals.try_record_refused_change(terminal) && reconciler)
+      // A new revision of unverified settings would overwrite a newer copy.
+      if (terminal.admission.change_refusal != AdmissionReason::none &&
+          !awaits_recovery(terminal.user) &&
+          external_terminals.try_record_refused_change(terminal) && reconciler)
         reconciler->get_writer().queue_copy(terminal.user);
       if (reconciler && !terminal.is_active())
         reconciler->get_writer().queue_release(terminal, this->context.get_time());

@@ -57,7 +57,7 @@ TEST_F(RecoveryClusterTest, ARefusedChangeKeepsItsReason) {
   }
 }
 
-TEST_F(CopyOutageTest, TermsThatALedgerLostReturnOnceTheyAreVerified) {
+TEST_F(CopyOutageTest, TermsThatALedgerLostStayInForce) {
   const RegionId region{1};
   const std::uint32_t user = admit_terminal(get_region(west) == region ? west : east);
   const auto backup = back_up_nodes(list_replicas(region));
@@ -70,11 +70,33 @@ TEST_F(CopyOutageTest, TermsThatALedgerLostReturnOnceTheyAreVerified) {
   for (const auto& [replica, disk] : backup) raise_replica_term(get_node(replica), 1000);
   restore_host({}, 1ms);
   relays_queries = true;
-  run_for(8s);
+  for (int step = 0; step < 80; ++step) {
+    run_for(100ms);
+    EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);
+  }
+  EXPECT_EQ(find_entry(region, user)->terms.min_rate_bps, 300'000);
   command_replicas(RegionId{0}, Operation::restart);
   run_for(8s);
   EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);
   EXPECT_EQ(find_entry(region, user)->terms.min_rate_bps, 300'000);
+}
+
+TEST_F(CopyOutageTest, ARefusalOfAnOutdatedChangeOverridesNoCopy) {
+  const std::uint32_t user = admit_terminal(get_region(west) == RegionId{1} ? west : east);
+  change_terminal(user, {make_request(3'000'000'000)});
+  const auto backup = back_up_nodes({customer_host});
+  wire::HostQuery naming;
+  naming.set_set_name("ferry");
+  change_terminal(user, {naming});
+  wait_for_copies({user});
+  command_replicas(RegionId{0}, Operation::kill);
+  run_for(2s);
+  restore_host(backup, 1ms);
+  run_for(8s);
+  command_replicas(RegionId{0}, Operation::restart);
+  run_for(8s);
+  EXPECT_EQ(get_terminal(user).name(), "ferry");
+  EXPECT_EQ(get_terminal(user).change_refusal(), to_index(AdmissionReason::no_capacity));
 }
 
 /// The parameter states whether the host's disk is lost, instead of replaced by an older one.
