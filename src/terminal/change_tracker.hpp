@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/hash_tables.hpp"
 #include "terminal/terminal.hpp"
 
 namespace skylease::terminal {
@@ -28,6 +29,10 @@ class ChangeTracker {
   void enable_write_ahead(UserId user) {
     required_batches_.try_emplace(user);
     mark_request_changed(user);
+  }
+  void disable_write_ahead(UserId user) {
+    required_batches_.erase(user);
+    shrink_if_sparse(required_batches_);
   }
   bool has_write_ahead(UserId user) const { return required_batches_.contains(user); }
   /// As `mark_changed`, for a change that write-ahead covers.

@@ -74,7 +74,7 @@ void RecoveryQueue::start_recoveries() {
   for (std::int64_t count = 0; count < terminal_count && deferral_count_ > 0; ++count) {
     if (deferrals_[cursor_] != Deferral::none) {
       if (count >= due_count && !early_recoveries_.take_tokens(clock_.get_time(), 1)) break;
-      try_recovery(terminals_.get_terminals()[cursor_]);
+      try_recovery(terminals_.get_terminal(terminals_.get_users().get_user(cursor_)));
     }
     if (++cursor_ == deferrals_.size()) cursor_ = 0;
   }

@@ -97,6 +97,17 @@ void TerminalGroup::extend_users(UserId last_user) {
   recoveries_.extend_users(user_count);
 }
 
+bool TerminalGroup::is_quiescent(UserId user) {
+  const Terminal& terminal = terminals_.get_terminal(user);
+  const AdmissionState& admission = terminal.admission;
+  return !terminal.is_active() && !admission.is_bound && !admission.has_queued_request &&
+         terminal.links.empty() && terminal.report.queue_mask == 0 &&
+         terminal.service.phase == ServiceStatus::Phase::idle &&
+         clock_.get_time() >=
+             admission.last_transmission + request_repeat_interval + epoch_duration &&
+         claims_.update_state(terminal).claims.empty();
+}
+
 void TerminalGroup::read_clock() {
   const Duration lateness = clock_.update_time(next_tick_);
   if (lateness > Duration::zero()) {

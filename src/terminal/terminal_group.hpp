@@ -38,7 +38,19 @@ class TerminalGroup : public Node {
 
   /// Adds inactive terminals up to `last_user`. A customer host calls this before it names a user.
   void extend_users(UserId last_user);
-  std::span<const Terminal> get_terminals() const { return terminals_.get_terminals(); }
+  std::uint32_t get_user_count() const { return terminals_.get_users().user_count; }
+  /// Omits the added users that were never used, or are freed.
+  auto get_terminals() const { return terminals_.get_terminals(); }
+  /// Whether `user` is inactive or released, and has no link, claim or transmission in progress.
+  bool is_quiescent(UserId user);
+  /// Frees the state of the quiescent `user`, which `extend_users` added. It is then inactive.
+  void free_terminal(UserId user) {
+    terminals_.free_terminal(user);
+    changes_.disable_write_ahead(user);
+  }
+  /// Returns the added users whose state was allocated since the last call. A late message or timer
+  /// allocates that of a freed user again.
+  std::vector<UserId> take_allocated_users() { return terminals_.take_allocated_users(); }
   /// `observer` is called after each review or suspension, and must not change the group.
   void set_review_observer(std::function<void(const Terminal&)> observer) {
     review_observer_ = std::move(observer);

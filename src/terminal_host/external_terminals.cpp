@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/errors.hpp"
+#include "terminal/persistence.hpp"
 #include "terminal_host/wire_terms.hpp"
 #include "topology/tiles.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 
 /// An overloaded host still accepts 40 changes per second.
 constexpr int overloaded_change_token_count = 50;
+/// Bounds the time for which `free_deleted_terminals` blocks the host.
+constexpr std::size_t max_free_attempts_per_call = 2048;
 
 LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
@@ -60,6 +63,57 @@ void ExternalTerminals::add_terminal(const wire::ExternalTerminal& terminal) {
   terminals_.get_change_tracker().enable_write_ahead(user);
   record_terminal(added);
   if (!added.is_deleted() && !added.name().empty()) set_name(added, added.name());
+  if (added.is_deleted()) deleted_users_.push_back(user);
+}
+
+void ExternalTerminals::free_deleted_terminals() {
+  for (const UserId user : terminals_.take_allocated_users()) {
+    if (tombstones_.contains_user(user)) deleted_users_.push_back(user);
+  }
+  for (std::size_t count = std::min(deleted_users_.size(), max_free_attempts_per_call); count > 0;
+       --count) {
+    const UserId user = deleted_users_.front();
+    deleted_users_.pop_front();
+    // The tables of a pool have a fixed size.
+    if (world_.is_customer(user) && find_settings(user)->is_deleted() && !try_free_terminal(user))
+      deleted_users_.push_back(user);
+  }
+}
+
+bool ExternalTerminals::try_free_terminal(UserId user) {
+  const terminal::ChangeTracker& changes = terminals_.get_change_tracker();
+  if (!changes.is_saved(changes.get_last_batch(user)) || !terminals_.is_quiescent(user))
+    return false;
+  if (const auto settings = settings_.extract(user)) {
+    wire::StoredAdmission admission;
+    terminal::encode_admission(terminals_.get_terminal(user), admission);
+    tombstones_.add_tombstone(settings.mapped(), admission);
+    radio_.remove_vehicle(user);
+    world_.get_external_users().remove_records(user);
+  }
+  terminals_.free_terminal(user);
+  return true;
+}
+
+void ExternalTerminals::reload_terminal(UserId user) {
+  if (!tombstones_.contains_user(user)) return;
+  const wire::TerminalLogRecord rows = tombstones_.decode_rows(user);
+  tombstones_.remove_tombstone(user);
+  terminals_.restore_admission(rows.admissions(0));
+  add_terminal(rows.external_terminals(0));
+}
+
+std::vector<std::pair<std::uint32_t, std::int64_t>> ExternalTerminals::list_revisions(
+    std::uint32_t first_user, std::uint32_t end_user) const {
+  std::vector<std::pair<std::uint32_t, std::int64_t>> revisions;
+  for (const wire::ExternalTerminal& settings : list_settings(first_user, end_user))
+    revisions.emplace_back(settings.user(), settings.revision());
+  for (std::uint32_t user = first_user; user < std::min(end_user, tombstones_.get_end_user());
+       ++user) {
+    if (tombstones_.contains_user(to_id<UserId>(user)))
+      revisions.emplace_back(user, tombstones_.get_revision(to_id<UserId>(user)));
+  }
+  return revisions;
 }
 
 void ExternalTerminals::release_name(const wire::ExternalTerminal& terminal) {
@@ -95,7 +149,7 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
       get_population_users(world_.get_populations().at(creation.population_index()), users_);
   const UserId end_user = users.get_user(users.user_count);
   wire::ExternalTerminal terminal;
-  terminal.set_user(std::max(users.first_user, creation.min_user()));
+  terminal.set_user(std::max({users.first_user, creation.min_user(), tombstones_.get_end_user()}));
   if (const auto next = settings_.lower_bound(end_user); next != settings_.begin()) {
     terminal.set_user(std::max(terminal.user(), std::prev(next)->second.user() + 1));
   }
@@ -110,6 +164,7 @@ std::optional<UserId> ExternalTerminals::create_terminal(const wire::TerminalCre
 
 void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
                                       const LatLon& position) {
+  reload_terminal(entry.user);
   if (!settings_.contains(entry.user)) {
     wire::ExternalTerminal terminal;
     terminal.set_user(to_index(entry.user));
@@ -151,6 +206,7 @@ bool ExternalTerminals::recover_copies(std::vector<wire::ExternalTerminal> copie
   std::erase_if(copies, [this](const wire::ExternalTerminal& copy) { return !lacks_change(copy); });
   if (copies.empty()) return false;
   const auto user = to_id<UserId>(copies.front().user());
+  reload_terminal(user);
   const wire::ExternalTerminal* const current = find_settings(user);
   wire::ExternalTerminal terminal =
       current == nullptr ? copies.front() : decode_copy(make_copy(user)).value();
@@ -183,7 +239,7 @@ bool ExternalTerminals::recover_copies(std::vector<wire::ExternalTerminal> copie
 }
 
 wire::TerminalCopy ExternalTerminals::make_copy(UserId user) const {
-  wire::ExternalTerminal terminal = settings_.at(user);
+  wire::ExternalTerminal terminal = *find_settings(user);
   wire::TerminalCopy copy;
   copy.set_user(terminal.user());
   copy.set_revision(terminal.revision());
@@ -225,13 +281,13 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
                        command.user(),
                        world_.get_populations()[world_.get_population_index(user)].spec.name);
   }
-  if (!settings_.contains(user))
-    return fmt::format("no terminal was created for user {}", command.user());
-  wire::ExternalTerminal& terminal = settings_[user];
-  if (terminal.is_deleted()) {
+  const wire::ExternalTerminal* const current = find_settings(user);
+  if (current == nullptr) return fmt::format("no terminal was created for user {}", command.user());
+  if (current->is_deleted()) {
     if (command.has_delete_terminal()) return std::nullopt;
     return fmt::format("the terminal of user {} was deleted", command.user());
   }
+  wire::ExternalTerminal& terminal = settings_[user];
   if (command.has_set_name()) {
     set_name(terminal, command.set_name());
   } else if (command.has_set_fleet()) {
@@ -239,6 +295,7 @@ std::optional<std::string> ExternalTerminals::apply_command(const wire::HostQuer
   } else if (command.has_delete_terminal()) {
     release_name(terminal);
     terminal.set_is_deleted(true);
+    deleted_users_.push_back(user);
     terminals_.release_admission(user);
   } else if (command.has_set_position()) {
     move_terminal(terminal, command.set_position());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -12,6 +13,7 @@
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/host_queries.pb.h"
 #include "terminal_host/settings_merge.hpp"
+#include "terminal_host/tombstone_table.hpp"
 #include "terminal_host/world_radio.hpp"
 
 namespace skylease::terminal_host {
@@ -41,12 +43,18 @@ class ExternalTerminals {
                       const std::function<void()>& recover_admission);
   wire::TerminalCopy make_copy(UserId user) const;
   std::int64_t get_max_revision() const { return max_revision_; }
-  /// Returns the settings of the terminals in [first_user, end_user), deleted ones too.
+  /// Returns the settings of the terminals in [first_user, end_user) that are not freed.
   auto list_settings(std::uint32_t first_user, std::uint32_t end_user) const {
     return std::ranges::subrange(settings_.lower_bound(to_id<UserId>(first_user)),
                                  settings_.lower_bound(to_id<UserId>(end_user))) |
            std::views::values;
   }
+  /// Returns the users and revisions of all terminals in [first_user, end_user), in no order.
+  std::vector<std::pair<std::uint32_t, std::int64_t>> list_revisions(std::uint32_t first_user,
+                                                                     std::uint32_t end_user) const;
+  /// Replaces some deleted customers by tombstones. Call regularly, except during a recovery.
+  void free_deleted_terminals();
+  const TombstoneTable& get_tombstones() const { return tombstones_; }
   /// Returns nothing if this host has no unused identifier of the population.
   std::optional<UserId> create_terminal(const wire::TerminalCreation& creation);
   /// Returns false if `change` must be throttled, because it would start the clock of a promise
@@ -60,8 +68,11 @@ class ExternalTerminals {
   /// copy must then lose, so that no recovery repeats it.
   bool try_record_refused_change(const terminal::Terminal& state);
 
-  /// Returns null unless a terminal was created for `user`.
+  /// Returns null unless a terminal was created for `user`. The settings of a freed terminal are
+  /// valid until a call for another user.
   const wire::ExternalTerminal* find_settings(UserId user) const {
+    if (tombstones_.contains_user(user))
+      return &tombstones_.decode_rows(user).external_terminals(0);
     const auto found = settings_.find(user);
     return found == settings_.end() ? nullptr : &found->second;
   }
@@ -79,6 +90,9 @@ class ExternalTerminals {
   void record_opening_rows();
 
  private:
+  bool try_free_terminal(UserId user);
+  /// Reverts `try_free_terminal`, if `user` has a tombstone.
+  void reload_terminal(UserId user);
   void add_terminal(const wire::ExternalTerminal& terminal);
   void advance_revision(wire::ExternalTerminal& terminal,
                         std::optional<SettingsField> changed_field);
@@ -100,9 +114,12 @@ class ExternalTerminals {
   terminal::UserRange users_;
   terminal::TerminalGroup& terminals_;
   NodeContext& context_;
-  std::map<UserId, wire::ExternalTerminal> settings_;      ///< Deleted terminals too.
+  std::map<UserId, wire::ExternalTerminal>
+      settings_;  ///< Deleted terminals too, until they are freed.
   std::unordered_map<std::string, UserId> users_by_name_;  ///< Without deleted terminals.
   std::map<terminal::BatchNumber, std::unordered_set<std::string>> released_names_;
+  TombstoneTable tombstones_{users_};
+  std::deque<UserId> deleted_users_;  ///< Those that are still to be freed. It can have duplicates.
   std::int64_t max_revision_ = 0;
   TokenBucket change_tokens_{max_tile_move_burst, tile_move_interval};
 };

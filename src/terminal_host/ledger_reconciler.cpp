@@ -1,6 +1,7 @@
 #include "terminal_host/ledger_reconciler.hpp"
 
 #include "protocol/ledger_queries.hpp"
+#include "terminal/persistence.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -49,6 +50,7 @@ wire::LedgerExchange LedgerReconciler::exchange_queries(const wire::LedgerAnswer
   if (!scans.empty() || !rebuilt_users.empty() || !copy_waiters_.empty())
     exchange.set_has_backlog(true);
   exchange.set_recovered_region_count(recovery_.count_recovered_regions());
+  if (exchange.recovered_region_count() > 0) external_terminals_.free_deleted_terminals();
   if (recovery_.has_completed())
     exchange.set_settings_revision(external_terminals_.get_max_revision());
   if (now >= next_scan_time_) {
@@ -77,10 +79,10 @@ void LedgerReconciler::answer_copy_waiters(Time now) {
 
 void LedgerReconciler::add_scan(RegionId region, wire::LedgerScan scan,
                                 wire::LedgerExchange& exchange) const {
-  for (const wire::ExternalTerminal& settings :
-       external_terminals_.list_settings(scan.first_user(), scan.end_user())) {
-    if (get_copy_region(network_, settings.user()) == region)
-      scan.set_copy_digest(scan.copy_digest() + hash_copy(settings.user(), settings.revision()));
+  for (const auto& [user, revision] :
+       external_terminals_.list_revisions(scan.first_user(), scan.end_user())) {
+    if (get_copy_region(network_, user) == region)
+      scan.set_copy_digest(scan.copy_digest() + hash_copy(user, revision));
   }
   wire::LedgerQuery& query = *exchange.add_queries();
   query.set_region(to_index(region));
@@ -89,7 +91,7 @@ void LedgerReconciler::add_scan(RegionId region, wire::LedgerScan scan,
 
 void LedgerReconciler::add_periodic_scan(wire::LedgerExchange& exchange) {
   const auto region = to_id<RegionId>(scan_count_++ % network_.regions.size());
-  const auto terminal_count = static_cast<std::uint32_t>(terminals_.get_terminals().size());
+  const std::uint32_t terminal_count = terminals_.get_user_count();
   if (terminal_count == 0 || network_.get_region(region).first_epoch == Region::inactive) return;
   std::uint32_t& index = scan_indexes_[region];
   if (index >= terminal_count) index = 0;
@@ -119,7 +121,7 @@ void LedgerReconciler::handle_answer(const wire::LedgerAnswer& answer, Time now,
   wire::LedgerQuery repairs;
   repairs.set_region(answer.region());
   for (const Answer& entry : *entries) {
-    if (users_.get_index(entry.user) >= terminals_.get_terminals().size()) continue;
+    if (users_.get_index(entry.user) >= terminals_.get_user_count()) continue;
     writer_.handle_entry(to_id<RegionId>(answer.region()), entry);
     // Until then, the terminal can be older than the entry.
     if (answer.has_scan() && recovery_.count_recovered_regions() > 0)
@@ -130,13 +132,12 @@ void LedgerReconciler::handle_answer(const wire::LedgerAnswer& answer, Time now,
 }
 
 void LedgerReconciler::queue_missing_copies(const wire::LedgerAnswer& answer) {
-  for (const wire::ExternalTerminal& settings :
-       external_terminals_.list_settings(answer.scan().first_user(), answer.next_user())) {
-    const auto copy =
-        std::ranges::find(answer.copies(), settings.user(), &wire::TerminalCopy::user);
-    if (to_index(get_copy_region(network_, settings.user())) == answer.region() &&
-        (copy == answer.copies().end() || copy->revision() < settings.revision())) {
-      writer_.queue_copy(to_id<UserId>(settings.user()));
+  for (const auto& [user, revision] :
+       external_terminals_.list_revisions(answer.scan().first_user(), answer.next_user())) {
+    const auto copy = std::ranges::find(answer.copies(), user, &wire::TerminalCopy::user);
+    if (to_index(get_copy_region(network_, user)) == answer.region() &&
+        (copy == answer.copies().end() || copy->revision() < revision)) {
+      writer_.queue_copy(to_id<UserId>(user));
     }
   }
 }
@@ -144,7 +145,11 @@ void LedgerReconciler::queue_missing_copies(const wire::LedgerAnswer& answer) {
 void LedgerReconciler::reconcile_entry(const Answer& entry, Time now, wire::LedgerQuery& repairs) {
   const UserId user = entry.user;
   const auto region = to_id<RegionId>(repairs.region());
-  const terminal::AdmissionState& admission = terminals_.get_terminal(user).admission;
+  const TombstoneTable& tombstones = external_terminals_.get_tombstones();
+  const terminal::AdmissionState admission =
+      tombstones.contains_user(user)
+          ? terminal::decode_admission(tombstones.decode_rows(user).admissions(0), network_, users_)
+          : terminals_.get_terminal(user).admission;
   if (entry.kind != AnswerKind::admitted || now < admission.last_transmission + min_request_age ||
       terminals_.get_change_tracker().is_request_blocked(user)) {
     return;

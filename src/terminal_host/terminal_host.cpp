@@ -50,8 +50,7 @@ struct TerminalHost::Components {
   template <typename Visitor>
   void visit_users(const Population& population, Visitor visit) const {
     const terminal::UserRange range = terminal_host::get_population_users(
-        population,
-        {users.first_user, static_cast<std::uint32_t>(terminals.get_terminals().size())});
+        population, {users.first_user, terminals.get_user_count()});
     for (std::uint32_t index = 0; index < range.user_count; ++index) visit(range.get_user(index));
   }
 
@@ -191,8 +190,7 @@ wire::HostAnswer TerminalHost::answer_query(const wire::HostQuery& query) {
   if (query.has_exchange_ledger_queries())
     return exchange_ledger_queries(query.exchange_ledger_queries());
   if (query.has_list_problems()) {
-    *answer.mutable_problems() =
-        terminal_host::find_tile_problems(host.terminals.get_terminals(), host.radio);
+    *answer.mutable_problems() = terminal_host::find_tile_problems(host.terminals, host.radio);
   } else if (query.has_change_terminals()) {
     for (const wire::TerminalChange& change : query.change_terminals().changes())
       *answer.add_results() = apply_change(change);

@@ -23,7 +23,9 @@ void TerminalLister::mark_changed(UserId user, bool may_have_left_fleet) {
 
 void TerminalLister::detect_changes(UserId user) {
   const std::size_t index = users_.get_index(user);
-  if (index >= entries_.size() || entries_[index].change_number == 0) return;
+  if (index >= entries_.size() || entries_[index].change_number == 0 ||
+      external_terminals_.get_tombstones().contains_user(user))
+    return;
   Entry& entry = entries_[index];
   const SnapshotHashes previous = std::exchange(entry.hashes, watcher_.hash_snapshot(user));
   if (previous == entry.hashes) return;

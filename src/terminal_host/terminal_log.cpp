@@ -202,11 +202,12 @@ wire::TerminalLogRecord convert_version_1(const DiskImage& disk, terminal::UserR
 
 }  // namespace
 
-std::string encode_log_record(const wire::TerminalLogRecord& record) {
+std::string encode_log_record(const wire::TerminalLogRecord& record,
+                              std::string_view encoded_rows) {
   const std::string stamp = encode_stamp(record.revision());
   std::string payload = stamp;
   record.AppendToString(&payload);
-  payload += stamp;
+  payload.append(encoded_rows).append(stamp);
   std::string data;
   storage::append_record(data, payload);
   return data;

@@ -15,8 +15,9 @@ inline constexpr std::uint32_t log_format_version = 3;
 inline constexpr std::array log_file_names{"terminals.log", "terminals.log.backup"};
 inline constexpr std::array version_1_file_names{"admissions.bin", "external.bin"};
 
-/// Returns the bytes of `record` in a log.
-std::string encode_log_record(const wire::TerminalLogRecord& record);
+/// Returns the bytes of `record` in a log. `encoded_rows` are further rows of it.
+std::string encode_log_record(const wire::TerminalLogRecord& record,
+                              std::string_view encoded_rows = {});
 
 /// Returns the concatenated records from the newest snapshot on, each from either copy of the log.
 /// Without a copy, it converts the files of version 1, if there are any. Throws InputError if the

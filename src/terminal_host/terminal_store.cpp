@@ -92,16 +92,22 @@ void TerminalStore::write_record(const std::vector<UserId>& users, Operation ope
   record.set_user_count(users_.user_count);
   record.set_revision(revision_);
   if (is_appending_) record.set_previous_revision(previous_revision);
+  const TombstoneTable& tombstones = external_terminals_.get_tombstones();
+  std::string tombstone_rows;
   for (const UserId user : users) {
+    if (tombstones.contains_user(user)) {
+      tombstones.append_rows(user, tombstone_rows);
+      continue;
+    }
     terminal::encode_admission(terminals_.get_terminal(user), *record.add_admissions());
     if (const wire::ExternalTerminal* settings = external_terminals_.find_settings(user)) {
       *record.add_external_terminals() = *settings;
     }
   }
-  const std::string data = encode_log_record(record);
+  const std::string data = encode_log_record(record, tombstone_rows);
   append_budget_bytes_ =
       operation == Operation::replace
-          ? std::ssize(data) + append_budget_bytes_per_user * std::ssize(terminals_.get_terminals())
+          ? std::ssize(data) + append_budget_bytes_per_user * terminals_.get_user_count()
           : append_budget_bytes_ - std::ssize(data);
   has_failed_write_ = false;
   for (const char* file_name : log_file_names) {

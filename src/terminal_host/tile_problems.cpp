@@ -49,12 +49,12 @@ const char* find_problem_name(const terminal::Terminal& terminal) {
 
 }  // namespace
 
-wire::TileProblems find_tile_problems(std::span<const terminal::Terminal> terminals,
+wire::TileProblems find_tile_problems(const terminal::TerminalGroup& terminals,
                                       terminal::Radio& radio) {
   ProblemCounter counter;
   wire::TileProblem problem;
   problem.set_user_count(1);
-  for (const terminal::Terminal& terminal : terminals) {
+  for (const terminal::Terminal& terminal : terminals.get_terminals()) {
     const char* const name = find_problem_name(terminal);
     if (name == nullptr) continue;
     problem.set_problem(name);

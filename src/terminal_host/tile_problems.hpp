@@ -1,15 +1,13 @@
 // Where users lack service now, for the dashboard's list of the worst tiles.
 #pragma once
 
-#include <span>
-
-#include "terminal/terminal.hpp"
+#include "terminal/terminal_group.hpp"
 #include "terminal_host/host_queries.pb.h"
 
 namespace skylease::terminal_host {
 
 /// Groups the terminals that lack service by tile and cause, and returns the worst groups.
-wire::TileProblems find_tile_problems(std::span<const terminal::Terminal> terminals,
+wire::TileProblems find_tile_problems(const terminal::TerminalGroup& terminals,
                                       terminal::Radio& radio);
 
 /// Adds up the entries of the same tile and cause, and returns the `max_count` worst: those of

@@ -73,6 +73,11 @@ wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
   if (const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user)) {
     snapshot.set_name(settings->name());
     snapshot.set_fleet(settings->fleet());
+    if (external_terminals_.get_tombstones().contains_user(user)) {
+      *snapshot.mutable_terms() = settings->has_terms() ? settings->terms() : to_wire_terms({});
+      *snapshot.mutable_position() = settings->position();
+      return snapshot;
+    }
   }
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
   const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));

@@ -12,6 +12,19 @@
 namespace skylease::terminal_host {
 namespace {
 
+constexpr std::uint32_t placeholder_index = 0;
+
+/// Returns a vehicle that has no signal, and never expires.
+Vehicle make_placeholder_vehicle() {
+  const Vec3 position = get_tile_centre(TileId{});
+  Vehicle vehicle{.tile_centre = position,
+                  .fade = {.blocked = true},
+                  .position = position,
+                  .is_external = true};
+  vehicle.expire_at(std::numeric_limits<Epoch>::max());
+  return vehicle;
+}
+
 TileId predict_tile(const Vehicle& vehicle, Epoch epoch) {
   return epoch >= vehicle.tile_expiry_epoch ? vehicle.next_tile.value_or(vehicle.tile)
                                             : vehicle.tile;
@@ -29,7 +42,8 @@ WorldRadio::WorldRadio(const Network& network, const World& world, terminal::Use
       world_(world),
       first_user_(users.first_user),
       tracker_(network, world),
-      coverage_(network) {
+      coverage_(network),
+      vehicles_{make_placeholder_vehicle()} {
   antennas_.reserve(users.user_count);
   extend_users(users.first_user + users.user_count);
 }
@@ -47,10 +61,26 @@ void WorldRadio::extend_users(std::uint32_t end_user) {
 }
 
 void WorldRadio::schedule_move(UserId user, Epoch epoch, bool has_moved) {
+  if (std::uint32_t& index = antennas_[to_index(user) - first_user_].vehicle_index;
+      index == placeholder_index) {
+    index = vehicles_.size();
+    vehicles_.emplace_back();
+  }
   Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
   vehicle = tracker_.make_vehicle(user);
   vehicle.move_epoch = epoch;
   vehicle.has_moved = has_moved;
+}
+
+void WorldRadio::remove_vehicle(UserId user) {
+  const std::uint32_t index = get_antenna(user).vehicle_index;
+  if (index == placeholder_index) return;
+  // On a customer host, `Vehicle::user` is the only user of its vehicle.
+  vehicles_[index] = vehicles_.back();
+  antennas_[to_index(vehicles_[index].user) - first_user_].vehicle_index = index;
+  antennas_[to_index(user) - first_user_].vehicle_index = placeholder_index;
+  vehicles_.pop_back();
+  if (vehicles_.size() < vehicles_.capacity() / 4) vehicles_.shrink_to_fit();
 }
 
 void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch,

@@ -23,6 +23,8 @@ class WorldRadio : public terminal::Radio {
   /// Call when the world's position of an external `user` has changed from `epoch` on, which is
   /// the current or the next epoch. See `Vehicle::has_moved`.
   void schedule_move(UserId user, Epoch epoch, bool has_moved);
+  /// Frees the vehicle of the customer `user`, which has no signal until `schedule_move`.
+  void remove_vehicle(UserId user);
   /// Call after `schedule_move`, with the last two epochs in which `user` entered a tile or cell.
   /// `entry_epoch` can be the next. See `terminal::Observation` for `is_recovered`.
   void set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch, bool is_recovered);
@@ -77,7 +79,7 @@ class WorldRadio : public terminal::Radio {
   VehicleTracker tracker_;
   CoverageCache coverage_;
   std::vector<Antenna> antennas_;
-  std::vector<Vehicle> vehicles_;
+  std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;
   std::array<CachedSignal, 4096> signals_;  ///< A direct-mapped cache.
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/hash_tables.hpp"
+
 namespace skylease {
 namespace {
 
@@ -33,6 +35,11 @@ void ExternalUsers::add_record(const ExternalRecord& record) {
 void ExternalUsers::discard_records(UserId user, Epoch epoch) {
   std::vector<ExternalRecord>& records = records_.at(user);
   records.erase(records.begin(), find_applicable_record(records, epoch));
+}
+
+void ExternalUsers::remove_records(UserId user) {
+  records_.erase(user);
+  shrink_if_sparse(records_);
 }
 
 const ExternalRecord* ExternalUsers::find_record(UserId user, Epoch epoch) const {

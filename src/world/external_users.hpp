@@ -21,6 +21,7 @@ class ExternalUsers {
   void add_record(const ExternalRecord& record);
   /// Removes the records of `user` that do not apply to `epoch` or later.
   void discard_records(UserId user, Epoch epoch);
+  void remove_records(UserId user);
   /// Returns null if `user` has no record. A user's first record also applies before its epoch.
   const ExternalRecord* find_record(UserId user, Epoch epoch) const;
   const ExternalRecord* find_last_record(UserId user) const;
