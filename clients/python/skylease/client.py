@@ -183,17 +183,22 @@ class Client:
         """Returns once each earlier request has had an answer, or raises TimeoutError."""
         deadline_s = time.monotonic() + timeout_s
         for admission in "requesting", "changing":
-            user = 0
-            while states := self._read_page(
-                fleet=fleet, admission=admission, first_user=user, limit=1
-            )["terminals"]:
-                user = states[0]["user"]
-                if not parse_terminal_state(states[0]).awaits_answer:
-                    user += 1
-                    continue
-                if time.monotonic() > deadline_s:
-                    raise TimeoutError(f"user {user} has no answer after timeout_s = {timeout_s}")
-                time.sleep(POLL_INTERVAL_S)
+            first_user: int | None = 0
+            while first_user is not None:
+                users, first_user = self._list_unanswered_users(fleet, admission, first_user)
+                # Refused terminals keep repeating their requests, so `users` must only shrink.
+                while users:
+                    if time.monotonic() > deadline_s:
+                        raise TimeoutError(
+                            f"user {min(users)} has no answer after timeout_s = {timeout_s}"
+                        )
+                    time.sleep(POLL_INTERVAL_S)
+                    listed, next_user = self._list_unanswered_users(fleet, admission, min(users))
+                    users = {
+                        user
+                        for user in users
+                        if user in listed or (next_user is not None and user >= next_user)
+                    }
 
     def stream_events(
         self, fleet: str | None = None, *, links: bool = False, timeout_s: float | None = None
@@ -205,6 +210,14 @@ class Client:
         path = add_query("/v1/events", fleet=fleet, links=json.dumps(links))
         with closing(self.transport.stream_events(path, timeout_s)) as events:
             yield from map(parse_terminal_state, events)
+
+    def _list_unanswered_users(
+        self, fleet: str | None, admission: str, first_user: int
+    ) -> tuple[set[int], int | None]:
+        """Returns the users of one page that await an answer, and the first user of the next."""
+        page = self._read_page(fleet=fleet, admission=admission, first_user=first_user)
+        states = map(parse_terminal_state, page["terminals"])
+        return {state.user for state in states if state.awaits_answer}, page["next_user"]
 
     def _read_page(self, **parameters: str | int | None) -> Json:
         return self.transport.send_request("GET", add_query("/v1/terminals", **parameters))
