@@ -10,6 +10,6 @@
 Before, 20 were too, and 40 not within 4 s.
 
 **What remains.** A request leaves only once its sequence number is on disk, and a refusal counts only for the last terms. A client whose new terms always arrive
-within one disk sync of each other, or within one round trip if they are refused, gets its answer when it pauses.
+within one disk sync of each other, or within one round trip if they are refused, gets its answer when it pauses. `known_issues/test_unsent_requests.py` shows that.
 
 **Test.** `MovedRequestTest.MovesWithNewTermsDoNotStarveARequest`, at 20, 40 and 100 updates per second.
