@@ -14,6 +14,6 @@ the bug again by recovering only the serving region.
 **What remains.** A higher minimum is decided again, so it gets a later rank, which `check` reports, and can be refused.
 
 **While the region of the copy is silent**, a restarted host used to adopt the ledger's older terms. It reads the ledger's entry before it sends a request, and now
-keeps its own terms if that entry precedes its token. A refusal raises no revision until the terminal is verified, because the next copy would overwrite a newer one.
+keeps its own terms if that entry precedes its token.
 
-**Tests.** `RevertedTermsTest`, `CopyOutageTest.TermsThatALedgerLostStayInForce` and `ARefusalOfAnOutdatedChangeOverridesNoCopy`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.
+**Tests.** `RevertedTermsTest` and `CopyOutageTest.TermsThatALedgerLostStayInForce`. The token tests acknowledged one sequence number with two priorities, and now request the priority that they expect.
