@@ -1,6 +1,7 @@
 #include "terminal_host/external_terminals.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include "core/errors.hpp"
 #include "terminal/persistence.hpp"
@@ -14,6 +15,8 @@ namespace {
 constexpr int overloaded_change_token_count = 50;
 /// Bounds the time for which `free_deleted_terminals` blocks the host.
 constexpr std::size_t max_free_attempts_per_call = 2048;
+/// The heap is trimmed once this many terminals are freed, and four for each that remains.
+constexpr std::size_t min_trim_terminal_count = 1024;
 
 LatLon to_lat_lon(const wire::TerminalPosition& position) {
   return {position.lat_deg(), position.lon_deg()};
@@ -78,6 +81,9 @@ void ExternalTerminals::free_deleted_terminals() {
     if (world_.is_customer(user) && find_settings(user)->is_deleted() && !try_free_terminal(user))
       deleted_users_.push_back(user);
   }
+  if (freed_count_ < std::max(min_trim_terminal_count, 4 * settings_.size())) return;
+  freed_count_ = 0;
+  ::malloc_trim(0);
 }
 
 bool ExternalTerminals::try_free_terminal(UserId user) {
@@ -88,6 +94,7 @@ bool ExternalTerminals::try_free_terminal(UserId user) {
     wire::StoredAdmission admission;
     terminal::encode_admission(terminals_.get_terminal(user), admission);
     tombstones_.add_tombstone(settings.mapped(), admission);
+    ++freed_count_;
     radio_.remove_vehicle(user);
     world_.get_external_users().remove_records(user);
   }

@@ -120,6 +120,7 @@ class ExternalTerminals {
   std::map<terminal::BatchNumber, std::unordered_set<std::string>> released_names_;
   TombstoneTable tombstones_{users_};
   std::deque<UserId> deleted_users_;  ///< Those that are still to be freed. It can have duplicates.
+  std::size_t freed_count_ = 0;       ///< Since the last trim of the heap.
   std::int64_t max_revision_ = 0;
   TokenBucket change_tokens_{max_tile_move_burst, tile_move_interval};
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 #include <optional>
 #include <string>
 
@@ -38,9 +38,14 @@ class TombstoneTable {
     std::uint32_t byte_count = 0;
   };
 
+  /// Small blocks would fill the gaps between live terminals, and keep their pages resident.
+  template <typename Element>
+  using Deque = boost::container::deque<
+      Element, void, boost::container::deque_options_t<boost::container::block_bytes<128 * 1024>>>;
+
   terminal::UserRange users_;
-  std::deque<Entry> entries_;  ///< By the index of a user.
-  std::deque<char> bytes_;
+  Deque<Entry> entries_;  ///< By the index of a user.
+  Deque<char> bytes_;
   mutable std::optional<std::uint32_t> decoded_offset_;
   mutable wire::TerminalLogRecord decoded_rows_;
 };

@@ -219,6 +219,11 @@ void run_node_process(const NodeProcessOptions& options) {
     dynamic_cast<TerminalHost&>(*node).start_reconciliation();
   // Returns the memory that parsing used, which would otherwise stay resident in every process.
   ::malloc_trim(0);
+  // By default, glibc raises this threshold to the size of a log snapshot and keeps its buffers.
+  if (address.role == Role::terminal_host && address.index >= network.get_first_customer_host()) {
+    ::mallopt(M_MMAP_THRESHOLD, 1 << 20);
+    ::mallopt(M_TRIM_THRESHOLD, 4 << 20);
+  }
   const std::jthread heap_reserver = reserve_heap(reserve_bytes);
   spdlog::info("{} started at {:.3f} s, first_start={}", get_node_name(network, address),
                to_seconds(clock.get_time()), options.first_start);

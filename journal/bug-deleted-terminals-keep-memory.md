@@ -1,0 +1,20 @@
+# Deleted terminals were never freed
+
+**Found by** an independent model tester. After 200,000 creations and deletions, the hosts had grown by 250 MiB, and visited every deleted terminal at each rotation of the history.
+
+**Cause.** A deletion only set a flag. The missing invariant is that only a terminal with work left has a protocol and radio state.
+
+**Fix.** A customer's state is allocated on its first use. Once a deleted customer is saved and has no admission, link or claim, the host replaces its state by a *tombstone*: its encoded
+log rows. Snapshots, copies, listings and the reconciliation read the tombstone, and a recovery reloads the terminal from it. A late message finds an inactive terminal without a signal.
+
+| Step | Growth |
+|---|---|
+| Tombstones | 76 MiB |
+| A fixed `M_MMAP_THRESHOLD`, so that the buffers of snapshots are returned | 47 MiB |
+| A trim of the heap after many deletions | FINAL MiB |
+
+**Cost.** One more indirection for each access to a customer's terminal. Generated users and pools stay contiguous, and are not freed.
+
+**What remains.** A tombstone and the dense tables take about 160 bytes, so about 160 MB once a host has used all its identifiers. A restart loads every deleted terminal in full, until it has read all regions.
+
+**Tests.** `DeletedTerminalTest`.
