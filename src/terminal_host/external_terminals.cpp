@@ -179,26 +179,27 @@ void ExternalTerminals::recover_entry(RegionId region, const Answer& entry,
     terminal.mutable_position()->set_lon_deg(position.lon_deg);
     add_terminal(terminal);
   }
-  const bool is_admitted =
-      entry.kind == AnswerKind::admitted || entry.kind == AnswerKind::redirected;
+  const bool is_admitted = entry.kind == AnswerKind::admitted;
+  // The destination has not decided a redirected request, and can still admit it.
+  const bool is_bound = is_admitted || entry.kind == AnswerKind::redirected;
   // The stored admission has a token, and leads to the same entry. A restart has raised its
-  // sequence number, so only that of the token shows whether other terms of `entry` are newer.
+  // sequence number, so only that of the token shows whether `entry` is newer.
   const terminal::Terminal& state = terminals_.get_terminal(entry.user);
-  if (is_admitted && state.is_admitted() && state.admission.region == region &&
-      state.admission.sequence > entry.sequence &&
-      (entry.kind == AnswerKind::redirected || state.admission.terms == entry.terms ||
-       state.admission.token.sequence >= entry.sequence)) {
+  if (is_bound && state.is_admitted() && state.admission.sequence > entry.sequence &&
+      (state.admission.token.sequence >= entry.sequence ||
+       (is_admitted && state.admission.region == region && state.admission.terms == entry.terms))) {
     return;
   }
   wire::ExternalTerminal& terminal = settings_[entry.user];
   if (!terminal.has_terms()) *terminal.mutable_terms() = to_wire_terms(entry.terms);
   record_terminal(terminal);
-  terminals_.recover_admission(
-      entry.user, {.terms = entry.terms,
-                   .sequence = entry.sequence,
-                   .region = region,
-                   .phase = is_admitted ? terminal::Phase::admitted : terminal::Phase::released,
-                   .is_bound = is_admitted});
+  terminals_.recover_admission(entry.user, {.terms = entry.terms,
+                                            .sequence = entry.sequence,
+                                            .region = region,
+                                            .phase = is_admitted ? terminal::Phase::admitted
+                                                     : is_bound  ? terminal::Phase::requesting
+                                                                 : terminal::Phase::released,
+                                            .is_bound = is_bound});
   if (terminal.is_deleted()) terminals_.release_admission(entry.user);
   apply_demand(terminal);
 }
@@ -209,6 +210,7 @@ bool ExternalTerminals::lacks_change(const wire::ExternalTerminal& copy) const {
 }
 
 bool ExternalTerminals::recover_copies(std::vector<wire::ExternalTerminal> copies,
+                                       const std::optional<Answer>& entry,
                                        const std::function<void()>& recover_admission) {
   std::erase_if(copies, [this](const wire::ExternalTerminal& copy) { return !lacks_change(copy); });
   if (copies.empty()) return false;
@@ -223,6 +225,8 @@ bool ExternalTerminals::recover_copies(std::vector<wire::ExternalTerminal> copie
   if (current != nullptr && find_user(current->name()) == user) set_name(settings_[user], "");
   const bool requests = terminal.requests_admission();
   terminal.clear_requests_admission();
+  const bool repeats_release = entry && entry->sequence < terminal.release_sequence();
+  terminal.clear_release_sequence();
   const std::uint32_t change_refusal = terminal.change_refusal();
   terminal.clear_change_refusal();
   terminal.set_has_recovered_position(true);
@@ -234,12 +238,11 @@ bool ExternalTerminals::recover_copies(std::vector<wire::ExternalTerminal> copie
   // This raises the sequence number above those of the lost terminal.
   if (current == nullptr) terminals_.recover_admission(user, {});
   recover_admission();
+  if (!requests || repeats_release) terminals_.release_admission(user);
   if (requests) {
     request_admission(terminal);
     if (change_refusal > 0)
       terminals_.restore_change_refusal(user, to_id<AdmissionReason>(change_refusal));
-  } else {
-    terminals_.release_admission(user);
   }
   apply_demand(terminal);
   return true;
@@ -253,8 +256,9 @@ wire::TerminalCopy ExternalTerminals::make_copy(UserId user) const {
   terminal.clear_user();
   terminal.clear_revision();
   terminal.clear_has_recovered_position();
+  const terminal::AdmissionState& admission = terminals_.get_terminal(user).admission;
+  if (admission.has_queued_request) terminal.set_release_sequence(admission.sequence);
   if (terminal.has_refused_change()) {
-    const terminal::AdmissionState& admission = terminals_.get_terminal(user).admission;
     *terminal.mutable_terms() = to_wire_terms(admission.get_requested_terms());
     terminal.set_change_refusal(to_index(admission.change_refusal));
   }

@@ -38,8 +38,9 @@ class ExternalTerminals {
   /// Whether the decoded `copy` has a change that this host lacks.
   bool lacks_change(const wire::ExternalTerminal& copy) const;
   /// Creates or changes a terminal from its decoded `copies`. Returns false if it lacks none of
-  /// their changes. `recover_admission` is called before a request or release.
+  /// their changes. `recover_admission` applies `entry`, and is called before a request or release.
   bool recover_copies(std::vector<wire::ExternalTerminal> copies,
+                      const std::optional<Answer>& entry,
                       const std::function<void()>& recover_admission);
   wire::TerminalCopy make_copy(UserId user) const;
   std::int64_t get_max_revision() const { return max_revision_; }

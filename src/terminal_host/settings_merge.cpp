@@ -42,6 +42,7 @@ void copy_field(const wire::ExternalTerminal& source, wire::ExternalTerminal& ta
     case admission:
       if (source.has_terms()) *target.mutable_terms() = source.terms();
       target.set_change_refusal(source.change_refusal());
+      target.set_release_sequence(source.release_sequence());
       return target.set_requests_admission(source.requests_admission());
     case demand:
       return target.set_demand_bps(source.demand_bps());

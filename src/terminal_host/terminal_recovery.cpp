@@ -18,6 +18,13 @@ constexpr Duration fallback_region_timeout = 1500ms;
 constexpr std::uint32_t max_entry_scan_gap = 24;
 constexpr std::size_t max_rebuilds_per_exchange = 256;
 
+/// Orders the entries of one user in different regions. A redirect has the sequence number of the
+/// decision that follows it.
+auto get_entry_order(const Answer& entry) {
+  return std::tuple(entry.sequence, entry.kind != AnswerKind::redirected,
+                    entry.kind == AnswerKind::admitted);
+}
+
 }  // namespace
 
 TerminalRecovery::TerminalRecovery(const Network& network, terminal::TerminalGroup& terminals,
@@ -105,7 +112,8 @@ bool TerminalRecovery::handle_answer(const wire::LedgerAnswer& answer,
   for (const wire::TerminalCopy& copy : answer.copies()) handle_copy(copy);
   for (int index = 0; index < std::ssize(entries); ++index) {
     Finding& finding = findings_[entries[index].user];
-    if (finding.entry && finding.entry->sequence >= entries[index].sequence) continue;
+    if (finding.entry && get_entry_order(*finding.entry) >= get_entry_order(entries[index]))
+      continue;
     finding.entry = entries[index];
     finding.region = region;
     finding.position = {answer.lat_deg(index), answer.lon_deg(index)};
@@ -238,7 +246,8 @@ std::vector<UserId> TerminalRecovery::rebuild_terminals() {
       if (finding.entry)
         external_terminals_.recover_entry(finding.region, *finding.entry, finding.position);
     };
-    const bool is_rebuilt = external_terminals_.recover_copies(finding.copies, recover_admission);
+    const bool is_rebuilt =
+        external_terminals_.recover_copies(finding.copies, finding.entry, recover_admission);
     if (is_rebuilt) stored_terms_.erase(node.key());
     verify_terminal(node.key());
     if (!is_rebuilt) {

@@ -54,8 +54,7 @@ class TerminalRecovery {
 
   struct Finding {
     std::vector<wire::ExternalTerminal> copies;  ///< Those with a change that the host lacks.
-    /// The entry with the highest sequence number. Of equal ones, each leads to the region that
-    /// holds the user.
+    /// The entry with the highest sequence number. Of equal ones, a decision precedes a redirect.
     std::optional<Answer> entry;
     RegionId region{};
     LatLon position;

@@ -19,6 +19,11 @@ class OlderDiskTest : public RecoveryClusterTest {
                              &wire::StoredAdmission::user)
         ->move_epoch();
   }
+
+  void command_all_replicas(RegionId region, Operation operation) {
+    for (const NodeAddress replica : list_replicas(region))
+      cluster.execute_command({operation, replica});
+  }
 };
 
 TEST_F(OlderDiskTest, OnlyChangesOfOutdatedTerminalsWaitForAnotherRegion) {
@@ -136,6 +141,49 @@ TEST_F(OlderDiskTest, AnUncoveredTerminalGetsTheTermsOfItsLedger) {
     EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 256'000);
     EXPECT_FALSE(get_terminal(user).is_changing());
   }
+}
+
+TEST_F(OlderDiskTest, ARedirectedRequestIsNoAdmission) {
+  for (const auto& [origin, destination] : {std::pair(west, east), std::pair(east, west)}) {
+    const std::uint32_t user = create_terminal(origin);
+    const auto backup = back_up_nodes({customer_host});
+    command_all_replicas(get_region(origin), Operation::kill);
+    run_for(2s);
+    change_terminal(user, {make_request(3'000'000'000)});
+    run_for(500ms);
+    change_terminal(user, {make_move(destination)});
+    run_for(500ms);
+    command_all_replicas(get_region(origin), Operation::restart);
+    for (int step = 0; step < 500 && find_entry(get_region(destination), user) == nullptr; ++step)
+      run_for(20ms);
+    ASSERT_NE(find_entry(get_region(origin), user), nullptr);
+    ASSERT_EQ(find_entry(get_region(origin), user)->state, controller::LedgerState::transferred);
+    wait_for_copies({user});
+    restore_host(backup, 100ms);
+    run_for(4s);
+    EXPECT_EQ(get_terminal(user).state(), "refused");
+    EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 3'000'000'000);
+    EXPECT_THAT(list_serving_regions(user), IsEmpty());
+  }
+}
+
+TEST_F(OlderDiskTest, AReleaseThatTheLedgerLacksPrecedesTheNextRequest) {
+  const LatLon origin = get_region(west) == RegionId{1} ? west : east;
+  const LatLon destination = origin == west ? east : west;
+  const std::uint32_t user = create_terminal(origin);
+  const auto backup = back_up_nodes({customer_host});
+  change_terminal(user, {make_request()});
+  run_for(2s);
+  command_all_replicas(RegionId{1}, Operation::kill);
+  const Epoch release_epoch = get_epoch(cluster.get_time());
+  change_terminal(user, {make_release(), make_move(destination), make_request(64'000)});
+  wait_for_copies({user});
+  restore_host(backup, 2s);
+  command_all_replicas(RegionId{1}, Operation::restart);
+  run_for(8s);
+  ASSERT_THAT(list_serving_regions(user), ElementsAre(RegionId{0}));
+  EXPECT_GT(find_entry(RegionId{0}, user)->admission_epoch, release_epoch);
+  EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 64'000);
 }
 
 TEST_F(OlderDiskTest, AnUnverifiedMinimumIsServed) {
