@@ -11,7 +11,7 @@ log rows. Snapshots, copies, listings and the reconciliation read the tombstone,
 |---|---|
 | Tombstones | 76 MiB |
 | A fixed `M_MMAP_THRESHOLD`, so that the buffers of snapshots are returned | 47 MiB |
-| A trim of the heap after many deletions | FINAL MiB |
+| A trim of the heap after many deletions | 37 to 42 MiB |
 
 **Cost.** One more indirection for each access to a customer's terminal. Generated users and pools stay contiguous, and are not freed.
 
