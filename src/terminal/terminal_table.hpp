@@ -59,7 +59,7 @@ class TerminalTable {
   /// The `user` member of the result is invalid if the terminal is not allocated.
   const Terminal& get_terminal(UserId user) const {
     const Terminal* const terminal = find_terminal(get_index(user));
-    return terminal == nullptr ? inactive_terminal_ : *terminal;
+    return terminal == nullptr ? inactive_terminal : *terminal;
   }
   /// Returns the allocated terminals, in the order of their users.
   auto get_terminals() const {
@@ -109,7 +109,7 @@ class TerminalTable {
   }
 
  private:
-  static inline const Terminal inactive_terminal_{};
+  static inline const Terminal inactive_terminal{};
 
   const Terminal* find_terminal(std::uint32_t index) const {
     return index < initial_terminals_.size()
