@@ -25,7 +25,6 @@ struct PendingClaim {
   Epoch release_epoch = initial_epoch;
   Floor previous_floor;                   ///< What the link holds until the node grants `claim`.
   std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
-  bool is_relocation = false;             ///< It is to replace a contended floor that still works.
 };
 
 /// The floor on `node` has only `kept_units` from `epoch` on.
@@ -83,8 +82,6 @@ class ClaimSender {
   void add_redundancy(AccessNodeId node) { set_transmission_count(node, 3); }
   /// Notes that the queued claim on `node` states a new rank, which must reach the node.
   void add_rank_claim(UserId user, AccessNodeId node);
-  /// Sets `is_relocation` of the claim that was queued last for `user`.
-  void mark_relocation(UserId user) { states_.at(user).claims.back().is_relocation = true; }
   /// Forgets what maps show or has expired, schedules the next review, and returns the rest.
   ClaimState update_state(const Terminal& terminal);
   /// Returns false if `reply` is malformed.

@@ -179,7 +179,6 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
     if (part == parts.end()) {
       if (view.is_pending && view.unpreempted_bps > 0 && !view.is_guaranteed)
         continue;  // A plan may be moving the floor there.
-      if (view.is_relocation) continue;
       if (clock_.get_time() < get_trust_time(view) && view.working_bps > 0) {
         reviews_.schedule_review(terminal.user, get_trust_time(view));
       } else if (view.working_epochs == 0 && !view.is_suspected && view.link &&
@@ -220,7 +219,6 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   }
   if (floors.is_served() && floors.is_secured(false)) {
     searcher_.end_search(terminal.user);
-    searcher_.relocate_floor(terminal, floors);
   } else {
     const auto has_missed_probe = [&](const Link& link) {
       return link.held && nodes_.get_node(link.node).probe_missed;

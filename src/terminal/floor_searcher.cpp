@@ -12,10 +12,6 @@ namespace {
 /// A waiter repeats its own search up to this much later, because a cell can have been added.
 constexpr Duration max_search_deferral = 1200ms;
 
-/// The interval between the attempts to relocate a floor triples within these bounds.
-constexpr Duration min_relocation_interval = 300ms;
-constexpr Duration max_relocation_interval = 10s;
-
 /// True if the signals of satellites follow from the tile and the loss, and those of cells are
 /// constant.
 bool has_steady_channel(const Observation& observation) {
@@ -114,38 +110,6 @@ void FloorSearcher::end_search(UserId user) {
   if (entry == searches_.end()) return;
   entry->second = {.rank = entry->second.rank, .has_ended = true};
   needs_sorting_ = true;
-}
-
-void FloorSearcher::relocate_floor(Terminal& terminal, const FloorSet& floors) {
-  const Time now = clock_.get_time();
-  const ServiceTerms& terms = terminal.admission.terms;
-  if (terms.max_links > 1 || std::ranges::distance(floors) != 1 || !terminal.get_token()) return;
-  const FloorView& view = *floors.begin();
-  terminal.contention_start =
-      view.is_contended() ? std::min(terminal.contention_start, now) : infinite_time;
-  // In rain, free units are about to be needed, and the host's time is needed for searches.
-  if (!view.is_contended() || !view.is_established() ||
-      radio_.get_observation(terminal.user).faded || !claims_.update_state(terminal).claims.empty())
-    return;
-  if (terminal.contention_start < now && now < terminal.next_relocation_time)
-    return reviews_.schedule_review(terminal.user, terminal.next_relocation_time);
-  terminal.next_relocation_time = initial_time;
-  if (!survey_.select_visible_beams(terminal))
-    return reviews_.schedule_review(terminal.user, now + room_query_interval);
-  terminal.next_relocation_time =
-      now + std::clamp(2 * (now - terminal.contention_start), min_relocation_interval,
-                       max_relocation_interval);
-  reviews_.schedule_review(terminal.user, terminal.next_relocation_time);
-  std::vector<BeamOption>& options = survey_.list_options(terminal, preferred_claim_epochs);
-  // The new beam stays uncontended, so the floor takes no units that a waiter could use.
-  for (BeamOption& option : options) option.free_units -= 2 * contention_threshold_units;
-  std::erase_if(options, [&](const BeamOption& option) {
-    return option.node == view.node || option.is_reassignable || option.is_draining;
-  });
-  for (const FloorPart& part : find_free_floors({terms.min_rate_bps}, options)) {
-    claimer_.claim_floor(terminal, part.node, part.floor);
-    claims_.mark_relocation(terminal.user);
-  }
 }
 
 std::span<const BeamOption> FloorSearcher::list_options(const Terminal& terminal,

@@ -30,9 +30,6 @@ class FloorSearcher {
   /// `has_missed_probe` is true if the node of a held link announces `probe_missed`.
   void start_search(const Terminal& terminal, const FloorSet& floors, bool has_missed_probe);
   void end_search(UserId user);
-  /// Claims free units elsewhere for a working floor on a contended beam, whose waiters may have no
-  /// other beam. Only a terminal with one link does, because others hold units to move to.
-  void relocate_floor(Terminal& terminal, const FloorSet& floors);
   /// Continues all searches if they are due.
   void run_searches();
   /// True if the last `run_searches` used up its time slice. The next one continues that round.

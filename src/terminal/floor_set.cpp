@@ -75,7 +75,6 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
       }
     }
     view->is_pending = true;
-    view->is_relocation = pending.is_relocation;
     view->awaits_result = !pending.is_granted;
     view->is_guaranteed = pending.guaranteed_epoch == epoch + 1 &&
                           works_already(pending.node, view->floor) &&

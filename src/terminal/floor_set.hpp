@@ -29,7 +29,6 @@ struct FloorView {
   bool awaits_result = false;
   bool is_renewed = false;  ///< `held_floor` is in the last map, and works in its epoch.
   bool is_pending = false;
-  bool is_relocation = false;  ///< See `PendingClaim`.
   bool is_guaranteed = false;  ///< The next map is certain to have the pending `floor`.
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.

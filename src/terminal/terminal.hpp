@@ -172,9 +172,6 @@ struct Terminal {
   std::optional<Epoch> recovery_epoch;
   Time recovery_time = initial_time;          ///< When its last recovery started.
   Time first_unit_wait_start = initial_time;  ///< When the first unfinished recovery started.
-  /// When `FloorSearcher::relocate_floor` first saw its floor contended, and when it tries next.
-  Time contention_start = infinite_time;
-  Time next_relocation_time = initial_time;
   /// The demand that the caps of its claims are for. A restart loses it.
   std::optional<std::uint32_t> claimed_demand_bps = 0;
   std::optional<std::uint32_t> offered_bps;  ///< Absent until the application sets a demand.

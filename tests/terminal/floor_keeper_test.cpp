@@ -367,42 +367,6 @@ TEST_F(Floors, ContendedCopyIsClaimedOnceTheNodeOfTheFloorIsSuspected) {
   EXPECT_EQ(claims[0].row.floor, planned_floor);
 }
 
-class SingleLinkFloors : public Floors {
- protected:
-  /// Runs until the map of epoch 5. The floor on node 0 is contended from epoch 3 on, when node 1
-  /// starts to answer with `room`.
-  void start_contention(const BeamRoom& room) {
-    admit_user({.min_rate_bps = min_rate_bps, .max_links = 1});
-    send_map(0, 1, {{planned_grant}});
-    send_map(0, 2);
-    rooms[1] = room;
-    claim_request_count = 0;
-    planned_grant.floor.contended = true;
-    send_map(0, 3, {{planned_grant}});
-    renew_links({0}, 4, 5);
-  }
-};
-
-TEST_F(SingleLinkFloors, LeaveAContendedBeamOnceAMapShowsTheNewFloor) {
-  start_contention(make_room(units_per_beam));
-  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
-  EXPECT_FALSE(claims[0].row.preemption_delay_epochs);
-  send_map(0, 6);
-  send_map(1, 6, {{make_last_claims_grant()}});
-  renew_links({0, 1}, 7, 7);
-  EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(0, release)));
-}
-
-TEST_F(SingleLinkFloors, StayWhileTheyWouldMakeAnotherBeamContended) {
-  start_contention(make_room(claimed_floor.unit_count + contention_threshold_units, 5000));
-  renew_links({0}, 6, 100);
-  EXPECT_THAT(claims, IsEmpty());
-  EXPECT_LE(claim_request_count, 5 * 2 * node_count) << "five attempts of two queries per node";
-  rooms[1] = make_room(units_per_beam);
-  renew_links({0}, 101, 200);
-  EXPECT_THAT(claims, testing::Contains(IsClaim(1, minimum)));
-}
-
 TEST_F(Floors, WaiterClaimsOneFreeUnitAfterAMissedProbeAndReleasesIt) {
   rooms.fill(make_room(0));
   admit_user({.min_rate_bps = min_rate_bps});
