@@ -287,3 +287,20 @@ The same model reviewer read these diffs, and ran no test. Changes that only add
 | `departures_in_a_shortage` became an ordinary test, then an expected failure again | Accepted. It shows [another bug](bug-guaranteed-replacement-is-withdrawn.md), and `CounterTest` still requires no `unserved_minimum` | |
 | Two planted tests of `tests/independent` release earlier | Accepted: they follow `release_after_map`, and keep both sides | |
 | Expected failures became ordinary tests | Accepted. Those of `status` and of a move out of a cell wait 120 s instead of 3 s; `CellMoveTest` keeps 3 s for the second | The test of a higher minimum also asserts the new rate |
+
+## Review of test changes after `59cd28f`
+
+A model reviewer that wrote none of these changes read their diffs, and ran no test. Changes that only add a test or count more are omitted.
+
+| Change | Verdict | Correction or limit |
+|---|---|---|
+| A claimed grant under term 0 is no `stale_term` | Accepted: it carries no controller's term. As proposed, it also excused a node that had a term | The incarnation must have accepted no plan. `check` judges all but a node's last record file only between their first and last plan. `no_term` remains wider than the system needs |
+| `no_replica_path` | Accepted: nothing that can answer is reachable. Both checkers have planted tests on both sides | The 5 s start again whenever a path returns |
+| A majority of emptied disks is no quorum | Accepted: it is the documented rule | It also stops the clocks of claims and overdue answers, and lasts to the end if `recover` yields no leader |
+| Deletion of the expected failure of shifted rows | Rejected: the rows are still misread, and a warning is no fix | The test stays |
+| `test_apply_replaces_all_access_nodes_and_moves_a_gateway` | Accepted: the old bound ignored the wait for a slot switch, which the same commit documented | Grants may end up to 63 epochs later. No satellite is required to retire exactly at the switch |
+| `RepeatedReleaseEndsTheLeasesBeforeItCommits` releases on the other cell | Accepted: no promise names the cell | It and the test before it check both cells |
+| `test_added_node_protection.py` became an ordinary test | Too weak: a refusal with a later admission passed | It judges the first answers again |
+| `test_fallback_copies.py` became an ordinary test | It had two races | It waits for the copy and for its merge. The older settings shown meanwhile are an expected failure |
+| Expected failures of the mark `unprotected` became ordinary tests | Accepted. They wait 120 s instead of 12 to 45 s | The `ProtectionMark` tests keep deadlines in virtual time |
+| `SingleLinkFloors` was deleted with the relocation that it tested | Accepted: that change made `notice_follows_a_confirmation` fail | The `overcommit` that it exposed has no test of its own |
