@@ -9,6 +9,6 @@ With `--epoch` 272, the cell had a grant until 363.
 The other retirements wait 5 s for them, until 370. The test predates that rule, and passed only if the cell's users left early enough. The runbook did not state the second wait.
 
 **Fix.** The test requires each stored retirement to lie within the documented bounds, and allows the same 40 epochs after each node's own retirement. That is 2 epochs stricter for the eight satellites in this
-run, and 48 later for the other nodes. The runbook states the wait. `.ci/run` now ends with the lines that name its failures.
+run, and 48 later for the other nodes; in general, up to 63 later. A model reviewer accepted it with that correction. The runbook states the wait. `.ci/run` now ends with the lines that name its failures.
 
 **Not done.** Dropping the second wait would retire nodes before their replacements start.

@@ -23,6 +23,9 @@ terminal's review could retain it. Units that a map adds outside a floor are now
 processes on four shared cores showed no gain beyond their noise: 4 to 791 `displaced_minimum` in five runs before, and 1 to 799 in nine after, with up to 2,850
 `unserved_minimum`. In three traces of the rest, a late map interrupted the floor while a copy carried the minimum. First units of users that lose a link also count as spare. The test is `BacklogTest.CopyThatCarriesAMinimumIsRetainedAheadOfABacklog`.
 
+On a separate 32-core machine, nine runs without that retention had 0 to 7,923 `displaced_minimum` and up to 454 `unserved_minimum`; the six worst ran while the virtual CPUs waited for their host.
+Nine alternating runs with it had up to 553 and 132. Of four earlier runs with it, two had no violation, and two had 4,526 and 5,470 `displaced_minimum`. The result follows the machine's noise, and shows no certain gain.
+
 **Failed attempt.** Letting searches wait up to 200 ms for reviews gave 3,704 `unserved_minimum` in one run. They wait 40 ms.
 
 **Test.** `BacklogTest`. `known_issues/test_rain_shortage.py` shows what remains.

@@ -54,3 +54,28 @@ With seed 7302, one best-effort restore of e7c9cfa took 45 s without a violation
 Single runs with seed 7301 of the source of 88ec107: `zanthe-faults-lossy`, `plane-failure` and `reconnect-flood` were valid without a violation. `zanthe-faults` was invalid
 by a lag of 47 ms, with 28 `displaced_minimum`. Moving 100,000 customers with automatic splits took 134 s and broke no promise, but was invalid by a lag of 54 ms.
 [`double-grant`](bug-lock-wait-multiplies-requests.md) has its own record.
+
+## Other scenarios at 59cd28f
+
+One run each, with seed 7401. The last column is the time that the virtual CPUs waited for their host.
+
+| Scenario | Violations | Availability | Generator lag, p99.9 | Wait |
+|---|---|---|---|---|
+| `plane-failure` | 0 | 99.9964% | 12 ms | 6 s |
+| `overload`; `reconnect-flood` | 0; 0 | 99.9992%; 99.9997% | 6; 8 ms | 102 s for both |
+| `setting-storm` | 0, and no late user | 99.9992% | 27 ms, invalid | 535 s |
+| `zanthe-faults-lossy` | 0 | 99.9932% | 45 ms, invalid | 1,350 s |
+| `hot-region` | 1,364 `unadopted_claim`, 6 `slow_restore` | 99.926% | 16 ms | 188 s |
+| `correlated-failures` | 847,864 `slow_restore`, 21,931 `unadopted_claim`, 56 `displaced_minimum` | 99.54% | 81 ms, invalid | 500 s |
+
+`correlated-failures` then ran alternately with seeds 7401 to 7403. All six runs were invalid by lag.
+
+| Measure | 88ec107 | c2b2fe8 |
+|---|---|---|
+| `slow_restore` | 22,851; 25,729; 18,862 | 14,459; 52,146; 66,168 |
+| `unadopted_claim` | 136; 112; 398 | 10; 3,867; 393 |
+| Longest best-effort restore | 3.6; 3.0; 3.3 s | 17.6; 15.3; 14.9 s |
+| Wait | 6; 7; 2 s | 8; 36; 42 s |
+
+The longest best-effort restore may be a regression, although 22a9b20 once had 12.7 s. It was not explained. The simulator does not show it: 1.2 s at 59cd28f, and no violation.
+Two traced runs waited over 1,600 s for their host. In each, the one user that was read had lost its units to a plan (`grant_withdrawn`), and had none for over 4 s.
