@@ -1,5 +1,6 @@
 // Plants each safety violation in a clean history, and near misses that must not count.
 #include "checker/planted_history.hpp"
+#include "core/errors.hpp"
 
 namespace skylease::checker {
 namespace {
@@ -101,6 +102,16 @@ TEST_F(SafetyTest, OnlyAClaimOnAnUnfencedIncarnationMayLackATerm) {
   grant.term = 0;
   plans_by_incarnation[1].front().time = 5s;
   EXPECT_EQ(count_violations(), stale) << "the new incarnation has a term";
+}
+
+TEST_F(SafetyTest, OnlyRowsAfterTheEndCanNameAnUnknownRegion) {
+  add_plan(summary.end + 1s, 1);
+  PlanRecord& plan = plans_by_incarnation[0].back();
+  plan.region = RegionId{1};
+  planning_passes.push_back({.epoch = end_epoch + 10, .region = plan.region});
+  EXPECT_EQ(count_violations(), Counts{});
+  plan.time = summary.end - 1s;
+  EXPECT_THROW(check_run(), InputError);
 }
 
 TEST_F(SafetyTest, LowerVersionSentLaterIsARegressionEvenIfDiscarded) {

@@ -104,14 +104,18 @@ class ControlPlaneScan {
   void scan_file(const RecordFile& file, bool is_last_incarnation) {
     const HistoryReader reader(file);
     std::map<std::pair<AccessNodeId, RegionId>, TimeSpan> plan_times;
-    const auto require_index = [&](std::string_view name, std::size_t index, std::size_t count) {
-      if (index >= count)
+    // The files of a crashed segment outlast its checkpoint, whose network lacks later changes.
+    const auto is_known = [&](std::string_view name, std::size_t index, std::size_t count,
+                              Time time) {
+      if (index >= count && time <= context_.history.summary.end)
         reader.throw_input_error(fmt::format("{} {} does not exist", name, index));
+      return index < count;
     };
     visit_rows_with_lock<PlanRecord>(reader, [&](const PlanRecord& plan) {
-      require_index("region", to_index(plan.region), regions_.size());
-      require_index("access node", to_index(plan.access_node),
-                    context_.network.get_access_node_count());
+      if (!is_known("region", to_index(plan.region), regions_.size(), plan.time) ||
+          !is_known("access node", to_index(plan.access_node),
+                    context_.network.get_access_node_count(), plan.time))
+        return;
       add_plan(plan);
       if (plan.result != PlanResult::accepted) return;
       plan_times.try_emplace({plan.access_node, plan.region}, TimeSpan{plan.time, plan.time})
@@ -120,8 +124,8 @@ class ControlPlaneScan {
     for (const auto& [key, times] : plan_times)
       add_fenced_times(key.first, key.second, times, is_last_incarnation);
     visit_rows_with_lock<EpochRecord>(reader, [&](const EpochRecord& pass) {
-      require_index("region", to_index(pass.region), regions_.size());
-      add_planning_pass(file.node, pass);
+      if (is_known("region", to_index(pass.region), regions_.size(), get_epoch_start(pass.epoch)))
+        add_planning_pass(file.node, pass);
     });
   }
 

@@ -15,6 +15,7 @@ namespace {
 /// grant's region.
 EpochSet get_leader_path_epochs(const RunContext& context, const GrantRecord& grant) {
   if (to_index(grant.region) >= context.controller_paths.size()) {
+    if (grant.sent > context.history.summary.end) return {};  // It follows a checkpoint.
     throw InputError(fmt::format("a grant of user {} names region {}, which does not exist",
                                  to_index(grant.user), to_index(grant.region)));
   }
