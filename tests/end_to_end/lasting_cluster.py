@@ -1,6 +1,7 @@
 """A small cluster for the tests of `up` and the commands that operate it."""
 
 import concurrent.futures
+import fcntl
 import json
 import os
 import re
@@ -101,9 +102,15 @@ class Cluster:
         wait_until(lambda: find_node_processes(self.directory).get(name) not in (None, old_pid))
         wait_until(lambda: not self.get_status()["nodes_down"])
 
-    def crash_launcher(self):
+    def kill_launcher(self):
+        """A launcher that waits for its disk keeps its lock after its nodes have exited."""
         os.kill(self.get_status()["launcher_pid"], signal.SIGKILL)
         wait_until(lambda: not find_node_processes(self.directory))
+        with open(self.directory / "launcher.lock", "rb") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_SH)
+
+    def crash_launcher(self):
+        self.kill_launcher()
         self.start_cluster()
 
     def get_status(self):

@@ -47,8 +47,7 @@ def signal_access_nodes(cluster, signal_number):
 
 
 def kill_launcher(cluster):
-    os.kill(cluster.get_status()["launcher_pid"], signal.SIGKILL)
-    wait_until(lambda: not find_node_processes(cluster.directory))
+    cluster.kill_launcher()
 
 
 def kill_terminal_host(cluster):

@@ -31,8 +31,9 @@ MINIMUM = {"min_rate_bps": 64_000}
 
 
 @pytest.fixture
-def cluster(program, tmp_path):
-    scenario = write_scenario(tmp_path, suffix=SECOND_REGION)
+def cluster(program, tmp_path, request):
+    """The optional parameter has further keys of `[scheduler]`."""
+    scenario = write_scenario(tmp_path, suffix=SECOND_REGION + getattr(request, "param", ""))
     with Cluster(program, tmp_path / "state", scenario) as cluster:
         cluster.start_cluster()
         yield cluster
@@ -190,6 +191,8 @@ def test_names_are_unique_across_hosts_and_concurrent_requests(cluster):
     assert len(list_settings(client)) == 11
 
 
+# A split ends every stream.
+@pytest.mark.parametrize("cluster", ["region_split_factor = 0"], indirect=True, ids=["no_split"])
 def test_one_stream_follows_a_fleet(cluster):
     def read_until(expected_states):
         while states != expected_states:

@@ -169,8 +169,7 @@ def test_admissions_survive_crashes_of_nodes_and_launcher(cluster, run_skylease)
     assert "signal 9" in cluster.check_safety()[-1]["invalid_reasons"][0]
     old_sequences = get_sequences(run_skylease, cluster)
 
-    os.kill(cluster.get_status()["launcher_pid"], signal.SIGKILL)
-    wait_until(lambda: not find_node_processes(cluster.directory))
+    cluster.kill_launcher()
     for name in ("data", "cluster"):
         shutil.rmtree(cluster.directory / name / "terminal-host-1")
     cluster.start_cluster()
