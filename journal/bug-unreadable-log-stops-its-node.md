@@ -8,9 +8,9 @@ stopped that host and `backup`. Random bytes in the same file did no harm.
 **Missing invariant.** A file that the disk cannot return is a damaged file.
 
 **Fix.** After five failed reads in 2 s with `EIO`, `EBADMSG` or `EUCLEAN`, the node gets the file as empty. A replica then counts its log as lost and catches up, and a host uses its other copy or refuses to start.
-A hard link `NAME.unreadable` keeps the file, in case the error ends and no other copy is left. `backup` omits one unreadable copy of a terminal log.
+A hard link `NAME.unreadable` keeps the file, in case the error ends and no other copy is left. `backup` omits one unreadable copy of a terminal log if the other is valid.
 
-**Cost and limits.** A start reads each log twice, the second time from the page cache. If the reads of most replicas fail for longer while their writes succeed, the operator must rename the links back.
+**Cost and limits.** A start reads each log twice, the second time from the page cache.
 A node whose whole disk has failed still does not start.
 
 **Tests.** `tests/end_to_end/test_unreadable_logs.py`.

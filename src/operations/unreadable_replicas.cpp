@@ -77,7 +77,12 @@ std::set<fs::path> find_unreadable_log_copies(const ClusterDirectory& state) {
     const fs::path primary = directory / primary_name;
     const fs::path backup = state.get_cluster_path() / directory.filename() / backup_name;
     for (const auto& [path, other] : {std::pair(primary, backup), std::pair(backup, primary)}) {
-      if (find_read_error(path) && !runtime::find_file_read_error(other)) paths.insert(path);
+      if (!find_read_error(path) || runtime::find_file_read_error(other)) continue;
+      if (!terminal_host::is_complete_log_copy(history::read_file(other))) {
+        throw std::runtime_error(
+            fmt::format("cannot read {}, and its other copy is damaged", path.string()));
+      }
+      paths.insert(path);
     }
   }
   return paths;

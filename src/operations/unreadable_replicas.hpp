@@ -13,7 +13,8 @@ using UnreadableReplicas = std::map<std::filesystem::path, std::string>;
 
 UnreadableReplicas find_unreadable_replicas(const runtime::ClusterDirectory& state);
 
-/// Returns the unreadable terminal logs whose other copy is readable.
+/// Returns the unreadable terminal logs whose other copy is readable. Throws
+/// `std::runtime_error` if that copy is damaged.
 std::set<std::filesystem::path> find_unreadable_log_copies(const runtime::ClusterDirectory& state);
 
 /// Throws `std::runtime_error` unless a majority of each region of `omitted` has an intact log, in

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string_view>
 #include <system_error>
+#include <thread>
 
 #include "core/node.hpp"
 
@@ -17,7 +18,11 @@ inline constexpr std::string_view unreadable_extension = ".unreadable";
 std::error_code find_file_read_error(const std::filesystem::path& path);
 
 /// As `read_data_directory`, but a file whose reads keep failing with a media error is empty in the
-/// result, which every log format takes for damage.
+/// result, which every log format takes for damage. A replica's log that is readable again first
+/// replaces its successor, if that is still empty.
 DiskImage load_node_files(const std::filesystem::path& directory);
+
+/// Sends SIGTERM to this process once `load_node_files` would restore a log in `directory`.
+std::jthread watch_unreadable_log(const std::filesystem::path& directory);
 
 }  // namespace skylease::runtime
