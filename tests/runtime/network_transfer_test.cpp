@@ -23,9 +23,18 @@ TEST(NetworkTransferTest, ComparableDigestIgnoresTheTimeOfAnApply) {
   const Scenario early = make_updated_scenario(69min, 520);
   const Scenario late = make_updated_scenario(70min + 30s, 520);
   ASSERT_NE(serialize_applied_parts(early), serialize_applied_parts(late));
-  EXPECT_EQ(compute_comparable_digest(early), compute_comparable_digest(late));
-  EXPECT_NE(compute_comparable_digest(early),
-            compute_comparable_digest(make_updated_scenario(69min, 530)));
+  EXPECT_EQ(compute_comparable_digest(early, 90min), compute_comparable_digest(late, 90min));
+  EXPECT_NE(compute_comparable_digest(early, 90min),
+            compute_comparable_digest(make_updated_scenario(69min, 530), 90min));
+}
+
+TEST(NetworkTransferTest, DistantUpdateHidesNoDifferenceOfPresentOrbits) {
+  const auto compute_for_altitude = [](double altitude_km) {
+    Scenario scenario = make_updated_scenario(0min, 520);
+    scenario.satellites[0].orbit = CircularOrbit{.altitude_km = altitude_km};
+    return compute_comparable_digest(scenario, 5min);
+  };
+  EXPECT_NE(compute_for_altitude(500), compute_for_altitude(501));
 }
 
 }  // namespace

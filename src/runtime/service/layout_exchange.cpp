@@ -16,6 +16,8 @@
 namespace skylease::runtime {
 namespace {
 
+using DigestPeriod = std::chrono::duration<std::int64_t, std::ratio<1800>>;
+
 constexpr Duration poll_interval = 250ms;
 constexpr Duration contact_timeout = 3s;
 /// A machine starts without the changes if no other launcher answers within this time.
@@ -218,10 +220,14 @@ wire::NumberedChange LayoutExchange::get_change(std::size_t index) const {
 wire::LayoutGossip LayoutExchange::make_gossip() {
   const Scenario& scenario = deployment_.scenario;
   wire::LayoutGossip& gossip = own_gossip_;
-  if (hosts_ && (!gossip.has_query() || gossip.network_revision() != scenario.revision)) {
+  // The rounding gives all machines the same value.
+  const Time max_apply_time = std::chrono::ceil<DigestPeriod>(clock_.get_time());
+  if (hosts_ && (!gossip.has_query() || gossip.network_revision() != scenario.revision ||
+                 max_apply_time_ != max_apply_time)) {
+    max_apply_time_ = max_apply_time;
     applied_parts_ = serialize_applied_parts(scenario);
     gossip.set_network_digest(compute_digest(applied_parts_));
-    gossip.set_comparable_network_digest(compute_comparable_digest(scenario));
+    gossip.set_comparable_network_digest(compute_comparable_digest(scenario, max_apply_time));
   }
   if (!gossip.has_query() || gossip.applied_count() != applied_count_) {
     std::string text;

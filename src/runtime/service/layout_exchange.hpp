@@ -84,6 +84,7 @@ class LayoutExchange {
   std::map<std::size_t, Contact> contacts_;  ///< By host index.
   wire::LayoutGossip own_gossip_;            ///< Caches the digests.
   std::string applied_parts_;                ///< The input of its `network_digest`.
+  Time max_apply_time_{};                    ///< Of the comparable digest in `own_gossip_`.
   std::string element_catalog_;
   RepeatingTimer timer_;
 };

@@ -30,13 +30,14 @@ std::string serialize_applied_parts(const Scenario& scenario) {
                              .ground_cells = scenario.ground_cells});
 }
 
-std::string compute_comparable_digest(const Scenario& scenario) {
+std::string compute_comparable_digest(const Scenario& scenario, Time max_apply_time) {
   Scenario parts;
   copy_changeable_parts(scenario, parts);
   // Each `apply` discards orbits by its own time, which precedes a satellite's last update.
   for (Satellite& satellite : parts.satellites) {
-    if (!satellite.updates.empty())
-      discard_superseded_orbits(satellite, get_epoch_start(satellite.updates.back().first_epoch));
+    if (satellite.updates.empty()) continue;
+    discard_superseded_orbits(
+        satellite, std::min(max_apply_time, get_epoch_start(satellite.updates.back().first_epoch)));
   }
   return compute_digest(serialize_applied_parts(parts));
 }

@@ -13,8 +13,8 @@ void copy_changeable_parts(const Scenario& source, Scenario& target);
 std::string serialize_applied_parts(const Scenario& scenario);
 
 /// Returns a digest of these parts that is equal after the same `apply` commands, whenever they
-/// ran.
-std::string compute_comparable_digest(const Scenario& scenario);
+/// ran up to `max_apply_time`.
+std::string compute_comparable_digest(const Scenario& scenario, Time max_apply_time);
 
 /// Answers `request` from `text`, whose digest it names.
 wire::LayoutGossip make_chunk_reply(const wire::NetworkChunk& request, std::string_view text);
