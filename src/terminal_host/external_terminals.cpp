@@ -346,6 +346,20 @@ bool ExternalTerminals::try_record_refused_change(const terminal::Terminal& stat
   return true;
 }
 
+bool ExternalTerminals::try_record_finished_release(const terminal::Terminal& state,
+                                                    bool awaits_recovery) {
+  if (state.admission.has_queued_request) {
+    users_with_queued_request_.insert(state.user);
+    return false;
+  }
+  if (users_with_queued_request_.erase(state.user) == 0 || awaits_recovery || !state.is_active())
+    return false;
+  const auto found = settings_.find(state.user);
+  if (found == settings_.end()) return false;
+  advance_revision(found->second, std::nullopt);
+  return true;
+}
+
 void ExternalTerminals::restore_terminals(
     const google::protobuf::RepeatedPtrField<wire::ExternalTerminal>& rows) {
   for (const wire::ExternalTerminal& row : rows) {

@@ -68,6 +68,9 @@ class ExternalTerminals {
   /// Call after each review. Returns true once for each refused change, whose terms the terminal's
   /// copy must then lose, so that no recovery repeats it.
   bool try_record_refused_change(const terminal::Terminal& state);
+  /// Call after each review. Returns true once for each release that a request has waited for.
+  /// The terminal then needs a newer copy, so that no recovery repeats that release.
+  bool try_record_finished_release(const terminal::Terminal& state, bool awaits_recovery);
 
   /// Returns null unless a terminal was created for `user`. The settings of a freed terminal are
   /// valid until a call for another user.
@@ -122,6 +125,7 @@ class ExternalTerminals {
   TombstoneTable tombstones_{users_};
   std::deque<UserId> deleted_users_;  ///< Those that are still to be freed. It can have duplicates.
   std::size_t freed_count_ = 0;       ///< Since the last trim of the heap.
+  std::unordered_set<UserId> users_with_queued_request_;
   std::int64_t max_revision_ = 0;
   TokenBucket change_tokens_{max_tile_move_burst, tile_move_interval};
 };

@@ -41,6 +41,9 @@ struct TerminalHost::Components {
           !awaits_recovery(terminal.user) &&
           external_terminals.try_record_refused_change(terminal) && reconciler)
         reconciler->get_writer().queue_copy(terminal.user);
+      if (reconciler &&
+          external_terminals.try_record_finished_release(terminal, awaits_recovery(terminal.user)))
+        reconciler->get_writer().queue_copy(terminal.user);
       if (reconciler && !terminal.is_active())
         reconciler->get_writer().queue_release(terminal, this->context.get_time());
     });

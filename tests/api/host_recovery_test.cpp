@@ -143,6 +143,24 @@ TEST_F(OlderDiskTest, AnUncoveredTerminalGetsTheTermsOfItsLedger) {
   }
 }
 
+TEST_F(OlderDiskTest, ACommittedReleaseBeforeAQueuedRequestIsNotRepeated) {
+  const RegionId region = get_region(west);
+  const std::uint32_t user = admit_terminal(west);
+  command_all_replicas(region, Operation::pause);
+  change_terminal(user, {make_release()});
+  change_terminal(user, {make_request()});
+  run_for(500ms);
+  const auto backup = back_up_nodes({customer_host});
+  command_all_replicas(region, Operation::resume);
+  run_for(5s);
+  ASSERT_EQ(get_terminal(user).state(), "admitted");
+  const Epoch admission_epoch = find_entry(region, user)->admission_epoch;
+  restore_host(backup, 100ms);
+  run_for(5s);
+  EXPECT_EQ(get_terminal(user).state(), "admitted");
+  EXPECT_EQ(find_entry(region, user)->admission_epoch, admission_epoch);
+}
+
 TEST_F(OlderDiskTest, ARedirectedRequestIsNoAdmission) {
   for (const auto& [origin, destination] : {std::pair(west, east), std::pair(east, west)}) {
     const std::uint32_t user = create_terminal(origin);
