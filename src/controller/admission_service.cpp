@@ -345,7 +345,7 @@ void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t 
   const scheduler::UserState& user = *planner_.find_user(report.user);
   if (version <= user.report_version) return;
   if (user.has_minimum()) ranks_.handle_report(report);
-  if (ranks_.may_lack_review(user, report)) protection_.request_review(report.user);
+  if (ranks_.may_lack_review(user, report)) protection_.request_move_review(report);
   const TerminalReport previous = make_location_report(user);
   planner_.apply_report(report, version, node);
   if (report.tile != previous.tile || report.satellite_loss_db != previous.satellite_loss_db) {

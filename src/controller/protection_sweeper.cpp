@@ -44,6 +44,21 @@ void ProtectionSweeper::watch_marked_entry(const LedgerEntry& entry) {
   if (entry.reason == AdmissionReason::unprotected) waiting_users_.try_emplace(entry.user, true);
 }
 
+bool ProtectionSweeper::awaits_second_node(UserId user) const {
+  const auto waiting = waiting_users_.find(user);
+  if (waiting == waiting_users_.end() || !waiting->second) return false;
+  const LedgerEntry* entry = environment_.ledger.find_entry(user);
+  return entry && entry->reason == AdmissionReason::unprotected;
+}
+
+void ProtectionSweeper::request_move_review(const TerminalReport& report) {
+  if (!awaits_second_node(report.user) ||
+      environment_.ledger.find_entry(report.user)->admission_tile !=
+          report.next_tile.value_or(report.tile)) {
+    waiting_users_[report.user] = false;
+  }
+}
+
 bool ProtectionSweeper::try_queue_review(UserId id, bool needs_second_node) {
   const scheduler::UserState* const user = planner_.find_user(id);
   if (!user) return true;
@@ -78,24 +93,17 @@ void ProtectionSweeper::continue_sweep(Epoch epoch) {
     sweep_start_epoch_.reset();
     remaining_users_ = environment_.ledger.list_users();
   }
-  const auto is_marked = [&](UserId user) {
-    const LedgerEntry* entry = environment_.ledger.find_entry(user);
-    return entry && entry->reason == AdmissionReason::unprotected;
-  };
   review_count_ = 0;
   for (int count = 0; count < environment_.get_limits().reassigned_users_per_epoch &&
                       review_count_ < max_reviews_per_epoch && !remaining_users_.empty();
        ++count) {
     const UserId user = remaining_users_.back();
     remaining_users_.pop_back();
-    // A review counts failed access nodes too, so it would clear the mark of a watched user.
-    if (const auto waiting = waiting_users_.find(user);
-        waiting != waiting_users_.end() && waiting->second && is_marked(user))
-      continue;
+    if (awaits_second_node(user)) continue;
     if (try_queue_review(user, false)) {
       waiting_users_.erase(user);
     } else {
-      request_review(user);
+      waiting_users_[user] = false;
     }
   }
   retry_waiting_users();

@@ -22,7 +22,7 @@ class ProtectionSweeper {
 
   /// Reviews `entry` once two access nodes over its user respond, if it is marked `unprotected`.
   void watch_marked_entry(const LedgerEntry& entry);
-  void request_review(UserId user) { waiting_users_[user] = false; }
+  void request_move_review(const TerminalReport& report);
   /// Call once per epoch. Queues a bounded number of reviews.
   void continue_sweep(Epoch epoch);
   /// Returns true once after a review of `user` was queued, whose token the user has not asked for.
@@ -32,6 +32,8 @@ class ProtectionSweeper {
   /// Returns true if the network was updated, or an update has taken effect, since the last call.
   /// The first call counts all earlier updates, as the previous leader's sweep can be incomplete.
   bool take_network_change(Epoch epoch);
+  /// A review counts failed access nodes too, so it would clear the mark of such a user.
+  bool awaits_second_node(UserId user) const;
   /// Returns false if the review of `id` must wait.
   bool try_queue_review(UserId id, bool needs_second_node);
   void retry_waiting_users();

@@ -80,6 +80,24 @@ TEST(ProtectionMark, UnrelatedChangeKeepsTheMarkOfAFailedNode) {
   EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
 }
 
+TEST(ProtectionMark, NewLeaderKeepsTheMarkOfAMovedUserWhileItsNodeIsDown) {
+  ProtectionCluster cluster(make_cell_scenario());
+  cluster.kill_nodes({cluster.get_cell(0)});
+  const std::uint32_t user = cluster.create_terminal(site, {cluster.make_request(0)});
+  cluster.run_for(2s);
+  cluster.change_terminal(user, {cluster.make_move({80.001, 10})});
+  cluster.run_for(2s);
+  cluster.change_terminal(user, {cluster.make_request()});
+  cluster.run_for(4s);
+  ASSERT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
+  cluster.kill_nodes({cluster.find_leader(cluster.get_region(site))});
+  cluster.run_for(8s);
+  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
+  cluster.cluster.execute_command({FaultCommand::Operation::restart, cluster.get_cell(0)});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
+}
+
 TEST(ProtectionMark, FollowsAMoveThatPrecedesTheDecision) {
   constexpr LatLon equator{0, 70};
   constexpr LatLon edge{12.6, 70};
