@@ -13,12 +13,14 @@ from pathlib import Path
 
 from nacl.bindings import crypto_shorthash_siphashx24 as compute_tag
 
+from lasting_cluster import SUBNET
 from process_cluster import TIMEOUT_S, format_time, read_until, start_process
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
 ROLES = ("controller", "access-node", "gateway", "terminal-host")
 HEADER = struct.Struct("<HHIIQq")
 NO_GATEWAY = 0xFFFF
+FIRST_PORT = 20_000
 KEY_BYTES = TAG_BYTES = 16
 
 
@@ -45,8 +47,13 @@ class PreparedCluster(contextlib.ExitStack):
         self.directory = directory
         self.start_time_s = time.time()
         self.schema = import_schema("runtime/cluster", directory)
-        contents = (directory / "cluster/config.bin").read_bytes()
-        config = self.schema.ClusterConfig.FromString(contents)
+        path = directory / "cluster/config.bin"
+        config = self.schema.ClusterConfig.FromString(path.read_bytes())
+        # Any process can take the prepared ports, which are ephemeral and no longer bound.
+        node_count = len(config.ports)
+        config.ipv4_addresses[:] = node_count * [int(ipaddress.IPv4Address(f"{SUBNET}.2"))]
+        config.ports[:] = range(FIRST_PORT, FIRST_PORT + node_count)
+        path.write_bytes(config.SerializeToString())
         self.endpoints = {
             key: (str(ipaddress.IPv4Address(address)), port)
             for key, address, port in zip(config.node_keys, config.ipv4_addresses, config.ports)
