@@ -79,3 +79,21 @@ One run each, with seed 7401. The last column is the time that the virtual CPUs 
 
 The longest best-effort restore may be a regression, although 22a9b20 once had 12.7 s. It was not explained. The simulator does not show it: 1.2 s at 59cd28f, and no violation.
 Two traced runs waited over 1,600 s for their host. In each, the one user that was read had lost its units to a plan (`grant_withdrawn`), and had none for over 4 s.
+
+## At the end of the fixes
+
+`zanthe-faults` with seeds 7301 to 7303, alternately, each followed by `admit_customers.py`.
+
+| Measure | 918e892 | cee5fbd |
+|---|---|---|
+| Violations | 0; 0; 0 | 0; 0; 5 `unadopted_claim` |
+| Generator lag, p99.9 | 7; 6; 8 ms | 6; 11; 63 ms, so the third run is invalid |
+| Wait of the virtual CPUs | 109; 9; 55 s | 12; 198; 72 s |
+| Minimum-rate availability | 99.9948; 99.9950; 99.9948% | 99.9950; 99.9946; 99.9494% |
+| Delivered traffic | 408 Gbit/s | 408; 407; 405 Gbit/s |
+| Median answer; slowest | 0.23 to 0.28 s; 1.6 to 1.9 s | 0.36 to 0.39 s; 2.0 to 2.1 s |
+| Cores: controllers; all | 1.34 to 1.51; 11.0 to 11.6 | 1.42 to 1.56; 11.2 to 12.4 |
+| Peak memory | 6,773 to 6,790 MiB | 7,070; 7,066; 7,618 MiB |
+| Customers: durable; all admitted | 2.9 to 3.0 s; 4.2 to 4.3 s | 7.1 to 7.7 s; 8.3 to 9.0 s |
+
+Seed 7303 was also the invalid run of e7c9cfa, and has never been invalid at 918e892. The cause was not traced, so a regression is not ruled out.
