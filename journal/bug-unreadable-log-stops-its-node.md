@@ -1,16 +1,20 @@
-# One log file that returned EIO kept its node from starting
+# One log file that returns EIO keeps its node from starting
 
 **Found by** an independent model tester. After `down` and `up`, one such `raft.log` of three left its region without a leader, because that election needs all members. One of a terminal host's two copies
 stopped that host and `backup`. Random bytes in the same file did no harm.
 
-**Cause.** A node exited at any read error, before the code that handles damage.
+**Cause.** A node exits at any read error, before the code that handles damage.
 
-**Missing invariant.** A file that the disk cannot return is a damaged file.
+**Undone attempt** (b6b1845, 8ecee56). After five failed reads in 2 s, the node treated the file as damaged, and kept it as a hard link. But a read error can end, and a node cannot tell whether the file is its newest.
+Two further model testers lost data that the earlier program kept:
 
-**Fix.** After five failed reads in 2 s with `EIO`, `EBADMSG` or `EUCLEAN`, the node gets the file as empty. A replica then counts its log as lost and catches up, and a host uses its other copy or refuses to start.
-A hard link `NAME.unreadable` keeps the file, in case the error ends and no other copy is left. `backup` omits one unreadable copy of a terminal log if the other is valid.
+| Trigger | Result | Second attempt |
+|---|---|---|
+| Most Raft logs return EIO for 8 s during `up` | They were replaced by empty ones | Restore the link if the new log has no entry. A link from a much earlier error then rolled a ledger back from term 11 to 9 |
+| `backup` after that | Status 0 without a ledger | None |
+| The newest terminal log returns EIO beside an older copy | 6 of 10 confirmed terminals disappeared | Refuse if it is longer. After a compaction it is shorter |
+| `backup` of such a host | Status 0 with a damaged copy | Decode that copy. A valid older one was still accepted |
 
-**Cost and limits.** A start reads each log twice, the second time from the page cache.
-A node whose whole disk has failed still does not start.
+A node that refuses to start loses nothing, so both commits were undone.
 
-**Tests.** `tests/end_to_end/test_unreadable_logs.py`.
+**Open.** `known_issues/test_unreadable_logs.py`. An operator who knows that the error lasts can move the file away.

@@ -304,3 +304,14 @@ A model reviewer that wrote none of these changes read their diffs, and ran no t
 | `test_fallback_copies.py` became an ordinary test | It had two races | It waits for the copy and for its merge. The older settings shown meanwhile are an expected failure |
 | Expected failures of the mark `unprotected` became ordinary tests | Accepted. They wait 120 s instead of 12 to 45 s | The `ProtectionMark` tests keep deadlines in virtual time |
 | `SingleLinkFloors` was deleted with the relocation that it tested | Accepted: that change made `notice_follows_a_confirmation` fail | The `overcommit` that it exposed has no test of its own |
+
+## Review of the corrections of intermittent test failures
+
+An independent model tester read these diffs, and accepted all.
+
+| Change | Remark |
+|---|---|
+| `check` skips a row after the window's end that names an unknown region or access node | It applies to every window, not only to crashed segments. Only the region of a plan is planted on both sides |
+| `kill_launcher` waits for the launcher's lock | No assertion is lost. The wait has no timeout of its own |
+| `test_one_stream_follows_a_fleet` runs without splits | A split ends every stream, so the test raced with documented behaviour |
+| Prepared test clusters have their own address and ports | They asserted nothing about the ports |

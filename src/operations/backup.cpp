@@ -128,11 +128,9 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
   BackupSummary summary{
       format_utc_time(std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()))};
   Manifest manifest{.time = summary.time};
-  const std::set<fs::path> unreadable_copies = find_unreadable_log_copies(state);
   const auto is_stored = [&](const fs::path& path) {
     if (path.parent_path() == state.get_root()) return path == state.get_scenario_path();
-    return path.extension() != ".new" && !state.is_derived_entry(path) &&
-           !unreadable_copies.contains(path);
+    return path.extension() != ".new" && !state.is_derived_entry(path);
   };
   std::set<fs::path> omitted_paths = list_removed_directories(state);
   UnreadableReplicas unreadable = find_unreadable_replicas(state);
@@ -150,9 +148,6 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
     fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its region have its data\n",
                path.string(), error);
   }
-  for (const fs::path& path : unreadable_copies)
-    fmt::print(stderr, "warning: omitted the unreadable {}; its other copy has its data\n",
-               path.string());
   // An interrupted backup has no manifest.
   runtime::store_private_file(backup_directory / runtime::backup_manifest_name,
                               nlohmann::json(manifest).dump(2));

@@ -1,5 +1,6 @@
 #include "operations/unreadable_replicas.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "history/file_io.hpp"
@@ -8,8 +9,6 @@
 #include "raft/quorum.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/directories/state_directory.hpp"
-#include "runtime/directories/unreadable_files.hpp"
-#include "terminal_host/terminal_log.hpp"
 
 namespace skylease::operations {
 namespace {
@@ -21,14 +20,16 @@ using runtime::ClusterDirectory;
 std::error_code find_read_error(const fs::path& path) try {
   if (fs::is_directory(path)) {
     for (const fs::path& entry : fs::directory_iterator(path)) {
-      if (entry.filename() == runtime::temporary_file_name || entry.filename() == "lost+found" ||
-          entry.extension() == runtime::unreadable_extension)
+      if (entry.filename() == runtime::temporary_file_name || entry.filename() == "lost+found")
         continue;
       if (const std::error_code error = find_read_error(entry)) return error;
     }
   } else if (fs::is_regular_file(path)) {
-    if (const std::error_code error = runtime::find_file_read_error(path))
-      throw std::system_error(error);
+    const runtime::FileDescriptor file = runtime::open_file(path, O_RDONLY);
+    std::string buffer(1 << 16, '\0');
+    while (runtime::check_system_call(::read(file.get(), buffer.data(), buffer.size()), "read") >
+           0) {
+    }
   }
   return {};
 } catch (const std::system_error& error) {
@@ -67,25 +68,6 @@ UnreadableReplicas find_unreadable_replicas(const ClusterDirectory& state) {
     if (const std::error_code error = find_read_error(path)) replicas[path] = error.message();
   }
   return replicas;
-}
-
-std::set<fs::path> find_unreadable_log_copies(const ClusterDirectory& state) {
-  std::set<fs::path> paths;
-  for (const fs::path& directory : fs::directory_iterator(state.get_root() / "data")) {
-    if (!directory.filename().string().starts_with("terminal-host-")) continue;
-    const auto [primary_name, backup_name] = terminal_host::log_file_names;
-    const fs::path primary = directory / primary_name;
-    const fs::path backup = state.get_cluster_path() / directory.filename() / backup_name;
-    for (const auto& [path, other] : {std::pair(primary, backup), std::pair(backup, primary)}) {
-      if (!find_read_error(path) || runtime::find_file_read_error(other)) continue;
-      if (!terminal_host::is_complete_log_copy(history::read_file(other))) {
-        throw std::runtime_error(
-            fmt::format("cannot read {}, and its other copy is damaged", path.string()));
-      }
-      paths.insert(path);
-    }
-  }
-  return paths;
 }
 
 void check_omitted_replicas(const ClusterDirectory& state, const ClusterDirectory& backup,

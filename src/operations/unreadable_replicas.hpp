@@ -1,8 +1,7 @@
-// Whether a backup is complete without the logs that cannot be read.
+// Whether a backup is complete without the replicas whose disk cannot be read.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "runtime/directories/cluster_directory.hpp"
 
@@ -12,10 +11,6 @@ namespace skylease::operations {
 using UnreadableReplicas = std::map<std::filesystem::path, std::string>;
 
 UnreadableReplicas find_unreadable_replicas(const runtime::ClusterDirectory& state);
-
-/// Returns the unreadable terminal logs whose other copy is readable. Throws
-/// `std::runtime_error` if that copy is damaged.
-std::set<std::filesystem::path> find_unreadable_log_copies(const runtime::ClusterDirectory& state);
 
 /// Throws `std::runtime_error` unless a majority of each region of `omitted` has an intact log, in
 /// `backup` or on another machine. Every committed entry is then in one of these logs.

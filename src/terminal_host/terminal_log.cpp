@@ -231,14 +231,4 @@ wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserR
   return std::move(*contents);
 }
 
-bool is_complete_log_copy(std::string file) try {
-  const auto record = storage::RecordReader(file).parse_record<wire::TerminalLogRecord>();
-  if (!record) return false;
-  read_terminal_log({{log_file_names[0], std::move(file)}},
-                    {record->first_user(), record->user_count()});
-  return true;
-} catch (const InputError&) {
-  return false;
-}
-
 }  // namespace skylease::terminal_host

@@ -24,7 +24,4 @@ std::string encode_log_record(const wire::TerminalLogRecord& record,
 /// files belong to other users or another version, or if one of those records is valid in no copy.
 wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserRange users);
 
-/// Whether a host can start with `file` as the only copy of its log.
-bool is_complete_log_copy(std::string file);
-
 }  // namespace skylease::terminal_host

@@ -8,7 +8,6 @@
 #include <map>
 
 #include "history/file_io.hpp"
-#include "runtime/directories/unreadable_files.hpp"
 #include "runtime/system/child_process.hpp"
 #include "runtime/system/posix.hpp"
 #include "runtime/system/run_clock.hpp"
@@ -51,8 +50,8 @@ std::map<std::string, FileVersion> list_files(const fs::path& directory) {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     struct stat status {};
     const std::string name = entry.path().filename();
-    if (name != temporary_file_name && !name.ends_with(unreadable_extension) &&
-        ::stat(entry.path().c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+    if (name != temporary_file_name && ::stat(entry.path().c_str(), &status) == 0 &&
+        S_ISREG(status.st_mode)) {
       files[name] = {status.st_ino, status.st_size};
     }
   }
@@ -65,9 +64,9 @@ FileVersion get_file_version(const FileDescriptor& file) {
   return {status.st_ino, status.st_size};
 }
 
-DiskImage read_data_directory(const fs::path& directory, DiskImage image) {
+DiskImage read_data_directory(const fs::path& directory) {
+  DiskImage image;
   for (const auto& [name, version] : list_files(directory)) {
-    if (image.contains(name)) continue;
     sync_path(directory / name);
     image[name] = history::read_file(directory / name);
   }

@@ -27,8 +27,8 @@ std::map<std::string, FileVersion> list_files(const std::filesystem::path& direc
 FileVersion get_file_version(const FileDescriptor& file);
 
 /// Also syncs the files: a killed process can have left data in the page cache only, and the node
-/// treats what it reads as durable. Adds the files that `image` lacks.
-DiskImage read_data_directory(const std::filesystem::path& directory, DiskImage image = {});
+/// treats what it reads as durable.
+DiskImage read_data_directory(const std::filesystem::path& directory);
 
 /// Saves a state that `directory` had during the call, even while a `DiskWriter` changes it. The
 /// cost does not depend on the size of the files.

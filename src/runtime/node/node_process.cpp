@@ -17,7 +17,6 @@
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/directories/replica_locks.hpp"
-#include "runtime/directories/unreadable_files.hpp"
 #include "runtime/network/key_ring.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
@@ -27,7 +26,6 @@
 #include "runtime/system/daemon.hpp"
 #include "runtime/system/output_lock.hpp"
 #include "terminal_host/terminal_host.hpp"
-#include "terminal_host/terminal_log.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -80,17 +78,6 @@ std::unique_ptr<World> load_world(const ClusterDirectory& directory, Role role) 
   return std::make_unique<World>(directory.read_world());
 }
 
-/// A terminal log that is empty in `disk` but longer than its other copy can hold newer changes.
-void require_longest_log_copy(const DiskImage& disk, const std::filesystem::path& path,
-                              const char* other_name) {
-  const auto file = disk.find(path.filename());
-  const auto other = disk.find(other_name);
-  if (file != disk.end() && file->second.empty() && other != disk.end() && !other->second.empty() &&
-      std::filesystem::file_size(path) > other->second.size()) {
-    throw InputError(fmt::format("cannot read {}, and its other copy is shorter", path.string()));
-  }
-}
-
 /// Reads the node's files into `options.disk`. Returns null for a role that stores nothing.
 std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOptions& options) {
   const Role role = options.address.role;
@@ -102,13 +89,10 @@ std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOpt
     return nullptr;
   }
   std::filesystem::create_directory(data_path);
-  options.disk = load_node_files(data_path);
+  options.disk = read_data_directory(data_path);
   if (role == Role::terminal_host) {
     std::filesystem::create_directory(backup_path);
-    options.disk.merge(load_node_files(backup_path));
-    const auto [primary_name, backup_name] = terminal_host::log_file_names;
-    require_longest_log_copy(options.disk, data_path / primary_name, backup_name);
-    require_longest_log_copy(options.disk, backup_path / backup_name, primary_name);
+    options.disk.merge(read_data_directory(backup_path));
   }
   return std::make_unique<DiskWriter>(data_path, backup_path);
 }
@@ -240,9 +224,6 @@ void run_node_process(const NodeProcessOptions& options) {
     ::mallopt(M_TRIM_THRESHOLD, 4 << 20);
   }
   const std::jthread heap_reserver = reserve_heap(reserve_bytes);
-  const std::jthread log_watcher = address.role == Role::controller
-                                       ? watch_unreadable_log(directory.get_data_path(address))
-                                       : std::jthread();
   spdlog::info("{} started at {:.3f} s, first_start={}", get_node_name(network, address),
                to_seconds(clock.get_time()), options.first_start);
   loop.run_node(*node);
