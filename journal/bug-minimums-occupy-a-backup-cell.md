@@ -16,3 +16,5 @@ and suspended about 9. A terminal with several links would have to return by its
 
 **Later findings** of an independent model tester. Minimums with `max_links = 1` carry all their demand on the nearest cell: 100 customers under two equal cells got 625 Mbit/s instead of 1,165.
 That cost stays, because a floor on the backup cell can suspend other minimums after a failure. Users that have ever moved do not return to a restarted cell; `BackupCellTest.KnownIssueMovedMinimumsReturnToARestartedCell` shows it.
+
+`known_issues/test_idle_second_cell.py` shows the lost throughput.

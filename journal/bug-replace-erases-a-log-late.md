@@ -6,4 +6,4 @@
 
 **Cause.** The supervisor's disk task (`submit_disk_task`) does not expire, and does not check the quorum again.
 
-**Open.** No fix was tried, and no test shows it.
+**Open.** `known_issues/test_late_erasure.py`. No fix was tried. An expiry alone would not suffice, because the erasure itself can be the call that hangs. Setting the log aside, as `recover` does, would keep it.
