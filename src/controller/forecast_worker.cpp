@@ -15,6 +15,7 @@ struct ForecastWorker::Batch {
   PublicationRequests publication_requests;
   std::optional<BorderLockGrant> lock_grant;  ///< Never in a periodic batch.
   std::vector<RegionMessage> messages;
+  TaskId task_id = 0;
   std::future<void> completion;
   std::size_t taken_count = 0;  ///< Of `commands`.
 };
@@ -128,14 +129,15 @@ void ForecastWorker::start_batch() {
       std::make_shared<std::packaged_task<void(SharedState&, Batch&)>>(&SharedState::run_batch);
   batch->completion = task->get_future();
   started_batches_.push_back(batch);
-  environment_.context.start_task([task, state = state_, batch] { (*task)(*state, *batch); });
+  batch->task_id =
+      environment_.context.start_task([task, state = state_, batch] { (*task)(*state, *batch); });
 }
 
 bool ForecastWorker::finish_batches() {
   for (; !started_batches_.empty(); started_batches_.pop_front()) {
     Batch& batch = *started_batches_.front();
     if (batch.completion.valid()) {
-      if (batch.completion.wait_for(0s) != std::future_status::ready) return false;
+      if (!environment_.context.is_task_complete(batch.task_id)) return false;
       batch.completion.get();
       for (const auto& [region, message] : batch.messages) router_.send_message(region, message);
       has_periodic_batch_ &= !batch.is_periodic;

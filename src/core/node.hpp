@@ -49,13 +49,16 @@ struct MachineLoad {
   double own_share = 0;          ///< Used by this node.
 };
 
+using TaskId = std::uint64_t;
+
 /// What a runtime offers to a node. No call blocks or calls back into the node.
 class NodeContext {
  public:
   virtual ~NodeContext() = default;
 
   /// Reads the node's monotonic clock. It is set from the wall clock when the process starts, so
-  /// it can differ from true time by a constant. In the simulator it is constant during a call.
+  /// it can differ from true time by a constant. In the simulator it advances during a call by
+  /// the cost of the work that the call charges.
   virtual Time get_time() = 0;
   /// Reads true time. Only for timestamps that end in the history, never for a decision.
   virtual Time get_record_time() = 0;
@@ -66,9 +69,15 @@ class NodeContext {
   virtual void send_message(const Envelope& envelope, std::string_view payload) = 0;
   /// Sends the datagrams that would otherwise wait for the end of the current call.
   virtual void flush_messages() {}
-  /// Runs `task` after all earlier ones: on another thread, or in the simulator within this call.
-  /// It must not throw, and can outlive the node. The network does not change while it runs.
-  virtual void start_task(const std::function<void()>& task) { task(); }
+  /// Runs `task` after all earlier ones, on another thread. It must not throw or use this context,
+  /// and can outlive the node. The network does not change while it runs.
+  virtual TaskId start_task(const std::function<void()>& task) {
+    task();
+    return 0;
+  }
+  /// Use a task's results only once this is true. The simulator runs a task at the start of its
+  /// virtual duration, so any other signal of completion comes too early there.
+  virtual bool is_task_complete(TaskId /*task*/) { return true; }
   /// Returns the mean since the previous call. Simulated nodes have no machine.
   virtual std::optional<MachineLoad> measure_machine_load() { return std::nullopt; }
   /// Writes complete in order of submission, each once it is synced. After a failed append the

@@ -74,9 +74,10 @@ void NodeLoop::send_message(const Envelope& envelope, std::string_view payload) 
   resources_.transport.send_message(envelope, payload, get_record_time());
 }
 
-void NodeLoop::start_task(const std::function<void()>& task) {
+TaskId NodeLoop::start_task(const std::function<void()>& task) {
   if (!task_thread_) task_thread_.emplace();
   last_task_ = task_thread_->submit_task(0, task);
+  return last_task_;
 }
 
 void NodeLoop::submit_write(DiskWrite write) {

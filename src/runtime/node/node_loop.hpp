@@ -43,7 +43,8 @@ class NodeLoop final : public NodeContext {
   Duration get_input_delay() override { return get_record_time() - input_time_; }
   void send_message(const Envelope& envelope, std::string_view payload) override;
   void flush_messages() override { resources_.transport.flush_output(get_record_time()); }
-  void start_task(const std::function<void()>& task) override;
+  TaskId start_task(const std::function<void()>& task) override;
+  bool is_task_complete(TaskId task) override { return task_thread_.value().is_complete(task); }
   std::optional<MachineLoad> measure_machine_load() override { return load_meter_.measure_load(); }
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
