@@ -35,13 +35,17 @@ class ModelledContext final : public NodeContext {
       : base_(base), task_duration_(task_duration), load_(load) {}
 
   Time get_time() override {
-    for (; !tasks_.empty() && tasks_.front().first <= base_.get_time(); tasks_.pop_front())
+    for (; !tasks_.empty() && tasks_.front().first <= base_.get_time(); tasks_.pop_front()) {
       tasks_.front().second();
+      ++completed_count_;
+    }
     return base_.get_time();
   }
-  void start_task(const std::function<void()>& task) override {
+  TaskId start_task(const std::function<void()>& task) override {
     tasks_.emplace_back(base_.get_time() + task_duration_, task);
+    return completed_count_ + tasks_.size();
   }
+  bool is_task_complete(TaskId task) override { return task <= completed_count_; }
   std::optional<MachineLoad> measure_machine_load() override { return load_; }
 
   Time get_record_time() override { return base_.get_record_time(); }
@@ -57,6 +61,7 @@ class ModelledContext final : public NodeContext {
   Duration task_duration_;
   MachineLoad load_;
   std::deque<std::pair<Time, std::function<void()>>> tasks_;
+  TaskId completed_count_ = 0;
 };
 
 class SlowMachineTest : public testing::Test {
