@@ -15,7 +15,7 @@ struct ForecastWorker::Batch {
   PublicationRequests publication_requests;
   std::optional<BorderLockGrant> lock_grant;  ///< Never in a periodic batch.
   std::vector<RegionMessage> messages;
-  TaskId task_id = 0;
+  TaskId task_id;
   std::future<void> completion;
   std::size_t taken_count = 0;  ///< Of `commands`.
 };
@@ -129,8 +129,8 @@ void ForecastWorker::start_batch() {
       std::make_shared<std::packaged_task<void(SharedState&, Batch&)>>(&SharedState::run_batch);
   batch->completion = task->get_future();
   started_batches_.push_back(batch);
-  batch->task_id =
-      environment_.context.start_task([task, state = state_, batch] { (*task)(*state, *batch); });
+  batch->task_id = environment_.context.start_task(
+      TaskLane::forecast, [task, state = state_, batch] { (*task)(*state, *batch); });
 }
 
 bool ForecastWorker::finish_batches() {

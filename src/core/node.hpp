@@ -49,7 +49,14 @@ struct MachineLoad {
   double own_share = 0;          ///< Used by this node.
 };
 
-using TaskId = std::uint64_t;
+/// Each lane has its own thread, so that a task never waits for those of another lane.
+enum class TaskLane : std::uint8_t { forecast, geometry };
+inline constexpr std::size_t task_lane_count = 2;
+
+struct TaskId {
+  TaskLane lane{};
+  std::uint64_t sequence = 0;  ///< Counts the tasks of `lane`.
+};
 
 /// What a runtime offers to a node. No call blocks or calls back into the node.
 class NodeContext {
@@ -69,11 +76,11 @@ class NodeContext {
   virtual void send_message(const Envelope& envelope, std::string_view payload) = 0;
   /// Sends the datagrams that would otherwise wait for the end of the current call.
   virtual void flush_messages() {}
-  /// Runs `task` after all earlier ones, on another thread. It must not throw or use this context,
-  /// and can outlive the node. The network does not change while it runs.
-  virtual TaskId start_task(const std::function<void()>& task) {
+  /// Runs `task` after the earlier ones of `lane`, on another thread. It must not throw or use this
+  /// context, and can outlive the node. The network does not change while it runs.
+  virtual TaskId start_task(TaskLane lane, const std::function<void()>& task) {
     task();
-    return 0;
+    return {lane};
   }
   /// Use a task's results only once this is true. The simulator runs a task at the start of its
   /// virtual duration, so any other signal of completion comes too early there.

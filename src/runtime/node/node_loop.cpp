@@ -74,10 +74,15 @@ void NodeLoop::send_message(const Envelope& envelope, std::string_view payload) 
   resources_.transport.send_message(envelope, payload, get_record_time());
 }
 
-TaskId NodeLoop::start_task(const std::function<void()>& task) {
-  if (!task_thread_) task_thread_.emplace();
-  last_task_ = task_thread_->submit_task(0, task);
-  return last_task_;
+TaskId NodeLoop::start_task(TaskLane lane, const std::function<void()>& task) {
+  std::unique_ptr<Lane>& state = lanes_[to_index(lane)];
+  if (!state) state = std::make_unique<Lane>();
+  state->last_task = state->thread.submit_task(0, task);
+  return {lane, state->last_task};
+}
+
+bool NodeLoop::is_task_complete(TaskId task) {
+  return lanes_[to_index(task.lane)]->thread.is_complete(task.sequence);
 }
 
 void NodeLoop::submit_write(DiskWrite write) {
@@ -238,7 +243,9 @@ void NodeLoop::handle_commands(Node& node) {
     } else if (command.has_files_chunk()) {
       resources_.add_files_chunk(command.files_chunk());
     } else if (command.reload_network()) {
-      if (task_thread_) task_thread_->wait_for_task(last_task_);
+      for (const std::unique_ptr<Lane>& lane : lanes_) {
+        if (lane) lane->thread.wait_for_task(lane->last_task);
+      }
       resources_.reload_network();
       resources_.reload_peers(node);
       node.handle_network_change();

@@ -43,8 +43,8 @@ class NodeLoop final : public NodeContext {
   Duration get_input_delay() override { return get_record_time() - input_time_; }
   void send_message(const Envelope& envelope, std::string_view payload) override;
   void flush_messages() override { resources_.transport.flush_output(get_record_time()); }
-  TaskId start_task(const std::function<void()>& task) override;
-  bool is_task_complete(TaskId task) override { return task_thread_.value().is_complete(task); }
+  TaskId start_task(TaskLane lane, const std::function<void()>& task) override;
+  bool is_task_complete(TaskId task) override;
   std::optional<MachineLoad> measure_machine_load() override { return load_meter_.measure_load(); }
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
@@ -56,6 +56,11 @@ class NodeLoop final : public NodeContext {
     bool signal = false;
     bool disk = false;
     bool launcher = false;
+  };
+
+  struct Lane {
+    TaskThread thread;
+    TaskThread::Sequence last_task = 0;
   };
 
   Readiness wait_for_events(const Node& node);
@@ -76,8 +81,7 @@ class NodeLoop final : public NodeContext {
   Duration clock_offset_;  ///< The node's clock minus true time.
   Random random_;
   MachineLoadMeter load_meter_;
-  std::optional<TaskThread> task_thread_;  ///< Starts with the first task.
-  TaskThread::Sequence last_task_ = 0;
+  std::array<std::unique_ptr<Lane>, task_lane_count> lanes_;  ///< Each starts with its first task.
   Time next_trim_time_ =
       from_seconds(random_.draw_uniform(0, 20));  ///< Nodes trim at different times.
   Time socket_empty_time_ = get_record_time();
