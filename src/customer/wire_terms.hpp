@@ -1,9 +1,9 @@
 #pragma once
 
 #include "core/service.hpp"
-#include "terminal_host/host_queries.pb.h"
+#include "customer/customer.pb.h"
 
-namespace skylease::terminal_host {
+namespace skylease::customer {
 
 inline ServiceTerms to_service_terms(const wire::TerminalTerms& terms) {
   return {terms.min_rate_bps(),
@@ -27,4 +27,4 @@ inline wire::TerminalTerms to_wire_terms(const ServiceTerms& terms) {
   return message;
 }
 
-}  // namespace skylease::terminal_host
+}  // namespace skylease::customer

@@ -1,0 +1,1 @@
+skylease_add_library(api_agent skylease_customer skylease_rpc)

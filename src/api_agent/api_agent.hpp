@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/node.hpp"
+#include "customer/host_queries.pb.h"
+#include "topology/network.hpp"
+
+namespace skylease {
+
+/// No answer of an API agent takes longer.
+inline constexpr Duration max_agent_answer_delay = 12s;
+
+/// The node through which one machine's HTTP API reaches the registry and all terminal hosts. It
+/// stores nothing. See docs/registry.md.
+class ApiAgent : public Node {
+ public:
+  /// `network` and `context` must outlive the agent.
+  ApiAgent(const Network& network, const NodeOptions& options, NodeContext& context);
+  ~ApiAgent() override;
+
+  /// Calls `handler` once, from a later call of the node. Concurrent queries have no order.
+  void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler);
+
+  void handle_message(const Envelope& envelope, std::string_view payload) override;
+  void handle_timer() override;
+  Time get_next_timer() const override;
+  Metrics get_metrics() const override;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace skylease

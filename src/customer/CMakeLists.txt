@@ -1,0 +1,1 @@
+skylease_add_library(customer skylease_protocol skylease_topology)
