@@ -20,7 +20,7 @@ class ApiAgent : public Node {
   ApiAgent(const Network& network, const NodeOptions& options, NodeContext& context);
   ~ApiAgent() override;
 
-  /// Calls `handler` once, from a later call of the node. Concurrent queries have no order.
+  /// Calls `handler` once, possibly from this call. Concurrent queries have no order.
   void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler);
 
   void handle_message(const Envelope& envelope, std::string_view payload) override;

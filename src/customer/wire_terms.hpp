@@ -27,4 +27,8 @@ inline wire::TerminalTerms to_wire_terms(const ServiceTerms& terms) {
   return message;
 }
 
+inline bool are_terms_equal(const wire::TerminalTerms& first, const wire::TerminalTerms& second) {
+  return to_service_terms(first) == to_service_terms(second);
+}
+
 }  // namespace skylease::customer

@@ -1,10 +1,14 @@
-#include "terminal_host/settings_merge.hpp"
+#include "registry/settings_merge.hpp"
 
 #include <algorithm>
 #include <array>
 
-namespace skylease::terminal_host {
+namespace skylease::registry {
 namespace {
+
+/// The parts of `wire::ExternalTerminal` that commands set independently. The values are indexes of
+/// `field_ages`. `existence` is set by the creation and the deletion.
+enum class SettingsField : std::uint8_t { existence, position, admission, demand, name, fleet };
 
 using enum SettingsField;
 
@@ -55,38 +59,12 @@ void copy_field(const wire::ExternalTerminal& source, wire::ExternalTerminal& ta
 
 }  // namespace
 
-void raise_revision(wire::ExternalTerminal& settings, std::int64_t revision,
-                    std::optional<SettingsField> changed_field) {
-  settings.mutable_field_ages()->Resize(all_fields.size(), 0);
-  for (std::int64_t& age : *settings.mutable_field_ages()) age += revision - settings.revision();
-  settings.set_revision(revision);
-  if (changed_field) set_field_revision(settings, *changed_field, revision);
-  if (changed_field == existence || settings.is_deleted()) settings.clear_field_ages();
-}
-
-std::optional<wire::ExternalTerminal> decode_copy(const wire::TerminalCopy& copy) {
-  wire::ExternalTerminal settings;
-  if (!settings.ParseFromString(copy.settings())) return std::nullopt;
-  settings.set_user(copy.user());
-  settings.set_revision(copy.revision());
-  return settings;
-}
-
-bool has_newer_field(const wire::ExternalTerminal& other, const wire::ExternalTerminal& settings) {
-  return other.revision() > settings.revision() ||
-         std::ranges::any_of(all_fields, [&](SettingsField field) {
-           return is_field_newer(other, settings, field);
-         });
-}
-
-bool merge_settings(wire::ExternalTerminal& settings, wire::ExternalTerminal other) {
+void merge_settings(wire::ExternalTerminal& settings, wire::ExternalTerminal other) {
   if (other.revision() > settings.revision()) settings.Swap(&other);
-  if (!has_newer_field(other, settings)) return false;
   for (const SettingsField field : all_fields) {
     if (is_field_newer(other, settings, field)) copy_field(other, settings, field);
   }
   if (settings.is_deleted()) settings.clear_requests_admission();
-  return true;
 }
 
-}  // namespace skylease::terminal_host
+}  // namespace skylease::registry

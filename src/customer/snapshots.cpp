@@ -1,0 +1,80 @@
+#include "customer/snapshots.hpp"
+
+#include "customer/terminal_states.hpp"
+#include "customer/transitions.hpp"
+#include "customer/wire_terms.hpp"
+
+namespace skylease::customer {
+namespace {
+
+const char* get_state_name(const wire::Customer& row) {
+  if (row.is_deleted()) return deleted_state;
+  if (is_admitted(row)) return admitted_state;
+  if (row.phase() == wire::Customer::REFUSED) return refused_state;
+  if (row.requests_admission()) return requesting_state;
+  return row.has_desired_terms() ? released_state : inactive_state;
+}
+
+}  // namespace
+
+wire::UserSnapshot describe_absent_user(std::uint32_t user, Time now) {
+  wire::UserSnapshot snapshot;
+  snapshot.set_time_us(now.count());
+  snapshot.set_user(user);
+  snapshot.set_state(absent_state);
+  return snapshot;
+}
+
+wire::UserSnapshot describe_row(const wire::Customer& row, Time now) {
+  wire::UserSnapshot snapshot = describe_absent_user(row.user(), now);
+  snapshot.set_state(get_state_name(row));
+  snapshot.set_revision(row.revision());
+  snapshot.set_name(row.name());
+  snapshot.set_fleet(row.fleet());
+  *snapshot.mutable_position() = row.position();
+  const ServiceTerms terms = is_admitted(row)          ? to_service_terms(row.decision().terms())
+                             : row.has_desired_terms() ? to_service_terms(row.desired_terms())
+                                                       : ServiceTerms{};
+  *snapshot.mutable_terms() = to_wire_terms(terms);
+  snapshot.set_reason(row.decision().reason());
+  snapshot.set_is_changing(row.phase() == wire::Customer::CHANGING &&
+                           (to_service_terms(row.requested_terms()) != terms ||
+                            to_service_terms(row.desired_terms()) != terms));
+  snapshot.set_change_refusal(row.change_refusal());
+  if (row.requests_admission())
+    snapshot.set_demand_bps(std::max(terms.limit_rate(row.demand_bps()), terms.min_rate_bps));
+  return snapshot;
+}
+
+bool can_have_live_state(const wire::UserSnapshot& snapshot) {
+  return snapshot.state() == admitted_state || snapshot.state() == requesting_state;
+}
+
+void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot) {
+  if (live.revision() == snapshot.revision() && live.state() != absent_state) {
+    snapshot = live;
+    return snapshot.clear_is_stale();
+  }
+  *snapshot.mutable_links() = live.links();
+  if (snapshot.state() != admitted_state ||
+      (live.state() != admitted_state && live.state() != suspended_state)) {
+    return;
+  }
+  snapshot.set_state(live.state());
+  snapshot.set_reason(live.reason());
+}
+
+bool matches_filters(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing) {
+  return (listing.fleet().empty() || listing.fleet() == snapshot.fleet()) &&
+         (listing.state().empty() || listing.state() == snapshot.state() ||
+          (listing.state() == changing_filter && snapshot.is_changing()));
+}
+
+wire::HostAnswer make_error(wire::HostAnswer::Error error, std::string message) {
+  wire::HostAnswer answer;
+  answer.set_error(error);
+  answer.set_error_message(std::move(message));
+  return answer;
+}
+
+}  // namespace skylease::customer

@@ -1,0 +1,1 @@
+skylease_add_library(registry skylease_customer skylease_raft skylease_rpc)

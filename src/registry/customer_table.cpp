@@ -1,0 +1,255 @@
+#include "registry/customer_table.hpp"
+
+#include <fmt/format.h>
+
+#include <stdexcept>
+
+#include "customer/transitions.hpp"
+
+namespace skylease::registry {
+namespace {
+
+using Kind = Outcome::Kind;
+
+constexpr int rows_per_snapshot_step = 4096;
+
+template <typename Message>
+Message decode_message(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      message.format_version() != log_format_version) {
+    throw std::runtime_error(
+        fmt::format("the registry's log has a record of {} bytes with format version {}, expected {}",
+                    bytes.size(), message.format_version(), log_format_version));
+  }
+  return message;
+}
+
+}  // namespace
+
+void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& observer) {
+  const auto entry = decode_message<wire::RegistryEntry>(bytes);
+  if (entry.term() != cursor_.term()) begin_term(entry.term());
+  for (const wire::RegistryOperation& operation : entry.operations())
+    observer(apply_operation(operation, Time(entry.time_us())));
+}
+
+// `recover` and `restore` raise the term to the number of microseconds since time 0. Revisions and
+// generations follow it, and so exceed those of the discarded history.
+void CustomerTable::begin_term(Term term) {
+  last_revisions_[cursor_.term()] = cursor_.revision();
+  cursor_.set_term(term);
+  cursor_.set_revision(std::max(cursor_.revision(), term));
+}
+
+std::uint32_t CustomerTable::get_min_generation() const {
+  return std::min<Term>(cursor_.term() / epoch_duration.count(), UINT32_MAX / 2);
+}
+
+bool CustomerTable::contains_cursor(const wire::FeedCursor& cursor) const {
+  if (cursor.term() == cursor_.term()) return cursor.revision() <= cursor_.revision();
+  const auto found = last_revisions_.find(cursor.term());
+  return found != last_revisions_.end() && cursor.revision() <= found->second;
+}
+
+const CustomerTable::Feed& CustomerTable::get_feed(TerminalHostId host) const {
+  static const Feed empty_feed;
+  const auto found = feeds_.find(host);
+  return found == feeds_.end() ? empty_feed : found->second;
+}
+
+const wire::IdentifierRange* CustomerTable::find_range(std::uint32_t user) const {
+  const auto next = ranges_.upper_bound(user);
+  if (next == ranges_.begin() || user >= std::prev(next)->second.end_user()) return nullptr;
+  return &std::prev(next)->second;
+}
+
+Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation, Time time) {
+  switch (operation.body_case()) {
+    case wire::RegistryOperation::kChange: {
+      const std::uint64_t key = operation.change().change().idempotency_key();
+      if (const std::optional<Outcome> earlier = outcomes_.find_outcome(key)) return *earlier;
+      const Outcome outcome = apply_change(operation.change(), time);
+      if (outcome.kind != Kind::range_full) outcomes_.add_outcome(key, time, outcome);
+      return outcome;
+    }
+    case wire::RegistryOperation::kDecision:
+      apply_decision(operation.decision());
+      break;
+    case wire::RegistryOperation::kRestate:
+      apply_restatement(operation.restate());
+      break;
+    case wire::RegistryOperation::kRange:
+      open_range(operation.range());
+      break;
+    case wire::RegistryOperation::kImportedRow:
+      if (wire::Customer row = operation.imported_row(); !rows_.contains(to_id<UserId>(row.user())))
+        commit_row(row);
+      break;
+    case wire::RegistryOperation::kDeclareNewCluster:
+      is_new_cluster_ = true;
+      break;
+    case wire::RegistryOperation::BODY_NOT_SET:
+      throw std::runtime_error("the registry's log has an operation of a later program version");
+  }
+  return {};
+}
+
+Outcome CustomerTable::find_target(const wire::ChangeOperation& operation,
+                                   wire::Customer& row) const {
+  const wire::TerminalChange& change = operation.change();
+  if (change.has_creation()) {
+    const wire::IdentifierRange& range = ranges_.at(operation.range_first_user());
+    row.set_user(range.next_user());
+    return {range.next_user() < range.end_user() ? Kind::applied : Kind::range_full,
+            to_id<UserId>(row.user())};
+  }
+  const auto user = to_id<UserId>(change.user());
+  if (std::optional<wire::Customer> stored = rows_.find_row(user)) {
+    row = std::move(*stored);
+    return {row.is_deleted() && !change.deletes_terminal() ? Kind::deleted : Kind::applied, user};
+  }
+  // `recover` has lost the row of an issued identifier. A deletion ends its service.
+  const wire::IdentifierRange* const range = find_range(change.user());
+  if (!change.deletes_terminal() || !range || change.user() >= range->next_user())
+    return {Kind::absent, user};
+  row.set_user(change.user());
+  row.mutable_position();
+  row.set_phase(wire::Customer::RELEASED);
+  row.set_generation(get_min_generation());
+  row.set_release_generation(row.generation());
+  return {Kind::applied, user};
+}
+
+Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time time) {
+  const wire::TerminalChange& change = operation.change();
+  wire::Customer row;
+  const Outcome outcome = find_target(operation, row);
+  if (outcome.kind != Kind::applied || row.is_deleted()) return outcome;
+  if (change.has_name() && change.name() != row.name()) {
+    const std::vector<UserId> owners = rows_.find_users(change.name());
+    if (!owners.empty()) return {Kind::name_taken, owners.front()};
+    row.set_name(change.name());
+  }
+  if (change.has_creation()) ranges_.at(operation.range_first_user()).set_next_user(row.user() + 1);
+  if (change.has_fleet()) row.set_fleet(change.fleet());
+  if (change.has_demand_bps()) row.set_demand_bps(change.demand_bps());
+  customer::RowEditor editor(row, get_min_generation());
+  if (change.has_position()) {
+    editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),
+                         to_id<RegionId>(operation.tile_region()), get_epoch(time) + 1);
+  }
+  if (change.releases_admission() || change.deletes_terminal()) editor.release_admission();
+  row.set_is_deleted(change.deletes_terminal());
+  if (change.has_requested_terms() && !row.is_deleted())
+    editor.request_admission(change.requested_terms());
+  commit_row(row);
+  return outcome;
+}
+
+void CustomerTable::apply_decision(const wire::DecisionOperation& operation) {
+  std::optional<wire::Customer> row = rows_.find_row(to_id<UserId>(operation.user()));
+  if (!row || row->region() != operation.region() ||
+      row->generation() != operation.decision().sequence()) {
+    return;
+  }
+  customer::RowEditor(*row, get_min_generation()).apply_decision(operation.decision());
+  commit_row(*row);
+}
+
+void CustomerTable::apply_restatement(const wire::RestateOperation& operation) {
+  std::optional<wire::Customer> row = rows_.find_row(to_id<UserId>(operation.user()));
+  if (!row || row->generation() != operation.generation()) return;
+  row->set_tile_region(operation.tile_region());
+  customer::RowEditor(*row, std::max(get_min_generation(), operation.used_sequence() + 1))
+      .restate_request(operation.has_holder() ? std::optional(to_id<RegionId>(operation.holder()))
+                                              : std::nullopt);
+  commit_row(*row);
+}
+
+void CustomerTable::open_range(const wire::IdentifierRange& range) {
+  wire::IdentifierRange& stored = ranges_.try_emplace(range.first_user(), range).first->second;
+  stored.set_next_user(std::max(stored.next_user(), range.next_user()));
+}
+
+void CustomerTable::commit_row(wire::Customer& row) {
+  if (rows_.get_encoded_row(to_id<UserId>(row.user())) == row.SerializeAsString()) return;
+  const std::uint64_t previous_revision = row.revision();
+  cursor_.set_revision(cursor_.revision() + 1);
+  row.set_revision(cursor_.revision());
+  store_row(row, previous_revision);
+  observer_(row);
+}
+
+void CustomerTable::store_row(const wire::Customer& row, std::uint64_t previous_revision) {
+  const auto user = to_id<UserId>(row.user());
+  rows_.store_row(row);
+  Feed& feed = feeds_[network_->get_terminal_host(user)];
+  feed.erase(previous_revision);
+  feed.emplace_hint(feed.end(), row.revision(), user);
+  if (customer::awaits_decision(row) || row.phase() == wire::Customer::REFUSED) {
+    unsettled_users_.insert(user);
+  } else {
+    unsettled_users_.erase(user);
+  }
+}
+
+bool CustomerTable::continue_snapshot() {
+  wire::RegistrySnapshot part;
+  for (const auto& [host, feed] : feeds_) {
+    std::uint64_t& revision = snapshot_revisions_[host];
+    for (auto next = feed.upper_bound(revision);
+         next != feed.end() && part.rows_size() < rows_per_snapshot_step; ++next) {
+      part.add_rows()->assign(rows_.get_encoded_row(next->second));
+      revision = next->first;
+    }
+  }
+  // Growing the string step by step would copy all of it in one of them.
+  if (partial_snapshot_.empty() && part.rows_size() == rows_per_snapshot_step) {
+    std::size_t row_count = 0;
+    for (const auto& [host, feed] : feeds_) row_count += feed.size();
+    partial_snapshot_.reserve(2 * part.ByteSizeLong() * (row_count / rows_per_snapshot_step + 1));
+  }
+  part.AppendToString(&partial_snapshot_);
+  return part.rows_size() < rows_per_snapshot_step;
+}
+
+std::string CustomerTable::finish_snapshot() {
+  while (!continue_snapshot()) {
+  }
+  wire::RegistrySnapshot remainder;
+  remainder.set_format_version(log_format_version);
+  for (const auto& [first_user, range] : ranges_) *remainder.add_ranges() = range;
+  for (const auto& [term, revision] : last_revisions_) {
+    wire::FeedCursor& end = *remainder.add_term_ends();
+    end.set_term(term);
+    end.set_revision(revision);
+  }
+  *remainder.add_term_ends() = cursor_;
+  *remainder.mutable_outcomes() = outcomes_.encode_outcomes();
+  remainder.set_is_new_cluster(is_new_cluster_);
+  remainder.AppendToString(&partial_snapshot_);
+  snapshot_revisions_.clear();
+  return std::exchange(partial_snapshot_, {});
+}
+
+void CustomerTable::load_snapshot(std::string_view bytes) {
+  const auto snapshot = decode_message<wire::RegistrySnapshot>(bytes);
+  wire::Customer row;
+  for (const std::string& encoded_row : snapshot.rows()) {
+    if (!row.ParseFromString(encoded_row))
+      throw std::runtime_error("the registry's snapshot has a row that cannot be decoded");
+    const std::optional<wire::Customer> previous = rows_.find_row(to_id<UserId>(row.user()));
+    store_row(row, previous ? previous->revision() : 0);
+  }
+  for (const wire::IdentifierRange& range : snapshot.ranges()) open_range(range);
+  for (const wire::FeedCursor& end : snapshot.term_ends()) {
+    last_revisions_[end.term()] = end.revision();
+    cursor_ = end;
+  }
+  last_revisions_.erase(cursor_.term());
+  outcomes_.decode_outcomes(snapshot.outcomes());
+  is_new_cluster_ = snapshot.is_new_cluster();
+}
+
+}  // namespace skylease::registry

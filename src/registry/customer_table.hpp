@@ -1,0 +1,79 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
+#include <map>
+
+#include "customer/customer_rows.hpp"
+#include "registry/outcome_cache.hpp"
+#include "topology/network.hpp"
+
+namespace skylease::registry {
+
+inline constexpr std::uint32_t log_format_version = 1;
+
+/// The registry's replicated state machine: the only writer of customers.
+class CustomerTable {
+ public:
+  /// A host's users by the revision of their rows.
+  using Feed = std::map<std::uint64_t, UserId>;
+  using RangeMap = std::map<std::uint32_t, wire::IdentifierRange>;
+  using RowObserver = std::function<void(const wire::Customer&)>;
+  using OutcomeObserver = std::function<void(Outcome)>;
+
+  /// Of `network`, only the users of each terminal host are read, which never change.
+  CustomerTable(const Network& network, RowObserver observer)
+      : network_(&network), observer_(std::move(observer)) {}
+
+  /// Calls `observer` after each operation. Throws `std::runtime_error` on an unknown format.
+  void apply_entry(std::string_view bytes, const OutcomeObserver& observer);
+
+  const customer::CustomerRows& get_rows() const { return rows_; }
+  /// Returns the term of the last entry, and the highest revision.
+  const wire::FeedCursor& get_cursor() const { return cursor_; }
+  /// False for a cursor from a history that `recover` or `restore` has discarded.
+  bool contains_cursor(const wire::FeedCursor& cursor) const;
+  const Feed& get_feed(TerminalHostId host) const;
+  const RangeMap& get_ranges() const { return ranges_; }
+  /// Returns null unless `user` is in an open range.
+  const wire::IdentifierRange* find_range(std::uint32_t user) const;
+  /// Returns the users that are refused, or await a decision.
+  const boost::unordered_flat_set<UserId>& get_unsettled_users() const { return unsettled_users_; }
+  bool contains_key(std::uint64_t key) const { return outcomes_.find_outcome(key).has_value(); }
+  bool is_new_cluster() const { return is_new_cluster_; }
+
+  /// Encodes a few more rows, and returns true if few remain.
+  bool continue_snapshot();
+  std::string finish_snapshot();
+  /// Requires an empty table. Does not call the row observer.
+  void load_snapshot(std::string_view bytes);
+
+ private:
+  void begin_term(Term term);
+  Outcome apply_operation(const wire::RegistryOperation& operation, Time time);
+  Outcome apply_change(const wire::ChangeOperation& operation, Time time);
+  Outcome find_target(const wire::ChangeOperation& operation, wire::Customer& row) const;
+  void apply_decision(const wire::DecisionOperation& operation);
+  void apply_restatement(const wire::RestateOperation& operation);
+  void open_range(const wire::IdentifierRange& range);
+  std::uint32_t get_min_generation() const;
+  /// Gives `row` the next revision and stores it, unless it is unchanged.
+  void commit_row(wire::Customer& row);
+  void store_row(const wire::Customer& row, std::uint64_t previous_revision);
+
+  const Network* network_;
+  RowObserver observer_;
+  customer::CustomerRows rows_;
+  std::map<TerminalHostId, Feed> feeds_;
+  RangeMap ranges_;
+  boost::unordered_flat_set<UserId> unsettled_users_;
+  OutcomeCache outcomes_;
+  wire::FeedCursor cursor_;
+  std::map<Term, std::uint64_t> last_revisions_;  ///< Of the earlier terms.
+  bool is_new_cluster_ = false;
+
+  std::string partial_snapshot_;
+  std::map<TerminalHostId, std::uint64_t> snapshot_revisions_;  ///< Encoded up to these.
+};
+
+}  // namespace skylease::registry

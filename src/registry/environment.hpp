@@ -1,0 +1,28 @@
+// What every part of one registry replica shares.
+#pragma once
+
+#include "raft/replica.hpp"
+#include "registry/customer_table.hpp"
+#include "registry/unseen_changes.hpp"
+#include "rpc/endpoint.hpp"
+
+namespace skylease::registry {
+
+struct Environment {
+  const Network& network;
+  NodeContext& context;
+  raft::Replica& replica;
+  rpc::Endpoint& endpoint;
+  const CustomerTable& table;
+  UnseenChanges& unseen_changes;
+
+  Time get_time() const { return context.get_time(); }
+  std::optional<wire::Customer> find_row(UserId user) const {
+    return table.get_rows().find_row(user);
+  }
+  RegionId get_tile_region(TileId tile) const {
+    return network.get_tile_region(tile, get_epoch(get_time()));
+  }
+};
+
+}  // namespace skylease::registry

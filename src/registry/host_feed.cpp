@@ -1,0 +1,126 @@
+#include "registry/host_feed.hpp"
+
+namespace skylease::registry {
+namespace {
+
+constexpr int max_rows_per_page = 1000;
+constexpr Duration confirmation_interval = 100ms;
+constexpr Duration host_silence_timeout = 1s;
+
+template <typename Actions>
+void run_due_actions(Actions& actions, std::uint64_t limit) {
+  while (!actions.empty() && actions.front().first <= limit) {
+    const auto action = std::move(actions.front().second);
+    actions.pop_front();
+    action();
+  }
+}
+
+}  // namespace
+
+bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll) {
+  const Network& network = environment_.network;
+  const std::uint32_t index = ticket.caller.index;
+  const auto is_valid = [&](const wire::IdentifierRange& range) {
+    return network.get_first_user(index) <= range.first_user() &&
+           range.first_user() <= range.next_user() && range.next_user() <= range.end_user() &&
+           range.end_user() <= network.get_first_user(index + 1);
+  };
+  if (!std::ranges::all_of(poll.ranges(), is_valid)) return false;
+  const auto id = to_id<TerminalHostId>(index);
+  Host& host = hosts_[id];
+  if (host.ticket) environment_.endpoint.reject_call(*host.ticket);
+  host.ticket = ticket;
+  host.poll_time = environment_.get_time();
+  host.is_overloaded = poll.is_overloaded();
+  host.cursor =
+      environment_.table.contains_cursor(poll.cursor()) ? poll.cursor() : wire::FeedCursor();
+  environment_.unseen_changes.acknowledge_changes(id, host.cursor.revision());
+  open_ranges(id, poll);
+  return true;
+}
+
+void HostFeed::open_ranges(TerminalHostId id, const wire::FeedPoll& poll) {
+  const CustomerTable& table = environment_.table;
+  Host& host = hosts_.at(id);
+  host.is_open = std::ranges::all_of(poll.ranges(), [&](const wire::IdentifierRange& range) {
+    return table.find_range(range.first_user()) != nullptr;
+  });
+  // A host with a cursor was imported by a history that `recover` has discarded.
+  if (!host.is_open && !table.is_new_cluster() && poll.cursor().term() == 0)
+    return importer_.start_import(id, {poll.ranges().begin(), poll.ranges().end()});
+  if (host.is_opening_range) return;
+  for (const wire::IdentifierRange& range : poll.ranges()) {
+    const wire::IdentifierRange* const stored = table.find_range(range.first_user());
+    if (stored && stored->next_user() >= range.next_user()) continue;
+    wire::RegistryOperation operation;
+    *operation.mutable_range() = range;
+    host.is_opening_range = true;
+    proposals_.propose_operation(std::move(operation),
+                                 [&host](Outcome) { host.is_opening_range = false; });
+  }
+}
+
+bool HostFeed::is_responsive(TerminalHostId host) const {
+  const auto found = hosts_.find(host);
+  return found != hosts_.end() &&
+         environment_.get_time() < found->second.poll_time + host_silence_timeout;
+}
+
+void HostFeed::wait_until_visible(std::function<void()> action) {
+  visibility_actions_.emplace_back(environment_.table.get_cursor().revision(), std::move(action));
+}
+
+void HostFeed::wait_until_confirmed(std::function<void()> action) {
+  confirmation_actions_.emplace_back(
+      environment_.replica.request_confirmation(environment_.get_time()), std::move(action));
+}
+
+void HostFeed::update_confirmation(Time now) {
+  if (now >= next_round_time_) {
+    next_round_time_ = now + confirmation_interval;
+    wait_until_confirmed([this, now] { confirmed_time_ = now; });
+  }
+  run_due_actions(confirmation_actions_, environment_.replica.get_confirmed_round());
+}
+
+void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
+  const CustomerTable& table = environment_.table;
+  const CustomerTable::Feed& feed = table.get_feed(id);
+  auto next = feed.upper_bound(host.cursor.revision());
+  const bool is_confirmed = confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
+  const bool is_urgent = next != feed.end() || (is_confirmed && host.lease_end <= now);
+  if (now < host.poll_time + customer::max_poll_wait && !(host.is_open && is_urgent)) return;
+
+  wire::FeedPage page;
+  if (host.is_open) {
+    *page.mutable_cursor() = table.get_cursor();
+    for (; next != feed.end() && page.rows_size() < max_rows_per_page; ++next)
+      page.add_rows()->assign(table.get_rows().get_encoded_row(next->second));
+    page.set_is_complete(next == feed.end());
+    if (!page.is_complete()) page.mutable_cursor()->set_revision(std::prev(next)->first);
+    page.set_grants_read_lease(page.is_complete() && is_confirmed);
+    if (page.grants_read_lease()) host.lease_end = host.poll_time + customer::read_lease_duration;
+  }
+  environment_.endpoint.send_reply(*std::exchange(host.ticket, std::nullopt),
+                                   page.SerializeAsString());
+}
+
+void HostFeed::update_hosts() {
+  const Time now = environment_.get_time();
+  update_confirmation(now);
+  for (auto& [id, host] : hosts_) {
+    if (host.ticket) answer_poll(id, host, now);
+  }
+  const auto may_have_lease = [&](TerminalHostId id) {
+    return now < start_time_ + customer::max_lease_overlap ||
+           (hosts_.contains(id) && now < hosts_.at(id).lease_end);
+  };
+  // A host that gets a new lease also gets every row, so the result never needs to fall.
+  visible_revision_ = std::max(
+      visible_revision_, environment_.unseen_changes.find_visible_revision(
+                             environment_.table.get_cursor().revision(), now, may_have_lease));
+  run_due_actions(visibility_actions_, visible_revision_);
+}
+
+}  // namespace skylease::registry

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "registry/importer.hpp"
+#include "registry/proposal_queue.hpp"
+
+namespace skylease::registry {
+
+/// Sends each terminal host its changed rows, and grants the read leases. A revision is *visible*
+/// once no host that has a lease can lack it; nothing outside the registry learns of it earlier.
+class HostFeed {
+ public:
+  HostFeed(const Environment& environment, ProposalQueue& proposals, Importer& importer)
+      : environment_(environment), proposals_(proposals), importer_(importer) {}
+
+  /// Returns false if `poll` is invalid.
+  bool handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll);
+  /// Calls `action` from a later `update_hosts`, once all applied changes are visible.
+  void wait_until_visible(std::function<void()> action);
+  /// Calls `action` from a later `update_hosts`, once a quorum has confirmed this leader.
+  void wait_until_confirmed(std::function<void()> action);
+  /// Call after each event.
+  void update_hosts();
+
+  std::uint64_t get_visible_revision() const { return visible_revision_; }
+  /// True if the host has polled lately, and so has stated the identifiers that it knows.
+  bool is_responsive(TerminalHostId host) const;
+  bool is_overloaded(TerminalHostId host) const {
+    return is_responsive(host) && hosts_.at(host).is_overloaded;
+  }
+
+ private:
+  struct Host {
+    std::optional<rpc::Ticket> ticket;  ///< Of the poll that waits.
+    wire::FeedCursor cursor;
+    Time poll_time{};
+    Time lease_end = Time::min();
+    bool is_open = false;
+    bool is_overloaded = false;
+    bool is_opening_range = false;
+  };
+
+  template <typename Key>
+  using Actions = std::deque<std::pair<Key, std::function<void()>>>;
+
+  void open_ranges(TerminalHostId id, const wire::FeedPoll& poll);
+  void update_confirmation(Time now);
+  void answer_poll(TerminalHostId id, Host& host, Time now);
+
+  const Environment& environment_;
+  ProposalQueue& proposals_;
+  Importer& importer_;
+  Time start_time_ = environment_.get_time();
+  std::map<TerminalHostId, Host> hosts_;
+  std::uint64_t visible_revision_ = 0;
+  Actions<std::uint64_t> visibility_actions_;    ///< By revision.
+  Actions<std::uint64_t> confirmation_actions_;  ///< By round.
+  Time confirmed_time_ = Time::min();            ///< When the last confirmed round began.
+  Time next_round_time_ = start_time_;
+};
+
+}  // namespace skylease::registry

@@ -1,0 +1,55 @@
+#include "registry/ledger_auditor.hpp"
+
+#include <ranges>
+
+namespace skylease::registry {
+namespace {
+
+constexpr Duration page_interval = 100ms;
+constexpr Duration pass_interval = 500ms;
+
+}  // namespace
+
+void LedgerAuditor::handle_timer() {
+  const CustomerTable::RangeMap& ranges = environment_.table.get_ranges();
+  if (ranges.empty()) return;
+  for (const RegionId region : regions_.list_regions()) {
+    RegionAudit& audit = audits_.try_emplace(region, RegionAudit{{regions_, region}}).first->second;
+    if (environment_.get_time() < audit.next_page_time) continue;
+    audit.next_page_time = environment_.get_time() + page_interval;
+    audit.scanner.read_next_page(
+        make_ledger_scan(std::views::values(ranges)),
+        std::bind_front(&LedgerAuditor::handle_page, this, region, std::ref(audit)));
+  }
+}
+
+void LedgerAuditor::handle_page(RegionId region, RegionAudit& audit, const wire::RegionReply& page,
+                                bool is_last) {
+  for (const wire::ScannedEntry& entry : page.entries()) {
+    const auto user = to_id<UserId>(entry.user());
+    const wire::IdentifierRange* const range = environment_.table.find_range(entry.user());
+    if (!range) continue;
+    if (environment_.table.get_rows().contains(user)) {
+      driver_.compare_entry(region, user, entry.decision().sequence());
+      continue;
+    }
+    audit.next_users_without_row.insert(user);
+    if (entry.user() < range->next_user()) continue;
+    wire::RegistryOperation operation;
+    *operation.mutable_range() = *range;
+    operation.mutable_range()->set_next_user(entry.user() + 1);
+    proposals_.propose_operation(std::move(operation));
+  }
+  if (!is_last) return;
+  audit.users_without_row = std::exchange(audit.next_users_without_row, {});
+  audit.next_page_time = environment_.get_time() + pass_interval;
+}
+
+std::set<UserId> LedgerAuditor::list_users_without_row() const {
+  std::set<UserId> users;
+  for (const auto& [region, audit] : audits_)
+    users.insert(audit.users_without_row.begin(), audit.users_without_row.end());
+  return users;
+}
+
+}  // namespace skylease::registry

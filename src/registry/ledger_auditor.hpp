@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "registry/ledger_scanner.hpp"
+#include "registry/request_driver.hpp"
+
+namespace skylease::registry {
+
+/// Continuously compares the customers that each ledger serves with their rows. That finds the
+/// transfers, and whatever a `recover` or `restore` of either side has undone.
+class LedgerAuditor {
+ public:
+  LedgerAuditor(const Environment& environment, ProposalQueue& proposals, RegionClients& regions,
+                RequestDriver& driver)
+      : environment_(environment), proposals_(proposals), regions_(regions), driver_(driver) {}
+
+  void handle_timer();
+  /// Returns the users that a ledger served in its last pass, and that have no row.
+  std::set<UserId> list_users_without_row() const;
+
+ private:
+  struct RegionAudit {
+    LedgerScanner scanner;
+    Time next_page_time = Time::min();
+    std::set<UserId> users_without_row;
+    std::set<UserId> next_users_without_row;  ///< Of the pass in progress.
+  };
+
+  void handle_page(RegionId region, RegionAudit& audit, const wire::RegionReply& page,
+                   bool is_last);
+
+  const Environment& environment_;
+  ProposalQueue& proposals_;
+  RegionClients& regions_;
+  RequestDriver& driver_;
+  std::map<RegionId, RegionAudit> audits_;
+};
+
+}  // namespace skylease::registry

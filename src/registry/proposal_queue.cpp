@@ -1,0 +1,43 @@
+#include "registry/proposal_queue.hpp"
+
+#include <utility>
+
+namespace skylease::registry {
+namespace {
+
+/// The tag and length of one operation.
+constexpr std::size_t operation_overhead_bytes = 3;
+
+}  // namespace
+
+void ProposalQueue::propose_operation(wire::RegistryOperation operation, OutcomeHandler handler) {
+  unproposed_.push_back(std::move(operation));
+  handlers_.push_back(std::move(handler));
+}
+
+void ProposalQueue::flush_operations() {
+  raft::Replica& replica = environment_.replica;
+  while ((!unproposed_.empty() || !has_entry_) && replica.can_propose()) {
+    const Time now = environment_.get_time();
+    wire::RegistryEntry entry;
+    entry.set_format_version(log_format_version);
+    entry.set_term(replica.get_term());
+    entry.set_time_us(now.count());
+    for (std::size_t byte_count = entry.ByteSizeLong(); !unproposed_.empty();
+         unproposed_.pop_front()) {
+      byte_count += unproposed_.front().ByteSizeLong() + operation_overhead_bytes;
+      if (byte_count > raft::max_entry_bytes && !entry.operations().empty()) break;
+      *entry.add_operations() = std::move(unproposed_.front());
+    }
+    replica.propose_entry(entry.SerializeAsString(), now);
+    has_entry_ = true;
+  }
+}
+
+void ProposalQueue::handle_outcome(Outcome outcome) {
+  const OutcomeHandler handler = std::move(handlers_.front());
+  handlers_.pop_front();
+  if (handler) handler(outcome);
+}
+
+}  // namespace skylease::registry

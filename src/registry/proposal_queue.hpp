@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "registry/environment.hpp"
+
+namespace skylease::registry {
+
+/// Packs a leader's operations into Raft entries, which commit in order or not in this term.
+class ProposalQueue {
+ public:
+  using OutcomeHandler = std::function<void(Outcome)>;
+
+  explicit ProposalQueue(const Environment& environment) : environment_(environment) {}
+
+  /// `handler` is called while the entry is applied, so it must not use the replica.
+  void propose_operation(wire::RegistryOperation operation, OutcomeHandler handler = {});
+  /// Counts the operations that are not applied yet.
+  std::size_t size() const { return handlers_.size(); }
+  void flush_operations();
+  /// Call for each applied operation of this term.
+  void handle_outcome(Outcome outcome);
+
+ private:
+  const Environment& environment_;
+  std::deque<wire::RegistryOperation> unproposed_;
+  std::deque<OutcomeHandler> handlers_;
+  bool has_entry_ = false;  ///< The first entry, even if empty, starts the term in the table.
+};
+
+}  // namespace skylease::registry

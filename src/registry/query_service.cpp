@@ -1,0 +1,251 @@
+#include "registry/query_service.hpp"
+
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "customer/positions.hpp"
+#include "customer/snapshots.hpp"
+#include "customer/terminal_states.hpp"
+
+namespace skylease::registry {
+namespace {
+
+using customer::make_error;
+using wire::HostAnswer;
+
+/// An overloaded host still gets 40 changes per second.
+constexpr int overloaded_change_token_count = 50;
+constexpr std::size_t max_pending_operation_count = 50'000;
+/// Bounds the time for which a listing with a selective filter blocks the leader.
+constexpr int max_filtered_rows_per_page = 4096;
+constexpr int max_terminals_per_query = 1000;
+/// Leaves room in a Raft entry for the other fields.
+constexpr std::size_t max_change_bytes = 1000;
+
+bool is_valid(const wire::TerminalChange& change) {
+  const wire::TerminalPosition& position = change.position();
+  const wire::TerminalTerms& terms = change.requested_terms();
+  return change.idempotency_key() != 0 && change.ByteSizeLong() <= max_change_bytes &&
+         (change.has_position() || !change.has_creation()) && std::abs(position.lat_deg()) <= 90 &&
+         std::abs(position.lon_deg()) <= 360 &&
+         (!change.has_requested_terms() ||
+          (terms.max_links() >= 1 && terms.max_links() <= max_links_per_user));
+}
+
+}  // namespace
+
+bool QueryService::handle_query(const rpc::Ticket& ticket, const wire::HostQuery& query) {
+  if (query.has_change_terminals()) {
+    const auto& changes = query.change_terminals().changes();
+    if (changes.size() > max_terminals_per_query || !std::ranges::all_of(changes, is_valid))
+      return false;
+    commit_changes(ticket, query.change_terminals());
+    return true;
+  }
+  if (!query.has_get_user() && !query.has_list_terminals() && !query.has_find_name()) return false;
+  feed_.wait_until_confirmed([=, this] { send_when_visible(ticket, read_rows(query)); });
+  return true;
+}
+
+void QueryService::send_when_visible(const rpc::Ticket& ticket, const HostAnswer& answer) {
+  feed_.wait_until_visible([this, ticket, reply = answer.SerializeAsString()] {
+    environment_.endpoint.send_reply(ticket, reply);
+  });
+}
+
+void QueryService::commit_changes(const rpc::Ticket& ticket, const wire::TerminalBatch& batch) {
+  struct Call {
+    HostAnswer answer;
+    int pending_count = 0;
+  };
+  const auto call = std::make_shared<Call>();
+  for (const wire::TerminalChange& change : batch.changes()) {
+    HostAnswer* const result = call->answer.add_results();
+    OperationOrError prepared = prepare_change(change);
+    if (auto* const error = std::get_if<HostAnswer>(&prepared)) {
+      *result = std::move(*error);
+      continue;
+    }
+    wire::RegistryOperation operation;
+    *operation.mutable_change() = std::get<wire::ChangeOperation>(std::move(prepared));
+    std::uint32_t* const creation_count =
+        change.has_creation() ? &pending_creation_counts_[operation.change().range_first_user()]
+                              : nullptr;
+    if (creation_count) ++*creation_count;
+    ++call->pending_count;
+    proposals_.propose_operation(
+        std::move(operation), [=, this, name = change.name()](Outcome outcome) {
+          if (creation_count) --*creation_count;
+          *result = describe_outcome(name, outcome);
+          if (--call->pending_count == 0) send_when_visible(ticket, call->answer);
+        });
+  }
+  if (call->pending_count == 0)
+    environment_.endpoint.send_reply(ticket, call->answer.SerializeAsString());
+}
+
+QueryService::OperationOrError QueryService::prepare_change(const wire::TerminalChange& change) {
+  wire::ChangeOperation operation;
+  *operation.mutable_change() = change;
+  if (change.has_creation()) operation.mutable_change()->mutable_creation()->Clear();
+  // The table gives a repeated change its first outcome, whatever would prevent it now.
+  if (environment_.table.contains_key(change.idempotency_key())) {
+    operation.mutable_change()->Clear();
+    operation.mutable_change()->set_idempotency_key(change.idempotency_key());
+    operation.mutable_change()->set_user(UINT32_MAX);
+    return operation;
+  }
+  if (proposals_.size() >= max_pending_operation_count) {
+    return make_error(HostAnswer::THROTTLED, fmt::format("the registry has {} uncommitted changes",
+                                                         proposals_.size()));
+  }
+  if (change.has_position()) {
+    const TileId tile = customer::get_position_tile(change.position());
+    operation.set_tile(to_index(tile));
+    operation.set_tile_region(to_index(environment_.get_tile_region(tile)));
+  }
+  if (change.has_creation()) {
+    auto range = choose_range(change.creation());
+    if (auto* const error = std::get_if<HostAnswer>(&range)) return std::move(*error);
+    operation.set_range_first_user(std::get<std::uint32_t>(range));
+  } else if (!environment_.table.find_range(change.user())) {
+    return make_error(HostAnswer::UNAVAILABLE,
+                      fmt::format("the registry has not imported the terminal host of user {} yet, "
+                                  "which needs that host and a leader in every region",
+                                  change.user()));
+  } else if (!try_take_tokens(operation)) {
+    return make_error(HostAnswer::THROTTLED,
+                      fmt::format("the terminal host of user {} is at its limit of moves and "
+                                  "admission changes",
+                                  change.user()));
+  }
+  return operation;
+}
+
+std::variant<std::uint32_t, HostAnswer> QueryService::choose_range(
+    const wire::TerminalCreation& creation) {
+  const Network& network = environment_.network;
+  const CustomerTable::RangeMap& ranges = environment_.table.get_ranges();
+  bool are_all_used = true;
+  std::uint64_t identifier_count = 0;
+  for (const wire::UserInterval& population : creation.populations()) {
+    std::optional<std::pair<std::uint32_t, std::uint32_t>> best;
+    std::uint32_t used_count = 0;
+    for (auto entry = ranges.lower_bound(population.first_user());
+         entry != ranges.end() && entry->first < population.end_user(); ++entry) {
+      const auto& [first_user, range] = *entry;
+      used_count += range.next_user() - first_user;
+      const std::uint32_t next_user = range.next_user() + pending_creation_counts_[first_user];
+      if (next_user >= range.end_user() ||
+          !feed_.is_responsive(network.get_terminal_host(to_id<UserId>(first_user)))) {
+        continue;
+      }
+      // The hosts of a pool fill in order, and the customer hosts evenly.
+      const std::pair candidate(first_user < network.user_count ? 0 : next_user - first_user,
+                                first_user);
+      best = std::min(best.value_or(candidate), candidate);
+    }
+    if (best) return best->second;
+    identifier_count += population.end_user() - population.first_user();
+    are_all_used &= used_count == population.end_user() - population.first_user();
+  }
+  if (are_all_used) {
+    return make_error(HostAnswer::CONFLICT,
+                      fmt::format("all {} identifiers of the population are used; "
+                                  "--customer-hosts adds identifiers",
+                                  identifier_count));
+  }
+  return make_error(HostAnswer::UNAVAILABLE,
+                    "no terminal host with a free identifier answers the registry and is imported");
+}
+
+bool QueryService::try_take_tokens(const wire::ChangeOperation& operation) {
+  const wire::TerminalChange& change = operation.change();
+  const auto user = to_id<UserId>(change.user());
+  const bool changes_admission =
+      change.has_requested_terms() || change.releases_admission() || change.deletes_terminal();
+  if (!change.has_position() && !changes_admission) return true;
+  const std::optional<wire::Customer> row = environment_.find_row(user);
+  if (!row || row->is_deleted()) return true;
+  const bool changes_tile = change.has_position() && operation.tile() != row->tile();
+  const TerminalHostId host = environment_.network.get_terminal_host(user);
+  TokenBucket& tokens =
+      change_tokens_.try_emplace(host, max_tile_move_burst, tile_move_interval).first->second;
+  const Time now = environment_.get_time();
+  if ((changes_tile || changes_admission) && feed_.is_overloaded(host))
+    return tokens.take_tokens(now, overloaded_change_token_count);
+  return !changes_tile || tokens.take_tokens(now, 1);
+}
+
+HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outcome) const {
+  const std::uint32_t user = to_index(outcome.user);
+  switch (outcome.kind) {
+    case Outcome::Kind::applied:
+      break;
+    case Outcome::Kind::absent:
+      return make_error(HostAnswer::NOT_FOUND,
+                        fmt::format("the terminal of user {} does not exist", user));
+    case Outcome::Kind::deleted:
+      return make_error(HostAnswer::NOT_FOUND,
+                        fmt::format("the terminal of user {} was deleted", user));
+    case Outcome::Kind::name_taken:
+      return make_error(HostAnswer::CONFLICT,
+                        fmt::format("name = \"{}\": user {} already has this name", name, user));
+    case Outcome::Kind::range_full:
+      return make_error(HostAnswer::UNAVAILABLE, "the chosen terminal host has no free identifier");
+  }
+  HostAnswer answer;
+  *answer.add_snapshots() = describe_user(outcome.user);
+  return answer;
+}
+
+wire::UserSnapshot QueryService::describe_user(UserId user) const {
+  const std::optional<wire::Customer> row = environment_.find_row(user);
+  const Time now = environment_.get_time();
+  return row ? customer::describe_row(*row, now)
+             : customer::describe_absent_user(to_index(user), now);
+}
+
+HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {
+  const CustomerTable& table = environment_.table;
+  const auto is_open = [&](std::uint32_t host_index) {
+    const auto range = table.get_ranges().lower_bound(environment_.network.get_first_user(host_index));
+    return range != table.get_ranges().end() &&
+           range->first < environment_.network.get_first_user(host_index + 1);
+  };
+  const auto user = to_id<UserId>(query.user());
+  const bool is_known = query.has_find_name() ? std::ranges::all_of(query.find_name().hosts(), is_open)
+                        : query.has_get_user()
+                            ? table.find_range(query.user()) != nullptr
+                            : is_open(to_index(environment_.network.get_terminal_host(user)));
+  if (!is_known) return make_error(HostAnswer::UNAVAILABLE, "the registry lacks these users");
+  HostAnswer answer;
+  if (query.has_get_user()) *answer.add_snapshots() = describe_user(user);
+  if (query.has_list_terminals()) list_rows(query.user(), query.list_terminals(), answer);
+  if (query.has_find_name()) {
+    for (const UserId owner : table.get_rows().find_users(query.find_name().name()))
+      *answer.add_snapshots() = describe_user(owner);
+  }
+  return answer;
+}
+
+void QueryService::list_rows(std::uint32_t first_user, const wire::TerminalListing& listing,
+                             HostAnswer& answer) const {
+  const Network& network = environment_.network;
+  const customer::CustomerRows& rows = environment_.table.get_rows();
+  const std::uint32_t end_user =
+      network.get_first_user(to_index(network.get_terminal_host(to_id<UserId>(first_user))) + 1);
+  const int max_count = std::min<std::int64_t>(listing.max_count(), max_terminals_per_query);
+  std::optional<UserId> user = rows.find_next_user(first_user, end_user);
+  for (int count = 0;
+       user && count < max_filtered_rows_per_page && answer.snapshots_size() < max_count;
+       ++count, user = rows.find_next_user(to_index(*user) + 1, end_user)) {
+    wire::UserSnapshot snapshot = describe_user(*user);
+    if (snapshot.state() != customer::deleted_state && customer::matches_filters(snapshot, listing))
+      *answer.add_snapshots() = std::move(snapshot);
+  }
+  answer.mutable_page()->set_next_user(user ? to_index(*user) : end_user);
+}
+
+}  // namespace skylease::registry

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "core/token_bucket.hpp"
+#include "registry/host_feed.hpp"
+
+namespace skylease::registry {
+
+/// A move to another tile can drop every link of a terminal without a prediction, and start a
+/// transfer. The terminals of one host therefore get such moves only at this rate, after a burst.
+inline constexpr Duration tile_move_interval = 500us;
+inline constexpr int max_tile_move_burst = 250;
+
+/// Answers the API agents: commits their changes, and reads rows where no terminal host can.
+class QueryService {
+ public:
+  QueryService(const Environment& environment, ProposalQueue& proposals, HostFeed& feed)
+      : environment_(environment), proposals_(proposals), feed_(feed) {}
+
+  /// Returns false if `query` is invalid.
+  bool handle_query(const rpc::Ticket& ticket, const wire::HostQuery& query);
+
+ private:
+  using OperationOrError = std::variant<wire::ChangeOperation, wire::HostAnswer>;
+
+  void commit_changes(const rpc::Ticket& ticket, const wire::TerminalBatch& batch);
+  OperationOrError prepare_change(const wire::TerminalChange& change);
+  /// Returns the first user of the range.
+  std::variant<std::uint32_t, wire::HostAnswer> choose_range(const wire::TerminalCreation& creation);
+  /// Returns false if the change would start the clock of a promise that its host cannot work on.
+  bool try_take_tokens(const wire::ChangeOperation& operation);
+  wire::HostAnswer describe_outcome(const std::string& name, Outcome outcome) const;
+  wire::HostAnswer read_rows(const wire::HostQuery& query) const;
+  void list_rows(std::uint32_t first_user, const wire::TerminalListing& listing,
+                 wire::HostAnswer& answer) const;
+  wire::UserSnapshot describe_user(UserId user) const;
+  void send_when_visible(const rpc::Ticket& ticket, const wire::HostAnswer& answer);
+
+  const Environment& environment_;
+  ProposalQueue& proposals_;
+  HostFeed& feed_;
+  std::map<std::uint32_t, std::uint32_t> pending_creation_counts_;  ///< By a range's first user.
+  std::map<TerminalHostId, TokenBucket> change_tokens_;
+};
+
+}  // namespace skylease::registry

@@ -1,0 +1,172 @@
+#include "registry/registry_node.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+namespace skylease::registry {
+namespace {
+
+constexpr std::size_t max_example_count = 10;
+
+}  // namespace
+
+RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeContext& context)
+    : network_(network),
+      context_(context),
+      address_(options.address),
+      is_first_start_(options.first_start),
+      replica_({.member_index = options.address.index,
+                .member_count = network.count_slots(network.regions.front()),
+                .first_start = options.first_start,
+                .random_seed = context.draw_random(),
+                .snapshot_threshold_bytes =
+                    static_cast<std::size_t>(options.tunables.snapshot_threshold_kib) << 10,
+                .is_group_unused = options.is_group_unused},
+               std::exchange(options.disk, {}), *this, context.get_time()),
+      endpoint_(context, options.address, std::bind_front(&RegistryNode::handle_call, this)) {}
+
+CustomerTable RegistryNode::make_table() {
+  return {network_, std::bind_front(&RegistryNode::handle_row, this)};
+}
+
+void RegistryNode::handle_message(const Envelope& envelope, std::string_view payload) {
+  const bool is_valid =
+      envelope.source.role == Role::registry
+          ? envelope.source.index < network_.regions.front().replicas.size() &&
+                replica_.handle_message(envelope.source.index, payload, context_.get_time())
+          : endpoint_.handle_message(envelope.source, payload);
+  malformed_message_count_ += !is_valid;
+  finish_event();
+}
+
+void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& request) {
+  if (!leadership_ || !leadership_->is_serving()) return endpoint_.reject_call(ticket);
+  if (request.empty()) return endpoint_.send_reply(ticket, {});
+  wire::RegistryCall call;
+  const bool is_parsed = call.ParseFromString(request);
+  // This leader was deposed, and would take the host's newer rows for a discarded history.
+  if (is_parsed && call.poll().cursor().term() > replica_.get_term())
+    return raise_term(call.poll().cursor().term());
+  if (is_parsed && leadership_->handle_call(ticket, call)) return;
+  ++malformed_message_count_;
+  endpoint_.reject_call(ticket);
+}
+
+void RegistryNode::handle_timer() {
+  if (context_.get_time() >= replica_.get_next_timer()) {
+    replica_.handle_timer(context_.get_time());
+    finish_event();
+  }
+  endpoint_.handle_timer();
+  if (leadership_ && context_.get_time() >= leadership_->get_next_timer())
+    leadership_->handle_timer();
+}
+
+Time RegistryNode::get_next_timer() const {
+  return std::min({replica_.get_next_timer(), endpoint_.get_next_timer(),
+                   leadership_ ? leadership_->get_next_timer() : infinite_time});
+}
+
+void RegistryNode::handle_write_result(std::uint64_t write_id, bool succeeded) {
+  replica_.handle_write_result(write_id, succeeded, context_.get_time());
+  finish_event();
+}
+
+void RegistryNode::raise_term(Term min_term) {
+  replica_.raise_term(min_term, context_.get_time());
+  finish_event();
+}
+
+void RegistryNode::force_recovery(Term min_term, bool is_voting,
+                                  const raft::Membership& membership) {
+  replica_.force_recovery(min_term, is_voting, membership, context_.get_time());
+  finish_event();
+}
+
+void RegistryNode::end_outdated_leadership() {
+  if (!leadership_ || (replica_.is_ready() && leadership_->get_term() == replica_.get_term()))
+    return;
+  leadership_.reset();
+  endpoint_.reject_unanswered_calls();
+}
+
+void RegistryNode::finish_event() {
+  end_outdated_leadership();
+  if (!leadership_ && replica_.is_ready())
+    leadership_ = std::make_unique<Leadership>(environment_, is_first_start_);
+  if (leadership_) leadership_->finish_event();
+}
+
+void RegistryNode::send_to_member(std::size_t member_index, std::string_view payload) {
+  const std::vector<ControllerId>& replicas = network_.regions.front().replicas;
+  if (member_index >= replicas.size() || network_.get_controller(replicas[member_index]).is_removed)
+    return;
+  context_.send_message({address_, {Role::registry, static_cast<std::uint32_t>(member_index)}},
+                        payload);
+}
+
+void RegistryNode::apply_entry(std::string_view entry) {
+  end_outdated_leadership();
+  table_.apply_entry(entry, [this](Outcome outcome) {
+    if (leadership_) leadership_->handle_outcome(outcome);
+  });
+}
+
+void RegistryNode::handle_row(const wire::Customer& row) {
+  unseen_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(row.user())), row.revision(),
+                              row.revision(), context_.get_time());
+  if (leadership_) leadership_->handle_row(row);
+}
+
+void RegistryNode::load_snapshot(std::string_view snapshot) {
+  end_outdated_leadership();
+  table_ = make_table();
+  unseen_changes_ = {};
+  if (!snapshot.empty()) table_.load_snapshot(snapshot);
+  for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
+    unseen_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
+                                table_.get_cursor().revision(), context_.get_time());
+  }
+}
+
+std::string RegistryNode::describe_status() const {
+  std::string status = replica_.describe_status();
+  if (!leadership_) return status;
+  if (const auto users = leadership_->get_auditor().list_users_without_row(); !users.empty()) {
+    const auto examples = std::views::take(users, max_example_count) |
+                          std::views::transform([](UserId user) { return to_index(user); });
+    status += "; served users without a row:";
+    for (const std::uint32_t user : examples) status += fmt::format(" {}", user);
+  }
+  if (const auto& names = table_.get_rows().get_duplicate_names(); !names.empty()) {
+    status += "; duplicate names:";
+    for (const std::string& name : std::views::take(names, max_example_count / 2))
+      status += fmt::format(" \"{}\"", name);
+  }
+  return status;
+}
+
+Metrics RegistryNode::get_metrics() const {
+  return {{"leader", replica_.is_leader()},
+          {"ready", leadership_ && leadership_->is_serving()},
+          {"voting", replica_.is_voting() && replica_.is_member()},
+          {"has_spare_voter", replica_.has_spare_voter()},
+          {"non_member", !replica_.is_member()},
+          {"has_leader", replica_.get_leader().has_value()},
+          {"disk_failing", replica_.is_disk_failing()},
+          {"disk_stalled", replica_.is_disk_stalled()},
+          {"data_lost", replica_.is_data_lost()},
+          {"term", replica_.get_term()},
+          {"last_log_term", replica_.get_last_position().first},
+          {"last_log_index", replica_.get_last_position().second},
+          {"customers", table_.get_rows().get_terminal_count()},
+          {"unsettled_customers", table_.get_unsettled_users().size()},
+          {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
+          {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
+          {"users_without_row",
+           leadership_ ? leadership_->get_auditor().list_users_without_row().size() : 0},
+          {"malformed_messages_total", malformed_message_count_}};
+}
+
+}  // namespace skylease::registry

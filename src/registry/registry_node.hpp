@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "registry/leadership.hpp"
+
+namespace skylease::registry {
+
+/// One replica of the registry, the Raft group that owns the customers. Its node index is its
+/// member index. See docs/registry.md.
+class RegistryNode final : public Node, private raft::Host {
+ public:
+  /// `network` and `context` must outlive the node.
+  RegistryNode(const Network& network, NodeOptions options, NodeContext& context);
+
+  void handle_message(const Envelope& envelope, std::string_view payload) override;
+  void handle_timer() override;
+  Time get_next_timer() const override;
+  void handle_write_result(std::uint64_t write_id, bool succeeded) override;
+  Metrics get_metrics() const override;
+
+  /// Returns the entries that this replica has applied.
+  const CustomerTable& get_table() const { return table_; }
+  // See `raft::Replica` for these.
+  std::string describe_status() const;
+  void raise_term(Term min_term);
+  void force_recovery(Term min_term, bool is_voting, const raft::Membership& membership);
+
+ private:
+  void send_to_member(std::size_t member_index, std::string_view payload) override;
+  void submit_write(DiskWrite write) override { context_.submit_write(std::move(write)); }
+  void apply_entry(std::string_view entry) override;
+  bool prepare_snapshot() override { return table_.continue_snapshot(); }
+  std::string save_snapshot() override { return table_.finish_snapshot(); }
+  void load_snapshot(std::string_view snapshot) override;
+
+  CustomerTable make_table();
+  void handle_row(const wire::Customer& row);
+  void handle_call(const rpc::Ticket& ticket, const std::string& request);
+  void end_outdated_leadership();
+  void finish_event();
+
+  const Network& network_;
+  NodeContext& context_;
+  NodeAddress address_;
+  bool is_first_start_;
+  UnseenChanges unseen_changes_;
+  CustomerTable table_ = make_table();
+  raft::Replica replica_;
+  rpc::Endpoint endpoint_;
+  Environment environment_{network_, context_, replica_, endpoint_, table_, unseen_changes_};
+  std::unique_ptr<Leadership> leadership_;
+  std::uint64_t malformed_message_count_ = 0;
+};
+
+}  // namespace skylease::registry

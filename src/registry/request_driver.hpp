@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <queue>
+
+#include "protocol/rows.hpp"
+#include "registry/host_feed.hpp"
+#include "registry/region_clients.hpp"
+
+namespace skylease::registry {
+
+/// Sends each row's request or release to its region until the decision is committed, and repeats
+/// refused requests. Its state can be rebuilt from the table and the terminal hosts.
+class RequestDriver {
+ public:
+  RequestDriver(const Environment& environment, ProposalQueue& proposals, const HostFeed& feed,
+                RegionClients& regions);
+
+  void handle_row(const wire::Customer& row);
+  /// Returns false if `measured` is invalid.
+  bool handle_measured_request(TerminalHostId host, const wire::MeasuredRequest& measured);
+  /// Call for each entry that the ledger of `region` serves.
+  void compare_entry(RegionId region, UserId user, std::uint32_t sequence);
+  void handle_timer();
+  Time get_next_timer() const { return schedule_.empty() ? infinite_time : schedule_.top().first; }
+
+ private:
+  struct Measurement {
+    TerminalReport report;
+    std::uint64_t report_version = 0;
+    std::uint32_t access_node = 0;
+  };
+
+  /// An entry that is outdated if the row's own region confirms that it serves the user.
+  struct SuspectEntry {
+    RegionId region{};
+    std::uint32_t sequence = 0;
+  };
+
+  /// The work on one generation. An admitted row has one while its admission is being verified.
+  struct Task {
+    enum class State : std::uint8_t { scheduled, queued, committing };
+
+    State state = State::scheduled;
+    std::uint32_t generation = 0;
+    RegionId region{};
+    std::uint64_t revision = 0;  ///< It must be visible before the first transmission.
+    Time start_time{};
+    Time due_time{};
+    bool was_sent = false;
+    std::optional<Measurement> measurement;
+    std::optional<SuspectEntry> suspect;
+  };
+
+  struct RegionQueue {
+    std::deque<UserId> users;
+    std::vector<std::pair<UserId, std::uint32_t>> repair_releases;  ///< With their sequences.
+    int call_count = 0;
+    Time answer_deadline = Time::min();  ///< Until then, a call is kept open for answers.
+  };
+
+  using ScheduleEntry = std::pair<Time, UserId>;
+
+  Task& start_task(const wire::Customer& row);
+  void schedule_task(UserId user, Task& task, Time time);
+  void advance_task(UserId user, Task& task, Time now);
+  void send_requests(RegionId region, RegionQueue& queue, Time now);
+  wire::MeasuredRequest make_request(UserId user, const Task& task) const;
+  void handle_answer(RegionId region, const wire::UserDecision& answer);
+  void handle_confirmation(const wire::Customer& row, std::optional<SuspectEntry> suspect);
+  void queue_repair_release(RegionId region, UserId user, std::uint32_t sequence);
+  void restate_request(const wire::Customer& row, std::uint32_t used_sequence = 0,
+                       std::optional<RegionId> holder = std::nullopt);
+  void commit_operation(const wire::Customer& row, wire::RegistryOperation operation);
+
+  const Environment& environment_;
+  ProposalQueue& proposals_;
+  const HostFeed& feed_;
+  RegionClients& regions_;
+  boost::unordered_flat_map<UserId, Task> tasks_;
+  /// An entry counts only if its time is the `due_time` of a scheduled task.
+  std::priority_queue<ScheduleEntry, std::vector<ScheduleEntry>, std::greater<>> schedule_;
+  std::map<RegionId, RegionQueue> queues_;
+};
+
+}  // namespace skylease::registry

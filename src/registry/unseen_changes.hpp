@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "core/identifiers.hpp"
+#include "customer/read_lease.hpp"
+
+namespace skylease::registry {
+
+/// The committed changes that a terminal host can still hide, because it has a read lease and has
+/// not acknowledged them. Every replica keeps them, so that a new leader knows which hosts matter.
+class UnseenChanges {
+ public:
+  /// The host can lack any of the revisions from `first_revision` to `last_revision`.
+  void add_changes(TerminalHostId host, std::uint64_t first_revision, std::uint64_t last_revision,
+                   Time now) {
+    std::deque<Interval>& intervals = hosts_[host];
+    remove_expired(intervals, now);
+    intervals.push_back({first_revision, last_revision, now + customer::max_lease_overlap});
+  }
+
+  void acknowledge_changes(TerminalHostId host, std::uint64_t revision) {
+    std::deque<Interval>& intervals = hosts_[host];
+    while (!intervals.empty() && intervals.front().last_revision <= revision) intervals.pop_front();
+  }
+
+  /// Returns the highest revision, at most `last_revision`, up to which no host can hide a change.
+  /// `may_have_lease(host)` excludes further hosts.
+  template <typename Predicate>
+  std::uint64_t find_visible_revision(std::uint64_t last_revision, Time now,
+                                      const Predicate& may_have_lease) {
+    for (auto& [host, intervals] : hosts_) {
+      remove_expired(intervals, now);
+      if (!intervals.empty() && may_have_lease(host))
+        last_revision = std::min(last_revision, intervals.front().first_revision - 1);
+    }
+    return last_revision;
+  }
+
+ private:
+  struct Interval {
+    std::uint64_t first_revision = 1;
+    std::uint64_t last_revision = 1;
+    Time expiry{};
+  };
+
+  static void remove_expired(std::deque<Interval>& intervals, Time now) {
+    while (!intervals.empty() && intervals.front().expiry <= now) intervals.pop_front();
+  }
+
+  std::map<TerminalHostId, std::deque<Interval>> hosts_;
+};
+
+}  // namespace skylease::registry

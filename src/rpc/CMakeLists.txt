@@ -1,0 +1,1 @@
+skylease_add_library(rpc skylease_core)

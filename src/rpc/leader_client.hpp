@@ -1,0 +1,41 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "rpc/endpoint.hpp"
+
+namespace skylease::rpc {
+
+/// Finds the leader of a Raft group, and calls it. A member answers an empty request, the *probe*,
+/// while it leads, and otherwise rejects all calls. Destruction cancels the calls in progress.
+class LeaderClient {
+ public:
+  using MemberLister = std::function<std::vector<NodeAddress>()>;
+
+  LeaderClient(Endpoint& endpoint, MemberLister list_members)
+      : endpoint_(endpoint), list_members_(std::move(list_members)) {}
+  LeaderClient(const LeaderClient&) = delete;
+  LeaderClient& operator=(const LeaderClient&) = delete;
+  ~LeaderClient();
+
+  bool has_leader() const { return leader_.has_value(); }
+  /// Returns for how long no leader has been known.
+  Duration get_outage_duration() const;
+  /// Requires `has_leader()`. A failure starts the search for another leader.
+  void start_call(std::string request, Endpoint::ReplyHandler handler);
+  void handle_timer();
+  Time get_next_timer() const { return next_probe_time_; }
+
+ private:
+  void call_member(NodeAddress member, std::string request, Endpoint::ReplyHandler handler);
+
+  Endpoint& endpoint_;
+  MemberLister list_members_;
+  std::optional<NodeAddress> leader_;
+  std::set<std::uint64_t> call_ids_;
+  Time outage_start_ = endpoint_.get_time();
+  Time next_probe_time_ = endpoint_.get_time();
+};
+
+}  // namespace skylease::rpc
