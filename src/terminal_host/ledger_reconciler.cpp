@@ -14,6 +14,9 @@ constexpr std::uint32_t users_per_scan = 1024;
 constexpr Duration min_request_age = 3s;
 /// Below the time after which the API takes a host for dead.
 constexpr Duration copy_wait_timeout = 1s;
+constexpr const char* uncommitted_message =
+    "has applied the change, but no region has committed it; it can still take effect, or be lost "
+    "with this machine";
 
 }  // namespace
 
@@ -68,10 +71,12 @@ void LedgerReconciler::add_copy_waiter(const wire::TerminalCopyBatch& copies, An
 void LedgerReconciler::answer_copy_waiters(Time now) {
   std::erase_if(copy_waiters_, [&](const CopyWaiter& waiter) {
     wire::HostAnswer answer;
-    answer.set_has_pending_copies(std::ranges::any_of(
-        waiter.batch.copies(),
-        [&](const wire::TerminalCopy& copy) { return writer_.is_copy_pending(copy, now); }));
-    if (answer.has_pending_copies() && now < waiter.deadline) return false;
+    for (const wire::TerminalCopy& copy : waiter.batch.copies()) {
+      if (!writer_.is_copy_pending(copy)) continue;
+      if (now < waiter.deadline) return false;
+      answer.set_has_pending_copies(true);
+      if (!writer_.is_commit_expected(copy, now)) answer.set_storage_error(uncommitted_message);
+    }
     waiter.handler(std::move(answer));
     return true;
   });

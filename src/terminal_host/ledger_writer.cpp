@@ -96,11 +96,14 @@ bool LedgerWriter::confirm_copy(WriteKind kind, const wire::TerminalCopy& copy) 
   return true;
 }
 
-bool LedgerWriter::is_copy_pending(const wire::TerminalCopy& copy, Time now) const {
+bool LedgerWriter::is_copy_pending(const wire::TerminalCopy& copy) const {
   const auto found = unconfirmed_copies_.find({WriteKind::copy, to_id<UserId>(copy.user())});
-  return found != unconfirmed_copies_.end() && found->second.durable_revision < copy.revision() &&
-         (fallback_region_ ||
-          get_state(get_copy_region(network_, copy.user())).is_expected_to_commit(now));
+  return found != unconfirmed_copies_.end() && found->second.durable_revision < copy.revision();
+}
+
+bool LedgerWriter::is_commit_expected(const wire::TerminalCopy& copy, Time now) const {
+  return fallback_region_ ||
+         get_state(get_copy_region(network_, copy.user())).is_expected_to_commit(now);
 }
 
 void LedgerWriter::select_fallback_region(Time now) {

@@ -36,8 +36,10 @@ class LedgerWriter {
   void queue_release(const terminal::Terminal& terminal, Time now);
   /// Call for every answer of a leader.
   void handle_answer(const wire::LedgerAnswer& answer, Time now);
-  /// Whether no region has committed the revision of `copy`, and one is expected to.
-  bool is_copy_pending(const wire::TerminalCopy& copy, Time now) const;
+  /// Whether no region has committed the revision of `copy`.
+  bool is_copy_pending(const wire::TerminalCopy& copy) const;
+  /// Whether the region of `copy`, or a fallback region, still commits copies.
+  bool is_commit_expected(const wire::TerminalCopy& copy, Time now) const;
   /// Ends or redirects the user's uncommitted release, if `entry` of `region` answers it.
   void handle_entry(RegionId region, Answer entry);
   void add_queries(Time now, wire::LedgerExchange& exchange);

@@ -289,13 +289,13 @@ TEST_F(OlderDiskTest, ABatchSurvivesTheLossOfTheDiskOnceItsWaitEnds) {
   for (const std::uint32_t user : users) ASSERT_EQ(get_terminal(user).state(), "inactive");
 }
 
-TEST_F(OlderDiskTest, OnlyTheFirstChangeWaitsForARegionWithoutAQuorum) {
+TEST_F(OlderDiskTest, ChangesFailWhileNoRegionHasAQuorum) {
   command_replicas(RegionId{0}, Operation::kill);
   command_replicas(RegionId{1}, Operation::kill);
-  const Duration duration = wait_for_copies({create_terminal(west)});
+  const Duration duration = wait_for_copies({create_terminal(west)}, /*expects_commit=*/false);
   EXPECT_GT(duration, 1500ms);
-  EXPECT_LT(duration, 2s);
-  EXPECT_LT(wait_for_copies({create_terminal(west)}), 50ms);
+  EXPECT_LT(duration, 2200ms);
+  EXPECT_LT(wait_for_copies({create_terminal(west)}, /*expects_commit=*/false), 1100ms);
 }
 
 TEST_F(OlderDiskTest, OutageOfTheCopiesRegionDelaysNoReportOfACurrentPosition) {

@@ -29,7 +29,7 @@ class RecoveryClusterTest : public CustomerClusterTest {
   }
 
   /// Waits as the API does after a change, and returns the duration.
-  Duration wait_for_copies(const std::vector<std::uint32_t>& users) {
+  Duration wait_for_copies(const std::vector<std::uint32_t>& users, bool expects_commit = true) {
     const Time start = cluster.get_time();
     wire::HostQuery query;
     for (const std::uint32_t user : users)
@@ -37,8 +37,12 @@ class RecoveryClusterTest : public CustomerClusterTest {
     for (std::optional<bool> is_pending = true; is_pending != false; run_for(20ms)) {
       if (!std::exchange(is_pending, std::nullopt)) continue;
       dynamic_cast<TerminalHost&>(get_node(customer_host))
-          .handle_query(query,
-                        [&](const auto& answer) { is_pending = answer.has_pending_copies(); });
+          .handle_query(query, [&](const wire::HostAnswer& answer) {
+            is_pending = answer.has_pending_copies() && answer.storage_error().empty();
+            if (!*is_pending) {
+              EXPECT_EQ(answer.storage_error().empty(), expects_commit);
+            }
+          });
     }
     return cluster.get_time() - start;
   }

@@ -3,6 +3,8 @@
 import collections
 import contextlib
 
+import pytest
+import skylease
 from lasting_cluster import Cluster, write_scenario
 
 NO_SPLITS = "scheduler.region_split_factor = 0\n"
@@ -37,6 +39,13 @@ def list_users(client, admission):
 def move_users(client, users, lat_deg, lon_deg):
     client.update_terminals(
         {"user": user, "lat_deg": lat_deg, "lon_deg": lon_deg} for user in users)
+
+
+def apply_without_commit(change, *arguments, **keywords):
+    """Calls `change`, and asserts that its host applied it and that no region committed it."""
+    with pytest.raises((skylease.ApiError, skylease.BatchError),
+                       match="503.*no region has committed it; it can still take effect"):
+        change(*arguments, **keywords)
 
 
 def read_samples(client, prefix):

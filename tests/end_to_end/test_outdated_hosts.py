@@ -7,6 +7,7 @@ import pytest
 import skylease
 from process_cluster import find_node_processes, wait_until
 from region_cluster import start_regions
+from ring_cluster import apply_without_commit
 
 CUSTOMER_HOSTS = ["terminal-host-1", "terminal-host-2"]
 
@@ -59,8 +60,6 @@ def test_outdated_host_shows_nothing_and_its_names_stay_unique(cluster):
     old_logs = read_logs(cluster, CUSTOMER_HOSTS[1])
     client.get_terminal(second_user).set_name("ferry")
     client.get_terminal(second_user).request_admission()
-    # A loaded machine can delay the copy for longer than a response waits for it.
-    cluster.wait_until_time(client.get_status().time_s + 3)
     cluster.run_command("fault", "pause", "controller:2.*")
     restart_from_logs(cluster, CUSTOMER_HOSTS[1], old_logs)
     for call in (lambda: client.get_terminal(first_user).set_name("ferry"),
@@ -77,7 +76,7 @@ def test_current_host_needs_no_leader_after_a_crash(cluster):
     terminal = client.create_terminal(0, 10, name="ferry")
     for replica in ("controller:*.1", "controller:*.2"):
         cluster.run_command("fault", "kill", replica)
-    client.update_terminals([{"user": terminal.user, "admission": {}}])
+    apply_without_commit(client.update_terminals, [{"user": terminal.user, "admission": {}}])
     restart_from_logs(cluster, CUSTOMER_HOSTS[0], {})
     assert list_names(client) == {terminal.user: "ferry"}
     wait_until(lambda: call_when_available(terminal.get_state).admission == "refused")
