@@ -162,8 +162,14 @@ void ClusterClient::restart_nodes(std::span<const NodeState> nodes, RestartDisk 
   wait_for([&]() -> std::optional<std::string> {
     check_preconditions();
     if (send_operator_request(directory_, request) != json(false)) return std::nullopt;
-    return "the disk of the state directory does not respond";
+    return fmt::format("the disk of the state directory or of {} does not respond",
+                       describe_nodes(nodes));
   });
+}
+
+void ClusterClient::delete_replaced_disks(std::span<const NodeState> replicas) const {
+  send_operator_request(directory_,
+                        {{"command", "delete_replaced_disks"}, {"keys", list_keys(replicas)}});
 }
 
 void ClusterClient::force_recovery(RegionId region, std::span<const NodeState> replicas,

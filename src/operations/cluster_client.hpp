@@ -88,10 +88,12 @@ class ClusterClient {
   std::vector<std::string> heal_nodes(std::span<const NodeState> nodes) const;
   void set_draining(std::span<const NodeState> nodes, bool is_draining) const;
   /// Kills the nodes if they run, and starts them. Calls `check_preconditions` shortly before, and
-  /// again while the launcher's disk delays the restart.
+  /// again while a disk delays the restart.
   void restart_nodes(
       std::span<const NodeState> nodes, RestartDisk disk,
       const std::function<void()>& check_preconditions = [] {}) const;
+  /// Deletes the files that a restart with `RestartDisk::empty` has kept.
+  void delete_replaced_disks(std::span<const NodeState> replicas) const;
   /// Once `region` has a leader, the launcher makes all of its terminals request again.
   void force_recovery(RegionId region, std::span<const NodeState> replicas, bool is_voting,
                       const std::vector<std::size_t>& members) const;

@@ -73,6 +73,8 @@ void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, Re
     }
     return std::nullopt;
   });
+  // A replica votes only once it has stored every committed entry.
+  if (disk == RestartDisk::empty) client.delete_replaced_disks(replicas);
 }
 
 std::string describe_recovery_risk(RegionId region, const Nodes& present, const Nodes& absent) {

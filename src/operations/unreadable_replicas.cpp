@@ -20,7 +20,8 @@ using runtime::ClusterDirectory;
 std::error_code find_read_error(const fs::path& path) try {
   if (fs::is_directory(path)) {
     for (const fs::path& entry : fs::directory_iterator(path)) {
-      if (entry.filename() == runtime::temporary_file_name || entry.filename() == "lost+found")
+      if (entry.filename() == runtime::temporary_file_name || entry.filename() == "lost+found" ||
+          runtime::is_replaced_file(entry))
         continue;
       if (const std::error_code error = find_read_error(entry)) return error;
     }

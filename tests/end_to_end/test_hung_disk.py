@@ -87,6 +87,31 @@ def test_replace_that_times_out_on_a_hung_state_disk_has_no_effect(cluster):
     assert marker_path.exists()
 
 
+def test_replace_that_times_out_on_a_hung_replica_disk_has_no_effect(cluster):
+    marker_path = cluster.directory / "data/controller-2/marker"
+    marker_path.touch()
+    with block_exit(find_node_processes(cluster.directory)["controller-2"]):
+        assert "controller:0.2 does not respond" in cluster.read_error(
+            "replace", "controller:0.2", "--timeout-s", 3, expected_status=3)
+        cluster.run_command("fault", "kill", "controller:0.1", "duration_s=0", "disk=empty")
+    cluster.wait_until_healthy()
+    assert marker_path.exists()
+
+
+def test_replace_keeps_the_old_log_until_the_replica_votes(cluster):
+    def list_old_logs():
+        return list(cluster.directory.glob("data/controller-2/raft.log.replaced-*"))
+
+    cluster.run_command("fault", "kill", "controller:0.2")
+    cluster.run_command("fault", "cut", "controller:0.2")
+    old_log = (cluster.directory / "data/controller-2/raft.log").read_bytes()
+    cluster.read_error("replace", "controller:0.2", "--timeout-s", 3, expected_status=3)
+    assert any(path.read_bytes().startswith(old_log) for path in list_old_logs())
+    cluster.run_command("fault", "heal", "controller:0.2")
+    cluster.run_command("replace", "controller:0.2")
+    wait_until(lambda: not list_old_logs())
+
+
 def test_each_restart_probes_the_state_disk(program, tmp_path, monkeypatch):
     library = tmp_path / "slow_sync.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"],

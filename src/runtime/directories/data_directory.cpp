@@ -45,13 +45,17 @@ void recreate_directory(const fs::path& directory) {
 
 }  // namespace
 
+bool is_replaced_file(const fs::path& path) {
+  return path.filename().string().find(replaced_file_infix) != std::string::npos;
+}
+
 std::map<std::string, FileVersion> list_files(const fs::path& directory) {
   std::map<std::string, FileVersion> files;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     struct stat status {};
     const std::string name = entry.path().filename();
-    if (name != temporary_file_name && ::stat(entry.path().c_str(), &status) == 0 &&
-        S_ISREG(status.st_mode)) {
+    if (name != temporary_file_name && !is_replaced_file(name) &&
+        ::stat(entry.path().c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
       files[name] = {status.st_ino, status.st_size};
     }
   }

@@ -14,6 +14,10 @@ namespace skylease::runtime {
 
 /// Holds a replacement until it is complete. It is no part of the node's files.
 inline constexpr std::string_view temporary_file_name = ".replacement";
+/// In the name of a file that a `DiskReplacement` has kept. It is no part of the node's files.
+inline constexpr std::string_view replaced_file_infix = ".replaced-";
+
+bool is_replaced_file(const std::filesystem::path& path);
 
 /// Identifies the contents of a file that is only appended to or replaced.
 struct FileVersion {

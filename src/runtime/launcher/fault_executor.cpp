@@ -27,10 +27,15 @@ void FaultExecutor::drain_replicas() {
     schedule_.inject_fault({.action = FaultAction::drain}, replicas, clock_.get_time());
 }
 
-void FaultExecutor::execute_steps(Time time) {
+void FaultExecutor::execute_steps(Time time, const DiskReplacements& replacements) {
   while (schedule_.get_next_time() <= time) {
     const Time now = clock_.get_time();
     for (const FaultCommand& command : take_local_commands(now)) {
+      if (command.operation == Operation::erase_disk && replacements.contains(command.node)) {
+        supervisor_.submit_disk_task(command.node, std::bind_front(&DiskReplacement::rename_files,
+                                                                   replacements.at(command.node)));
+        continue;
+      }
       apply_disk_command(command);
       apply_process_command(command);
     }

@@ -4,9 +4,12 @@
 #include <vector>
 
 #include "deployment/fault_schedule.hpp"
+#include "runtime/launcher/disk_replacement.hpp"
 #include "runtime/launcher/process_observer.hpp"
 
 namespace skylease::runtime {
+
+using DiskReplacements = std::map<NodeAddress, std::shared_ptr<DiskReplacement>>;
 
 /// Runs the fault schedule and applies its commands to the nodes of this machine.
 class FaultExecutor {
@@ -27,8 +30,9 @@ class FaultExecutor {
   void restart_node(NodeAddress node);
   /// Drains the local replicas that are not drained yet.
   void drain_replicas();
-  /// Executes the steps that are scheduled up to `time`.
-  void execute_steps(Time time);
+  /// Executes the steps that are scheduled up to `time`. A node in `replacements` gets that
+  /// instead of an erasure of its disk.
+  void execute_steps(Time time, const DiskReplacements& replacements = {});
 
   /// Advances the schedule to `time` while no local node runs. `step_times` lists the steps that an
   /// earlier launcher executed.

@@ -138,7 +138,8 @@ class Service : private LauncherBase {
   void accept_restart(const Json& request, const Responder& respond);
   void probe_disk();
   void restart_nodes(const Json& request, const Responder& respond);
-  void require_erased_disk(NodeAddress node) const;
+  bool finish_replacements(const DiskReplacements& replacements) const;
+  Json delete_replaced_disks(const Json& request);
   void recover_replicas(const Json& request, const Responder& respond);
   Json retire_replicas(const Json& request);
   NodeSet select_nodes(const Json& request);

@@ -39,7 +39,8 @@ Json describe_membership(const Network& network, NodeAddress node, Time now) {
 
 void Service::accept_request(const Json& request, const Responder& respond) {
   static const std::set<std::string> diskless_commands = {
-      "describe", "drain", "end_faults", "inject_fault", "recover", "retire", "stop"};
+      "delete_replaced_disks", "describe", "drain",  "end_faults",
+      "inject_fault",          "recover",  "retire", "stop"};
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
   if (request["command"] == "restart") return accept_restart(request, respond);
@@ -70,6 +71,7 @@ Json Service::handle_request(const Json& request) {
       {"end_faults", &Service::end_faults},
       {"drain", &Service::drain_nodes},
       {"retire", &Service::retire_replicas},
+      {"delete_replaced_disks", &Service::delete_replaced_disks},
       {"rotate_keys", &Service::rotate_keys},
       {"rotate_token", &Service::rotate_token},
       {"describe_scenario", &Service::describe_scenario},
@@ -244,27 +246,39 @@ void Service::restart_nodes(const Json& request, const Responder& respond) {
         return action == FaultAction::kill || action == FaultAction::pause;
       },
       clock_.get_time());
-  executor_.execute_steps(clock_.get_time());
-  if (disk == RestartDisk::kept) return respond([] { return Json(); });
-  // A new process answers only after its disk is erased.
-  request_gatherer_.gather_answers({nodes.begin(), nodes.end()}, command_timeout,
-                                   [=, this](const Answers&) {
-                                     respond([&] {
-                                       for (const NodeAddress node : nodes)
-                                         require_erased_disk(node);
-                                       return Json();
-                                     });
-                                   });
+  DiskReplacements replacements;
+  for (const NodeAddress node : disk == RestartDisk::empty ? nodes : NodeSet()) {
+    replacements[node] = std::make_shared<DiskReplacement>(directory_.get_data_path(node),
+                                                           get_epoch(clock_.get_time()));
+  }
+  executor_.execute_steps(clock_.get_time(), replacements);
+  if (replacements.empty()) return respond([] { return Json(); });
+  // A new process answers only after its replacement.
+  request_gatherer_.gather_answers(
+      {nodes.begin(), nodes.end()}, restart_check_lifetime, [=, this](const Answers&) {
+        respond([&] { return Json(finish_replacements(replacements)); });
+      });
 }
 
-void Service::require_erased_disk(NodeAddress node) const {
-  if (supervisor_.has_backlog(node)) {
-    throw std::runtime_error(fmt::format(
-        "the disk of {} does not respond; the launcher erases it and starts the node once it does",
-        get_node_name(deployment_.network, node)));
+/// Cancels those that a disk has delayed beyond the client's checks. Returns true if there is none.
+bool Service::finish_replacements(const DiskReplacements& replacements) const {
+  NodeSet cancelled_nodes;
+  for (const auto& [node, replacement] : replacements) {
+    if (replacement->try_cancel()) cancelled_nodes.insert(node);
   }
-  if (const auto& errors = supervisor_.get_disk_errors(); errors.contains(node))
-    throw std::runtime_error(errors.at(node));
+  for (const auto& [node, error] : supervisor_.get_disk_errors()) {
+    if (cancelled_nodes.contains(node) && !supervisor_.has_backlog(node))
+      throw std::runtime_error(error);
+  }
+  return cancelled_nodes.empty();
+}
+
+Json Service::delete_replaced_disks(const Json& request) {
+  for (const NodeAddress node : select_local_nodes(request)) {
+    supervisor_.submit_disk_task(
+        node, [path = directory_.get_data_path(node)] { delete_replaced_files(path); });
+  }
+  return {};
 }
 
 void Service::recover_replicas(const Json& request, const Responder& respond) {
