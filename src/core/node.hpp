@@ -139,6 +139,8 @@ struct NodeOptions {
   bool first_start = false;
   DiskImage disk;
   TokenKey token_key{};  ///< Only controllers and access nodes have it.
+  /// `run.duration`. Admission control forecasts no further, unless it is less than one orbit away.
+  Time run_end{};
 };
 
 }  // namespace skylease

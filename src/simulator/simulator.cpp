@@ -75,6 +75,7 @@ SimulationResult simulate_deployment(const Deployment& deployment,
   const auto node_factory = [&](NodeOptions node_options, NodeContext& context) {
     node_options.tunables = scenario.tunables;
     node_options.policy = options.policy;
+    node_options.run_end = scenario.run.duration;
     NodeContext& node_context =
         options.wrap_context ? options.wrap_context(node_options.address, context) : context;
     return make_node(deployment.network, &deployment.world, std::move(node_options), node_context);

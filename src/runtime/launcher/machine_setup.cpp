@@ -316,6 +316,7 @@ wire::ClusterConfig make_machine_config(const Deployment& deployment, const Laun
   if (setup.host && setup.host->bundling)
     config.set_forwarder_port(setup.host->bundling->get_outbound_port());
   if (options.state) config.set_min_term(options.state->get_min_term());
+  config.set_run_end_us(deployment.scenario.run.duration.count());
   return config;
 }
 

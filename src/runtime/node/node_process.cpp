@@ -168,6 +168,7 @@ void run_node_process(const NodeProcessOptions& options) {
   const std::unique_ptr<World> world = load_world(directory, address.role);
 
   NodeOptions node_options{address, get_tunables(config), config.policy(), options.first_start};
+  node_options.run_end = Time(config.run_end_us());
   if (holds_token_key(address.role)) {
     node_options.token_key =
         parse_key(credential.token_key(), "the token_key that the launcher wrote");
