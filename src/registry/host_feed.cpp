@@ -46,6 +46,7 @@ void HostFeed::open_ranges(TerminalHostId id, const wire::FeedPoll& poll) {
   host.is_open = std::ranges::all_of(poll.ranges(), [&](const wire::IdentifierRange& range) {
     return table.find_range(range.first_user()) != nullptr;
   });
+  if (!host.is_open && !table.is_new_cluster() && poll.is_cache_damaged()) return;
   // A host with a cursor was imported by a history that `recover` has discarded.
   if (!host.is_open && !table.is_new_cluster() && poll.cursor().term() == 0)
     return importer_.start_import(id, {poll.ranges().begin(), poll.ranges().end()});

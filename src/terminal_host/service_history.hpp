@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "terminal/service_meter.hpp"
-#include "terminal_host/host_queries.pb.h"
+#include "customer/host_queries.pb.h"
 
 namespace skylease::terminal_host {
 

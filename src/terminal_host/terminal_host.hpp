@@ -8,18 +8,21 @@
 #include <vector>
 
 #include "core/node.hpp"
-#include "terminal_host/host_queries.pb.h"
+#include "customer/host_queries.pb.h"
 #include "topology/network.hpp"
 #include "world/world.hpp"
 
 namespace skylease {
+namespace rpc {
+struct Ticket;
+}
 
 /// Runs the terminals of the host `options.address`, and drives them with the load and channel of
 /// `world`.
 class TerminalHost : public Node {
  public:
   /// `network` and `context` must outlive the host. Unless `options.first_start`, it continues from
-  /// `options.disk`, and throws InputError if that is damaged.
+  /// `options.disk`, and throws InputError if that is damaged and has generated users.
   TerminalHost(const Network& network, const World& world, const NodeOptions& options,
                NodeContext& context);
   ~TerminalHost() override;
@@ -33,10 +36,6 @@ class TerminalHost : public Node {
   /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`.
   Metrics get_metrics() const override;
 
-  /// Call before the first timer of a restarted host whose launcher relays ledger queries. Its
-  /// external terminals then wait for the regions' copies. The first relayed query also calls it.
-  void start_reconciliation();
-
   /// These surround a rotation of the history. See `TerminalGroup`.
   void record_closing_rows();
   void record_opening_rows();
@@ -46,17 +45,15 @@ class TerminalHost : public Node {
   /// Returns, by access node, how many minimum-rate users of the population have units there that
   /// are no protection copy. For a population without minimums, counts users with a link instead.
   std::vector<std::uint32_t> count_min_rate_users(std::size_t population_index) const;
-  /// Reads a user or the service history, or changes an external terminal. Queries take effect in
-  /// order. `handler` is called once the state in the answer is durable: from this call, or from a
-  /// later `handle_write_result`.
+  /// Reads users or the service history. A query of external terminals waits briefly for a read
+  /// lease, so `handler` is called from this call or from a later `handle_timer`.
   void handle_query(const wire::HostQuery& query, std::function<void(wire::HostAnswer)> handler);
 
  private:
   void restore_state(const DiskImage& disk);
-  wire::HostAnswer answer_query(const wire::HostQuery& query);
-  wire::HostAnswer find_names(const wire::TerminalNames& names) const;
-  wire::HostAnswer apply_change(const wire::TerminalChange& change);
-  wire::HostAnswer exchange_ledger_queries(const wire::LedgerAnswers& answers);
+  void handle_call(const rpc::Ticket& ticket, const std::string& request);
+  void handle_row(wire::Customer row);
+  void resume_if_due();
 
   struct Components;
   std::unique_ptr<Components> components_;

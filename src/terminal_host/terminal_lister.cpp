@@ -1,5 +1,8 @@
 #include "terminal_host/terminal_lister.hpp"
 
+#include "customer/snapshots.hpp"
+#include "customer/terminal_states.hpp"
+
 namespace skylease::terminal_host {
 namespace {
 
@@ -23,9 +26,7 @@ void TerminalLister::mark_changed(UserId user, bool may_have_left_fleet) {
 
 void TerminalLister::detect_changes(UserId user) {
   const std::size_t index = users_.get_index(user);
-  if (index >= entries_.size() || entries_[index].change_number == 0 ||
-      external_terminals_.get_tombstones().contains_user(user))
-    return;
+  if (index >= entries_.size() || entries_[index].change_number == 0) return;
   Entry& entry = entries_[index];
   const SnapshotHashes previous = std::exchange(entry.hashes, watcher_.hash_snapshot(user));
   if (previous == entry.hashes) return;
@@ -33,16 +34,13 @@ void TerminalLister::detect_changes(UserId user) {
   if (previous.admission != entry.hashes.admission) entry.change_number = entry.link_change_number;
 }
 
-bool TerminalLister::matches_listing(UserId user, const wire::TerminalListing& listing) const {
-  const wire::ExternalTerminal& settings = *external_terminals_.find_settings(user);
+bool TerminalLister::matches_listing(const wire::UserSnapshot& snapshot,
+                                     const wire::TerminalListing& listing) const {
   const bool lists_changes = listing.changed_after() > 0;
-  if (lists_changes &&
-      entries_[users_.get_index(user)].fleet_change_number > listing.changed_after())
-    return true;
-  return (!settings.is_deleted() || lists_changes) &&
-         (listing.fleet().empty() || listing.fleet() == settings.fleet()) &&
-         (listing.state().empty() || listing.state() == watcher_.get_state(user) ||
-          (listing.state() == "changing" && watcher_.is_changing(user)));
+  const Entry& entry = entries_[users_.get_index(to_id<UserId>(snapshot.user()))];
+  if (lists_changes && entry.fleet_change_number > listing.changed_after()) return true;
+  return (snapshot.state() != customer::deleted_state || lists_changes) &&
+         customer::matches_filters(snapshot, listing);
 }
 
 wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
@@ -58,11 +56,12 @@ wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
         listing.includes_link_changes() ? entry.link_change_number : entry.change_number;
     if (number <= listing.changed_after()) continue;
     ++filtered_count;
-    if (const UserId user = users_.get_user(index); matches_listing(user, listing)) {
-      // The state can have changed since the last review, and can change back before the next.
-      detect_changes(user);
-      *answer.add_snapshots() = watcher_.make_snapshot(user, context_.get_time());
-    }
+    const UserId user = users_.get_user(index);
+    wire::UserSnapshot snapshot = watcher_.make_snapshot(user, context_.get_time());
+    if (!matches_listing(snapshot, listing)) continue;
+    // The state can have changed since the last review, and can change back before the next.
+    detect_changes(user);
+    *answer.add_snapshots() = std::move(snapshot);
   }
   answer.mutable_page()->set_next_user(users_.first_user +
                                        (index < entries_.size() ? index : users_.user_count));
@@ -70,15 +69,10 @@ wire::HostAnswer TerminalLister::list_terminals(UserId first_user,
   return answer;
 }
 
-wire::HostAnswer TerminalLister::find_names(const wire::TerminalNames& names) const {
+wire::HostAnswer TerminalLister::find_name(const std::string& name) const {
   wire::HostAnswer answer;
-  for (const std::string& name : names.names()) {
-    // A crash could return the name to its terminal. The store withholds a page until all is saved.
-    if (external_terminals_.has_unsaved_release(name)) answer.mutable_page();
-    if (const std::optional<UserId> user = external_terminals_.find_user(name)) {
-      *answer.add_snapshots() = watcher_.make_snapshot(*user, context_.get_time());
-    }
-  }
+  for (const UserId user : cache_.get_rows().find_users(name))
+    *answer.add_snapshots() = watcher_.make_snapshot(user, context_.get_time());
   return answer;
 }
 

@@ -11,20 +11,20 @@ namespace skylease::terminal_host {
 /// a final state. A number is at least the time in microseconds, so it rises across restarts.
 class TerminalLister {
  public:
-  TerminalLister(terminal::UserRange users, const ExternalTerminals& external_terminals,
+  TerminalLister(terminal::UserRange users, const CustomerCache& cache,
                  const UserWatcher& watcher, NodeContext& context)
       : users_(users),
-        external_terminals_(external_terminals),
+        cache_(cache),
         watcher_(watcher),
         context_(context) {}
 
-  /// Call after an external terminal was added, restored, or changed by a command.
+  /// Call after a row was restored or changed.
   void mark_changed(UserId user, bool may_have_left_fleet);
   /// Call after each review. Ignores the users that were never marked.
   void detect_changes(UserId user);
   /// Returns the next page from `first_user` on. It can be empty before the last one.
   wire::HostAnswer list_terminals(UserId first_user, const wire::TerminalListing& listing);
-  wire::HostAnswer find_names(const wire::TerminalNames& names) const;
+  wire::HostAnswer find_name(const std::string& name) const;
 
  private:
   struct Entry {
@@ -35,10 +35,10 @@ class TerminalLister {
   };
 
   std::int64_t take_change_number();
-  bool matches_listing(UserId user, const wire::TerminalListing& listing) const;
+  bool matches_listing(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing) const;
 
   terminal::UserRange users_;
-  const ExternalTerminals& external_terminals_;
+  const CustomerCache& cache_;
   const UserWatcher& watcher_;
   NodeContext& context_;
   std::vector<Entry> entries_;  ///< By the index of a user, up to the last external terminal.

@@ -202,12 +202,11 @@ wire::TerminalLogRecord convert_version_1(const DiskImage& disk, terminal::UserR
 
 }  // namespace
 
-std::string encode_log_record(const wire::TerminalLogRecord& record,
-                              std::string_view encoded_rows) {
+std::string encode_log_record(const wire::TerminalLogRecord& record) {
   const std::string stamp = encode_stamp(record.revision());
   std::string payload = stamp;
   record.AppendToString(&payload);
-  payload.append(encoded_rows).append(stamp);
+  payload.append(stamp);
   std::string data;
   storage::append_record(data, payload);
   return data;
@@ -225,7 +224,7 @@ wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserR
     const bool is_backup_newer =
         !disk.contains(primary_name) || may_have_newer_tail(backup, primary) ||
         (backup.last_revision > primary.last_revision && !may_have_newer_tail(primary, backup));
-    throw InputError(fmt::format("{} is damaged, and its other copy is missing, older or damaged",
+    throw DamagedLogError(fmt::format("{} is damaged, and its other copy is missing, older or damaged",
                                  is_backup_newer ? backup_name : primary_name));
   }
   return std::move(*contents);

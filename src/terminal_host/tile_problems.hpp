@@ -2,7 +2,7 @@
 #pragma once
 
 #include "terminal/terminal_group.hpp"
-#include "terminal_host/host_queries.pb.h"
+#include "customer/host_queries.pb.h"
 
 namespace skylease::terminal_host {
 

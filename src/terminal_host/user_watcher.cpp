@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 
-#include "terminal_host/terminal_states.hpp"
-#include "terminal_host/wire_terms.hpp"
+#include "customer/snapshots.hpp"
+#include "customer/terminal_states.hpp"
+#include "customer/wire_terms.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -45,54 +46,62 @@ wire::LinkSnapshot make_link_snapshot(const terminal::Link& link, Time expiry, T
 
 }  // namespace
 
-const char* UserWatcher::get_state(UserId user) const {
-  const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user);
-  if (settings == nullptr && world_.is_customer(user)) return absent_state;
-  if (settings != nullptr && settings->is_deleted()) return deleted_state;
-  return get_state_name(terminals_.get_terminal(user));
-}
-
 SnapshotHashes UserWatcher::hash_snapshot(UserId user) const {
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  SnapshotHashes hashes{boost::hash_value(std::tuple(
-      std::string_view(get_state_name(terminal)), terminal.admission.reason,
-      RowCodec<ServiceTerms>::encode_row(terminal.admission.terms), terminal.admission.is_changing,
-      terminal.admission.change_refusal, terminal.admission.is_postponed, terminal.demand_bps))};
+  SnapshotHashes hashes{boost::hash_value(
+      std::tuple(terminal.is_admitted() && terminal.admission.suspended,
+                 terminal.is_admitted() ? terminal.admission.reason : AdmissionReason::none,
+                 external_terminals_.is_request_overdue(user)))};
   for (const terminal::Link& link : terminal.links) {
     if (link.held) boost::hash_combine(hashes.links, std::pair(link.node, link.version));
   }
   return hashes;
 }
 
-wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
+wire::UserSnapshot UserWatcher::describe_generated_user(UserId user, Time now) const {
+  const terminal::Terminal& terminal = terminals_.get_terminal(user);
+  const terminal::AdmissionState& admission = terminal.admission;
   wire::UserSnapshot snapshot;
   snapshot.set_time_us(now.count());
   snapshot.set_user(to_index(user));
-  snapshot.set_state(get_state(user));
-  if (snapshot.state() == absent_state) return snapshot;
-  if (const wire::ExternalTerminal* const settings = external_terminals_.find_settings(user)) {
-    snapshot.set_name(settings->name());
-    snapshot.set_fleet(settings->fleet());
-    if (external_terminals_.get_tombstones().contains_user(user)) {
-      *snapshot.mutable_terms() = settings->has_terms() ? settings->terms() : to_wire_terms({});
-      *snapshot.mutable_position() = settings->position();
-      return snapshot;
-    }
-  }
-  const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));
-  snapshot.set_reason(to_index(terminal.admission.reason));
-  *snapshot.mutable_terms() = to_wire_terms(terminal.admission.terms);
-  snapshot.set_is_changing(terminal.admission.is_changing);
-  snapshot.set_change_refusal(to_index(terminal.admission.change_refusal));
-  if (terminal.admission.is_postponed) {
-    const std::uint32_t timeout = to_index(AdmissionReason::commit_timeout);
-    if (terminal.admission.is_changing) snapshot.set_change_refusal(timeout);
-    if (terminal.admission.has_queued_request) snapshot.set_reason(timeout);
-  }
+  snapshot.set_state(get_state_name(terminal));
+  snapshot.set_reason(to_index(admission.reason));
+  *snapshot.mutable_terms() = customer::to_wire_terms(admission.terms);
+  snapshot.set_is_changing(admission.is_changing);
+  snapshot.set_change_refusal(to_index(admission.is_changing && admission.is_postponed
+                                           ? AdmissionReason::commit_timeout
+                                           : admission.change_refusal));
   snapshot.set_demand_bps(terminal.demand_bps);
+  const LatLon position = to_lat_lon(world_.get_position(user, get_epoch(now) + 1));
   snapshot.mutable_position()->set_lat_deg(position.lat_deg);
   snapshot.mutable_position()->set_lon_deg(position.lon_deg);
+  return snapshot;
+}
+
+wire::UserSnapshot UserWatcher::describe_customer(const wire::Customer& row, Time now) const {
+  const auto user = to_id<UserId>(row.user());
+  const terminal::Terminal& terminal = terminals_.get_terminal(user);
+  wire::UserSnapshot snapshot = customer::describe_row(row, now);
+  if (snapshot.state() == customer::admitted_state && terminal.is_admitted()) {
+    if (terminal.admission.suspended) snapshot.set_state(customer::suspended_state);
+    snapshot.set_reason(to_index(terminal.admission.reason));
+  }
+  if (!external_terminals_.is_request_overdue(user)) return snapshot;
+  const std::uint32_t timeout = to_index(AdmissionReason::commit_timeout);
+  if (snapshot.is_changing()) snapshot.set_change_refusal(timeout);
+  if (snapshot.state() == customer::requesting_state) {
+    snapshot.set_state(customer::refused_state);
+    snapshot.set_reason(timeout);
+  }
+  return snapshot;
+}
+
+wire::UserSnapshot UserWatcher::make_snapshot(UserId user, Time now) const {
+  const std::optional<wire::Customer> row = cache_.get_rows().find_row(user);
+  if (!row && world_.is_external(user)) return customer::describe_absent_user(to_index(user), now);
+  wire::UserSnapshot snapshot =
+      row ? describe_customer(*row, now) : describe_generated_user(user, now);
+  const terminal::Terminal& terminal = terminals_.get_terminal(user);
   for (const terminal::Link& link : terminal.links) {
     if (!link.held) continue;
     const Time expiry = get_epoch_start(terminals_.get_expiry_epoch(link));
@@ -134,6 +143,7 @@ void UserWatcher::sample_user(UserId user, Watch& watch, Time now) const {
   state.clear_time_us();
   // A vehicle's position and an expiry change in every epoch, which must not produce an event.
   state.clear_position();
+  state.clear_revision();
   for (wire::LinkSnapshot& link : *state.mutable_links()) link.clear_expiry_us();
   std::string serialized_state = state.SerializeAsString();
   if (serialized_state == watch.last_state) return;

@@ -6,12 +6,12 @@
 
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/external_terminals.hpp"
-#include "terminal_host/host_queries.pb.h"
+#include "customer/host_queries.pb.h"
 #include "world/world.hpp"
 
 namespace skylease::terminal_host {
 
-/// Of the parts of a snapshot that change without a command.
+/// Of the parts of a snapshot that change without a change of its row.
 struct SnapshotHashes {
   std::size_t admission = 0;
   std::size_t links = 0;
@@ -23,14 +23,9 @@ struct SnapshotHashes {
 class UserWatcher {
  public:
   UserWatcher(const World& world, const terminal::TerminalGroup& terminals,
-              const ExternalTerminals& external_terminals)
-      : world_(world), terminals_(terminals), external_terminals_(external_terminals) {}
+              const CustomerCache& cache, const ExternalTerminals& external_terminals)
+      : world_(world), terminals_(terminals), cache_(cache), external_terminals_(external_terminals) {}
 
-  /// Returns the `state` of a snapshot.
-  const char* get_state(UserId user) const;
-  bool is_changing(UserId user) const {
-    return terminals_.get_terminal(user).admission.is_changing;
-  }
   SnapshotHashes hash_snapshot(UserId user) const;
   wire::UserSnapshot make_snapshot(UserId user, Time now) const;
   /// Starts or renews the watch of `user`, and returns its retained snapshots after `after`.
@@ -46,10 +41,13 @@ class UserWatcher {
     std::deque<wire::UserSnapshot> snapshots;
   };
 
+  wire::UserSnapshot describe_generated_user(UserId user, Time now) const;
+  wire::UserSnapshot describe_customer(const wire::Customer& row, Time now) const;
   void sample_user(UserId user, Watch& watch, Time now) const;
 
   const World& world_;
   const terminal::TerminalGroup& terminals_;
+  const CustomerCache& cache_;
   const ExternalTerminals& external_terminals_;
   std::map<UserId, Watch> watches_;
   Time next_sample_ = Time::min();

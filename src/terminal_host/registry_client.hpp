@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "rpc/leader_client.hpp"
+#include "terminal/terminal_group.hpp"
+#include "terminal_host/customer_cache.hpp"
+
+namespace skylease::terminal_host {
+
+/// A host's side of the registry: it polls the changed rows, holds the read lease, and forwards the
+/// requests that its terminals have measured.
+class RegistryClient {
+ public:
+  /// Gets each changed row, and stores it in the cache.
+  using RowHandler = std::function<void(wire::Customer)>;
+
+  /// `ranges` are the host's external users.
+  RegistryClient(const Network& network, rpc::Endpoint& endpoint,
+                 std::vector<terminal::UserRange> ranges, CustomerCache& cache,
+                 const terminal::TerminalGroup& terminals, RowHandler row_handler);
+
+  /// Until then, the cache has every change that the registry has confirmed to anyone.
+  Time get_lease_end() const { return lease_end_; }
+  /// True once the cache has had every committed row.
+  bool has_caught_up() const { return has_caught_up_; }
+  /// True while the registry sends rows, or is about to.
+  bool is_fed() const { return registry_.has_leader() && !awaits_import_; }
+  /// Stops an import, which would lose the terminals of the damaged log.
+  void report_damaged_cache() { is_cache_damaged_ = true; }
+  void send_request(const terminal::ForwardedRequest& request);
+  void handle_timer();
+  Time get_next_timer() const;
+
+ private:
+  bool can_send_requests() const;
+  void start_poll();
+  void handle_page(const wire::FeedPage& page, Time poll_time);
+  void flush_requests();
+
+  rpc::Endpoint& endpoint_;
+  rpc::LeaderClient registry_;
+  std::vector<terminal::UserRange> ranges_;
+  CustomerCache& cache_;
+  const terminal::TerminalGroup& terminals_;
+  RowHandler row_handler_;
+  std::deque<wire::MeasuredRequest> unsent_requests_;
+  Time lease_end_ = endpoint_.get_time();
+  int request_call_count_ = 0;
+  bool is_polling_ = false;
+  bool has_caught_up_ = false;
+  bool awaits_import_ = false;
+  bool is_cache_damaged_ = false;
+};
+
+}  // namespace skylease::terminal_host
