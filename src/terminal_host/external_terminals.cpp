@@ -244,6 +244,8 @@ void ExternalTerminals::free_deleted_terminals() {
     terminals_.free_terminal(user);
     ++freed_count_;
   }
+  // `is_quiescent` allocates the terminals that were already freed.
+  terminals_.take_allocated_users();
   if (freed_count_ < std::max(min_trim_terminal_count, 4 * rows.get_terminal_count())) return;
   freed_count_ = 0;
   ::malloc_trim(0);
