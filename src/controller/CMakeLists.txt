@@ -1,1 +1,2 @@
-skylease_add_library(controller skylease_forecast skylease_protocol skylease_raft skylease_scheduler)
+skylease_add_library(controller
+  skylease_customer skylease_forecast skylease_protocol skylease_raft skylease_rpc skylease_scheduler)

@@ -1,21 +1,6 @@
 #include "controller/change_service.hpp"
 
 namespace skylease::controller {
-namespace {
-
-bool has_dedicated_copy(const ServiceTerms& terms) {
-  return terms.protection == Protection::dedicated && terms.max_links > 1;
-}
-
-}  // namespace
-
-bool is_increase(const ServiceTerms& current, const ServiceTerms& requested) {
-  return requested.min_rate_bps > 0 &&
-         (requested.min_rate_bps > current.min_rate_bps ||
-          requested.max_links < current.max_links ||
-          (has_dedicated_copy(requested) && !has_dedicated_copy(current)) ||
-          (requested.require_protection && !current.require_protection));
-}
 
 void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& verdict,
                                     Epoch epoch) {

@@ -3,12 +3,12 @@
 
 #include "controller/load_registry.hpp"
 #include "controller/proposal_queue.hpp"
+#include "protocol/term_changes.hpp"
 #include "scheduler/planner.hpp"
 
 namespace skylease::controller {
 
-/// True if `requested` can need capacity or geometry that `current` does not.
-bool is_increase(const ServiceTerms& current, const ServiceTerms& requested);
+
 
 /// The user keeps its leases throughout. An increase reserves units under the user's reservation
 /// identifier, as a new admission does under the user's own.

@@ -9,6 +9,7 @@ void DownlinkQueue::add_receipt(AccessNodeId node, TerminalHostId host, std::uin
 }
 
 void DownlinkQueue::add_answer(AccessNodeId node, const Answer& answer) {
+  if (answer_observer_) answer_observer_(answer);
   pending_[{node, environment_.network.get_terminal_host(answer.user)}].answers.push_back(answer);
 }
 

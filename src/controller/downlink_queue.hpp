@@ -18,6 +18,10 @@ class DownlinkQueue {
  public:
   explicit DownlinkQueue(const Environment& environment) : environment_(environment) {}
 
+  /// `observer` is called for each added answer.
+  void set_answer_observer(std::function<void(const Answer&)> observer) {
+    answer_observer_ = std::move(observer);
+  }
   void add_receipt(AccessNodeId node, TerminalHostId host, std::uint64_t batch_id);
   void add_answer(AccessNodeId node, const Answer& answer);
   void flush_messages(const Backlog& backlog,
@@ -30,6 +34,7 @@ class DownlinkQueue {
   };
 
   const Environment& environment_;
+  std::function<void(const Answer&)> answer_observer_;
   std::map<std::pair<AccessNodeId, TerminalHostId>, Pending> pending_;
 };
 

@@ -5,12 +5,12 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/ledger_queries.hpp"
+#include "protocol/ledger_queries.pb.h"
 
 namespace skylease::controller {
 
-/// The replicated settings of external terminals, from which a host with a lost or older disk
-/// rebuilds them. They affect no decision of a controller.
+/// The settings of external terminals that regions replicated before the registry existed. Nothing
+/// adds to them, and only the registry's import reads them.
 class TerminalCopyTable {
  public:
   /// Stores each copy in the serialized `LedgerBatch` that is newer than its user's.

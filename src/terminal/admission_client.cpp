@@ -153,7 +153,7 @@ void AdmissionClient::start_sequence(Terminal& terminal, Phase phase) {
       (admission.awaits_answer || admission.replaces_unanswered_request);
   admission.phase = phase;
   admission.awaits_answer = false;
-  changes_.mark_request_changed(terminal.user);
+  changes_.mark_changed(terminal.user);
 }
 
 void AdmissionClient::finish_release(Terminal& terminal) {
@@ -224,16 +224,17 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
     admission.token_renewal_time =
         clock_.get_time() + Duration(context_.draw_random() % restart_renewal_spread.count());
   }
-  // A write-ahead user asks again, in case its state is a copy from before a release.
-  if (terminal.is_admitted() && !admission.is_changing &&
-      !changes_.has_write_ahead(terminal.user)) {
+  if (terminal.is_admitted() && !admission.is_changing) {
     admission.committed_mask = 1;
+  } else if (admission.is_managed) {
+    admission.has_queued_request = false;
+    admission.last_answer_refused = admission.phase == Phase::refused;
+    admission.is_bound = terminal.is_admitted() || admission.phase == Phase::requesting;
+    if (admission.is_bound) admission.next_transmission = clock_.get_time();
   } else {
     const auto epoch = static_cast<std::uint32_t>(std::max<Epoch>(get_epoch(clock_.get_time()), 0));
     admission.sequence = std::max(admission.sequence + 1, epoch + sequence_gap);
-    admission.may_be_admitted = changes_.has_write_ahead(terminal.user)
-                                    ? terminal.is_admitted()
-                                    : admission.phase != Phase::inactive;
+    admission.may_be_admitted = admission.phase != Phase::inactive;
     admission.may_have_outdated_terms = true;
     admission.last_answer_refused = admission.phase == Phase::refused;
     // A request after the saved refusal can have been admitted, so the refusal is not restored.
@@ -243,7 +244,7 @@ void AdmissionClient::resume_terminal(Terminal& terminal) {
   }
   admission.min_valid_sequence =
       admission.get_token() ? admission.token.sequence : admission.sequence;
-  changes_.mark_request_changed(terminal.user);
+  changes_.mark_changed(terminal.user);
   terminal.mark_changed(Priority::routine);
   reviews_.request_review(terminal.user, Priority::routine);
 }
@@ -256,7 +257,7 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
     const RegionId region = network_.get_tile_region(tile, clock_.get_current_epoch());
     const bool is_other_region =
         std::exchange(admission.region, region) != region && admission.sequence > 1;
-    changes_.mark_request_changed(terminal.user);
+    changes_.mark_changed(terminal.user);
     // A restarted host asks its saved region, or else that of the tile. Neither may differ from the
     // region that was asked, which can have admitted the user.
     if (is_other_region || region != network_.get_tile_region(tile))

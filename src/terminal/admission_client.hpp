@@ -31,8 +31,8 @@ class AdmissionClient {
   /// Makes the active terminal request `terms`, unless it has them or awaits their answer for its
   /// present area. An admitted one keeps its terms until the answer.
   void change_terms(Terminal& terminal, const ServiceTerms& terms, bool enters_new_area);
-  /// Makes the admitted terminal request the terms in force as a change.
-  void restate_terms(Terminal& terminal);
+  /// Makes the active terminal request `terms` under the next sequence number.
+  void start_change(Terminal& terminal, ServiceTerms terms);
   void start_release(Terminal& terminal);
   /// Makes a terminal whose state was restored send what can have been lost with its host.
   void resume_terminal(Terminal& terminal);
@@ -47,6 +47,7 @@ class AdmissionClient {
   bool rank_by_arrival(Terminal& terminal);
   /// Records that access nodes have no room for the minimum, or that it is served again.
   void set_suspended(Terminal& terminal, bool is_suspended);
+  void record_event(const Terminal& terminal, AdmissionEvent event);
   /// Records the rows from which a reader derives the current state without the earlier rows.
   void record_admission_state(const Terminal& terminal);
   /// True if a replica must answer the transmitted request without waiting for a commit.
@@ -67,10 +68,10 @@ class AdmissionClient {
   }
 
  private:
-  void record_event(const Terminal& terminal, AdmissionEvent event);
   void record_answer(const Answer& answer, AdmissionEvent event);
+  /// Makes the admitted terminal request the terms in force as a change.
+  void restate_terms(Terminal& terminal);
   void start_sequence(Terminal& terminal, Phase phase);
-  void start_change(Terminal& terminal, ServiceTerms terms);
   void finish_release(Terminal& terminal);
   void follow_redirect(Terminal& terminal, RegionId region);
 

@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "core/hash_tables.hpp"
 #include "terminal/terminal.hpp"
 
 namespace skylease::terminal {
@@ -25,31 +24,13 @@ class ChangeTracker {
       open_users_.push_back(user);
     }
   }
-  /// Makes `user` send a request or release only once its sequence number and region are saved.
-  void enable_write_ahead(UserId user) {
-    required_batches_.try_emplace(user);
-    mark_request_changed(user);
-  }
-  void disable_write_ahead(UserId user) {
-    required_batches_.erase(user);
-    shrink_if_sparse(required_batches_);
-  }
-  bool has_write_ahead(UserId user) const { return required_batches_.contains(user); }
-  /// As `mark_changed`, for a change that write-ahead covers.
-  void mark_request_changed(UserId user) {
-    mark_changed(user);
-    if (has_write_ahead(user)) required_batches_[user] = last_required_batch_ = open_batch_;
-  }
-  /// Call if the application saves all users, and not only those with write-ahead.
+  /// Call if the application saves the batches.
   void enable_saving() { is_saving_ = true; }
-  /// Applies write-ahead to the present change only.
+  /// Makes `user` send its request only once its sequence number and region are saved.
   void require_save(UserId user) {
     if (is_saving_) awaited_batches_[user] = last_required_batch_ = open_batch_;
   }
-  bool is_request_blocked(UserId user) const {
-    return awaited_batches_.contains(user) ||
-           (has_write_ahead(user) && !is_saved(required_batches_.at(user)));
-  }
+  bool is_request_blocked(UserId user) const { return awaited_batches_.contains(user); }
   bool has_blocked_requests() const { return !is_saved(last_required_batch_); }
 
   /// Returns the users of the open batch, and opens the next.
@@ -70,7 +51,6 @@ class ChangeTracker {
     }
     return users;
   }
-  BatchNumber get_last_batch(UserId user) const { return last_batches_[users_.get_index(user)]; }
   bool is_saved(BatchNumber batch) const { return batch <= saved_batch_; }
   bool has_unsaved_changes() const { return !open_users_.empty() || !is_saved(open_batch_ - 1); }
 
@@ -78,8 +58,6 @@ class ChangeTracker {
   UserRange users_;
   std::vector<BatchNumber> last_batches_;  ///< By user; 0 before its first change.
   std::vector<UserId> open_users_;
-  /// The batch that the next transmission of each write-ahead user waits for.
-  boost::unordered_flat_map<UserId, BatchNumber> required_batches_;
   boost::unordered_flat_map<UserId, BatchNumber> awaited_batches_;  ///< Of `require_save`.
   bool is_saving_ = false;
   BatchNumber last_required_batch_ = 0;

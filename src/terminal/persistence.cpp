@@ -38,11 +38,10 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   row.set_arrival_epoch(admission.arrival_epoch);
 }
 
-AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
-                                UserRange users) {
+AdmissionState decode_admission(const wire::StoredAdmission& row) {
   const auto tokens = decode_rows<AdmissionToken>(row.token());
   const std::vector<ServiceTerms> terms = decode_terms(row);
-  if (!tokens || terms.empty() || row.user() - users.first_user >= users.user_count ||
+  if (!tokens || terms.empty() ||
       row.phase() > to_index(Phase::released) ||
       std::max(row.reason(), row.change_refusal()) > to_index(AdmissionReason::commit_timeout)) {
     throw InputError(fmt::format("the stored admission of user {} is invalid", row.user()));
@@ -55,8 +54,7 @@ AdmissionState decode_admission(const wire::StoredAdmission& row, const Network&
           .move_tile =
               row.has_move_tile() ? std::optional(to_id<TileId>(row.move_tile())) : std::nullopt,
           .sequence = row.sequence(),
-          // A `recover` of region 0 can have lost the split that added the region.
-          .region = to_id<RegionId>(row.region() < network.regions.size() ? row.region() : 0),
+          .region = to_id<RegionId>(row.region()),
           .phase = to_id<Phase>(row.phase()),
           .reason = to_id<AdmissionReason>(row.reason()),
           .change_refusal = to_id<AdmissionReason>(row.change_refusal()),
@@ -64,6 +62,16 @@ AdmissionState decode_admission(const wire::StoredAdmission& row, const Network&
           .is_changing = terms.size() > 1,
           .is_bound = row.is_bound(),
           .has_queued_request = row.has_queued_request()};
+}
+
+AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
+                                UserRange users) {
+  if (row.user() - users.first_user >= users.user_count)
+    throw InputError(fmt::format("the stored admission of user {} is of another host", row.user()));
+  AdmissionState admission = decode_admission(row);
+  // A `recover` of region 0 can have lost the split that added the region.
+  if (row.region() >= network.regions.size()) admission.region = {};
+  return admission;
 }
 
 }  // namespace skylease::terminal

@@ -9,6 +9,8 @@
 namespace skylease::terminal {
 
 void encode_admission(const Terminal& terminal, wire::StoredAdmission& row);
+/// Throws InputError if `row` is invalid.
+AdmissionState decode_admission(const wire::StoredAdmission& row);
 /// Throws InputError if `row` is invalid, or not that of one of `users`.
 AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
                                 UserRange users);

@@ -102,6 +102,7 @@ struct AdmissionState {
   /// a committed refusal or release.
   bool is_bound = false;
   bool has_queued_request = false;  ///< A request starts once the release is committed.
+  bool is_managed = false;          ///< See `ManagedAdmissions`.
 
   std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, arrival_epoch); }
   void handle_move() {

@@ -198,7 +198,7 @@ int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
 }
 
 void UplinkSender::append_terminal(Terminal& terminal) {
-  const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
+  bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   // An answer can have postponed the request while it waited in the queue.
   if (!is_request) reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
@@ -209,6 +209,14 @@ void UplinkSender::append_terminal(Terminal& terminal) {
   std::optional<AccessNodeId> node = router_.select_node(terminal);
   if (!node)
     return reviews_.schedule_review(terminal.user, clock_.get_time() + signal_search_interval);
+  if (is_request && terminal.admission.is_managed) {
+    managed_admissions_.forward_request(terminal, reporter_.transmit_report(terminal),
+                                        ++last_batch_id_, *node);
+    if (terminal.admission.next_transmission != infinite_time)
+      schedule_repeat(terminal, terminal.admission.next_transmission);
+    if (!terminal.is_admitted()) return;
+    is_request = false;
+  }
   if (is_request && !admissions_.prepare_request(terminal)) return;
 
   if (!is_request && terminal.report.repeats_on_other_node) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "terminal/congestion_monitor.hpp"
+#include "terminal/managed_admission.hpp"
 #include "terminal/message_sender.hpp"
 #include "terminal/reporter.hpp"
 #include "terminal/terminal_table.hpp"
@@ -22,7 +23,7 @@ namespace skylease::terminal {
 class UplinkSender {
  public:
   UplinkSender(const HostClock& clock, Radio& radio, TerminalTable& terminals, ReviewQueue& reviews,
-               const CongestionMonitor& congestion, AdmissionClient& admissions, Reporter& reporter,
+               const CongestionMonitor& congestion, AdmissionClient& admissions, ManagedAdmissions& managed_admissions, Reporter& reporter,
                const MessageSender& sender, UplinkRouter router)
       : clock_(clock),
         radio_(radio),
@@ -30,6 +31,7 @@ class UplinkSender {
         reviews_(reviews),
         congestion_(congestion),
         admissions_(admissions),
+        managed_admissions_(managed_admissions),
         reporter_(reporter),
         sender_(sender),
         router_(std::move(router)) {}
@@ -122,6 +124,7 @@ class UplinkSender {
   ReviewQueue& reviews_;
   const CongestionMonitor& congestion_;
   AdmissionClient& admissions_;
+  ManagedAdmissions& managed_admissions_;
   Reporter& reporter_;
   const MessageSender& sender_;
   UplinkRouter router_;
