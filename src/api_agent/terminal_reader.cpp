@@ -22,12 +22,6 @@ bool can_registry_answer(const wire::HostQuery& query) {
          (query.has_list_terminals() && query.list_terminals().changed_after() <= 0);
 }
 
-/// Hosts get one change at slightly different times, so two can show a name that is being moved.
-/// Imported duplicates are the same to a caller, so the registry decides both.
-bool has_ambiguous_name(const wire::HostQuery& query, const HostAnswer& answer) {
-  return query.has_find_name() && answer.snapshots_size() > 1;
-}
-
 /// Returns what the hosts' `merged` answer is worth without the registry.
 HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged) {
   const bool is_found =
@@ -88,7 +82,7 @@ void TerminalReader::read_terminals(const wire::HostQuery& query, AnswerHandler 
 
 void TerminalReader::handle_host_answers(const wire::HostQuery& query, HostAnswer merged,
                                          AnswerHandler handler) {
-  if (!merged.is_stale() && !merged.is_host_silent() && !has_ambiguous_name(query, merged))
+  if (!merged.is_stale() && !merged.is_host_silent())
     return handler(std::move(merged));
   if (!can_registry_answer(query) || !registry_.has_leader())
     return handler(make_fallback_answer(query, std::move(merged)));

@@ -30,6 +30,10 @@ Message decode_message(std::string_view bytes) {
 void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& observer) {
   const auto entry = decode_message<wire::RegistryEntry>(bytes);
   if (entry.term() != cursor_.term()) begin_term(entry.term());
+  if (entry.visible_revision() > 0) {
+    std::erase_if(released_names_,
+                  [&](const auto& released) { return released.second <= entry.visible_revision(); });
+  }
   for (const wire::RegistryOperation& operation : entry.operations())
     observer(apply_operation(operation, Time(entry.time_us())));
 }
@@ -70,7 +74,7 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
       const std::uint64_t key = operation.change().change().idempotency_key();
       if (const std::optional<Outcome> earlier = outcomes_.find_outcome(key)) return *earlier;
       const Outcome outcome = apply_change(operation.change(), time);
-      if (outcome.kind != Kind::range_full) outcomes_.add_outcome(key, time, outcome);
+      if (outcome.kind != Kind::blocked) outcomes_.add_outcome(key, time, outcome);
       return outcome;
     }
     case wire::RegistryOperation::kDecision:
@@ -101,7 +105,7 @@ Outcome CustomerTable::find_target(const wire::ChangeOperation& operation,
   if (change.has_creation()) {
     const wire::IdentifierRange& range = ranges_.at(operation.range_first_user());
     row.set_user(range.next_user());
-    return {range.next_user() < range.end_user() ? Kind::applied : Kind::range_full,
+    return {range.next_user() < range.end_user() ? Kind::applied : Kind::blocked,
             to_id<UserId>(row.user())};
   }
   const auto user = to_id<UserId>(change.user());
@@ -126,9 +130,11 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   wire::Customer row;
   const Outcome outcome = find_target(operation, row);
   if (outcome.kind != Kind::applied || row.is_deleted()) return outcome;
+  const std::string previous_name = row.name();
   if (change.has_name() && change.name() != row.name()) {
     const std::vector<UserId> owners = rows_.find_users(change.name());
     if (!owners.empty()) return {Kind::name_taken, owners.front()};
+    if (released_names_.contains(change.name())) return {Kind::blocked};
     row.set_name(change.name());
   }
   if (change.has_creation()) ranges_.at(operation.range_first_user()).set_next_user(row.user() + 1);
@@ -144,6 +150,8 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   if (change.has_requested_terms() && !row.is_deleted())
     editor.request_admission(change.requested_terms());
   commit_row(row);
+  if (!previous_name.empty() && (row.is_deleted() || row.name() != previous_name))
+    released_names_[previous_name] = row.revision();
   return outcome;
 }
 
@@ -228,6 +236,11 @@ std::string CustomerTable::finish_snapshot() {
   *remainder.add_term_ends() = cursor_;
   *remainder.mutable_outcomes() = outcomes_.encode_outcomes();
   remainder.set_is_new_cluster(is_new_cluster_);
+  for (const auto& [name, revision] : released_names_) {
+    wire::ReleasedName& released = *remainder.add_released_names();
+    released.set_name(name);
+    released.set_revision(revision);
+  }
   remainder.AppendToString(&partial_snapshot_);
   snapshot_revisions_.clear();
   return std::exchange(partial_snapshot_, {});
@@ -250,6 +263,8 @@ void CustomerTable::load_snapshot(std::string_view bytes) {
   last_revisions_.erase(cursor_.term());
   outcomes_.decode_outcomes(snapshot.outcomes());
   is_new_cluster_ = snapshot.is_new_cluster();
+  for (const wire::ReleasedName& released : snapshot.released_names())
+    released_names_[released.name()] = released.revision();
 }
 
 }  // namespace skylease::registry

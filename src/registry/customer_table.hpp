@@ -68,6 +68,9 @@ class CustomerTable {
   RangeMap ranges_;
   boost::unordered_flat_set<UserId> unsettled_users_;
   OutcomeCache outcomes_;
+  /// With the revision of their release, until that is visible. Another terminal can take one only
+  /// afterwards, or two hosts could show it at once.
+  std::map<std::string, std::uint64_t> released_names_;
   wire::FeedCursor cursor_;
   std::map<Term, std::uint64_t> last_revisions_;  ///< Of the earlier terms.
   bool is_new_cluster_ = false;

@@ -44,7 +44,7 @@ void Leadership::handle_timer() {
     auditor_.handle_timer();
     driver_.handle_timer();
   }
-  proposals_.flush_operations();
+  proposals_.flush_operations(feed_.get_visible_revision());
   next_timer_ = std::clamp(is_serving() ? driver_.get_next_timer() : infinite_time,
                            last_timer_ + batch_interval, last_timer_ + idle_tick_interval);
 }

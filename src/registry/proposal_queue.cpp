@@ -15,7 +15,7 @@ void ProposalQueue::propose_operation(wire::RegistryOperation operation, Outcome
   handlers_.push_back(std::move(handler));
 }
 
-void ProposalQueue::flush_operations() {
+void ProposalQueue::flush_operations(std::uint64_t visible_revision) {
   raft::Replica& replica = environment_.replica;
   while ((!unproposed_.empty() || !has_entry_) && replica.can_propose()) {
     const Time now = environment_.get_time();
@@ -23,6 +23,8 @@ void ProposalQueue::flush_operations() {
     entry.set_format_version(log_format_version);
     entry.set_term(replica.get_term());
     entry.set_time_us(now.count());
+    // Applying it scans the released names, so only the first entry of a flush has it.
+    entry.set_visible_revision(std::exchange(visible_revision, 0));
     for (std::size_t byte_count = entry.ByteSizeLong(); !unproposed_.empty();
          unproposed_.pop_front()) {
       byte_count += unproposed_.front().ByteSizeLong() + operation_overhead_bytes;

@@ -18,7 +18,7 @@ class ProposalQueue {
   void propose_operation(wire::RegistryOperation operation, OutcomeHandler handler = {});
   /// Counts the operations that are not applied yet.
   std::size_t size() const { return handlers_.size(); }
-  void flush_operations();
+  void flush_operations(std::uint64_t visible_revision);
   /// Call for each applied operation of this term.
   void handle_outcome(Outcome outcome);
 

@@ -192,8 +192,9 @@ HostAnswer QueryService::describe_outcome(const std::string& name, Outcome outco
     case Outcome::Kind::name_taken:
       return make_error(HostAnswer::CONFLICT,
                         fmt::format("name = \"{}\": user {} already has this name", name, user));
-    case Outcome::Kind::range_full:
-      return make_error(HostAnswer::UNAVAILABLE, "the chosen terminal host has no free identifier");
+    case Outcome::Kind::blocked:
+      return make_error(HostAnswer::UNAVAILABLE,
+                        "a concurrent change has taken the identifier, or still releases the name");
   }
   HostAnswer answer;
   *answer.add_snapshots() = describe_user(outcome.user);

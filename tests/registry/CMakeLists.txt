@@ -1,0 +1,1 @@
+skylease_add_test(registry skylease_checker skylease_simulator)

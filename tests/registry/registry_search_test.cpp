@@ -1,0 +1,273 @@
+// Random API calls during random faults. SKYLEASE_REGISTRY_FIRST_SEED and
+// SKYLEASE_REGISTRY_SEED_COUNT select the seeds. See docs/registry.md.
+#include <gmock/gmock.h>
+
+#include "controller/controller.hpp"
+#include "controller/ledger.hpp"
+#include "customer/transitions.hpp"
+#include "registry/api_workload.hpp"
+#include "registry/registry_node.hpp"
+
+namespace skylease {
+namespace {
+
+using Operation = FaultCommand::Operation;
+using testing::IsEmpty;
+
+/// A refused request is repeated within 20 s, and a repair takes a few passes over the ledgers.
+constexpr Duration healing_duration = 22s;
+constexpr std::size_t backup_copy_id = 1000;
+
+class RegistrySearchTest : public testing::TestWithParam<int> {
+ protected:
+  void start_cluster(bool has_lossy_relay) {
+    cluster.emplace(random, has_lossy_relay);
+    workload.emplace(*cluster, random);
+    cluster->run_until(1s);
+  }
+
+  const Network& get_network() const { return cluster->get_deployment().network; }
+  Duration draw_duration(double min_s, double max_s) {
+    return from_seconds(random.draw_uniform(min_s, max_s));
+  }
+  template <typename Values>
+  auto draw_element(const Values& values) {
+    return std::data(values)[random.draw_index(std::size(values))];
+  }
+
+  /// Calls `inject_fault()` about every `fault_gap_s`, and then lets the cluster heal.
+  template <typename Injector>
+  void run_workload(double min_gap_s, double max_gap_s, const Injector& inject_fault) {
+    for (Time fault_time = 2s + draw_duration(0, max_gap_s);
+         cluster->get_time() < SearchCluster::fault_end;) {
+      if (cluster->get_time() >= fault_time) {
+        inject_fault();
+        fault_time = cluster->get_time() + draw_duration(min_gap_s, max_gap_s);
+      }
+      workload->start_random_call();
+      workload->send_calls();
+      cluster->run_until(cluster->get_time() + draw_duration(0.002, 0.05));
+    }
+    finish_calls(SearchCluster::fault_end + healing_duration);
+    workload->read_all_terminals();
+    finish_calls(cluster->get_time() + 2s);
+  }
+
+  void finish_calls(Time end) {
+    for (; cluster->get_time() < end; cluster->run_until(cluster->get_time() + 50ms))
+      workload->send_calls();
+  }
+
+  FaultSpec draw_outage(double max_duration_s) {
+    constexpr std::array actions{FaultAction::kill, FaultAction::pause, FaultAction::cut};
+    return {.action = draw_element(actions), .duration = draw_duration(0.05, max_duration_s)};
+  }
+
+  void inject_single_fault() {
+    constexpr std::array roles{Role::registry, Role::controller, Role::gateway};
+    const std::optional<NodeAddress> leader = cluster->find_leader(std::nullopt);
+    cluster->inject_fault(draw_outage(2.5),
+                          {leader && random.draw_bernoulli(0.5)
+                               ? *leader
+                               : draw_element(cluster->list_nodes(draw_element(roles)))});
+  }
+
+  /// An old or empty disk is a fault of a minority only while all other replicas have caught up.
+  void lose_disks(FaultSpec& spec) {
+    if (spec.action != FaultAction::kill || !cluster->is_healthy() ||
+        !cluster->get_deployment().scenario.changes.empty()) {
+      return;
+    }
+    spec.disk = random.draw_bernoulli(0.5) ? RestartDisk::empty : RestartDisk::old;
+    spec.at = spec.disk == RestartDisk::old ? draw_duration(0.1, 3) : 0s;
+  }
+
+  void inject_overlapping_fault() {
+    FaultSpec spec = draw_outage(4);
+    NodeSet targets;
+    const std::uint64_t choice = random.draw_index(10);
+    if (choice < 3) {
+      targets = cluster->list_machine_nodes(
+          random.draw_index(cluster->get_deployment().scenario.hosts.size()));
+      if (cluster->get_time() >= disk_loss_end) lose_disks(spec);
+      if (spec.disk != RestartDisk::kept) disk_loss_end = cluster->get_time() + 8s;
+    } else if (choice < 5) {
+      targets = {draw_element(cluster->list_nodes(Role::terminal_host))};
+      if (spec.action == FaultAction::kill && random.draw_bernoulli(0.6))
+        spec.disk = random.draw_bernoulli(0.5) ? RestartDisk::empty : RestartDisk::old;
+      spec.at = spec.disk == RestartDisk::old ? draw_duration(0.1, 3) : 0s;
+    } else if (const auto leader = cluster->find_leader(std::nullopt); leader && choice < 7) {
+      targets = {*leader};
+    } else {
+      constexpr std::array roles{Role::registry,      Role::registry,  Role::controller,
+                                 Role::terminal_host, Role::api_agent, Role::gateway};
+      for (const NodeAddress node : cluster->list_nodes(draw_element(roles))) {
+        if (random.draw_bernoulli(0.5)) targets.insert(node);
+      }
+      constexpr std::array actions{FaultAction::slow_disk, FaultAction::full_disk, FaultAction::hold};
+      if (random.draw_bernoulli(0.5)) spec.action = draw_element(actions);
+      spec.deliver_at = *spec.duration + draw_duration(0, 5);
+      spec.sync_duration = draw_duration(0, 1.5);
+    }
+    if (random.draw_bernoulli(0.3))
+      spec.direction = random.draw_bernoulli(0.5) ? CutDirection::in : CutDirection::out;
+    if (!targets.empty()) cluster->inject_fault(spec, targets);
+  }
+
+  /// Restarts a group from the disks that were copied earlier, as `restore` and `recover` do.
+  void roll_back_group(std::optional<RegionId> region) {
+    const std::vector<NodeAddress> members = cluster->list_members(region);
+    cluster->execute_command(Operation::kill, members);
+    cluster->execute_command(Operation::revert_disk, members, backup_copy_id);
+    cluster->execute_command(Operation::restart, members);
+    cluster->run_until(cluster->get_time() + 4ms);
+    const auto term = static_cast<Term>(cluster->get_time().count());
+    for (const NodeAddress member : members) {
+      cluster->call_node(member, [&] {
+        Node& node = *cluster->find_node(member);
+        region ? raise_replica_term(node, term)
+               : dynamic_cast<registry::RegistryNode&>(node).raise_term(term);
+      });
+    }
+  }
+
+  void run_with_rollback(std::optional<RegionId> region) {
+    bool has_backup = false;
+    run_workload(2, 7, [&] {
+      if (std::exchange(has_backup, true)) return roll_back_group(region);
+      cluster->execute_command(Operation::copy_disk, cluster->list_members(region), backup_copy_id);
+    });
+  }
+
+  void check_histories() const {
+    EXPECT_FALSE(workload->has_open_calls());
+    for (const std::vector<ApiCall>& calls : workload->list_group_histories()) {
+      EXPECT_EQ(find_linearizability_violation(calls), "");
+      for (const ApiCall& call : calls) {
+        if (call.start >= SearchCluster::fault_end + healing_duration)
+          EXPECT_FALSE(call.answer->is_stale() || call.answer->is_host_silent());
+      }
+    }
+  }
+
+  void check_identifiers() const {
+    const std::vector<std::uint32_t>& users = workload->get_created_users();
+    EXPECT_GT(users.size(), 3);
+    EXPECT_EQ(std::set(users.begin(), users.end()).size(), users.size());
+  }
+
+  const registry::CustomerTable& get_table(NodeAddress member) const {
+    return dynamic_cast<registry::RegistryNode&>(*cluster->find_node(member)).get_table();
+  }
+
+  /// Returns the entries that serve each user. Expects that each leader plans and charges those.
+  std::multimap<UserId, controller::LedgerEntry> list_served_entries() const {
+    std::multimap<UserId, controller::LedgerEntry> entries;
+    for (std::size_t index = 0; index < get_network().regions.size(); ++index) {
+      const Node& leader = *cluster->find_node(cluster->find_leader(to_id<RegionId>(index)).value());
+      const LeaderAudit audit = audit_leader(leader).value();
+      for (const LedgerRecord& row : audit.rows) {
+        if (!cluster->get_deployment().world.is_external(row.user)) continue;
+        if (row.in_ledger) entries.emplace(row.user, *get_replica_ledger(leader).find_entry(row.user));
+        EXPECT_TRUE(row.in_ledger && row.in_planner && row.in_forecast)
+            << "user " << to_index(row.user) << " in region " << index;
+      }
+    }
+    return entries;
+  }
+
+  void check_customer(const wire::Customer& row,
+                      const std::multimap<UserId, controller::LedgerEntry>& entries) const {
+    SCOPED_TRACE(testing::Message() << "user " << row.user() << " in phase " << row.phase()
+                                    << " of generation " << row.generation());
+    const auto user = to_id<UserId>(row.user());
+    const bool is_covered = row.position().lat_deg() < 10;
+    const std::uint32_t min_rate_bps = row.desired_terms().min_rate_bps();
+    EXPECT_NE(row.phase(), wire::Customer::RELEASING);
+    if (row.requests_admission() && (!is_covered || min_rate_bps > 1'000'000)) {
+      EXPECT_LE(entries.count(user), 1);
+      return;
+    }
+    ASSERT_EQ(row.phase() == wire::Customer::ADMITTED, row.requests_admission());
+    ASSERT_EQ(entries.count(user), row.requests_admission() ? 1 : 0);
+    const wire::UserSnapshot snapshot = cluster->read_live_state(user);
+    EXPECT_EQ(snapshot.revision(), row.revision());
+    EXPECT_EQ(snapshot.links().empty(), !row.requests_admission());
+    if (!row.requests_admission()) return;
+    EXPECT_EQ(entries.find(user)->second.terms.min_rate_bps, min_rate_bps);
+    EXPECT_EQ(snapshot.state(), "admitted");
+    if (snapshot.demand_bps() > 0)
+      EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
+  }
+
+  /// `allows_users_without_row` is for a registry that has lost committed changes.
+  void check_final_state(bool allows_users_without_row = false) const {
+    ASSERT_THAT(cluster->list_node_failures(), IsEmpty());
+    check_identifiers();
+    const registry::CustomerTable& table = get_table(cluster->find_leader(std::nullopt).value());
+    const customer::CustomerRows& rows = table.get_rows();
+    const auto entries = list_served_entries();
+    for (std::optional<UserId> user = rows.find_next_user(0, UINT32_MAX); user;
+         user = rows.find_next_user(to_index(*user) + 1, UINT32_MAX)) {
+      check_customer(*rows.find_row(*user), entries);
+      for (const NodeAddress member : cluster->list_members(std::nullopt)) {
+        const registry::CustomerTable& other = get_table(member);
+        if (other.get_cursor().revision() == table.get_cursor().revision())
+          EXPECT_EQ(other.get_rows().get_encoded_row(*user), rows.get_encoded_row(*user));
+      }
+    }
+    for (const auto& [user, entry] : entries)
+      EXPECT_TRUE(allows_users_without_row || rows.contains(user)) << "user " << to_index(user);
+  }
+
+  Random random{static_cast<std::uint64_t>(GetParam())};
+  std::optional<SearchCluster> cluster;
+  std::optional<ApiWorkload> workload;
+  Time disk_loss_end{};
+};
+
+TEST_P(RegistrySearchTest, SingleFaultsFailNoCallAndBreakNoPromise) {
+  start_cluster(/*has_lossy_relay=*/false);
+  run_workload(6, 8, [this] { inject_single_fault(); });
+  check_histories();
+  check_final_state();
+  EXPECT_EQ(workload->get_failure_count(), 0);
+  EXPECT_LT(workload->get_longest_change(), 2s);
+  const Verdict verdict = cluster->check_promises();
+  EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
+}
+
+TEST_P(RegistrySearchTest, OverlappingFaultsKeepCallsLinearizable) {
+  start_cluster(random.draw_bernoulli(0.7));
+  run_workload(0.1, 3, [this] { inject_overlapping_fault(); });
+  check_histories();
+  check_final_state();
+}
+
+TEST_P(RegistrySearchTest, RestoredRegionConvergesToTheRows) {
+  start_cluster(random.draw_bernoulli(0.5));
+  run_with_rollback(to_id<RegionId>(random.draw_index(2)));
+  check_histories();
+  check_final_state();
+}
+
+TEST_P(RegistrySearchTest, RestoredRegistryReusesNoIdentifierAndConverges) {
+  start_cluster(random.draw_bernoulli(0.5));
+  run_with_rollback(std::nullopt);
+  check_final_state(/*allows_users_without_row=*/true);
+}
+
+int read_setting(const char* name, int default_value) {
+  const char* const text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoi(text);
+}
+
+const int first_seed = read_setting("SKYLEASE_REGISTRY_FIRST_SEED", 0);
+
+INSTANTIATE_TEST_SUITE_P(
+    Seeds, RegistrySearchTest,
+    testing::Range(first_seed, first_seed + read_setting("SKYLEASE_REGISTRY_SEED_COUNT", 12)),
+    testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace skylease

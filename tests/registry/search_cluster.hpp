@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+
+#include "api_agent/api_agent.hpp"
+#include "checker/checker.hpp"
+#include "deployment/fault_schedule.hpp"
+#include "simulator/virtual_cluster.hpp"
+
+namespace skylease {
+
+/// A simulated cluster of three or five machines with customers, drawn from a seed.
+class SearchCluster : private ClusterObserver {
+ public:
+  /// Faults, relay losses and API calls end here.
+  static constexpr Time fault_end = 25s;
+
+  SearchCluster(Random& random, bool has_lossy_relay);
+
+  const Deployment& get_deployment() const { return deployment_; }
+  Time get_time() const { return cluster_.get_time(); }
+  void run_until(Time end);
+  /// `observer` is called for each killed node.
+  void set_kill_observer(std::function<void(NodeAddress)> observer) {
+    kill_observer_ = std::move(observer);
+  }
+
+  std::vector<NodeAddress> list_nodes(Role role) const;
+  /// Omits the access nodes, which stand for hardware.
+  NodeSet list_machine_nodes(std::size_t machine_index) const;
+  /// Returns null while the node is dead.
+  Node* find_node(NodeAddress address) const { return cluster_.find_process(address)->get_node(); }
+  /// Returns null while the agent is dead or paused.
+  ApiAgent* find_agent(NodeAddress address) const;
+  /// Returns the members of a region's group, or without a region those of the registry.
+  std::vector<NodeAddress> list_members(std::optional<RegionId> region) const;
+  std::optional<NodeAddress> find_leader(std::optional<RegionId> region) const;
+  /// Whether no fault is in effect, and every replica that is a member votes.
+  bool is_healthy() const;
+
+  void inject_fault(const FaultSpec& spec, const NodeSet& targets);
+  /// Acts on `nodes` at once, outside the fault schedule.
+  void execute_command(FaultCommand::Operation operation, const std::vector<NodeAddress>& nodes,
+                       std::size_t copy_id = 0);
+  std::vector<std::string> list_node_failures() const;
+  /// Stops the nodes, and checks the five promises.
+  Verdict check_promises();
+
+ private:
+  // The faults name their targets, so the schedule observes nothing.
+  Metrics read_metrics(NodeAddress /*address*/) override { return {}; }
+  std::vector<std::uint32_t> count_min_rate_users(std::size_t /*population_index*/) override {
+    return {};
+  }
+  void execute_command(const FaultCommand& command);
+
+  Deployment deployment_;
+  simulator::VirtualCluster cluster_;
+  FaultSchedule schedule_{deployment_, *this};
+  NodeSet paused_nodes_;
+  std::function<void(NodeAddress)> kill_observer_;
+};
+
+}  // namespace skylease
