@@ -1,6 +1,7 @@
 #include "api/api_server.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include "api/http_module.hpp"
 #include "api/routes.hpp"
@@ -9,6 +10,7 @@
 #include "history/file_io.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
+#include "runtime/system/child_process.hpp"
 
 namespace skylease::api {
 namespace {
@@ -22,11 +24,29 @@ std::string make_url(const std::string& address, std::uint16_t port) {
   return fmt::format("http://{}:{}", is_ipv6 ? "[" + address + "]" : address, port);
 }
 
+/// Raises the limit of open files for the connections, and leaves at least half of the free
+/// descriptors to the launcher.
+HttpLimits reserve_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const std::size_t open_count = std::distance(fs::directory_iterator("/proc/self/fd"), {});
+  HttpLimits limits;
+  limits.connection_count = std::min(limits.connection_count, (limit.rlim_max - open_count) / 2);
+  runtime::require_open_file_limit(
+      std::min(limit.rlim_max, limit.rlim_cur + 2 * limits.connection_count));
+  return limits;
+}
+
 /// The routes and caches for one version of the deployment.
 struct Service {
   Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
-          TerminalRegistry& registry, LauncherStatistics& statistics)
-      : view(control, statistics), router(tokens) {
+          TerminalRegistry& registry, LauncherStatistics& statistics, RouteWorkers& workers)
+      : view(control, statistics), router(tokens, workers) {
+    router.add_async_route("GET", "/healthz",
+                           [](const RouteRequest&, const HttpResponder& respond) {
+                             respond(make_json_response({{"status", "ok"}}));
+                           },
+                           {.needs_token = false});
     router.add_route("GET", "/v1", [this](const RouteRequest&) {
       return make_json_response(router.list_routes());
     });
@@ -53,7 +73,9 @@ class ApiServer {
   fs::path rotate_token(bool is_read_only, Duration grace_period);
 
  private:
-  HttpResponse handle_request(const HttpRequest& request);
+  void handle_request(HttpRequest request, HttpResponder respond);
+  void bind_stream(HttpResponse& response, const std::shared_ptr<Service>& service,
+                   const std::string& authorization) const;
   void publish_endpoint();
 
   fs::path directory_;
@@ -64,8 +86,8 @@ class ApiServer {
   std::shared_ptr<runtime::ClusterControl> control_;
   std::unique_ptr<TerminalRegistry> registry_;
   std::optional<LauncherStatistics> statistics_;
-  std::mutex service_mutex_;
-  std::shared_ptr<Service> service_;
+  std::shared_ptr<Service> service_;  ///< Belongs to the I/O thread.
+  RouteWorkers workers_;
   /// Last, so that its threads end before what they use is destroyed.
   std::unique_ptr<HttpServer> server_ = get_http_module().make_server();
 };
@@ -94,8 +116,7 @@ void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& co
   statistics_.emplace(control->get_time());
   registry_ =
       std::make_unique<TerminalRegistry>(runtime::ClusterDirectory(directory_).get_cluster_path());
-  server_->start_serving(std::bind_front(&ApiServer::handle_request, this),
-                         registry_->copy_wait_count);
+  server_->start_serving(std::bind_front(&ApiServer::handle_request, this), reserve_descriptors());
   publish_endpoint();
 }
 
@@ -105,27 +126,31 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
   return tokens_.get_path(access);
 }
 
-HttpResponse ApiServer::handle_request(const HttpRequest& request) {
-  std::unique_lock lock(service_mutex_);
+void ApiServer::handle_request(HttpRequest request, HttpResponder respond) {
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, tokens_, *registry_, *statistics_);
-  const std::shared_ptr<Service> service = service_;
-  lock.unlock();
-  HttpResponse response = service->router.handle_request(request);
-  if (response.read_chunk) {
-    // A stream refers to its service, and so keeps it alive. It ends with its token.
-    response.read_chunk =
-        [this, authorization = request.authorization,
-         stream = std::pair(service, response.read_chunk), has_ended = false](
-            const DisconnectWaiter& wait_for_disconnect) mutable -> std::optional<std::string> {
-      if (has_ended) return std::nullopt;
-      if (tokens_.find_access(authorization)) return stream.second(wait_for_disconnect);
-      has_ended = true;
-      return make_error_response(HttpStatus::unauthorized, "the token of this stream has expired")
-          .body;
-    };
-  }
-  return response;
+    service_ = std::make_shared<Service>(control_, tokens_, *registry_, *statistics_, workers_);
+  // A pending request refers to its service, and so keeps it alive.
+  const HttpResponder complete_request =
+      [this, service = service_, respond = std::move(respond),
+       authorization = request.get_header("authorization")](HttpResponse response) {
+        if (response.read_chunk) bind_stream(response, service, authorization);
+        respond(std::move(response));
+      };
+  service_->router.handle_request(std::move(request), complete_request);
+}
+
+/// Makes the stream keep `service` alive, and end with its token.
+void ApiServer::bind_stream(HttpResponse& response, const std::shared_ptr<Service>& service,
+                            const std::string& authorization) const {
+  response.read_chunk =
+      [this, authorization, stream = std::pair(service, response.read_chunk), has_ended = false](
+          const DisconnectWaiter& wait_for_disconnect) mutable -> std::optional<std::string> {
+    if (has_ended) return std::nullopt;
+    if (tokens_.find_access(authorization)) return stream.second(wait_for_disconnect);
+    has_ended = true;
+    return make_error_response(HttpStatus::unauthorized, "the token of this stream has expired")
+        .body;
+  };
 }
 
 void ApiServer::publish_endpoint() {

@@ -23,8 +23,9 @@ HttpResponse list_faults(ClusterView& view, const RouteRequest& /*request*/) {
 }
 
 HttpResponse inject_fault(ClusterView& view, const RouteRequest& request) {
-  const FaultSpec fault = input::read_injected_fault(
-      parse_request_body(request.body), view.get_deployment().scenario, view.get_network());
+  const FaultSpec fault =
+      input::read_injected_fault(parse_request_body(request.body, {.absent = {"duration_s"}}),
+                                 view.get_deployment().scenario, view.get_network());
   Json nodes = Json::array();
   for (const NodeAddress node : view.get_control().inject_fault(fault)) {
     nodes.push_back(get_node_name(view.get_network(), node));

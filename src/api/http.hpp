@@ -7,6 +7,7 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 #include "core/time.hpp"
 
@@ -14,12 +15,8 @@ namespace skylease::api {
 
 using Json = nlohmann::ordered_json;
 
-inline constexpr std::size_t max_connection_count = 64;
-/// Further connections whose single change only waits for its copy. A commit across zones takes 40
-/// to 150 ms, so `max_connection_count` alone would limit the rate of changes.
-inline constexpr std::size_t max_exempt_connection_count = 320;
-/// A stream occupies a connection for long, so streams may take only a part of them.
-inline constexpr std::size_t max_stream_count = max_connection_count / 2;
+/// Each stream polls the terminal hosts, and has a thread.
+inline constexpr std::size_t max_stream_count = 32;
 inline constexpr std::size_t max_header_bytes = 1 << 16;
 inline constexpr std::size_t max_body_bytes = 1 << 20;
 
@@ -40,11 +37,19 @@ enum class HttpStatus {
 };
 
 struct HttpRequest {
-  std::string method;
-  std::string path;
-  std::string authorization;
-  std::string body;
+  std::string method;  ///< GET for HEAD too.
+  std::string path;    ///< Percent-encoded, as it was sent.
+  std::vector<std::string> path_segments;
   std::multimap<std::string, std::string> query_parameters;
+  /// By lower-case name. The values of a repeated header are joined with commas.
+  std::map<std::string, std::string, std::less<>> headers;
+  std::string body;
+
+  /// Returns an empty string if the header is absent.
+  std::string get_header(std::string_view lower_case_name) const {
+    const auto header = headers.find(lower_case_name);
+    return header == headers.end() ? "" : header->second;
+  }
 };
 
 /// Waits for at most the given time, and returns true as soon as the client has disconnected.
@@ -54,14 +59,19 @@ struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string content_type = "application/json";
   std::string body;
+  /// The statuses 429 and 503 have `Retry-After: 1` unless this sets another value.
   std::map<std::string, std::string> headers;
   /// If set, replaces `body`. Blocks for at most a few seconds, and returns the next non-empty
   /// chunk, or nothing at the end. Does not throw.
   std::function<std::optional<std::string>(const DisconnectWaiter&)> read_chunk;
 };
 
-/// Called from several threads at once. Does not throw.
-using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
+/// Completes one request, and does not block. Any thread can call it, also after the client has
+/// disconnected or the server has stopped. Only the first call counts.
+using HttpResponder = std::function<void(HttpResponse)>;
+
+/// Runs on the server's only I/O thread, so it must not block. Does not throw.
+using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
 
 /// Thrown by a route's handler to answer with an error.
 class HttpError : public std::runtime_error {

@@ -1,11 +1,10 @@
-// The interface of libskylease_http.so, which holds all uses of cpp-httplib and prometheus-cpp.
-// Every node process executes the same program as the launcher, and would pay for relocating these
-// libraries and OpenSSL if the program linked them. See journal/http-api.md.
+// The interface of libskylease_http.so, which holds all uses of Boost.Beast, Boost.URL and
+// prometheus-cpp. Every node process executes the same program as the launcher, and would pay for
+// relocating these libraries if the program linked them. See journal/http-api.md.
 #pragma once
 
 #include <prometheus/metric_family.h>
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -14,7 +13,19 @@
 
 namespace skylease::api {
 
-/// Its destructor closes all connections and waits for running handlers.
+struct HttpLimits {
+  std::size_t connection_count = 10'000;
+  /// Of all requests and responses in progress.
+  std::size_t total_body_bytes = 256 * max_body_bytes;
+  /// Between requests.
+  Duration idle_timeout = 60s;
+  /// For a whole request, and for any progress of a response.
+  Duration transfer_timeout = 5s;
+  /// Until the call of a responder.
+  Duration handler_timeout = 60s;
+};
+
+/// Its destructor writes the responses that complete within 1 s, and closes all connections.
 class HttpServer {
  public:
   virtual ~HttpServer() = default;
@@ -22,9 +33,8 @@ class HttpServer {
   /// Returns the bound port, which the system chooses if `port` is 0, or nothing on failure.
   virtual std::optional<std::uint16_t> bind_port(const std::string& address,
                                                  std::uint16_t port) = 0;
-  /// Accepts connections on other threads from now on. `exempt_count` of them, up to
-  /// `max_exempt_connection_count`, do not count toward `max_connection_count`.
-  virtual void start_serving(HttpHandler handler, const std::atomic<std::size_t>& exempt_count) = 0;
+  /// Accepts connections on another thread from now on.
+  virtual void start_serving(HttpHandler handler, const HttpLimits& limits) = 0;
 };
 
 struct HttpModule {
@@ -39,4 +49,4 @@ const HttpModule& get_http_module();
 }  // namespace skylease::api
 
 /// The suffix is the version of this header and of http.hpp.
-extern "C" const skylease::api::HttpModule skylease_http_module_2;
+extern "C" const skylease::api::HttpModule skylease_http_module_3;

@@ -39,7 +39,7 @@ std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
 }
 
 HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
-  const QueryReader parameters(request, {"name", "fleet", "admission", "first_user", "limit"});
+  const QueryReader parameters(request);
   std::vector<wire::UserSnapshot> snapshots;
   std::optional<std::uint32_t> next_user;
   if (const std::string name = parameters.read_string("name"); !name.empty()) {
@@ -94,7 +94,7 @@ class UserPoller {
 class FleetPoller {
  public:
   FleetPoller(ClusterView& view, const RouteRequest& request) : view_(view) {
-    const QueryReader parameters(request, {"fleet", "links"});
+    const QueryReader parameters(request);
     wire::HostQuery query;
     wire::TerminalListing& listing = *query.mutable_list_terminals();
     listing.set_max_count(max_terminals_per_query);
@@ -163,11 +163,13 @@ HttpResponse open_stream(ClusterView& view, const std::shared_ptr<StreamSemaphor
 
 void add_listing_routes(Router& router, ClusterView& view) {
   const auto semaphore = std::make_shared<StreamSemaphore>(max_stream_count);
-  router.add_route("GET", "/v1/terminals", std::bind_front(list_terminals, std::ref(view)));
+  router.add_route("GET", "/v1/terminals", std::bind_front(list_terminals, std::ref(view)),
+                   {.query_parameters = {"name", "fleet", "admission", "first_user", "limit"}});
   router.add_route("GET", "/v1/terminals/{user}/grants",
                    std::bind_front(open_stream<UserPoller>, std::ref(view), semaphore));
   router.add_route("GET", "/v1/events",
-                   std::bind_front(open_stream<FleetPoller>, std::ref(view), semaphore));
+                   std::bind_front(open_stream<FleetPoller>, std::ref(view), semaphore),
+                   {.query_parameters = {"fleet", "links"}});
 }
 
 }  // namespace skylease::api

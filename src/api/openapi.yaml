@@ -4,11 +4,25 @@ info:
   version: "1"
   description: >-
     Drives terminals, injects faults and reads the state of a running cluster. Times are seconds
-    from the scenario's run.start. Responses can gain properties within one version.
+    from the scenario's run.start. Responses can gain properties within one version. A query
+    parameter, key, null or precondition header that an operation does not list gives status 400.
 servers: [{url: /}]
 security: [{token: []}]
 
 paths:
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Whether this server answers. /v1/status tells whether the cluster serves its users
+      security: []
+      responses:
+        "200":
+          description: The server answers
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1:
     get:
       operationId: listRoutes
@@ -372,6 +386,8 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/TerminalState"}}}
     Error:
       description: The request failed
+      headers:
+        Retry-After: {description: "With 429 and 503, the seconds to wait", schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -416,8 +432,9 @@ components:
               path: {type: string}
 
     Label:
-      description: At most 128 bytes of UTF-8 without control characters. An empty one removes it
+      description: At most 128 bytes of UTF-8 without control characters. Null or an empty one removes it
       type: string
+      nullable: true
       maxLength: 128
 
     Terms:
@@ -450,6 +467,7 @@ components:
         population:
           description: By default the first pool until it is used up, then the customers
           type: string
+          nullable: true
 
     TerminalUpdate:
       description: An absent setting stays unchanged. lat_deg and lon_deg come together
@@ -590,7 +608,7 @@ components:
           enum: [kill, pause, cut, hold, clock_step, slow_disk, full_disk, rerequest, drain]
         target: {$ref: "#/components/schemas/Selectors"}
         except: {$ref: "#/components/schemas/Selectors"}
-        duration_s: {type: number, description: Absent for a permanent fault}
+        duration_s: {type: number, nullable: true, description: Absent or null for a permanent fault}
         spread_s: {type: number}
         end_spread_s: {type: number}
         disk: {type: string, enum: [kept, empty], description: For kill}

@@ -17,16 +17,16 @@ namespace {
 
 }  // namespace
 
-QueryReader::QueryReader(const RouteRequest& request,
-                         const std::vector<std::string_view>& allowed_names)
-    : parameters_(request.query_parameters) {
-  for (const auto& [name, value] : parameters_) {
+void check_query_parameters(const HttpRequest& request,
+                            const std::vector<std::string_view>& allowed_names) {
+  for (const auto& [name, value] : request.query_parameters) {
     if (std::ranges::count(allowed_names, name) == 0) {
-      reject_parameter(
-          name, value,
-          fmt::format("unknown parameter; expected one of {}", fmt::join(allowed_names, ", ")));
+      reject_parameter(name, value,
+                       allowed_names.empty() ? "unknown parameter; this route has none"
+                                             : fmt::format("unknown parameter; expected one of {}",
+                                                           fmt::join(allowed_names, ", ")));
     }
-    if (value.empty() || parameters_.count(name) > 1)
+    if (value.empty() || request.query_parameters.count(name) > 1)
       reject_parameter(name, value, "expected one value that is not empty");
     if (!input::is_utf8(value)) reject_parameter(name, value, "expected percent-encoded UTF-8");
   }

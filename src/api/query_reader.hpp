@@ -1,14 +1,17 @@
 #pragma once
 
-#include "api/router.hpp"
+#include "api/http.hpp"
 
 namespace skylease::api {
+
+/// Throws InputError for a parameter that is empty, repeated, not UTF-8 or not in `allowed_names`.
+void check_query_parameters(const HttpRequest& request,
+                            const std::vector<std::string_view>& allowed_names);
 
 /// Typed access to the query parameters of a request. Throws InputError for a bad one.
 class QueryReader {
  public:
-  /// Rejects a parameter that is empty, repeated or not in `allowed_names`.
-  QueryReader(const RouteRequest& request, const std::vector<std::string_view>& allowed_names);
+  explicit QueryReader(const HttpRequest& request) : parameters_(request.query_parameters) {}
 
   /// Returns an empty string if the parameter is absent.
   std::string read_string(const std::string& name) const;

@@ -6,32 +6,45 @@
 #include <charconv>
 
 #include "api/assets.hpp"
+#include "api/query_reader.hpp"
 #include "core/errors.hpp"
 #include "runtime/launcher/cluster_control.hpp"
 
 namespace skylease::api {
 namespace {
 
-std::vector<std::string> split_path(const std::string& path) {
-  std::vector<std::string> segments;
-  boost::split(segments, path, [](char character) { return character == '/'; });
-  return segments;
+/// A commit across zones takes 40 to 150 ms, so fewer threads would limit the rate of changes.
+constexpr std::size_t max_threads_per_route = 384;
+constexpr Duration worker_timeout = 5s;
+
+bool is_parameter(const std::string& pattern) { return pattern.starts_with('{'); }
+
+bool matches_segment(const std::string& pattern, const std::string& segment) {
+  return is_parameter(pattern) || pattern == segment;
 }
 
-std::optional<RouteRequest> match_path(const std::string& path_template,
-                                       const std::vector<std::string>& segments) {
-  const std::vector<std::string> patterns = split_path(path_template);
-  if (patterns.size() != segments.size()) return std::nullopt;
-  RouteRequest request;
-  for (std::size_t index = 0; index < patterns.size(); ++index) {
-    const std::string& pattern = patterns[index];
-    if (pattern.starts_with('{')) {
-      request.path_parameters[pattern.substr(1, pattern.size() - 2)] = segments[index];
-    } else if (pattern != segments[index]) {
-      return std::nullopt;
+void check_headers(const HttpRequest& request, const RouteOptions& options) {
+  const auto reject_headers = [&](std::initializer_list<std::string_view> names) {
+    for (const std::string_view name : names) {
+      if (!request.headers.contains(name) || std::ranges::count(options.headers, name) > 0)
+        continue;
+      throw InputError(
+          fmt::format("header {}: not supported by {} {}", name, request.method, request.path));
     }
+  };
+  reject_headers({"if-match", "if-unmodified-since", "content-range", "x-http-method-override"});
+  // No response has a validator, so a complete response to GET honours these.
+  if (request.method != "GET")
+    reject_headers({"if-none-match", "if-modified-since", "if-range", "range", "idempotency-key"});
+}
+
+void check_request(const HttpRequest& request, const RouteOptions& options) {
+  check_query_parameters(request, options.query_parameters);
+  check_headers(request, options);
+  if ((request.method == "GET" || request.method == "DELETE") && !request.body.empty() &&
+      request.body != "{}") {
+    throw InputError(fmt::format("{} {} takes no request body", request.method, request.path));
   }
-  return request;
 }
 
 }  // namespace
@@ -47,22 +60,14 @@ std::uint32_t RouteRequest::get_index(const std::string& name, std::uint32_t cou
   return index;
 }
 
-void Router::add_route(std::string method, std::string path, Handler handler) {
-  routes_.push_back({std::move(method), std::move(path), std::move(handler)});
-}
-
-Json Router::list_routes() const {
-  Json routes = Json::array();
-  for (const Route& route : routes_)
-    routes.push_back({{"method", route.method}, {"path", route.path}});
-  return {{"routes", std::move(routes)}};
-}
-
-HttpResponse Router::handle_request(const HttpRequest& request) const {
+HttpResponse make_exception_response() {
   try {
-    return dispatch_request(request);
+    throw;
   } catch (const HttpError& error) {
-    return make_error_response(error.get_status(), error.what());
+    HttpResponse response = make_error_response(error.get_status(), error.what());
+    if (response.status == HttpStatus::unauthorized)
+      response.headers["WWW-Authenticate"] = "Bearer";
+    return response;
   } catch (const InputError& error) {
     return make_error_response(HttpStatus::bad_request, error.what());
   } catch (const runtime::UnavailableError& error) {
@@ -72,33 +77,85 @@ HttpResponse Router::handle_request(const HttpRequest& request) const {
   }
 }
 
-HttpResponse Router::dispatch_request(const HttpRequest& request) const {
-  if (request.method == "GET") {
-    if (std::optional<HttpResponse> asset = find_asset(request.path)) return std::move(*asset);
+void Router::add_route(std::string method, std::string path, Handler handler,
+                       RouteOptions options) {
+  WorkerPool& pool = workers_.try_emplace(method + " " + path, max_threads_per_route).first->second;
+  const auto post_request = [&pool, handler = std::move(handler)](RouteRequest request,
+                                                                  HttpResponder respond) {
+    pool.post_task([&handler, request = std::move(request), respond = std::move(respond),
+                    deadline = std::chrono::steady_clock::now() + worker_timeout] {
+      try {
+        if (std::chrono::steady_clock::now() >= deadline) {
+          throw runtime::UnavailableError(fmt::format(
+              "{} earlier requests occupied this route for {} s; this one had no effect",
+              max_threads_per_route, worker_timeout / 1s));
+        }
+        respond(handler(request));
+      } catch (const std::exception&) {
+        respond(make_exception_response());
+      }
+    });
+  };
+  add_async_route(std::move(method), std::move(path), post_request, std::move(options));
+}
+
+void Router::add_async_route(std::string method, std::string path, AsyncHandler handler,
+                             RouteOptions options) {
+  std::vector<std::string> patterns;
+  boost::split(patterns, path.substr(1), [](char character) { return character == '/'; });
+  routes_.push_back({std::move(method), std::move(path), std::move(patterns), std::move(handler),
+                     std::move(options)});
+}
+
+Json Router::list_routes() const {
+  Json routes = Json::array();
+  for (const Route& route : routes_)
+    routes.push_back({{"method", route.method}, {"path", route.path}});
+  return {{"routes", std::move(routes)}};
+}
+
+void Router::handle_request(HttpRequest request, const HttpResponder& respond) const {
+  try {
+    dispatch_request(std::move(request), respond);
+  } catch (const std::exception&) {
+    respond(make_exception_response());
   }
-  const std::optional<Access> access = tokens_.find_access(request.authorization);
+}
+
+void Router::check_access(const HttpRequest& request) const {
+  const std::optional<Access> access = tokens_.find_access(request.get_header("authorization"));
   if (!access) {
-    HttpResponse response = make_error_response(
-        HttpStatus::unauthorized, "the header `Authorization: Bearer TOKEN` is missing or wrong");
-    response.headers["WWW-Authenticate"] = "Bearer";
-    return response;
+    throw HttpError(HttpStatus::unauthorized,
+                    "the header `Authorization: Bearer TOKEN` is missing, repeated or wrong");
   }
   if (access != Access::full && request.method != "GET") {
     throw HttpError(HttpStatus::forbidden,
                     fmt::format("method {}: the read-only token permits only GET", request.method));
   }
-  const std::vector<std::string> segments = split_path(request.path);
+}
+
+void Router::dispatch_request(HttpRequest request, const HttpResponder& respond) const {
   std::vector<std::string_view> methods;
   for (const Route& route : routes_) {
-    std::optional<RouteRequest> match = match_path(route.path, segments);
-    if (!match) continue;
-    if (route.method == request.method) {
-      match->body = request.body;
-      match->query_parameters = request.query_parameters;
-      return route.handler(*match);
+    if (!std::ranges::equal(route.patterns, request.path_segments, matches_segment)) continue;
+    if (route.method != request.method) {
+      methods.emplace_back(route.method);
+      continue;
     }
-    methods.emplace_back(route.method);
+    if (route.options.needs_token) check_access(request);
+    check_request(request, route.options);
+    RouteRequest match{std::move(request)};
+    for (std::size_t index = 0; index < route.patterns.size(); ++index) {
+      if (const std::string& pattern = route.patterns[index]; is_parameter(pattern))
+        match.path_parameters[pattern.substr(1, pattern.size() - 2)] = match.path_segments[index];
+    }
+    return route.handler(std::move(match), respond);
   }
+  if (request.method == "GET") {
+    if (std::optional<HttpResponse> asset = find_asset(request.path))
+      return respond(std::move(*asset));
+  }
+  check_access(request);
   if (methods.empty()) {
     throw HttpError(HttpStatus::not_found,
                     fmt::format("no route has the path {}; /v1 lists the routes", request.path));
@@ -108,7 +165,7 @@ HttpResponse Router::dispatch_request(const HttpRequest& request) const {
       make_error_response(HttpStatus::method_not_allowed,
                           fmt::format("method {}: expected {}", request.method, allowed));
   response.headers["Allow"] = allowed;
-  return response;
+  respond(std::move(response));
 }
 
 }  // namespace skylease::api

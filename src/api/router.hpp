@@ -5,44 +5,69 @@
 
 #include "api/http.hpp"
 #include "api/token_store.hpp"
+#include "api/worker_pool.hpp"
 
 namespace skylease::api {
 
-/// An authenticated request that matched a route.
-struct RouteRequest {
+/// An authorized request that matched a route.
+struct RouteRequest : HttpRequest {
   std::map<std::string, std::string> path_parameters;
-  std::string body;
-  std::multimap<std::string, std::string> query_parameters;
 
   /// Returns the path parameter `name`. Throws HttpError unless it is an integer below `count`.
   std::uint32_t get_index(const std::string& name, std::uint32_t count) const;
 };
 
+/// The optional parts of a request that a route honours. The router refuses any other.
+struct RouteOptions {
+  /// Each occurs at most once, and is UTF-8 that is not empty.
+  std::vector<std::string_view> query_parameters;
+  /// Lower-case names of headers that change a request's meaning, such as `if-match`.
+  std::vector<std::string_view> headers;
+  bool needs_token = true;
+};
+
+/// One pool for each blocking route, so that a route that waits for a silent node delays no other.
+using RouteWorkers = std::map<std::string, WorkerPool>;
+
+/// Returns the response for the exception that is being handled: the status of an HttpError, 400
+/// for InputError, 503 for runtime::UnavailableError, and otherwise 500.
+HttpResponse make_exception_response();
+
 /// Serves assets to anybody, and GET routes to callers with any token, and all to those with the
 /// full one.
 class Router {
  public:
-  /// Can throw HttpError, InputError (400) and runtime::UnavailableError (503).
+  // Both kinds of handler can throw; see `make_exception_response`.
+  /// Runs on a worker thread, and can block.
   using Handler = std::function<HttpResponse(const RouteRequest&)>;
+  /// Runs on the I/O thread, and must not block. It holds no thread until it calls the responder.
+  using AsyncHandler = std::function<void(RouteRequest, HttpResponder)>;
 
-  /// `tokens` must outlive the router.
-  explicit Router(const TokenStore& tokens) : tokens_(tokens) {}
+  /// `tokens` and `workers` must outlive the router, and the router every responder.
+  Router(const TokenStore& tokens, RouteWorkers& workers) : tokens_(tokens), workers_(workers) {}
 
   /// `path` is an OpenAPI path template, such as `/v1/users/{user}`.
-  void add_route(std::string method, std::string path, Handler handler);
+  void add_route(std::string method, std::string path, Handler handler, RouteOptions options = {});
+  void add_async_route(std::string method, std::string path, AsyncHandler handler,
+                       RouteOptions options = {});
   Json list_routes() const;
-  HttpResponse handle_request(const HttpRequest& request) const;
+  /// See `HttpHandler`.
+  void handle_request(HttpRequest request, const HttpResponder& respond) const;
 
  private:
   struct Route {
     std::string method;
     std::string path;
-    Handler handler;
+    std::vector<std::string> patterns;  ///< The segments of `path`.
+    AsyncHandler handler;
+    RouteOptions options;
   };
 
-  HttpResponse dispatch_request(const HttpRequest& request) const;
+  void dispatch_request(HttpRequest request, const HttpResponder& respond) const;
+  void check_access(const HttpRequest& request) const;
 
   const TokenStore& tokens_;
+  RouteWorkers& workers_;
   std::vector<Route> routes_;
 };
 

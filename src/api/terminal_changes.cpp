@@ -82,18 +82,6 @@ void retry_read(const std::function<bool()>& try_read) {
   }
 }
 
-/// Adds 1 to `count` for its lifetime.
-class ScopedCount {
- public:
-  explicit ScopedCount(std::atomic<std::size_t>& count) : count_(count) { ++count_; }
-  ScopedCount(const ScopedCount&) = delete;
-  ScopedCount& operator=(const ScopedCount&) = delete;
-  ~ScopedCount() { --count_; }
-
- private:
-  std::atomic<std::size_t>& count_;
-};
-
 /// Its functions can run concurrently for disjoint indexes.
 struct ChangeSender {
   /// Sends changes of one host, or creations of one population.
@@ -320,12 +308,6 @@ std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& reg
             ? change.commands(0).create_terminal().population_index()
             : to_index(view.get_network().get_terminal_host(to_id<UserId>(change.user())));
     groups[{is_creation(change), population_or_host}].push_back(index);
-  }
-  if (changes.size() == 1 && !groups.empty()) {
-    sender.send_changes({0});
-    const ScopedCount wait(registry.copy_wait_count);
-    sender.wait_for_copies({0});
-    return std::move(sender.results);
   }
   // Concurrent queries share the disk writes of a host, and wait for a silent host only once.
   std::vector<std::future<void>> completions;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <map>
@@ -78,8 +77,6 @@ struct TerminalRegistry {
   IssuedUsers issued_users;
   NameLocks name_locks;
   HostMutexes retry_mutexes;  ///< Held while throttled changes are sent again.
-  /// The requests with a single change that only wait for its copy.
-  std::atomic<std::size_t> copy_wait_count = 0;
 };
 
 }  // namespace skylease::api

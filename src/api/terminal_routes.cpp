@@ -18,6 +18,10 @@ constexpr std::int64_t lowest_min_rate_bps = 1000;
 constexpr std::size_t max_batch_size = 1000;
 constexpr std::size_t max_label_bytes = 128;
 
+const NullableKeys creation_nulls{.absent = {"population", "name", "fleet"}};
+/// As in a response, null is no name or fleet.
+const NullableKeys change_nulls{.empty = {"name", "fleet"}};
+
 const Population& find_external_population(const World& world, const TableReader& body) {
   const std::optional<std::string> name = body.read_string("population");
   for (const Population& population : world.get_populations()) {
@@ -184,7 +188,7 @@ struct TerminalHandlers {
   }
 
   HttpResponse create_terminal(const RouteRequest& request) const {
-    const toml::table keys = parse_request_body(request.body);
+    const toml::table keys = parse_request_body(request.body, creation_nulls);
     return send_change(read_creation(view.get_deployment(), TableReader(keys, "", {})),
                        HttpStatus::created);
   }
@@ -193,13 +197,14 @@ struct TerminalHandlers {
                                const RouteRequest& request) const {
     wire::TerminalChange change;
     change.set_user(request.get_index("user", view.get_network().get_end_user()));
-    const toml::table keys = parse_request_body(request.body);
+    const toml::table keys = parse_request_body(request.body, change_nulls);
     read_commands(view.get_deployment(), TableReader(keys, "", {}), change);
     return send_change(change, status);
   }
 
-  HttpResponse apply_batch(const ElementReader& read_element, const RouteRequest& request) const {
-    const toml::table keys = parse_request_body(request.body);
+  HttpResponse apply_batch(const ElementReader& read_element, const NullableKeys& nulls,
+                           const RouteRequest& request) const {
+    const toml::table keys = parse_request_body(request.body, nulls);
     const TableReader body(keys, "", {});
     body.check_keys({"terminals"});
     const toml::array* const elements = keys.get_as<toml::array>("terminals");
@@ -251,15 +256,19 @@ void add_terminal_routes(Router& router, ClusterView& view, TerminalRegistry& re
   add_user_route("DELETE", "/admission", read_release, HttpStatus::accepted);
 
   const auto add_batch_route = [&](const std::string& action,
-                                   const TerminalHandlers::ElementReader& read_element) {
-    router.add_route("POST", "/v1/batch/" + action,
-                     std::bind_front(&TerminalHandlers::apply_batch, handlers, read_element));
+                                   const TerminalHandlers::ElementReader& read_element,
+                                   const NullableKeys& nulls) {
+    router.add_route(
+        "POST", "/v1/batch/" + action,
+        std::bind_front(&TerminalHandlers::apply_batch, handlers, read_element, nulls));
   };
-  add_batch_route("create", read_creation);
+  add_batch_route("create", read_creation, creation_nulls);
   add_batch_route("update",
                   std::bind_front(read_batch_element,
-                                  make_settings_reader(list_setting_keys({"user", "release"}))));
-  add_batch_route("delete", std::bind_front(read_batch_element, make_deletion_reader({"user"})));
+                                  make_settings_reader(list_setting_keys({"user", "release"}))),
+                  change_nulls);
+  add_batch_route("delete", std::bind_front(read_batch_element, make_deletion_reader({"user"})),
+                  {});
 }
 
 }  // namespace skylease::api

@@ -106,7 +106,9 @@ def test_server_binds_loopback_and_keeps_its_token_private(cluster):
 
 def test_every_route_needs_the_token(cluster, description):
     values = ["Bearer ", "Bearer " + "0" * 32, f"Bearer {cluster.token}0", cluster.token]
-    for method, path in list_operations(description):
+    assert cluster.send_request("GET", "/healthz", headers={}) == (200, '{"status":"ok"}\n')
+    for method, path in list_operations(description).keys() - {("GET", "/healthz")}:
+        path = path.format(user=0, access_node=0, beam=0)
         for headers in [{}, *({"Authorization": value} for value in values)]:
             assert cluster.send_request(method, path, headers=headers)[0] == 401
 
@@ -148,6 +150,14 @@ BAD_REQUESTS = [
     ("GET /v1/terminals?fleet=", None, 400, "not empty"),
     ("GET /v1/terminals?name=a&fleet=b", None, 400, "cannot be combined"),
     ("GET /v1/events?fleets=a", None, 400, "unknown parameter"),
+    ("GET /v1/terminals?limit=1&limit=1", None, 400, "expected one value"),
+    ("GET /v1/terminals?name=%zz", None, 400, "percent-encoded"),
+    ("POST /v1/terminals", '{"lat_deg": 1, "lon_deg": -8, "lat_deg": 41}', 400, "repeated key"),
+    ("POST /v1/terminals", {**POSITION, "dry_run": None}, 400, "dry_run"),
+    (f"PATCH {UNUSED_TERMINAL}", {"admission": None}, 400, "admission: unexpected null"),
+    (f"PUT {UNUSED_TERMINAL}/admission", {"min_rate_bps": None}, 400, "unexpected null"),
+    (f"DELETE {UNUSED_TERMINAL}/admission", {"dry_run": True}, 400, "takes no request body"),
+    ("GET /v1/terminals", {"fleet": "a"}, 400, "takes no request body"),
     ("PUT /v1/terminals/0/demand", {"demand_bps": 1}, 409, "not external"),
     (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 1}, 409, "no terminal was created"),
     (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 2**64 - 1}, 400, "demand_bps"),
@@ -170,6 +180,35 @@ def test_bad_request_gets_a_json_error(cluster, route, body, expected_status, ex
     assert expected_text in error["message"]
 
 
+def test_every_route_refuses_an_unknown_query_parameter(cluster, description):
+    for method, path in list_operations(description):
+        path = path.format(user=0, access_node=0, beam=0)
+        status, text = cluster.send_request(method, f"{path}?dry_run=true")
+        assert status == 400 and "query parameter dry_run" in text
+
+
+@pytest.mark.parametrize("name", ["If-Match", "If-None-Match", "If-Unmodified-Since",
+                                  "Idempotency-Key", "Content-Encoding"])
+def test_unsupported_header_refuses_a_change(cluster, name):
+    terminal = cluster.client.create_terminal(**POSITION)
+    headers = {"Authorization": f"Bearer {cluster.token}", name: '"1"'}
+    status, text = cluster.send_request("DELETE", f"/v1/terminals/{terminal.user}", None, headers)
+    assert status == 400 and name.lower() in text.lower()
+    assert terminal.get_state().admission == "inactive"
+
+
+def test_query_values_keep_delimiters_and_null_removes_labels(cluster):
+    def list_users(query):
+        return [state["user"] for state in cluster.get_json(f"/v1/terminals?{query}")["terminals"]]
+
+    cluster.client.create_terminal(**POSITION, name="A", fleet="acme")
+    user = cluster.client.create_terminal(**POSITION, name="A?", fleet="owner=acme").user
+    assert list_users("fleet=owner=acme") == list_users("name=A?") == [user]
+    _, text = cluster.send_request("PATCH", f"/v1/terminals/{user}", {"fleet": None})
+    assert (json.loads(text)["name"], json.loads(text)["fleet"]) == ("A?", None)
+    assert cluster.client.update_terminals([{"user": user, "name": None}])[0].name is None
+
+
 def test_headers_are_bounded(cluster):
     headers = {f"Padding-{index}": "x" * 1000 for index in range(70)}
     assert cluster.send_request("GET", "/", headers=headers)[0] == 400
@@ -181,6 +220,7 @@ def test_streams_are_bounded_and_freed_on_disconnect(cluster):
             stream = cluster.client.transport.open_response("GET", "/v1/terminals/0/grants")
             return stack.enter_context(stream).status
         except skylease.ApiError as error:
+            assert error.retry_after_s == 1
             return error.status
 
     for _ in range(2):
@@ -200,7 +240,7 @@ def test_closed_streams_free_their_resources_at_once(cluster):
             assert next(stream).user == 0
 
 
-def test_more_threads_than_connections_request_admission(program, tmp_path):
+def test_more_threads_than_streams_request_admission(program, tmp_path):
     def admit_terminal(_):
         terminal = cluster.client.create_terminal(**POSITION)
         return terminal.request_admission(timeout_s=TIMEOUT_S).admission
@@ -209,16 +249,11 @@ def test_more_threads_than_connections_request_admission(program, tmp_path):
         assert list(executor.map(admit_terminal, range(100))) == 100 * ["admitted"]
 
 
-def test_connections_are_bounded_and_idle_ones_are_closed(cluster):
+def test_idle_and_slow_connections_lock_nobody_out(cluster):
     with contextlib.ExitStack() as stack:
-        connections = [
-            stack.enter_context(socket.create_connection(cluster.address, TIMEOUT_S))
-            for _ in range(100)
-        ]
-        answers = [connection.recv(12) for connection in connections]
-    assert set(answers) == {b"", b"HTTP/1.1 503"}
-    assert answers.count(b"") <= 64
-    assert cluster.send_request("GET", "/v1")[0] == 200
+        for prefix in 250 * (b"", b"GET /v1 HT"):
+            stack.enter_context(socket.create_connection(cluster.address)).sendall(prefix)
+        assert cluster.send_request("GET", "/v1")[0] == 200
 
 
 def test_beam_of_an_isolated_node_lists_no_grants(cluster):

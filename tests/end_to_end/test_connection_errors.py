@@ -1,16 +1,10 @@
-"""Rejected and interrupted connections give the documented errors."""
+"""Interrupted connections give the documented errors."""
 
-import contextlib
-import json
 import socket
 import threading
-import time
-import urllib.parse
 
 import pytest
 import skylease
-from process_cluster import TIMEOUT_S
-from ring_cluster import start_ring
 
 BODY = b'{"user": 1}\n'
 RESPONSES = [
@@ -35,18 +29,3 @@ def test_truncated_response_raises_os_error(response):
                 with pytest.raises(OSError):
                     call()
                 server.join()
-
-
-def test_request_with_a_body_gets_503_at_the_connection_limit(program, tmp_path):
-    with start_ring(program, tmp_path) as (cluster, _):
-        url = urllib.parse.urlsplit(json.loads((cluster.directory / "api.json").read_text())["url"])
-        address = (url.hostname, url.port)
-        with contextlib.ExitStack() as stack:
-            connections = [stack.enter_context(socket.create_connection(address, TIMEOUT_S))
-                           for _ in range(65)]
-            connection = connections[-1]
-            connection.sendall(b"POST /v1/terminals HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n")
-            for _ in range(10):
-                time.sleep(0.02)
-                connection.sendall(b" " * 100_000)
-            assert connection.recv(12) == b"HTTP/1.1 503"

@@ -28,8 +28,8 @@ class Terms(TypedDict, total=False):
 class Settings(TypedDict, total=False):
     lat_deg: float
     lon_deg: float
-    name: str
-    fleet: str
+    name: str | None
+    fleet: str | None
     demand_bps: int
     admission: Terms
 

@@ -11,18 +11,21 @@ from urllib.parse import urlencode, urlsplit
 
 from .models import Json
 
-# The server accepts 64 connections, of which 32 can be streams. The rest is left to other clients.
-MAX_CONCURRENT_REQUESTS = 16
+# The server accepts 32 streams. The rest is left to other clients.
 MAX_CONCURRENT_WAITS = 28
 
 
 class ApiError(Exception):
-    """The server answered with an error. A failed connection raises OSError instead."""
+    """The server answered with an error. A failed connection raises OSError instead.
 
-    def __init__(self, status: int, message: str) -> None:
+    `retry_after_s` is the header Retry-After of a response with status 429 or 503.
+    """
+
+    def __init__(self, status: int, message: str, retry_after_s: int | None = None) -> None:
         super().__init__(f"HTTP {status}: {message}")
         self.status = status
         self.message = message
+        self.retry_after_s = retry_after_s
 
 
 def parse_error(source: Json) -> ApiError:
@@ -40,7 +43,8 @@ def _read_error(response: HTTPResponse) -> ApiError:
         message = json.load(response)["error"]["message"]
     except (ValueError, KeyError, TypeError):  # A reverse proxy has its own error format.
         message = response.reason
-    return ApiError(response.status, message)
+    delay = response.headers.get("Retry-After", "")
+    return ApiError(response.status, message, int(delay) if delay.isdecimal() else None)
 
 
 class Transport:
@@ -52,7 +56,6 @@ class Transport:
             raise ValueError(f"url {url!r}: expected the scheme http or https")
         self._token = token
         self._timeout_s = timeout_s
-        self._request_permits = threading.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._wait_permits = threading.Semaphore(MAX_CONCURRENT_WAITS)
 
     def _make_headers(self) -> dict[str, str]:
@@ -77,7 +80,7 @@ class Transport:
                 raise ConnectionError(f"{path}: the response is incomplete: {error!r}") from error
 
     def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
-        with self._request_permits, self.open_response(method, path, body) as response:
+        with self.open_response(method, path, body) as response:
             result: Json = json.load(response)
             return result
 

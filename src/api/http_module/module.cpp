@@ -1,6 +1,6 @@
 #include <prometheus/text_serializer.h>
 
-#include "api/http_module/bounded_server.hpp"
+#include "api/http_module/server.hpp"
 
 namespace {
 
@@ -10,5 +10,5 @@ std::string serialize_metrics(const std::vector<prometheus::MetricFamily>& famil
 
 }  // namespace
 
-const skylease::api::HttpModule skylease_http_module_2 = {skylease::api::make_bounded_server,
+const skylease::api::HttpModule skylease_http_module_3 = {skylease::api::make_server,
                                                           serialize_metrics};

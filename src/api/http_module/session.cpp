@@ -1,0 +1,302 @@
+#include "api/http_module/session.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <future>
+
+#include "api/http_module/request_target.hpp"
+
+namespace skylease::api {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+
+using asio::awaitable;
+using asio::use_awaitable;
+using boost::system::error_code;
+using Parser = http::request_parser<http::string_body>;
+
+constexpr std::size_t first_read_bytes = 1024;
+constexpr std::size_t discard_buffer_bytes = 16 << 10;
+constexpr std::string_view continue_response = "HTTP/1.1 100 Continue\r\n\r\n";
+
+HttpError make_parse_error(const error_code& error, Duration timeout) {
+  if (error == http::error::body_limit) {
+    return {HttpStatus::content_too_large,
+            fmt::format("the request body exceeds {} bytes", max_body_bytes)};
+  }
+  if (error == http::error::header_limit || error == http::error::buffer_overflow) {
+    return {HttpStatus::bad_request,
+            fmt::format("the request's headers exceed {} bytes", max_header_bytes)};
+  }
+  if (error == asio::error::operation_aborted) {
+    return {HttpStatus::bad_request,
+            fmt::format("the request is incomplete after {} s", to_seconds(timeout))};
+  }
+  return {HttpStatus::bad_request, "the request is malformed: " + error.message()};
+}
+
+/// Throws HttpError unless the header `name` is absent or has exactly `expected_value`.
+void check_header(const Parser& parser, http::field name, std::string_view expected_value) {
+  const auto [begin, end] = parser.get().equal_range(name);
+  for (auto header = begin; header != end; ++header) {
+    if (header == begin && boost::beast::iequals(header->value(), expected_value)) continue;
+    throw HttpError(HttpStatus::bad_request,
+                    fmt::format("header {}: {}: expected only {}", std::string(to_string(name)),
+                                std::string(header->value()), expected_value));
+  }
+}
+
+HttpRequest convert_request(http::request<http::string_body>& message) {
+  HttpRequest request{
+      .method = message.method() == http::verb::head ? "GET" : std::string(message.method_string()),
+      .body = std::move(message.body())};
+  parse_request_target(message.target(), request);
+  for (const auto& header : message) {
+    const auto [entry, is_new] = request.headers.emplace(
+        boost::to_lower_copy(std::string(header.name_string())), header.value());
+    if (!is_new) entry->second.append(", ").append(header.value());
+  }
+  return request;
+}
+
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(SessionContext& context, asio::ip::tcp::socket socket)
+      : context_(context), connection_(std::make_shared<Connection>(std::move(socket))) {}
+
+  void start_serving() {
+    is_over_limit_ = !table_.add_connection(connection_);
+    // A failed read or write throws, and ends the session.
+    asio::co_spawn(stream_.get_executor(), serve_requests(),
+                   [self = shared_from_this()](const std::exception_ptr&) {
+                     self->table_.close_connection(*self->connection_);
+                   });
+  }
+
+ private:
+  awaitable<void> serve_requests() {
+    do {
+      if (buffer_.size() == 0) {
+        table_.set_timeout(*connection_, limits_.idle_timeout);
+        buffer_.shrink_to_fit();
+        buffer_.commit(
+            co_await stream_.async_read_some(buffer_.prepare(first_read_bytes), use_awaitable));
+      }
+      HttpResponse response = co_await handle_next_request();
+      connection_->is_reading = false;
+      keeps_alive_ &= !response.read_chunk && !table_.is_stopping();
+      co_await write_response(response);
+      if (response.read_chunk && !is_head_) co_return co_await write_chunks(response);
+      connection_->is_reading = true;
+    } while (keeps_alive_ && !table_.is_stopping());
+    // Closing a socket with unread input resets it, and the client can then miss the response.
+    stream_.shutdown(asio::socket_base::shutdown_send);
+    table_.set_timeout(*connection_, limits_.transfer_timeout);
+    if (!table_.is_stopping()) co_await discard_input();
+  }
+
+  awaitable<HttpResponse> handle_next_request() {
+    keeps_alive_ = is_head_ = false;
+    std::optional<HttpRequest> request;
+    try {
+      request = co_await read_request();
+    } catch (const HttpError& error) {
+      co_return make_error_response(error.get_status(), error.what());
+    }
+    // Nobody would learn the result of a request whose connection was evicted.
+    if (!stream_.is_open()) throw boost::system::system_error(asio::error::connection_aborted);
+    connection_->is_reading = false;
+    const auto completion = make_completion<HttpResponse>();
+    context_.handler(std::move(*request), make_callback(completion));
+    co_await wait_for_completion(*completion);
+    if (completion->result) co_return std::move(*completion->result);
+    co_return make_error_response(
+        HttpStatus::unavailable,
+        fmt::format("the request has no result after {} s, and can still take effect",
+                    to_seconds(limits_.handler_timeout)));
+  }
+
+  awaitable<HttpRequest> read_request() {
+    table_.set_timeout(*connection_, limits_.transfer_timeout);
+    Parser parser;
+    parser.header_limit(max_header_bytes);
+    parser.body_limit(max_body_bytes);
+    error_code error;
+    co_await http::async_read_header(stream_, buffer_, parser,
+                                     asio::redirect_error(use_awaitable, error));
+    if (error) throw make_parse_error(error, limits_.transfer_timeout);
+    is_head_ = parser.get().method() == http::verb::head;
+    version_ = parser.get().version();
+    check_header(parser, http::field::transfer_encoding, "chunked");
+    check_header(parser, http::field::content_encoding, "identity");
+    check_header(parser, http::field::expect, "100-continue");
+    const std::size_t body_bytes =
+        parser.chunked() ? max_body_bytes : parser.content_length().value_or(0);
+    if (is_over_limit_ || !table_.reserve_bytes(*connection_, body_bytes)) {
+      throw HttpError(HttpStatus::unavailable,
+                      fmt::format("the requests in progress occupy all {} connections or {} bytes",
+                                  limits_.connection_count, limits_.total_body_bytes));
+    }
+    if (!parser.is_done()) {
+      if (version_ > 10 && parser.get().count(http::field::expect) > 0)
+        co_await asio::async_write(stream_, asio::buffer(continue_response), use_awaitable);
+      // Beast reads no more than the buffer's capacity at once.
+      buffer_.reserve(std::min(body_bytes, max_header_bytes));
+      co_await http::async_read(stream_, buffer_, parser,
+                                asio::redirect_error(use_awaitable, error));
+      if (error) throw make_parse_error(error, limits_.transfer_timeout);
+    }
+    keeps_alive_ = parser.keep_alive();
+    co_return convert_request(parser.get());
+  }
+
+  /// Writes only the header of a stream.
+  awaitable<void> write_response(HttpResponse& response) {
+    table_.reserve_bytes(*connection_, response.body.size());
+    http::response<http::string_body> message;
+    message.version(version_);
+    message.result(static_cast<unsigned>(response.status));
+    message.set(http::field::content_type, response.content_type);
+    message.set(http::field::cache_control, "no-store");
+    message.set("Content-Security-Policy",
+                "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'");
+    message.set("X-Content-Type-Options", "nosniff");
+    if (response.status == HttpStatus::too_many_requests ||
+        response.status == HttpStatus::unavailable) {
+      message.set(http::field::retry_after, "1");
+    }
+    for (const auto& [name, value] : response.headers) message.set(name, value);
+    message.keep_alive(keeps_alive_);
+    if (response.read_chunk) {
+      message.chunked(version_ > 10);
+    } else {
+      message.content_length(response.body.size());
+      message.body() = std::move(response.body);
+    }
+    http::response_serializer<http::string_body> serializer(message);
+    const bool omits_body = is_head_ || response.read_chunk;
+    serializer.split(omits_body);
+    while (omits_body ? !serializer.is_header_done() : !serializer.is_done()) {
+      table_.set_timeout(*connection_, limits_.transfer_timeout);
+      co_await http::async_write_some(stream_, serializer, use_awaitable);
+    }
+    table_.reserve_bytes(*connection_, 0);
+  }
+
+  awaitable<void> write_chunks(const HttpResponse& response) {
+    // A stream's client sends nothing more, so the end of its input is a disconnection. The
+    // cancellation of this read by a stopping server counts as one.
+    const auto input_end = std::make_shared<std::promise<void>>();
+    const DisconnectWaiter wait_for_disconnect =
+        [future = input_end->get_future().share()](Duration timeout) {
+          return future.wait_for(timeout) == std::future_status::ready;
+        };
+    connection_->is_reading = true;
+    asio::co_spawn(stream_.get_executor(), discard_input(),
+                   [self = shared_from_this(), input_end](const std::exception_ptr&) {
+                     self->connection_->is_reading = false;
+                     input_end->set_value();
+                   });
+    // `read_chunk` has state, so it must not be copied for each call.
+    const auto source = std::make_shared<HttpResponse>(response);
+    while (true) {
+      const auto completion = make_completion<std::optional<std::string>>();
+      context_.stream_workers.post_task(
+          [source, wait_for_disconnect, callback = make_callback(completion)] {
+            callback(source->read_chunk(wait_for_disconnect));
+          });
+      co_await wait_for_completion(*completion);
+      if (!completion->result) co_return;
+      const std::optional<std::string>& chunk = *completion->result;
+      if (version_ > 10) {
+        co_await write_buffers(
+            http::make_chunk(chunk ? asio::buffer(*chunk) : asio::const_buffer()));
+      } else if (chunk) {
+        co_await write_buffers(asio::buffer(*chunk));
+      }
+      if (!chunk) co_return;
+    }
+  }
+
+  template <typename Buffers>
+  awaitable<void> write_buffers(Buffers buffers) {
+    for (boost::beast::buffers_suffix unsent(buffers); asio::buffer_size(unsent) > 0;) {
+      table_.set_timeout(*connection_, limits_.transfer_timeout);
+      unsent.consume(co_await stream_.async_write_some(unsent, use_awaitable));
+    }
+  }
+
+  /// Throws at the end of the input.
+  awaitable<void> discard_input() {
+    buffer_.clear();
+    while (true)
+      co_await stream_.async_read_some(buffer_.prepare(discard_buffer_bytes), use_awaitable);
+  }
+
+  /// The result of work on another thread. The timer is cancelled when it arrives.
+  template <typename Result>
+  struct Completion {
+    asio::steady_timer timer;
+    std::optional<Result> result;
+  };
+
+  template <typename Result>
+  std::shared_ptr<Completion<Result>> make_completion() {
+    return std::make_shared<Completion<Result>>(
+        asio::steady_timer(stream_.get_executor(), limits_.handler_timeout));
+  }
+
+  /// Any thread can call the result, at any time. Only its first call counts.
+  template <typename Result>
+  std::function<void(Result)> make_callback(const std::shared_ptr<Completion<Result>>& completion) {
+    return [queue = context_.completions, target = std::weak_ptr(completion)](Result result) {
+      const std::lock_guard lock(queue->mutex);
+      if (!queue->executor) return;
+      asio::post(*queue->executor, [target, result = std::move(result)]() mutable {
+        if (const auto completion = target.lock(); completion && !completion->result) {
+          completion->result = std::move(result);
+          completion->timer.cancel();
+        }
+      });
+    };
+  }
+
+  template <typename Result>
+  awaitable<void> wait_for_completion(Completion<Result>& completion) {
+    connection_->is_handling = true;
+    connection_->deadline = Connection::Clock::time_point::max();
+    error_code ignored;
+    co_await completion.timer.async_wait(asio::redirect_error(use_awaitable, ignored));
+    connection_->is_handling = false;
+  }
+
+  SessionContext& context_;
+  ConnectionTable& table_ = context_.connections;
+  const HttpLimits& limits_ = table_.get_limits();
+  std::shared_ptr<Connection> connection_;
+  Connection::Stream& stream_ = connection_->stream;
+  boost::beast::flat_buffer buffer_{2 * max_header_bytes};
+  bool is_over_limit_ = false;
+  // These describe the current request.
+  unsigned version_ = 11;
+  bool is_head_ = false;
+  bool keeps_alive_ = false;
+};
+
+}  // namespace
+
+void start_session(SessionContext& context, asio::ip::tcp::socket socket) {
+  std::make_shared<Session>(context, std::move(socket))->start_serving();
+}
+
+}  // namespace skylease::api
