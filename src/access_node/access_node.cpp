@@ -256,6 +256,8 @@ class AccessNode final : public Node, public BeamInspector {
       case Role::terminal_host:
         return handle_host_message(envelope, message);
       case Role::access_node:
+      case Role::registry:
+      case Role::api_agent:
         break;
     }
     return false;

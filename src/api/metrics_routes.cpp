@@ -14,7 +14,8 @@ using prometheus::MetricType;
 using Labels = std::vector<ClientMetric::Label>;
 
 /// Indexed by `Role`.
-constexpr const char* role_names[] = {"controller", "access_node", "gateway", "terminal_host"};
+constexpr const char* role_names[] = {"controller",    "access_node", "gateway",
+                                      "terminal_host", "registry",    "api_agent"};
 
 class FamilySet {
  public:

@@ -1,6 +1,7 @@
 // Distinct integer types for everything that has an identity. All are dense indexes from 0.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <type_traits>
@@ -34,7 +35,21 @@ constexpr Id to_id(std::uint64_t index) {
   return static_cast<Id>(index);
 }
 
-enum class Role : std::uint8_t { controller, access_node, gateway, terminal_host };
+enum class Role : std::uint8_t {
+  controller,
+  access_node,
+  gateway,
+  terminal_host,
+  registry,   ///< Node N is member N of the registry's Raft group.
+  api_agent,  ///< Node N runs on machine N.
+};
+
+inline constexpr std::array all_roles = {Role::controller,    Role::access_node, Role::gateway,
+                                         Role::terminal_host, Role::registry,    Role::api_agent};
+inline constexpr std::size_t role_count = all_roles.size();
+
+/// Whether the nodes of `role` are members of a Raft group.
+constexpr bool is_replica(Role role) { return role == Role::controller || role == Role::registry; }
 
 /// Names one process of the cluster.
 struct NodeAddress {

@@ -137,6 +137,9 @@ struct NodeOptions {
   std::string policy = "joint";
   /// True only for the explicit first start of a cluster, never for a restart.
   bool first_start = false;
+  /// For a registry replica that an upgrade has added and that never had a log. See
+  /// `raft::Options`.
+  bool is_group_unused = false;
   DiskImage disk;
   TokenKey token_key{};  ///< Only controllers and access nodes have it.
   /// `run.duration`. Admission control forecasts no further, unless it is less than one orbit away.

@@ -206,7 +206,7 @@ void FaultSchedule::start_relay_entry(std::size_t index, Time time) {
 /// The target is not known yet, so every candidate's disk is copied.
 void FaultSchedule::copy_disks(const Fault& fault) {
   for (const NodeAddress node : fault.candidates) {
-    if (node.role == Role::controller) {
+    if (is_replica(node.role)) {
       add_command({Operation::copy_disk, node, fault.index});
     }
   }
@@ -346,10 +346,10 @@ void FaultSchedule::end_effect(const Fault& fault, NodeAddress node) {
 }
 
 void FaultSchedule::end_kill(const Fault& fault, NodeAddress node) {
-  if (fault.spec.disk == RestartDisk::old && node.role == Role::controller) {
+  if (fault.spec.disk == RestartDisk::old && is_replica(node.role)) {
     add_command({Operation::revert_disk, node, fault.index});
   } else if (fault.spec.disk != RestartDisk::kept) {
-    // Only controllers write files, so the old disk of any other node is empty.
+    // Only replicas write files, so the old disk of any other node is empty.
     add_command({Operation::erase_disk, node});
   }
   if (has_effect(node, FaultAction::kill)) {

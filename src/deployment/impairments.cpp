@@ -21,7 +21,8 @@ bool has_end_with_role(const Envelope& envelope, Role role) {
 }
 
 bool is_radio_path(const Envelope& envelope) {
-  return has_end_with_role(envelope, Role::terminal_host);
+  return has_end_with_role(envelope, Role::terminal_host) &&
+         has_end_with_role(envelope, Role::access_node);
 }
 
 bool is_inside_zone(const Network& network, const Envelope& envelope) {
@@ -159,6 +160,7 @@ Impairments::ArrivalTimes Impairments::draw_relay_arrivals(const Envelope& envel
 Duration Impairments::draw_path_delay(const Envelope& envelope, const PathConditions& path,
                                       Time now) {
   if (!path.min_delay) {
+    if (has_end_with_role(envelope, Role::terminal_host)) return min_hop_delay;
     const Duration max_jitter =
         is_inside_zone(*network_, envelope) ? max_local_jitter : max_relay_jitter;
     return path_delays_.get_delay(envelope, now) + draw_duration(Duration::zero(), max_jitter);

@@ -17,9 +17,11 @@ std::unique_ptr<Node> make_node(const Network& network, const World* world, Node
     case Role::gateway:
       return make_gateway(network, options, context);
     case Role::terminal_host:
+    case Role::registry:
+    case Role::api_agent:
       break;
   }
-  SKYLEASE_ASSERT(world != nullptr);
+  SKYLEASE_ASSERT(options.address.role == Role::terminal_host && world != nullptr);
   return std::make_unique<TerminalHost>(network, *world, std::move(options), context);
 }
 

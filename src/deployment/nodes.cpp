@@ -6,8 +6,7 @@ namespace skylease {
 
 std::vector<NodeAddress> list_all_nodes(const Network& network) {
   std::vector<NodeAddress> nodes;
-  for (const Role role :
-       {Role::controller, Role::access_node, Role::gateway, Role::terminal_host}) {
+  for (const Role role : all_roles) {
     for (std::uint32_t index = 0; index < network.get_node_count(role); ++index) {
       nodes.push_back({role, index});
     }
@@ -19,8 +18,8 @@ std::optional<GatewayId> find_site(const Network& network, NodeAddress address) 
   if (address.role == Role::gateway) {
     return to_id<GatewayId>(address.index);
   }
-  if (address.role == Role::controller) {
-    return network.controllers.at(address.index).site;
+  if (const std::optional<ControllerId> placement = network.find_placement(address)) {
+    return network.controllers.at(to_index(*placement)).site;
   }
   return std::nullopt;
 }

@@ -21,10 +21,10 @@ inline constexpr Duration startup_duration = 2s;
 /// Returns every node of `network`, sorted.
 std::vector<NodeAddress> list_all_nodes(const Network& network);
 
-/// Returns the gateway site of a gateway or a controller. Other nodes have none.
+/// Returns the gateway site of a gateway or a replica. Other nodes have none.
 std::optional<GatewayId> find_site(const Network& network, NodeAddress address);
 
-/// Returns the zone of a gateway or a controller. Other nodes have none.
+/// Returns the zone of a gateway or a replica. Other nodes have none.
 std::optional<ZoneId> find_zone(const Network& network, NodeAddress address);
 
 /// Starts the state machine of `options.address`. Only a terminal host needs `world`; its node is

@@ -3,12 +3,24 @@
 #include "deployment/nodes.hpp"
 
 namespace skylease {
+namespace {
+
+/// An API agent belongs to no zone, so that the failure of a zone leaves every API running.
+GatewayId get_path_end(const Network& network, NodeAddress node) {
+  if (node.role == Role::api_agent) {
+    const std::uint32_t slot_count = network.count_slots(network.get_registry_layout());
+    node = {Role::registry, node.index % slot_count};
+  }
+  return find_site(network, node).value();
+}
+
+}  // namespace
 
 Duration PathDelays::get_delay(const Envelope& envelope, Time now) {
   const bool is_uplink = envelope.source.role == Role::access_node;
   if (!is_uplink && envelope.destination.role != Role::access_node) {
-    return get_site_delay(*network_, find_site(*network_, envelope.source).value(),
-                          find_site(*network_, envelope.destination).value(), now);
+    return get_site_delay(*network_, get_path_end(*network_, envelope.source),
+                          get_path_end(*network_, envelope.destination), now);
   }
   const NodeAddress ground_end = is_uplink ? envelope.destination : envelope.source;
   const GatewayId gateway = ground_end.role == Role::gateway ? to_id<GatewayId>(ground_end.index)

@@ -17,8 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<std::string_view, 4> role_prefixes = {"controller-", "access-node-",
-                                                           "gateway-", "terminal-host-"};
+constexpr std::array<std::string_view, role_count> role_prefixes = {
+    "controller-", "access-node-", "gateway-", "terminal-host-", "registry-", "api-agent-"};
 constexpr std::string_view record_extension = ".records";
 constexpr std::string_view scenario_name = "scenario.bin";
 constexpr std::string_view summary_name = "run.json";

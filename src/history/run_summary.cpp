@@ -14,7 +14,9 @@ namespace skylease {
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::controller, "controller"},
                                     {Role::access_node, "access_node"},
                                     {Role::gateway, "gateway"},
-                                    {Role::terminal_host, "terminal_host"}})
+                                    {Role::terminal_host, "terminal_host"},
+                                    {Role::registry, "registry"},
+                                    {Role::api_agent, "api_agent"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CpuCores, controllers, access_nodes, gateways, terminal_hosts)
 
 static void to_json(nlohmann::json& object, const NodeAddress& address) {

@@ -9,10 +9,9 @@
 
 namespace skylease::runtime {
 
-inline constexpr std::size_t role_count = 4;
 /// The subcommand that runs a node, by `Role`.
 inline constexpr std::array<std::string_view, role_count> node_command_names = {
-    "controller", "access-node", "gateway", "terminal-host"};
+    "controller", "access-node", "gateway", "terminal-host", "registry", "api-agent"};
 
 /// The inverse of `to_filter_key`.
 constexpr std::optional<NodeAddress> parse_node_key(std::uint32_t key) {

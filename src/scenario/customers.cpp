@@ -30,6 +30,13 @@ std::uint32_t get_default_customer_host_count(const Scenario& scenario) {
                                  }));
 }
 
+std::uint32_t get_api_agent_count(const Scenario& scenario) {
+  constexpr bool runs_registry = false;
+  if (!runs_registry || std::ranges::none_of(scenario.populations, &PopulationSpec::external))
+    return 0;
+  return std::max<std::uint32_t>(1, scenario.hosts.size());
+}
+
 void set_customer_host_count(Scenario& scenario, std::uint32_t host_count) {
   const std::uint32_t present_count = get_customer_host_count(scenario);
   if (host_count == present_count) return;

@@ -27,6 +27,8 @@ std::vector<std::size_t> list_zone_hosts(const Scenario& scenario, const Network
 
 std::size_t find_node_host(const Scenario& scenario, const Network& network, NodeAddress address) {
   if (scenario.hosts.empty()) return 0;
+  if (address.role == Role::api_agent) return address.index;
+  if (address.role == Role::registry) address = to_address(*network.find_placement(address));
   const ControllerReplica* const replica =
       address.role == Role::controller ? &network.controllers[address.index] : nullptr;
   if (replica && replica->addition) return replica->addition->host_index;

@@ -7,9 +7,10 @@ namespace skylease {
 namespace {
 
 /// Indexed by `SelectorKind`.
-constexpr std::array<std::string_view, 13> kind_names = {
-    "satellite", "cell",   "gateway",  "controller", "terminal_host", "zone",      "host",
-    "host_of",   "leader", "follower", "busiest",    "fault",         "population"};
+constexpr std::array<std::string_view, 15> kind_names = {
+    "satellite", "cell",      "gateway", "controller", "terminal_host",
+    "registry",  "api_agent", "zone",    "host",       "host_of",
+    "leader",    "follower",  "busiest", "fault",      "population"};
 
 }  // namespace
 

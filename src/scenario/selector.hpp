@@ -14,6 +14,8 @@ enum class SelectorKind : std::uint8_t {
   gateway,
   controller,
   terminal_host,
+  registry,
+  api_agent,
   zone,
   host,
   host_of,

@@ -28,8 +28,8 @@ std::optional<std::string> SelectorChecker::find_problem(std::string_view text) 
   if (!selector) {
     return fmt::format(
         "\"{}\" is not a selector; expected * or KIND:NAME, where KIND is satellite, cell, "
-        "gateway, controller, terminal_host, zone, host, host_of, leader, follower, busiest, fault "
-        "or population",
+        "gateway, controller, terminal_host, registry, api_agent, zone, host, host_of, leader, "
+        "follower, busiest, fault or population",
         text);
   }
   if (selector->kind == SelectorKind::all) return std::nullopt;
@@ -62,10 +62,11 @@ std::vector<std::string_view> SelectorChecker::get_names(SelectorKind kind) {
     case SelectorKind::controller:
       return collect_names(get_network().controllers);
     case SelectorKind::terminal_host:
-      while (terminal_host_names_.size() < get_network().get_terminal_host_count()) {
-        terminal_host_names_.push_back(std::to_string(terminal_host_names_.size()));
-      }
-      return {terminal_host_names_.begin(), terminal_host_names_.end()};
+      return get_index_names(Role::terminal_host);
+    case SelectorKind::registry:
+      return get_index_names(Role::registry);
+    case SelectorKind::api_agent:
+      return get_index_names(Role::api_agent);
     case SelectorKind::zone:
       return collect_names(get_network().zones);
     case SelectorKind::host:
@@ -75,6 +76,13 @@ std::vector<std::string_view> SelectorChecker::get_names(SelectorKind kind) {
     default:
       return collect_names(scenario_.populations);
   }
+}
+
+std::vector<std::string_view> SelectorChecker::get_index_names(Role role) {
+  const std::uint32_t node_count = get_network().get_node_count(role);
+  while (index_names_.size() < node_count)
+    index_names_.push_back(std::to_string(index_names_.size()));
+  return {index_names_.begin(), index_names_.begin() + node_count};
 }
 
 const Network& SelectorChecker::get_network() {

@@ -22,11 +22,12 @@ class SelectorChecker {
  private:
   std::vector<std::string_view> get_names(SelectorKind kind);
   /// Builds the network at first use, because that visits every user.
+  std::vector<std::string_view> get_index_names(Role role);
   const Network& get_network();
 
   const Scenario& scenario_;
   std::optional<Network> network_;
-  std::vector<std::string> terminal_host_names_;
+  std::vector<std::string> index_names_;
 };
 
 }  // namespace skylease::input

@@ -73,8 +73,8 @@ void VirtualCluster::run_until(Time end) {
 void VirtualCluster::run_window(Time end) {
   active_indexes_.clear();
   // The roles with the longest steps start first, so that the short steps fill the gaps.
-  for (const Role role :
-       {Role::controller, Role::terminal_host, Role::access_node, Role::gateway}) {
+  for (const Role role : {Role::controller, Role::terminal_host, Role::registry, Role::access_node,
+                          Role::gateway, Role::api_agent}) {
     for (const std::optional<std::size_t>& index : indexes_[to_index(role)]) {
       if (index && std::min(next_event_times_[*index], mailbox_times_[*index]) < end) {
         active_indexes_.push_back(*index);

@@ -55,7 +55,7 @@ class VirtualCluster {
   std::optional<tbb::task_arena> arena_;  ///< Absent with one thread.
   std::vector<std::unique_ptr<VirtualProcess>> processes_;
   /// Indexes into `processes_`, by role and node index.
-  std::array<std::vector<std::optional<std::size_t>>, to_index(Role::terminal_host) + 1> indexes_;
+  std::array<std::vector<std::optional<std::size_t>>, role_count> indexes_;
   /// Parallel to `processes_`; contiguous because every window scans it.
   std::vector<Time> next_event_times_;
   std::deque<Mailbox> mailboxes_;

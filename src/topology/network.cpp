@@ -46,8 +46,18 @@ std::uint32_t Network::get_node_count(Role role) const {
       return gateways.size();
     case Role::terminal_host:
       return get_terminal_host_count();
+    case Role::registry:
+      return has_registry() ? get_registry_layout().replicas.size() : 0;
+    case Role::api_agent:
+      return api_agent_count;
   }
   return 0;
+}
+
+std::optional<ControllerId> Network::find_placement(NodeAddress node) const {
+  if (node.role == Role::controller) return to_id<ControllerId>(node.index);
+  if (node.role == Role::registry) return get_registry_layout().replicas.at(node.index);
+  return std::nullopt;
 }
 
 RegionId Network::get_tile_region(TileId tile) const {
@@ -83,6 +93,7 @@ std::uint32_t Network::get_subscriber_count(TileId tile) const {
 
 void adopt_network_update(Network updated, Network& network) {
   network.revision = updated.revision;
+  network.api_agent_count = updated.api_agent_count;
   network.satellites = std::move(updated.satellites);
   network.cells = std::move(updated.cells);
   network.added_satellite_ids = std::move(updated.added_satellite_ids);
@@ -104,8 +115,8 @@ std::uint32_t get_node_revision(const Network& network, NodeAddress node) {
 }
 
 Epoch get_end_epoch(const Network& network, NodeAddress node) {
-  if (node.role == Role::controller && network.controllers[node.index].is_removed)
-    return -Lifetime::unbounded;
+  const std::optional<ControllerId> placement = network.find_placement(node);
+  if (placement && network.get_controller(*placement).is_removed) return -Lifetime::unbounded;
   if (node.role != Role::access_node) return Lifetime::unbounded;
   const auto id = to_id<AccessNodeId>(node.index);
   return (network.is_satellite(id) ? network.get_satellite(id).lifetime
@@ -123,6 +134,10 @@ std::string get_node_name(const Network& network, NodeAddress address) {
     }
     case Role::gateway:
       return "gateway:" + network.gateways[address.index].name;
+    case Role::registry:
+      return "registry:" + std::to_string(address.index);
+    case Role::api_agent:
+      return "api_agent:" + std::to_string(address.index);
     case Role::terminal_host:
       break;
   }

@@ -184,6 +184,8 @@ struct Network {
   std::uint32_t revision = 0;  ///< Counts the updates of a running network.
   /// The last terminal hosts. They start empty, and issue the identifiers from `user_count` on.
   std::uint32_t customer_host_count = 0;
+  /// One per machine, or 0 in a network without a registry.
+  std::uint32_t api_agent_count = 0;
   /// If set, `satellites`, `cells` and `subscribers` are empty. See `parse_network_excerpt`.
   std::optional<NetworkExcerpt> excerpt;
 
@@ -232,6 +234,11 @@ struct Network {
     return controllers[to_index(id)];
   }
   const Region& get_region(RegionId id) const { return regions[to_index(id)]; }
+  bool has_registry() const { return api_agent_count > 0; }
+  /// Each member of the registry has the slot, site and machine of the same member of this region.
+  const Region& get_registry_layout() const { return regions.front(); }
+  /// Returns the controller that `node` is or, for a registry replica, mirrors.
+  std::optional<ControllerId> find_placement(NodeAddress node) const;
 
   std::uint32_t get_first_customer_host() const {
     return (user_count + users_per_host - 1) / users_per_host;
@@ -291,8 +298,8 @@ std::uint32_t get_node_revision(const Network& network, NodeAddress node);
 /// Returns the epoch from which `node` is retired, or `Lifetime::unbounded`.
 Epoch get_end_epoch(const Network& network, NodeAddress node);
 
-/// Returns `satellite:NAME`, `cell:NAME`, `gateway:NAME`, `controller:NAME` or
-/// `terminal_host:INDEX`.
+/// Returns `satellite:NAME`, `cell:NAME`, `gateway:NAME`, `controller:NAME`, `terminal_host:INDEX`,
+/// `registry:INDEX` or `api_agent:INDEX`.
 std::string get_node_name(const Network& network, NodeAddress address);
 
 }  // namespace skylease

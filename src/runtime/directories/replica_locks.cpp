@@ -2,20 +2,22 @@
 
 #include <fcntl.h>
 
+#include "deployment/node_set.hpp"
+
 namespace skylease::runtime {
 namespace {
 
-/// Byte N is the lock of controller N.
+/// Byte N is the lock of the replica with the node key N.
 constexpr const char* lock_name = "replicas.lock";
 
 FileDescriptor open_locks(const ClusterDirectory& directory, NodeAddress node) {
   const std::filesystem::path path = directory.get_root() / lock_name;
-  if (node.role != Role::controller || !std::filesystem::exists(path)) return {};
+  if (!is_replica(node.role) || !std::filesystem::exists(path)) return {};
   return open_file(path, O_RDWR);
 }
 
 struct flock describe_lock(NodeAddress node) {
-  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = node.index, .l_len = 1};
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = to_filter_key(node), .l_len = 1};
 }
 
 }  // namespace

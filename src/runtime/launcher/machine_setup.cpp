@@ -43,23 +43,46 @@ std::optional<std::uint32_t> resolve_address(const HostSpec& host, bool is_optio
 Endpoint make_endpoint(std::uint32_t address, std::uint16_t base_port, int offset) {
   const int port = base_port + offset;
   if (port < 1 || port > 65'535) {
-    throw InputError(fmt::format("--base-port {}: the ports {}", base_port,
-                                 port < 1 ? "of added replicas are below 1" : "exceed 65535"));
+    throw InputError(
+        fmt::format("--base-port {}: the ports {}", base_port,
+                    port < 1 ? "of replicas and API agents are below 1" : "exceed 65535"));
   }
   return {address, static_cast<std::uint16_t>(port)};
 }
 
-/// Gives out consecutive ports per address: to the launchers, then to the nodes in order. Added
-/// replicas count down from below the bundles' port, so they and `apply` shift none of each
-/// other's.
+/// Each sequence of ports on an address can grow without shifting a port of another.
+enum class PortSequence : std::uint8_t { registry, api_agent, added_controller, ascending };
+
+PortSequence get_port_sequence(const Network& network, NodeAddress node) {
+  if (node.role == Role::registry) return PortSequence::registry;
+  if (node.role == Role::api_agent) return PortSequence::api_agent;
+  return node.role == Role::controller && network.controllers[node.index].addition
+             ? PortSequence::added_controller
+             : PortSequence::ascending;
+}
+
+/// Added controllers count down from below the bundles' port. From `interleaved_offset` down, they
+/// alternate with the other two descending sequences.
+int get_port_offset(PortSequence sequence, int index) {
+  constexpr int first_added_offset = -2;
+  constexpr int interleaved_offset = -256;
+  if (sequence == PortSequence::ascending) return index;
+  if (sequence == PortSequence::added_controller) {
+    if (first_added_offset - index > interleaved_offset) return first_added_offset - index;
+    index -= first_added_offset - interleaved_offset;
+  }
+  return interleaved_offset - 3 * index - static_cast<int>(sequence);
+}
+
+/// On each address, the launchers have the first ports of the ascending sequence.
 EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_port,
                              std::vector<Endpoint>& launcher_endpoints) {
   launcher_endpoints = list_launcher_endpoints(
       deployment.scenario.hosts, base_port,
       [&](const HostSpec& host) { return is_retired(host, deployment.scenario.changes); });
-  std::map<std::uint32_t, int> port_counts;
-  std::map<std::uint32_t, int> added_replica_counts;
-  for (const Endpoint launcher : launcher_endpoints) ++port_counts[launcher.ipv4_address];
+  std::map<std::pair<std::uint32_t, PortSequence>, int> port_counts;
+  for (const Endpoint launcher : launcher_endpoints)
+    ++port_counts[{launcher.ipv4_address, PortSequence::ascending}];
   // Nodes that were added to the running cluster come last, so that no other port changes.
   std::vector<NodeAddress> nodes = deployment.nodes;
   std::ranges::stable_sort(
@@ -71,19 +94,18 @@ EndpointMap assign_endpoints(const Deployment& deployment, std::uint16_t base_po
       endpoints[node] = {};
       continue;
     }
-    const bool is_added_replica =
-        node.role == Role::controller && deployment.network.controllers[node.index].addition;
-    endpoints[node] = make_endpoint(
-        address, base_port,
-        is_added_replica ? -2 - added_replica_counts[address]++ : port_counts[address]++);
+    const PortSequence sequence = get_port_sequence(deployment.network, node);
+    endpoints[node] = make_endpoint(address, base_port,
+                                    get_port_offset(sequence, port_counts[{address, sequence}]++));
   }
   return endpoints;
 }
 
 /// A removed replica never starts, so its port can be in other use.
 bool needs_socket(const Deployment& deployment, NodeAddress node, const HostSetup& host) {
+  const std::optional<ControllerId> placement = deployment.network.find_placement(node);
   return deployment.get_host_index(node) == host.host_index &&
-         (node.role != Role::controller || !deployment.network.controllers[node.index].is_removed);
+         !(placement && deployment.network.get_controller(*placement).is_removed);
 }
 
 /// Replaces each port 0 in `endpoints` with the port that the kernel chose.
@@ -178,7 +200,8 @@ EndpointMap set_up_host(const Deployment& deployment, const LaunchOptions& optio
                             !std::filesystem::exists(directory.get_metrics_path());
   setup.is_first_start = !(is_rejoining && host.history.last_heartbeat) &&
                          std::chrono::system_clock::now() < options.host->start_time;
-  if (!setup.is_first_start && !nodes.empty() && nodes.back().role == Role::terminal_host) {
+  if (!setup.is_first_start &&
+      std::ranges::count(nodes, Role::terminal_host, &NodeAddress::role) > 0) {
     throw InputError(fmt::format(
         "--start-time {}: the run has begun, and host {} runs terminal hosts, which cannot restart",
         format_utc_time(options.host->start_time), options.host->name));

@@ -77,7 +77,7 @@ Supervisor::~Supervisor() {
   for (const auto& [pid, node] : nodes_by_pid_) ::kill(pid, SIGKILL);
   const auto deadline = std::chrono::steady_clock::now() + replica_exit_timeout;
   for (const auto& [pid, node] : nodes_by_pid_) {
-    const int flags = node.role == Role::controller ? WNOHANG : 0;
+    const int flags = is_replica(node.role) ? WNOHANG : 0;
     while (TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, flags)) == 0 &&
            std::chrono::steady_clock::now() < deadline)
       std::this_thread::sleep_for(exit_poll_interval);
@@ -109,7 +109,7 @@ bool Supervisor::is_responsive(NodeAddress node, Duration timeout) const {
 
 bool Supervisor::are_only_replicas_loading() const {
   return std::ranges::all_of(processes_, [](const auto& entry) {
-    return entry.second->is_loaded || entry.first.role == Role::controller;
+    return entry.second->is_loaded || is_replica(entry.first.role);
   });
 }
 
@@ -307,7 +307,7 @@ void Supervisor::stop_matching_nodes(const std::function<bool(NodeAddress)>& mat
   for (const NodeAddress node : nodes) request_stop(*processes_.at(node));
   // The replicas' timeout starts when the other nodes no longer compete for the CPUs.
   const auto first_replica = std::ranges::partition(nodes, [](NodeAddress node) {
-                               return node.role != Role::controller;
+                               return !is_replica(node.role);
                              }).begin();
   wait_for_stops({nodes.begin(), first_replica}, stop_timeout);
   wait_for_stops({first_replica, nodes.end()}, replica_stop_timeout);

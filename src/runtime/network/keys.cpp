@@ -45,13 +45,17 @@ Value generate_random_value() {
 bool are_adjacent_roles(Role role, Role peer) {
   switch (role) {
     case Role::controller:
-      return peer == Role::controller || peer == Role::gateway;
+      return is_replica(peer) || peer == Role::gateway;
     case Role::access_node:
       return peer == Role::gateway || peer == Role::terminal_host;
     case Role::gateway:
-      return peer != Role::terminal_host;
+      return peer == Role::controller || peer == Role::access_node || peer == Role::gateway;
     case Role::terminal_host:
-      return peer == Role::access_node;
+      return peer == Role::access_node || peer == Role::registry || peer == Role::api_agent;
+    case Role::registry:
+      return peer != Role::access_node && peer != Role::gateway;
+    case Role::api_agent:
+      return peer == Role::registry || peer == Role::terminal_host;
   }
   return false;
 }

@@ -83,7 +83,7 @@ std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOpt
   const Role role = options.address.role;
   const std::filesystem::path data_path = directory.get_data_path(options.address);
   const std::filesystem::path backup_path = directory.get_backup_path(options.address);
-  if (role != Role::controller && role != Role::terminal_host) {
+  if (!is_replica(role) && role != Role::terminal_host) {
     std::error_code error;  // These roles must start on a full disk.
     std::filesystem::create_directory(data_path, error);
     return nullptr;
