@@ -6,7 +6,7 @@
 #include "api/terminal_changes.hpp"
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
-#include "terminal_host/terminal_states.hpp"
+#include "customer/terminal_states.hpp"
 
 namespace skylease::api {
 namespace {

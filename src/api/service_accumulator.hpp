@@ -7,7 +7,7 @@
 
 #include "core/identifiers.hpp"
 #include "terminal/service_meter.hpp"
-#include "terminal_host/host_queries.pb.h"
+#include "customer/host_queries.pb.h"
 
 namespace skylease::api {
 

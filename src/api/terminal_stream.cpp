@@ -5,7 +5,7 @@
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
-#include "terminal_host/terminal_states.hpp"
+#include "customer/terminal_states.hpp"
 
 namespace skylease::api {
 namespace {

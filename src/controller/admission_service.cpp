@@ -378,7 +378,10 @@ void AdmissionService::handle_report(const TerminalReport& report, std::uint64_t
     const bool is_unknown =
         !entry || entry->state == LedgerState::refused || entry->state == LedgerState::released;
     if (is_unknown && environment_.replica.is_ready() && !proposals_.contains(report.user))
-      downlinks_.add_answer(node, {.user = report.user, .kind = AnswerKind::unknown});
+      downlinks_.add_answer(
+          node, {.user = report.user,
+                 .sequence = entry && entry->state == LedgerState::released ? entry->sequence : 0,
+                 .kind = AnswerKind::unknown});
   }
 }
 

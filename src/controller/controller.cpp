@@ -40,6 +40,12 @@ class Controller final : public Node, private raft::Host {
         next_status_log_time_(context.get_time() + status_log_interval) {}
 
   void handle_message(const Envelope& envelope, std::string_view payload) override {
+    if (envelope.source.role == Role::registry) {
+      environment_.counters.malformed_messages +=
+          leadership_ &&
+          !leadership_->handle_registry_message(envelope.source, payload, terminal_copies_);
+      return;
+    }
     wire::Message message;
     if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
         !dispatch_message(envelope, message)) {
@@ -117,7 +123,7 @@ class Controller final : public Node, private raft::Host {
   }
 
   std::optional<wire::LedgerAnswer> answer_ledger_query(const wire::LedgerQuery& query) {
-    return leadership_ ? leadership_->answer_ledger_query(query, terminal_copies_) : std::nullopt;
+    return leadership_ ? leadership_->answer_ledger_query(query) : std::nullopt;
   }
 
   void force_recovery(Term min_term, bool is_voting, const raft::Membership& membership) {

@@ -160,6 +160,7 @@ void Leadership::handle_timer() {
   proposals_.flush_proposals();
   transfers_.send_redirect_notices();
   flush_downlinks();
+  registry_.handle_timer();
   if (!users_loaded_) load_users(environment_.get_time() + slice_duration);
   recovery_.update_state(epoch_, can_admit() && environment_.replica.has_applied_earlier_terms() &&
                                      !admissions_.has_unregistered_users());
@@ -172,11 +173,16 @@ void Leadership::handle_timer() {
                          get_next_pass_time());
 }
 
-std::optional<wire::LedgerAnswer> Leadership::answer_ledger_query(const wire::LedgerQuery& query,
-                                                                  const TerminalCopyTable& copies) {
+std::optional<wire::LedgerAnswer> Leadership::answer_ledger_query(
+    const wire::LedgerQuery& query) const {
   if (!users_loaded_ || !environment_.replica.is_ready()) return std::nullopt;
-  return LedgerQueryService{environment_, copies, proposals_, admissions_, transfers_}.answer_query(
-      query);
+  return list_minimums(environment_.ledger, query.first_minimum_user(), environment_.network.get_end_user());
+}
+
+bool Leadership::handle_registry_message(NodeAddress source, std::string_view payload,
+                                         const TerminalCopyTable& copies) {
+  return registry_.handle_message(source, payload, copies,
+                                  users_loaded_ && environment_.replica.is_ready());
 }
 
 Time Leadership::get_next_pass_time() const {

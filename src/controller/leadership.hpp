@@ -6,11 +6,13 @@
 #include "controller/advance_fencer.hpp"
 #include "controller/controller.hpp"
 #include "controller/pass_schedule.hpp"
+#include "controller/registry_service.hpp"
 #include "controller/session_table.hpp"
 #include "controller/split_sweeper.hpp"
 #include "controller/terminal_copy_table.hpp"
 #include "controller/transfer_service.hpp"
 #include "controller/uplink_intake.hpp"
+#include "protocol/ledger_queries.pb.h"
 #include "protocol/epoch_clock.hpp"
 
 namespace skylease::controller {
@@ -36,8 +38,10 @@ class Leadership {
   }
   void handle_commit(const LedgerEntry& entry);
   /// Returns nothing until the leader is ready.
-  std::optional<wire::LedgerAnswer> answer_ledger_query(const wire::LedgerQuery& query,
-                                                        const TerminalCopyTable& copies);
+  std::optional<wire::LedgerAnswer> answer_ledger_query(const wire::LedgerQuery& query) const;
+  /// Returns false if `payload` is malformed.
+  bool handle_registry_message(NodeAddress source, std::string_view payload,
+                               const TerminalCopyTable& copies);
   void set_foreign_loads(std::span<const TileLoad> loads);
   /// Call after `set_foreign_loads` with the loads of `message`.
   void handle_border_loads(RegionId source, const wire::BorderLoads& message);
@@ -97,6 +101,7 @@ class Leadership {
   SplitSweeper sweeper_{environment_, planner_, transfers_};
   UplinkIntake uplinks_;
   AdvanceFencer fencer_;
+  RegistryService registry_{environment_, planner_, admissions_, downlinks_};
   PassSchedule schedule_{environment_.get_limits()};
 
   /// The ledger's users when the term began. Their order keeps those of a tile together in memory.

@@ -1,22 +1,12 @@
 #pragma once
 
-#include "controller/admission_service.hpp"
-#include "controller/terminal_copy_table.hpp"
-#include "controller/transfer_service.hpp"
+#include "controller/ledger.hpp"
+#include "protocol/ledger_queries.pb.h"
 
 namespace skylease::controller {
 
-/// Answers the queries with which terminal hosts reconcile their terminals with the ledger. An
-/// answer has only committed state, so a host repeats a write until an answer shows it.
-struct LedgerQueryService {
-  /// Requires a ready leader that has loaded its users.
-  wire::LedgerAnswer answer_query(const wire::LedgerQuery& query) const;
-
-  Environment& environment;
-  const TerminalCopyTable& copies;
-  const ProposalQueue& proposals;
-  AdmissionService& admissions;
-  TransferService& transfers;
-};
+/// Returns a page of the minimums that `ledger` serves among the users [first_user, end_user).
+wire::LedgerAnswer list_minimums(const Ledger& ledger, std::uint32_t first_user,
+                                 std::uint32_t end_user);
 
 }  // namespace skylease::controller

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/ledger_queries.pb.h"
+#include "customer/legacy_terminal.pb.h"
 
 namespace skylease::controller {
 

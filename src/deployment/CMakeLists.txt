@@ -1,2 +1,2 @@
-skylease_add_library(deployment skylease_access_node skylease_controller skylease_gateway
-  skylease_history skylease_scenario skylease_terminal_host)
+skylease_add_library(deployment skylease_access_node skylease_api_agent skylease_controller skylease_gateway
+  skylease_history skylease_registry skylease_scenario skylease_terminal_host)

@@ -1,8 +1,10 @@
 #include "access_node/access_node.hpp"
+#include "api_agent/api_agent.hpp"
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "gateway/gateway.hpp"
+#include "registry/registry_node.hpp"
 #include "terminal_host/terminal_host.hpp"
 
 namespace skylease {
@@ -16,12 +18,14 @@ std::unique_ptr<Node> make_node(const Network& network, const World* world, Node
       return make_access_node(network, options, context);
     case Role::gateway:
       return make_gateway(network, options, context);
-    case Role::terminal_host:
     case Role::registry:
+      return std::make_unique<registry::RegistryNode>(network, std::move(options), context);
     case Role::api_agent:
+      return std::make_unique<ApiAgent>(network, options, context);
+    case Role::terminal_host:
       break;
   }
-  SKYLEASE_ASSERT(options.address.role == Role::terminal_host && world != nullptr);
+  SKYLEASE_ASSERT(world != nullptr);
   return std::make_unique<TerminalHost>(network, *world, std::move(options), context);
 }
 

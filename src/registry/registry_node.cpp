@@ -17,7 +17,7 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
       address_(options.address),
       is_first_start_(options.first_start),
       replica_({.member_index = options.address.index,
-                .member_count = network.count_slots(network.regions.front()),
+                .member_count = network.count_slots(network.get_registry_layout()),
                 .first_start = options.first_start,
                 .random_seed = context.draw_random(),
                 .snapshot_threshold_bytes =
@@ -33,7 +33,7 @@ CustomerTable RegistryNode::make_table() {
 void RegistryNode::handle_message(const Envelope& envelope, std::string_view payload) {
   const bool is_valid =
       envelope.source.role == Role::registry
-          ? envelope.source.index < network_.regions.front().replicas.size() &&
+          ? envelope.source.index < network_.get_registry_layout().replicas.size() &&
                 replica_.handle_message(envelope.source.index, payload, context_.get_time())
           : endpoint_.handle_message(envelope.source, payload);
   malformed_message_count_ += !is_valid;
@@ -99,7 +99,7 @@ void RegistryNode::finish_event() {
 }
 
 void RegistryNode::send_to_member(std::size_t member_index, std::string_view payload) {
-  const std::vector<ControllerId>& replicas = network_.regions.front().replicas;
+  const std::vector<ControllerId>& replicas = network_.get_registry_layout().replicas;
   if (member_index >= replicas.size() || network_.get_controller(replicas[member_index]).is_removed)
     return;
   context_.send_message({address_, {Role::registry, static_cast<std::uint32_t>(member_index)}},

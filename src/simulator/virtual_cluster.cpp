@@ -117,6 +117,13 @@ void VirtualCluster::execute_command(const FaultCommand& command) {
   deliver_outbox(index);
 }
 
+void VirtualCluster::call_node(NodeAddress address, const std::function<void()>& function) {
+  const std::size_t index = find_index(address).value();
+  processes_[index]->call_from_launcher(function, now_);
+  next_event_times_[index] = processes_[index]->get_next_event_time();
+  deliver_outbox(index);
+}
+
 std::vector<RecordFile> VirtualCluster::stop_nodes() {
   active_indexes_.resize(processes_.size());
   std::iota(active_indexes_.begin(), active_indexes_.end(), std::size_t{0});

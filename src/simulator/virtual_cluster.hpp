@@ -33,6 +33,8 @@ class VirtualCluster {
   /// Handles all events before `end`.
   void run_until(Time end);
   void execute_command(const FaultCommand& command);
+  /// Runs `function`, which calls the running node `address`, and sends what that node has queued.
+  void call_node(NodeAddress address, const std::function<void()>& function);
   /// Shuts all nodes down and returns their record files.
   std::vector<RecordFile> stop_nodes();
 

@@ -104,6 +104,11 @@ void VirtualProcess::enqueue_datagram(Datagram datagram) {
   std::ranges::push_heap(inbox_, arrives_later);
 }
 
+void VirtualProcess::call_from_launcher(const std::function<void()>& function, Time now) {
+  now_ = now;
+  call_node(function);
+}
+
 void VirtualProcess::execute_command(const FaultCommand& command, Time now) {
   now_ = now;
   switch (command.operation) {

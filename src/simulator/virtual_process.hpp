@@ -78,6 +78,8 @@ class VirtualProcess final : private NodeContext {
 
   /// Requires that all events before `now` have been handled.
   void execute_command(const FaultCommand& command, Time now);
+  /// As `execute_command`, for a `function` that calls the running node, like its launcher.
+  void call_from_launcher(const std::function<void()>& function, Time now);
   /// Adds `row` to the record file of the node, which is not dead.
   void add_record(const LedgerRecord& row) { history_.get_sink().add_record(row); }
   /// Shuts the node down in order, and returns the record files of all incarnations.

@@ -182,13 +182,11 @@ void AdmissionClient::start_request(Terminal& terminal) {
   terminal.admission.next_transmission = clock_.get_time();
 }
 
-void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms,
-                                   bool enters_new_area) {
+void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
   AdmissionState& admission = terminal.admission;
   admission.change_refusal = AdmissionReason::none;
   const bool awaits_outdated_answer =
-      (admission.is_changing || !terminal.is_admitted()) &&
-      (enters_new_area || (admission.awaits_answer && admission.has_moved_since_request));
+      (admission.is_changing || !terminal.is_admitted()) && admission.awaits_answer && admission.has_moved_since_request;
   if (terms != admission.get_requested_terms() || terminal.is_refused() || admission.is_postponed ||
       awaits_outdated_answer)
     start_change(terminal, terms);

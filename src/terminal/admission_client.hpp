@@ -30,7 +30,7 @@ class AdmissionClient {
   void start_request(Terminal& terminal);
   /// Makes the active terminal request `terms`, unless it has them or awaits their answer for its
   /// present area. An admitted one keeps its terms until the answer.
-  void change_terms(Terminal& terminal, const ServiceTerms& terms, bool enters_new_area);
+  void change_terms(Terminal& terminal, const ServiceTerms& terms);
   /// Makes the active terminal request `terms` under the next sequence number.
   void start_change(Terminal& terminal, ServiceTerms terms);
   void start_release(Terminal& terminal);

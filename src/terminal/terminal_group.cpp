@@ -72,7 +72,7 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
             recoveries_, sender_,
             [this](RegionId region, Term term) { observe_term(region, term); }),
       beacons_(clock_, nodes_, congestion_, links_),
-      uplink_(clock_, radio, terminals_, reviews_, congestion_, admissions_, reporter_, sender_,
+      uplink_(clock_, radio, terminals_, reviews_, congestion_, admissions_, managed_admissions_, reporter_, sender_,
               UplinkRouter(network, clock_, radio, nodes_, context.draw_random(),
                            options.tunables.load_limits.uplink_probes)),
       rooms_(clock_),
@@ -125,19 +125,17 @@ Terminal& TerminalGroup::begin_update(UserId user) {
   return terminals_.get_terminal(user);
 }
 
-void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch,
-                                      bool enters_new_area) {
+void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
   Terminal& terminal = begin_update(user);
-  AdmissionState& admission = terminal.admission;
-  const std::uint32_t previous_sequence = admission.sequence;
-  if (terminal.is_active()) {
-    admissions_.change_terms(terminal, terms, enters_new_area);
-  } else {
-    admission.terms = terms;
-    admissions_.start_request(terminal);
-  }
-  if (admission.sequence != previous_sequence || admission.has_queued_request)
+  if (terminal.is_active()) return admissions_.change_terms(terminal, terms);
+  terminal.admission.terms = terms;
+  admissions_.start_request(terminal);
+}
+
+void TerminalGroup::assign_request(UserId user, std::uint32_t sequence, RegionId region,
+                                   const ServiceTerms& terms, Epoch first_epoch) {
+  if (managed_admissions_.assign_request(begin_update(user), sequence, region, terms))
     delay_requests(user, first_epoch);
 }
 
@@ -228,7 +226,11 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
   for (const Answer& answer : *answers) {
     if (radio_.has_signal(answer.user, node, clock_.get_current_epoch())) {
       Terminal& terminal = terminals_.get_terminal(answer.user);
-      admissions_.handle_answer(terminal, region, answer);
+      if (terminal.admission.is_managed) {
+        managed_admissions_.handle_radio_answer(terminal, region, answer);
+      } else {
+        admissions_.handle_answer(terminal, region, answer);
+      }
       if (terminal.is_active()) update_demand(terminal);
     }
   }
@@ -406,13 +408,6 @@ void TerminalGroup::complete_restart() {
     terminal.claimed_demand_bps.reset();
   }
   record_opening_rows();
-}
-
-void TerminalGroup::recover_admission(UserId user, const AdmissionState& admission) {
-  Terminal& terminal = begin_update(user);
-  terminal.admission = admission;
-  admissions_.resume_terminal(terminal);
-  admissions_.record_admission_state(terminal);
 }
 
 void TerminalGroup::record_opening_rows() {

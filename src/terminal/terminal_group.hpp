@@ -44,10 +44,7 @@ class TerminalGroup : public Node {
   /// Whether `user` is inactive or released, and has no link, claim or transmission in progress.
   bool is_quiescent(UserId user);
   /// Frees the state of the quiescent `user`, which `extend_users` added. It is then inactive.
-  void free_terminal(UserId user) {
-    terminals_.free_terminal(user);
-    changes_.disable_write_ahead(user);
-  }
+  void free_terminal(UserId user) { terminals_.free_terminal(user); }
   /// Returns the added users whose state was allocated since the last call. A late message or timer
   /// allocates that of a freed user again.
   std::vector<UserId> take_allocated_users() { return terminals_.take_allocated_users(); }
@@ -57,54 +54,8 @@ class TerminalGroup : public Node {
   }
 
   /// Requests admission until it is granted. If the user has requested already and
-  /// has not released since, this changes its terms. A new request leaves in `first_epoch` at the
-  /// earliest, so it is decided at the position of that epoch. `enters_new_area` states that this
-  /// position has another tile or other cells.
-  void request_admission(UserId user, const ServiceTerms& terms, Epoch first_epoch = 0,
-                         bool enters_new_area = false);
-  /// Makes `user` send no request before the positive `first_epoch`.
-  void delay_requests(UserId user, Epoch first_epoch) {
-    begin_update(user).admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);
-  }
-  /// Defers the request or release that `user` is about to repeat after a restart, until
-  /// `resume_request`. Its reports and claims continue.
-  void defer_request(UserId user) {
-    Time& next_transmission = terminals_.get_terminal(user).admission.next_transmission;
-    if (next_transmission != infinite_time) next_transmission = deferred_time;
-  }
-  bool is_request_deferred(UserId user) const {
-    return get_terminal(user).admission.next_transmission == deferred_time;
-  }
-  void resume_request(UserId user) {
-    if (!is_request_deferred(user)) return;
-    Terminal& terminal = begin_update(user);
-    terminal.admission.next_transmission = clock_.get_time();
-  }
-  /// Makes `user` send no report or request before `first_epoch`, or by default until
-  /// `resume_reports`. Its releases and claims continue.
-  void defer_reports(UserId user, Epoch first_epoch = deferred_epoch) {
-    terminals_.get_terminal(user).min_report_epoch = std::max<Epoch>(first_epoch, 0);
-  }
-  bool are_reports_deferred(UserId user) const {
-    return get_terminal(user).min_report_epoch == deferred_epoch;
-  }
-  void resume_reports(UserId user) {
-    if (are_reports_deferred(user)) begin_update(user).min_report_epoch = 0;
-  }
-  /// States that the restored terms of `user` are no older than those of its ledger.
-  void confirm_terms(UserId user) {
-    terminals_.get_terminal(user).admission.may_have_outdated_terms = false;
-  }
-  /// Makes the recovered `user` show that its last change was refused for `reason`.
-  void restore_change_refusal(UserId user, AdmissionReason reason) {
-    begin_update(user).admission.change_refusal = reason;
-  }
-  /// Requests the terms in force of the admitted `user` as a change, because its ledger lost them.
-  void restate_terms(UserId user) { admissions_.restate_terms(begin_update(user)); }
-  /// Applies an answer of `region` to a release, which took another path than the radio.
-  void handle_release_answer(RegionId region, const Answer& answer) {
-    admissions_.handle_answer(begin_update(answer.user), region, answer);
-  }
+  /// has not released since, this changes its terms.
+  void request_admission(UserId user, const ServiceTerms& terms);
   /// Sends the request again, unless the user has never requested or has released.
   void repeat_request(UserId user);
   void release_admission(UserId user);
@@ -124,17 +75,35 @@ class TerminalGroup : public Node {
     return has_backlog() && clock_.read_precise_time() > last_idle_time_ + epoch_duration;
   }
 
+  // See `ManagedAdmissions` for these. `request_admission` and `release_admission` do not apply to
+  // a managed terminal.
+  void set_request_forwarder(RequestForwarder forwarder) {
+    managed_admissions_.set_forwarder(std::move(forwarder));
+  }
+  void manage_admission(UserId user) { terminals_.get_terminal(user).admission.is_managed = true; }
+  /// The request is measured in `first_epoch` at the earliest, and so at that epoch's position.
+  void assign_request(UserId user, std::uint32_t sequence, RegionId region,
+                      const ServiceTerms& terms, Epoch first_epoch);
+  void assign_release(UserId user, std::uint32_t sequence) {
+    managed_admissions_.assign_release(begin_update(user), sequence);
+  }
+  void assign_decision(RegionId region, const Answer& answer) {
+    managed_admissions_.assign_decision(begin_update(answer.user), region, answer);
+  }
+  /// Makes `user` forward no request before the positive `first_epoch`.
+  void delay_requests(UserId user, Epoch first_epoch) {
+    begin_update(user).admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);
+  }
+
   ChangeTracker& get_change_tracker() { return changes_; }
   // A restart calls these three in this order, before the first message or timer.
   /// Throws InputError if `row`, a result of `encode_admission`, is invalid.
   void restore_admission(const wire::StoredAdmission& row);
-  /// States that `user`, which has no write-ahead, made its first request at `tile`. `terms` are
+  /// States that `user`, which is not managed, made its first request at `tile`. `terms` are
   /// its latest, and `has_changed` states that it can have requested others before.
   void assume_request(UserId user, const ServiceTerms& terms, TileId tile,
                       bool has_changed = false);
   void complete_restart();
-  /// Restarts the inactive `user` from `admission`, which the stored state lacked.
-  void recover_admission(UserId user, const AdmissionState& admission);
 
   /// Records the held links and grants as if the recording ended here, and changes no state.
   void record_closing_rows();
@@ -153,10 +122,6 @@ class TerminalGroup : public Node {
   Metrics get_metrics() const override;
 
  private:
-  /// Beyond any run. Unlike `infinite_time`, it keeps an `unknown` answer from causing a request.
-  static constexpr Time deferred_time = get_epoch_start(Lifetime::unbounded);
-  static constexpr Epoch deferred_epoch = UINT32_MAX;
-
   bool has_backlog() const { return reviews_.has_backlog() || floor_searcher_.is_searching(); }
   void read_clock();
   bool dispatch_message(const Envelope& envelope, std::string_view payload);
@@ -190,6 +155,7 @@ class TerminalGroup : public Node {
   RecoveryQueue recoveries_;
   LinkTable links_;
   AdmissionClient admissions_;
+  ManagedAdmissions managed_admissions_{clock_, admissions_};
   Reporter reporter_;
   MapReceiver maps_;
   BeaconMonitor beacons_;

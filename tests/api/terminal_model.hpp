@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "terminal_host/host_queries.pb.h"
+#include "customer/host_queries.pb.h"
 
 namespace skylease {
 

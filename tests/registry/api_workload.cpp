@@ -148,7 +148,7 @@ void ApiWorkload::handle_answer(CallIterator open, HostAnswer answer) {
     ++failure_count_;
     return handle_failure(open, answer.error() == HostAnswer::OUTCOME_UNKNOWN);
   }
-  call.end = cluster_.get_node_time();
+  call.end = cluster_.get_time();
   call.answer = std::move(answer);
   if (call.query.has_change_terminals()) {
     longest_change_ = std::max(longest_change_, call.end - call.start);

@@ -5,6 +5,7 @@
 #include "checker/records/recorded_run.hpp"
 #include "deployment/nodes.hpp"
 #include "scenario/customers.hpp"
+#include "terminal_host/terminal_host.hpp"
 
 namespace skylease {
 namespace {
@@ -131,6 +132,15 @@ bool SearchCluster::is_healthy() const {
     const Metrics metrics = find_node(node)->get_metrics();
     return metrics.at("voting") > 0 || metrics.at("non_member") > 0;
   });
+}
+
+wire::UserSnapshot SearchCluster::read_live_state(UserId user) const {
+  wire::HostQuery query;
+  query.mutable_get_live_states()->add_users(to_index(user));
+  wire::UserSnapshot snapshot;
+  dynamic_cast<TerminalHost&>(*find_node(to_address(deployment_.network.get_terminal_host(user))))
+      .handle_query(query, [&](const wire::HostAnswer& answer) { snapshot = answer.snapshots(0); });
+  return snapshot;
 }
 
 void SearchCluster::inject_fault(const FaultSpec& spec, const NodeSet& targets) {

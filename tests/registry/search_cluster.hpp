@@ -38,6 +38,11 @@ class SearchCluster : private ClusterObserver {
   /// Whether no fault is in effect, and every replica that is a member votes.
   bool is_healthy() const;
 
+  void call_node(NodeAddress address, const std::function<void()>& function) {
+    cluster_.call_node(address, function);
+  }
+  /// Returns the state of `user` on its running terminal host.
+  wire::UserSnapshot read_live_state(UserId user) const;
   void inject_fault(const FaultSpec& spec, const NodeSet& targets);
   /// Acts on `nodes` at once, outside the fault schedule.
   void execute_command(FaultCommand::Operation operation, const std::vector<NodeAddress>& nodes,
