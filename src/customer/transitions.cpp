@@ -78,7 +78,9 @@ void RowEditor::restate_request(std::optional<RegionId> holder) {
       row_.set_phase(row_.requests_admission() ? Customer::REQUESTING : Customer::RELEASING);
   }
   if (row_.phase() == Customer::RELEASING) return start_release();
-  if (row_.requests_admission()) start_request();
+  if (row_.requests_admission()) return start_request();
+  start_release();
+  row_.set_phase(Customer::RELEASED);
 }
 
 void RowEditor::apply_decision(const wire::Decision& decision) {

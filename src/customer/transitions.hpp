@@ -2,6 +2,8 @@
 // flight at a time, except that a release supersedes a request. See docs/registry.md.
 #pragma once
 
+#include <optional>
+
 #include "core/identifiers.hpp"
 #include "core/time.hpp"
 #include "customer/customer.pb.h"

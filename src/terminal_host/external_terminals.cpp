@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include "core/errors.hpp"
+#include "core/hash_tables.hpp"
 #include "customer/decisions.hpp"
 #include "customer/positions.hpp"
 #include "customer/transitions.hpp"
@@ -174,6 +175,7 @@ void ExternalTerminals::apply_admission(const Customer& row) {
     terminals_.assign_request(user, row.generation(), region,
                               to_service_terms(row.requested_terms()), get_first_request_epoch(user));
   }
+  if (find_used_sequence(row)) users_ahead_.insert(user);
   // As with generated load, a user offers nothing after a release.
   terminals_.set_demand(user, terminals_.get_terminal(user).is_active() ? row.demand_bps() : 0);
   if (!row.requests_admission() || !customer::awaits_decision(row)) {
@@ -216,6 +218,33 @@ std::vector<UserId> ExternalTerminals::take_overdue_users() {
   }
   shrink_if_sparse(overdue_times_);
   return users;
+}
+
+std::optional<std::uint32_t> ExternalTerminals::find_used_sequence(const Customer& row) const {
+  const terminal::Terminal& state = terminals_.get_terminal(to_id<UserId>(row.user()));
+  const std::uint32_t sequence = state.admission.sequence;
+  if (row.revision() == 0 || sequence < row.generation()) return std::nullopt;
+  if (sequence > row.generation()) return sequence;
+  // The lost history can have used this generation for the opposite.
+  const bool is_active = row.phase() == Customer::REFUSED || customer::is_admitted(row) ||
+                         customer::has_request_in_flight(row);
+  return is_active != state.is_active() ? std::optional(sequence + 1) : std::nullopt;
+}
+
+void ExternalTerminals::handle_review(const terminal::Terminal& state) {
+  // A region can have told it of a release that its row lacks.
+  if (state.admission.is_managed && !state.is_active()) users_ahead_.insert(state.user);
+}
+
+std::vector<std::pair<UserId, std::uint32_t>> ExternalTerminals::list_used_sequences() {
+  std::vector<std::pair<UserId, std::uint32_t>> sequences;
+  std::erase_if(users_ahead_, [&](UserId user) {
+    const std::optional<Customer> row = cache_.get_rows().find_row(user);
+    const std::optional<std::uint32_t> sequence = row ? find_used_sequence(*row) : std::nullopt;
+    if (sequence) sequences.emplace_back(user, *sequence);
+    return !sequence;
+  });
+  return sequences;
 }
 
 void ExternalTerminals::free_deleted_terminals() {

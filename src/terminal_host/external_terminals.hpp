@@ -38,6 +38,11 @@ class ExternalTerminals {
   bool is_request_overdue(UserId user) const;
   /// Returns the users whose requests have become overdue since the last call.
   std::vector<UserId> take_overdue_users();
+  /// Call after each review.
+  void handle_review(const terminal::Terminal& state);
+  /// Returns, for each terminal that is ahead of its row, the highest sequence number that it has
+  /// used. That lasts only if `recover` or `restore` has made the registry lose generations.
+  std::vector<std::pair<UserId, std::uint32_t>> list_used_sequences();
   /// Frees the terminals of some deleted customers. Call regularly.
   void free_deleted_terminals();
   /// Repeats the current positions, terms and names at the start of a new history file.
@@ -59,6 +64,7 @@ class ExternalTerminals {
   void apply_admission(const wire::Customer& row);
   Epoch get_first_request_epoch(UserId user) const;
   void start_wait(UserId user);
+  std::optional<std::uint32_t> find_used_sequence(const wire::Customer& row) const;
 
   World& world_;
   WorldRadio& radio_;
@@ -68,6 +74,7 @@ class ExternalTerminals {
   NodeContext& context_;
   boost::unordered_flat_map<UserId, Time> overdue_times_;  ///< Of those that await a decision.
   std::deque<std::pair<Time, UserId>> overdue_queue_;
+  std::set<UserId> users_ahead_;
   std::deque<UserId> deleted_users_;  ///< Those that are still to be freed. It can have duplicates.
   std::size_t freed_count_ = 0;       ///< Since the last trim of the heap.
 };

@@ -50,8 +50,10 @@ struct TerminalHost::Components {
       registry.emplace(network, endpoint, std::move(ranges), cache, terminals,
                        std::bind_front(&TerminalHost::handle_row, &host));
     }
-    terminals.set_review_observer(
-        [this](const terminal::Terminal& terminal) { lister.detect_changes(terminal.user); });
+    terminals.set_review_observer([this](const terminal::Terminal& terminal) {
+      lister.detect_changes(terminal.user);
+      external_terminals.handle_review(terminal);
+    });
     terminals.set_request_forwarder([this](const terminal::ForwardedRequest& forwarded) {
       external_terminals.note_request(forwarded.request.report.user);
       registry->send_request(forwarded);
@@ -160,6 +162,10 @@ void TerminalHost::handle_timer() {
   if (host.catch_up_start) return;
   for (const UserId user : host.external_terminals.take_overdue_users())
     host.lister.detect_changes(user);
+  if (host.context.get_time() < host.registry->get_lease_end()) {
+    for (const auto& [user, sequence] : host.external_terminals.list_used_sequences())
+      host.registry->send_request({.request = {.report = {.user = user}, .sequence = sequence}});
+  }
   host.external_terminals.free_deleted_terminals();
 }
 

@@ -144,8 +144,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     for (const std::vector<ApiCall>& calls : workload->list_group_histories()) {
       EXPECT_EQ(find_linearizability_violation(calls), "");
       for (const ApiCall& call : calls) {
-        if (call.start >= SearchCluster::fault_end + healing_duration)
-          EXPECT_FALSE(call.answer->is_stale() || call.answer->is_host_silent());
+        if (call.start < SearchCluster::fault_end + healing_duration) continue;
+        EXPECT_FALSE(call.answer->is_stale() || call.answer->is_host_silent());
       }
     }
   }
@@ -196,8 +196,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     if (!row.requests_admission()) return;
     EXPECT_EQ(entries.find(user)->second.terms.min_rate_bps, min_rate_bps);
     EXPECT_EQ(snapshot.state(), "admitted");
-    if (snapshot.demand_bps() > 0)
-      EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
+    if (snapshot.demand_bps() == 0) return;
+    EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
   }
 
   /// `allows_users_without_row` is for a registry that has lost committed changes.
@@ -212,8 +212,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
       check_customer(*rows.find_row(*user), entries);
       for (const NodeAddress member : cluster->list_members(std::nullopt)) {
         const registry::CustomerTable& other = get_table(member);
-        if (other.get_cursor().revision() == table.get_cursor().revision())
-          EXPECT_EQ(other.get_rows().get_encoded_row(*user), rows.get_encoded_row(*user));
+        if (other.get_cursor().revision() != table.get_cursor().revision()) continue;
+        EXPECT_EQ(other.get_rows().get_encoded_row(*user), rows.get_encoded_row(*user));
       }
     }
     for (const auto& [user, entry] : entries)
