@@ -5,10 +5,8 @@
 
 #include "api/http_module.hpp"
 #include "api/routes.hpp"
-#include "api/terminal_registry.hpp"
 #include "core/errors.hpp"
 #include "history/file_io.hpp"
-#include "runtime/directories/cluster_directory.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/system/child_process.hpp"
 
@@ -16,6 +14,9 @@ namespace skylease::api {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// They only parse changes and format their results.
+constexpr std::size_t terminal_worker_count = 4;
 
 std::string make_url(const std::string& address, std::uint16_t port) {
   if (address == "0.0.0.0" || address.empty()) return make_url("127.0.0.1", port);
@@ -40,7 +41,7 @@ HttpLimits reserve_descriptors() {
 /// The routes and caches for one version of the deployment.
 struct Service {
   Service(const std::shared_ptr<runtime::ClusterControl>& control, const TokenStore& tokens,
-          TerminalRegistry& registry, LauncherStatistics& statistics, RouteWorkers& workers)
+          WorkerPool& terminal_workers, LauncherStatistics& statistics, RouteWorkers& workers)
       : view(control, statistics), router(tokens, workers) {
     router.add_async_route("GET", "/healthz",
                            [](const RouteRequest&, const HttpResponder& respond) {
@@ -54,7 +55,7 @@ struct Service {
                                   add_listing_routes, add_fault_routes, add_metrics_routes}) {
       add_routes(router, view);
     }
-    add_terminal_routes(router, view, registry);
+    add_terminal_routes(router, view, terminal_workers);
   }
 
   ClusterView view;
@@ -84,10 +85,10 @@ class ApiServer {
   std::string url_;
   std::vector<fs::path> created_paths_;
   std::shared_ptr<runtime::ClusterControl> control_;
-  std::unique_ptr<TerminalRegistry> registry_;
   std::optional<LauncherStatistics> statistics_;
   std::shared_ptr<Service> service_;  ///< Belongs to the I/O thread.
   RouteWorkers workers_;
+  WorkerPool terminal_workers_{terminal_worker_count};
   /// Last, so that its threads end before what they use is destroyed.
   std::unique_ptr<HttpServer> server_ = get_http_module().make_server();
 };
@@ -114,8 +115,6 @@ ApiServer::~ApiServer() {
 void ApiServer::start_serving(const std::shared_ptr<runtime::ClusterControl>& control) {
   control_ = control;
   statistics_.emplace(control->get_time());
-  registry_ =
-      std::make_unique<TerminalRegistry>(runtime::ClusterDirectory(directory_).get_cluster_path());
   server_->start_serving(std::bind_front(&ApiServer::handle_request, this), reserve_descriptors());
   publish_endpoint();
 }
@@ -128,7 +127,7 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
 
 void ApiServer::handle_request(HttpRequest request, HttpResponder respond) {
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, tokens_, *registry_, *statistics_, workers_);
+    service_ = std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_, workers_);
   // A pending request refers to its service, and so keeps it alive.
   const HttpResponder complete_request =
       [this, service = service_, respond = std::move(respond),

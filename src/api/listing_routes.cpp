@@ -1,9 +1,8 @@
 // The routes that list terminals and stream their states.
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/query_reader.hpp"
 #include "api/routes.hpp"
-#include "api/terminal_changes.hpp"
 #include "api/terminal_stream.hpp"
 #include "core/errors.hpp"
 #include "customer/terminal_states.hpp"
@@ -15,37 +14,47 @@ constexpr std::uint32_t default_page_size = 1000;
 constexpr std::uint32_t max_page_size = 10'000;
 constexpr Duration user_poll_interval = 50ms;
 constexpr Duration fleet_poll_interval = 100ms;
+/// Between two scans of a silent host's terminals in the registry, which lists no changes.
+constexpr Duration silent_scan_interval = 1s;
 
-/// Appends at most `limit` snapshots from `query.user()` on. Returns where the next page starts,
+/// Merges at most `limit` snapshots from `query.user()` on into `page`. Returns where the next page starts,
 /// or nothing after the last host.
 std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
-                                       std::uint32_t limit,
-                                       std::vector<wire::UserSnapshot>& snapshots) {
+                                       int limit, wire::HostAnswer& page) {
   const auto get_host = [&](std::uint32_t user) {
     return view.get_network().get_terminal_host(to_id<UserId>(user));
   };
   for (const std::uint32_t host_user : view.list_external_host_users()) {
     query.set_user(std::max(query.user(), host_user));
     while (get_host(query.user()) == get_host(host_user)) {
-      if (snapshots.size() == limit) return query.user();
+      if (page.snapshots_size() == limit) return query.user();
       query.mutable_list_terminals()->set_max_count(
-          std::min<std::size_t>(limit - snapshots.size(), max_terminals_per_query));
-      const wire::HostAnswer answer = read_terminals(view, query);
-      snapshots.insert(snapshots.end(), answer.snapshots().begin(), answer.snapshots().end());
+          std::min(limit - page.snapshots_size(), max_terminals_per_query));
+      const wire::HostAnswer answer = view.query_host(query);
+      page.MergeFrom(answer);
       query.set_user(answer.page().next_user());
     }
   }
   return std::nullopt;
 }
 
+wire::HostAnswer find_name(ClusterView& view, const std::string& name) {
+  wire::HostQuery query;
+  query.mutable_find_name()->set_name(name);
+  for (const std::uint32_t user : view.list_external_host_users()) {
+    query.mutable_find_name()->add_hosts(to_index(view.get_network().get_terminal_host(to_id<UserId>(user))));
+  }
+  return query.find_name().hosts().empty() ? wire::HostAnswer() : view.query_host(query);
+}
+
 HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
   const QueryReader parameters(request);
-  std::vector<wire::UserSnapshot> snapshots;
+  wire::HostAnswer page;
   std::optional<std::uint32_t> next_user;
   if (const std::string name = parameters.read_string("name"); !name.empty()) {
     if (request.query_parameters.size() > 1)
       throw InputError("query parameter name cannot be combined with another");
-    snapshots = find_named_terminals(view, {&name, 1});
+    page = find_name(view, name);
   } else {
     wire::HostQuery query;
     query.set_user(
@@ -55,14 +64,13 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
         "admission",
         {"inactive", "requesting", "refused", "admitted", "suspended", "released", "changing"}));
     next_user = read_page(
-        view, query, parameters.read_integer("limit", 1, max_page_size).value_or(default_page_size),
-        snapshots);
+        view, query, parameters.read_integer("limit", 1, max_page_size).value_or(default_page_size), page);
   }
   Json terminals = Json::array();
-  for (const wire::UserSnapshot& snapshot : snapshots)
+  for (const wire::UserSnapshot& snapshot : page.snapshots())
     terminals.push_back(describe_terminal(view.get_deployment(), snapshot));
   return make_json_response(
-      {{"terminals", std::move(terminals)}, {"next_user", next_user ? Json(*next_user) : Json()}});
+      {{"terminals", std::move(terminals)}, {"next_user", next_user ? Json(*next_user) : Json()}, {"is_stale", page.is_stale()}, {"is_host_silent", page.is_host_silent()}});
 }
 
 /// Returns the current state of one user, then every sampled change.
@@ -74,11 +82,8 @@ class UserPoller {
   }
 
   PollResult operator()() {
-    const wire::HostAnswer answer = read_terminals(view_, query_);
-    if (query_.watch_after_us() == Time::min().count()) {
-      if (const auto error = find_missing_terminal_error(answer.snapshots(0)))
-        throw HttpError(*error);
-    }
+    const wire::HostAnswer answer = view_.query_host(query_);
+    if (query_.watch_after_us() == Time::min().count()) reject_missing_terminal(answer.snapshots(0));
     if (!answer.snapshots().empty())
       query_.set_watch_after_us(answer.snapshots().rbegin()->time_us());
     return {answer.snapshots(), user_poll_interval};
@@ -90,7 +95,7 @@ class UserPoller {
 };
 
 /// Scans each host repeatedly for the terminals that changed since its previous scan began. A call
-/// reads one page from each host.
+/// reads one page from each host. While a host is silent, the registry lists all of its terminals.
 class FleetPoller {
  public:
   FleetPoller(ClusterView& view, const RouteRequest& request) : view_(view) {
@@ -108,47 +113,90 @@ class FleetPoller {
 
   PollResult operator()() {
     PollResult result{.next_poll_delay = fleet_poll_interval};
-    const Network& network = view_.get_network();
     for (Scan& scan : scans_) {
-      const wire::HostAnswer answer = read_terminals(view_, scan.query);
-      for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
-        if (update_membership(snapshot, scan.query.list_terminals().fleet()))
-          *result.snapshots.Add() = snapshot;
-      }
-      if (scan.query.user() == scan.first_user)
-        scan.start_change_number = answer.page().change_number();
-      scan.query.set_user(answer.page().next_user());
-      if (network.get_terminal_host(to_id<UserId>(scan.query.user())) ==
-          network.get_terminal_host(to_id<UserId>(scan.first_user))) {
-        result.next_poll_delay = {};
-      } else {
-        scan.query.set_user(scan.first_user);
-        scan.query.mutable_list_terminals()->set_changed_after(scan.start_change_number);
-      }
+      if (view_.get_control().get_time() >= scan.next_time) read_next_page(scan, result);
     }
     return result;
   }
 
  private:
+  struct Member {
+    std::uint64_t scan_number = 0;      ///< Of the last scan that listed it.
+    std::uint64_t silent_revision = 0;  ///< Of its last state, if that was from the registry.
+  };
+
   struct Scan {
     wire::HostQuery query;  ///< For the next page.
     std::uint32_t first_user = 0;
-    std::int64_t start_change_number = 0;
+    std::int64_t start_change_number = 0;  ///< 0 after a page from the registry.
+    std::uint64_t number = 0;
+    Time next_time = Time::min();
+    boost::unordered_flat_map<std::uint32_t, Member> members;
   };
 
-  /// Returns whether the terminal is a member of `fleet`, or was one until this snapshot.
-  bool update_membership(const wire::UserSnapshot& snapshot, const std::string& fleet) {
-    if (snapshot.state() == terminal_host::deleted_state ||
-        (!fleet.empty() && fleet != snapshot.fleet())) {
-      return members_.erase(snapshot.user()) > 0;
+  static void restart_scan(Scan& scan, std::int64_t changed_after) {
+    scan.query.set_user(scan.first_user);
+    scan.query.mutable_list_terminals()->set_changed_after(changed_after);
+    ++scan.number;
+  }
+
+  wire::HostAnswer query_page(Scan& scan) try {
+    return view_.query_host(scan.query);
+  } catch (const runtime::UnavailableError&) {
+    if (scan.query.list_terminals().changed_after() == 0) throw;
+    restart_scan(scan, 0);
+    return view_.query_host(scan.query);
+  }
+
+  void read_next_page(Scan& scan, PollResult& result) {
+    const wire::HostAnswer answer = query_page(scan);
+    for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
+      if (update_member(scan, snapshot, answer.is_host_silent())) *result.snapshots.Add() = snapshot;
     }
-    members_.insert(snapshot.user());
-    return true;
+    if (scan.query.user() == scan.first_user || answer.is_host_silent())
+      scan.start_change_number = answer.page().change_number();
+    scan.query.set_user(answer.page().next_user());
+    const Network& network = view_.get_network();
+    if (network.get_terminal_host(to_id<UserId>(scan.query.user())) ==
+        network.get_terminal_host(to_id<UserId>(scan.first_user))) {
+      result.next_poll_delay = {};
+      return;
+    }
+    if (scan.query.list_terminals().changed_after() == 0) read_unlisted_members(scan, result);
+    if (answer.is_host_silent()) scan.next_time = view_.get_control().get_time() + silent_scan_interval;
+    restart_scan(scan, scan.start_change_number);
+  }
+
+  /// A scan of all terminals omits those that were deleted or have left the fleet.
+  void read_unlisted_members(Scan& scan, PollResult& result) {
+    std::vector<std::uint32_t> users;
+    for (const auto& [user, member] : scan.members) {
+      if (member.scan_number != scan.number) users.push_back(user);
+    }
+    wire::HostQuery query;
+    query.set_get_user(true);
+    for (const std::uint32_t user : users) {
+      query.set_user(user);
+      const wire::UserSnapshot snapshot = view_.query_host(query).snapshots(0);
+      if (update_member(scan, snapshot, /*is_from_registry=*/false)) *result.snapshots.Add() = snapshot;
+    }
+  }
+
+  /// Returns whether the stream needs `snapshot`: that of a member of the fleet, or of a terminal
+  /// that was one until now.
+  static bool update_member(Scan& scan, const wire::UserSnapshot& snapshot, bool is_from_registry) {
+    const std::string& fleet = scan.query.list_terminals().fleet();
+    if (snapshot.state() == customer::deleted_state || snapshot.state() == customer::absent_state ||
+        (!fleet.empty() && fleet != snapshot.fleet())) {
+      return scan.members.erase(snapshot.user()) > 0;
+    }
+    const Member member{scan.number, is_from_registry ? snapshot.revision() : 0};
+    const Member previous = std::exchange(scan.members[snapshot.user()], member);
+    return !is_from_registry || previous.silent_revision != member.silent_revision;
   }
 
   ClusterView& view_;
   std::vector<Scan> scans_;
-  boost::unordered_flat_set<std::uint32_t> members_;
 };
 
 template <typename Poller>

@@ -6,13 +6,11 @@
 
 namespace skylease::api {
 
-struct TerminalRegistry;
-
-// `view` and `registry` must outlive `router`.
+// `view` and `workers` must outlive `router`.
 void add_network_routes(Router& router, ClusterView& view);
 void add_status_routes(Router& router, ClusterView& view);
 void add_access_node_routes(Router& router, ClusterView& view);
-void add_terminal_routes(Router& router, ClusterView& view, TerminalRegistry& registry);
+void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers);
 void add_listing_routes(Router& router, ClusterView& view);
 void add_fault_routes(Router& router, ClusterView& view);
 void add_metrics_routes(Router& router, ClusterView& view);

@@ -1,31 +1,29 @@
-// Sends changes of external terminals to their hosts.
+// Queries of terminals that hold no thread while they wait.
 #pragma once
-
-#include <variant>
 
 #include "api/cluster_view.hpp"
 #include "api/http.hpp"
-#include "api/terminal_registry.hpp"
 
 namespace skylease::api {
 
-/// The durable state after a change, or why the change failed.
-using ChangeResult = std::variant<wire::UserSnapshot, HttpError>;
+/// Gets one result per change, each with an error or one snapshot. Must not block or throw.
+using ChangeHandler = std::function<void(std::vector<wire::HostAnswer>)>;
 
-/// A `TerminalCreation.population_index`: the first external population until all of its
-/// identifiers are used, then the customers.
-inline constexpr std::uint32_t default_population_index = UINT32_MAX;
+/// Throws InputError if a user or name occurs twice.
+void reject_repetitions(const std::vector<wire::TerminalChange>& changes);
 
-/// Applies each of `changes` independently, and returns their results in the same order. Throws,
-/// before any change, if a user or name occurs twice or if a host cannot look up the names.
-std::vector<ChangeResult> apply_changes(ClusterView& view, TerminalRegistry& registry,
-                                        const std::vector<wire::TerminalChange>& changes);
+/// Derives the keys of `changes` from the `Idempotency-Key` of `request`, if it has one. Requests
+/// that differ in method, path or body get different keys.
+void set_idempotency_keys(const HttpRequest& request, std::vector<wire::TerminalChange>& changes);
 
-// These wait for the recovery of a restarted host, and throw runtime::UnavailableError after 5 s.
-/// Returns the answer to a listing or watch.
-wire::HostAnswer read_terminals(ClusterView& view, const wire::HostQuery& query);
-/// Returns the terminals of this machine that have one of `names`.
-std::vector<wire::UserSnapshot> find_named_terminals(ClusterView& view,
-                                                     std::span<const std::string> names);
+/// Has the registry apply each of `changes` independently, and returns at once. Calls `handler`
+/// once, on any thread. `view` must be valid until then.
+void send_changes(ClusterView& view, std::vector<wire::TerminalChange> changes,
+                  ChangeHandler handler);
+
+/// Returns the status of an `answer` that has an error.
+HttpStatus get_error_status(const wire::HostAnswer& answer);
+/// Returns the `Error` of openapi.yaml for the `result` of a change.
+Json describe_change_error(const wire::HostAnswer& result);
 
 }  // namespace skylease::api

@@ -52,10 +52,10 @@ wire::TerminalPosition read_position(const TableReader& body, const PopulationSp
   return message;
 }
 
-void build_request_query(const TableReader& body, wire::HostQuery& query) {
+wire::TerminalTerms read_terms(const TableReader& body) {
   body.check_keys({"min_rate_bps", "max_links", "protection", "require_protection", "priority",
                    "weight", "max_rate_bps"});
-  wire::TerminalTerms& terms = *query.mutable_request_admission();
+  wire::TerminalTerms terms;
   terms.set_min_rate_bps(body.read_integer("min_rate_bps", rate_range_bps).value_or(0));
   terms.set_max_links(
       body.read_integer("max_links", {1, max_links_per_user}).value_or(max_links_per_user));
@@ -78,6 +78,7 @@ void build_request_query(const TableReader& body, wire::HostQuery& query) {
                     fmt::format("expected at least {}, or 0 for best effort without protection",
                                 lowest_min_rate_bps));
   }
+  return terms;
 }
 
 /// Reads a name or a fleet. An empty one removes it.
@@ -93,30 +94,25 @@ std::string read_label(const TableReader& body, std::string_view key) {
   return label;
 }
 
-/// Adds one command for each setting that `body` has.
 void read_settings(const Deployment& deployment, const PopulationSpec& population,
                    const TableReader& body, wire::TerminalChange& change) {
   if (body.has_key("lat_deg") || body.has_key("lon_deg")) {
     // Without customer hosts, a run starts only the satellites that can reach the population's
     // area.
-    wire::TerminalPosition& position =
-        change.commands().empty()
-            ? *change.add_commands()->mutable_set_position()
-            : *change.mutable_commands(0)->mutable_create_terminal()->mutable_position();
-    position =
+    *change.mutable_position() =
         read_position(body, deployment.network.customer_host_count > 0 ? nullptr : &population);
   }
-  if (body.has_key("name")) change.add_commands()->set_set_name(read_label(body, "name"));
-  if (body.has_key("fleet")) change.add_commands()->set_set_fleet(read_label(body, "fleet"));
+  if (body.has_key("name")) change.set_name(read_label(body, "name"));
+  if (body.has_key("fleet")) change.set_fleet(read_label(body, "fleet"));
   if (const auto demand_bps = body.read_integer("demand_bps", rate_range_bps)) {
-    change.add_commands()->set_set_demand_bps(*demand_bps);
+    change.set_demand_bps(*demand_bps);
   }
   if (body.read_bool("release").value_or(false)) {
     body.forbid_keys({"admission"}, "cannot be combined with release = true");
-    change.add_commands()->set_release_admission(true);
+    change.set_releases_admission(true);
   }
   if (const auto terms = body.read_table("admission"))
-    build_request_query(*terms, *change.add_commands());
+    *change.mutable_requested_terms() = read_terms(*terms);
 }
 
 KeyList list_setting_keys(KeyList other_keys) {
@@ -130,15 +126,21 @@ wire::TerminalChange read_creation(const Deployment& deployment, const TableRead
   body.require_keys({"lat_deg", "lon_deg"});
   const Population& population = find_external_population(deployment.world, body);
   wire::TerminalChange change;
-  change.add_commands()->mutable_create_terminal()->set_population_index(
-      body.has_key("population")
-          ? deployment.world.get_population_index(to_id<UserId>(population.first_user))
-          : default_population_index);
+  const auto add_population = [&](const Population& candidate) {
+    wire::UserInterval& interval = *change.mutable_creation()->add_populations();
+    interval.set_first_user(candidate.first_user);
+    interval.set_end_user(candidate.get_end_user());
+  };
+  add_population(population);
+  // By default, the customers follow the first pool.
+  const Population& last = deployment.world.get_populations().back();
+  if (!body.has_key("population") && &last != &population && last.spec.customer_host_count > 0)
+    add_population(last);
   read_settings(deployment, population.spec, body, change);
   return change;
 }
 
-/// Adds commands to the change of an existing terminal.
+/// Fills in the change of an existing terminal.
 using CommandReader =
     std::function<void(const Deployment&, const TableReader&, wire::TerminalChange&)>;
 
@@ -154,18 +156,18 @@ CommandReader make_settings_reader(const KeyList& allowed_keys, const KeyList& r
 CommandReader make_deletion_reader(const KeyList& allowed_keys) {
   return [=](const Deployment&, const TableReader& body, wire::TerminalChange& change) {
     body.check_keys(allowed_keys);
-    change.add_commands()->set_delete_terminal(true);
+    change.set_deletes_terminal(true);
   };
 }
 
 void read_request(const Deployment& /*deployment*/, const TableReader& body,
                   wire::TerminalChange& change) {
-  build_request_query(body, *change.add_commands());
+  *change.mutable_requested_terms() = read_terms(body);
 }
 
 void read_release(const Deployment& /*deployment*/, const TableReader& /*body*/,
                   wire::TerminalChange& change) {
-  change.add_commands()->set_release_admission(true);
+  change.set_releases_admission(true);
 }
 
 wire::TerminalChange read_batch_element(const CommandReader& read_commands,
@@ -177,77 +179,113 @@ wire::TerminalChange read_batch_element(const CommandReader& read_commands,
   return change;
 }
 
-struct TerminalHandlers {
-  using ElementReader = std::function<wire::TerminalChange(const Deployment&, const TableReader&)>;
+using Changes = std::vector<wire::TerminalChange>;
+using RequestReader = std::function<Changes(const Deployment&, const RouteRequest&)>;
+using ElementReader = std::function<wire::TerminalChange(const Deployment&, const TableReader&)>;
 
-  HttpResponse send_change(const wire::TerminalChange& change, HttpStatus status) const {
-    const ChangeResult result = apply_changes(view, registry, {change}).front();
-    if (const auto* const error = std::get_if<HttpError>(&result)) throw *error;
-    return make_json_response(
-        describe_terminal(view.get_deployment(), std::get<wire::UserSnapshot>(result)), status);
+Changes read_single_creation(const Deployment& deployment, const RouteRequest& request) {
+  const toml::table keys = parse_request_body(request.body, creation_nulls);
+  return {read_creation(deployment, TableReader(keys, "", {}))};
+}
+
+Changes read_single_change(const CommandReader& read_commands, const Deployment& deployment,
+                           const RouteRequest& request) {
+  wire::TerminalChange change;
+  change.set_user(request.get_index("user", deployment.network.get_end_user()));
+  const toml::table keys = parse_request_body(request.body, change_nulls);
+  read_commands(deployment, TableReader(keys, "", {}), change);
+  return {std::move(change)};
+}
+
+Changes read_batch(const ElementReader& read_element, const NullableKeys& nulls,
+                   const Deployment& deployment, const RouteRequest& request) {
+  const toml::table keys = parse_request_body(request.body, nulls);
+  const TableReader body(keys, "", {});
+  body.check_keys({"terminals"});
+  const toml::array* const elements = keys.get_as<toml::array>("terminals");
+  if (elements == nullptr || elements->size() > max_batch_size ||
+      (!elements->empty() && !elements->is_array_of_tables())) {
+    body.reject_key("terminals",
+                    fmt::format("expected an array of at most {} objects", max_batch_size));
+  }
+  Changes changes;
+  for (const toml::node& element : *elements) {
+    const TableReader reader(*element.as_table(), fmt::format("terminals[{}].", changes.size()), {});
+    changes.push_back(read_element(deployment, reader));
+  }
+  reject_repetitions(changes);
+  return changes;
+}
+
+/// Parses and formats on `workers`, and holds no thread while the registry commits.
+struct ChangeRoute {
+  void handle_request(RouteRequest request, HttpResponder respond) const {
+    workers.post_task([this, request = std::move(request), respond = std::move(respond)] {
+      try {
+        Changes changes = read_changes(view.get_deployment(), request);
+        set_idempotency_keys(request, changes);
+        send_changes(view, std::move(changes), [this, respond](auto results) {
+          workers.post_task([this, respond, results = std::move(results)] { respond(make_response(results)); });
+        });
+      } catch (const std::exception&) {
+        respond(make_exception_response());
+      }
+    });
   }
 
-  HttpResponse create_terminal(const RouteRequest& request) const {
-    const toml::table keys = parse_request_body(request.body, creation_nulls);
-    return send_change(read_creation(view.get_deployment(), TableReader(keys, "", {})),
-                       HttpStatus::created);
+  Json describe_result(const wire::HostAnswer& result) const {
+    return result.error() == wire::HostAnswer::NONE
+               ? describe_terminal(view.get_deployment(), result.snapshots(0))
+               : describe_change_error(result);
   }
 
-  HttpResponse change_terminal(const CommandReader& read_commands, HttpStatus status,
-                               const RouteRequest& request) const {
-    wire::TerminalChange change;
-    change.set_user(request.get_index("user", view.get_network().get_end_user()));
-    const toml::table keys = parse_request_body(request.body, change_nulls);
-    read_commands(view.get_deployment(), TableReader(keys, "", {}), change);
-    return send_change(change, status);
-  }
-
-  HttpResponse apply_batch(const ElementReader& read_element, const NullableKeys& nulls,
-                           const RouteRequest& request) const {
-    const toml::table keys = parse_request_body(request.body, nulls);
-    const TableReader body(keys, "", {});
-    body.check_keys({"terminals"});
-    const toml::array* const elements = keys.get_as<toml::array>("terminals");
-    if (elements == nullptr || elements->size() > max_batch_size ||
-        (!elements->empty() && !elements->is_array_of_tables())) {
-      body.reject_key("terminals",
-                      fmt::format("expected an array of at most {} objects", max_batch_size));
+  HttpResponse make_response(const std::vector<wire::HostAnswer>& results) const try {
+    if (success_status) {
+      const wire::HostAnswer& result = results.front();
+      return make_json_response(describe_result(result), result.error() == wire::HostAnswer::NONE ? *success_status : get_error_status(result));
     }
-    std::vector<wire::TerminalChange> changes;
-    for (const toml::node& element : *elements) {
-      const TableReader reader(*element.as_table(), fmt::format("terminals[{}].", changes.size()),
-                               {});
-      changes.push_back(read_element(view.get_deployment(), reader));
-    }
-    Json results = Json::array();
-    for (const ChangeResult& result : apply_changes(view, registry, changes)) {
-      const auto* const error = std::get_if<HttpError>(&result);
-      results.push_back(
-          error ? describe_error(error->get_status(), error->what())
-                : describe_terminal(view.get_deployment(), std::get<wire::UserSnapshot>(result)));
-    }
-    return make_json_response({{"results", std::move(results)}});
+    Json elements = Json::array();
+    for (const wire::HostAnswer& result : results) elements.push_back(describe_result(result));
+    return make_json_response({{"results", std::move(elements)}});
+  } catch (const std::exception&) {
+    return make_exception_response();
   }
 
   ClusterView& view;
-  TerminalRegistry& registry;
+  WorkerPool& workers;
+  RequestReader read_changes;
+  std::optional<HttpStatus> success_status;  ///< Absent for a batch.
 };
+
+HttpResponse get_terminal(ClusterView& view, const RouteRequest& request) {
+  wire::HostQuery query;
+  query.set_user(request.get_index("user", view.get_network().get_end_user()));
+  query.set_get_user(true);
+  const wire::UserSnapshot snapshot = view.query_host(query).snapshots(0);
+  reject_missing_terminal(snapshot);
+  return make_json_response(describe_terminal(view.get_deployment(), snapshot));
+}
 
 }  // namespace
 
-void add_terminal_routes(Router& router, ClusterView& view, TerminalRegistry& registry) {
-  const TerminalHandlers handlers{view, registry};
-  router.add_route("POST", "/v1/terminals",
-                   std::bind_front(&TerminalHandlers::create_terminal, handlers));
+void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers) {
+  const auto add_change_route = [&](const char* method, const std::string& path,
+                                    const RequestReader& read_changes,
+                                    std::optional<HttpStatus> success_status) {
+    router.add_async_route(method, path,
+                           std::bind_front(&ChangeRoute::handle_request,
+                                           ChangeRoute{view, workers, read_changes, success_status}),
+                           {.headers = {"idempotency-key"}});
+  };
+  add_change_route("POST", "/v1/terminals", read_single_creation, HttpStatus::created);
+  router.add_route("GET", "/v1/terminals/{user}", std::bind_front(get_terminal, std::ref(view)));
 
   const auto add_user_route = [&](const char* method, const std::string& suffix,
                                   const CommandReader& read_commands,
                                   HttpStatus status = HttpStatus::ok) {
-    router.add_route(
-        method, "/v1/terminals/{user}" + suffix,
-        std::bind_front(&TerminalHandlers::change_terminal, handlers, read_commands, status));
+    add_change_route(method, "/v1/terminals/{user}" + suffix,
+                     std::bind_front(read_single_change, read_commands), status);
   };
-  add_user_route("GET", "", make_settings_reader({}));
   add_user_route("PATCH", "", make_settings_reader(list_setting_keys({"release"})));
   add_user_route("DELETE", "", make_deletion_reader({}));
   add_user_route("PUT", "/position", make_settings_reader({"lat_deg", "lon_deg"}, {"lat_deg"}));
@@ -255,12 +293,9 @@ void add_terminal_routes(Router& router, ClusterView& view, TerminalRegistry& re
   add_user_route("PUT", "/admission", read_request, HttpStatus::accepted);
   add_user_route("DELETE", "/admission", read_release, HttpStatus::accepted);
 
-  const auto add_batch_route = [&](const std::string& action,
-                                   const TerminalHandlers::ElementReader& read_element,
+  const auto add_batch_route = [&](const std::string& action, const ElementReader& read_element,
                                    const NullableKeys& nulls) {
-    router.add_route(
-        "POST", "/v1/batch/" + action,
-        std::bind_front(&TerminalHandlers::apply_batch, handlers, read_element, nulls));
+    add_change_route("POST", "/v1/batch/" + action, std::bind_front(read_batch, read_element, nulls), std::nullopt);
   };
   add_batch_route("create", read_creation, creation_nulls);
   add_batch_route("update",

@@ -49,8 +49,11 @@ Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& s
       deployment.world.get_population_index(to_id<UserId>(snapshot.user()));
   const wire::TerminalTerms& terms = snapshot.terms();
   Json links = Json::array();
-  for (const wire::LinkSnapshot& link : snapshot.links())
-    links.push_back(describe_link(deployment.network, link));
+  for (const wire::LinkSnapshot& link : snapshot.links()) {
+    // The terminal's machine can have loaded a newer network.
+    if (link.access_node() < deployment.network.get_access_node_count())
+      links.push_back(describe_link(deployment.network, link));
+  }
   return {{"time_s", to_seconds(Time(snapshot.time_us()))},
           {"user", snapshot.user()},
           {"name", encode_optional(snapshot.name())},
@@ -70,13 +73,15 @@ Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& s
           {"demand_bps", snapshot.demand_bps()},
           {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
           {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
+          {"is_stale", snapshot.is_stale()},
+          {"is_host_silent", snapshot.is_host_silent()},
           {"links", std::move(links)}};
 }
 
-std::optional<HttpError> find_missing_terminal_error(const wire::UserSnapshot& snapshot) {
-  const bool is_deleted = snapshot.state() == terminal_host::deleted_state;
-  if (!is_deleted && snapshot.state() != terminal_host::absent_state) return std::nullopt;
-  return HttpError(HttpStatus::not_found,
+void reject_missing_terminal(const wire::UserSnapshot& snapshot) {
+  const bool is_deleted = snapshot.state() == customer::deleted_state;
+  if (!is_deleted && snapshot.state() != customer::absent_state) return;
+  throw HttpError(HttpStatus::not_found,
                    fmt::format("the terminal of user {} {}", snapshot.user(),
                                is_deleted ? "was deleted" : "does not exist"));
 }

@@ -24,8 +24,8 @@ class StreamSemaphore {
 /// Returns the `TerminalState` of openapi.yaml.
 Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& snapshot);
 
-/// Returns the error 404 if the terminal of `snapshot` was deleted or never created.
-std::optional<HttpError> find_missing_terminal_error(const wire::UserSnapshot& snapshot);
+/// Throws the error 404 if the terminal of `snapshot` was deleted or never created.
+void reject_missing_terminal(const wire::UserSnapshot& snapshot);
 
 struct PollResult {
   google::protobuf::RepeatedPtrField<wire::UserSnapshot> snapshots;

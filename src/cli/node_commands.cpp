@@ -42,6 +42,8 @@ void add_node_commands(CLI::App& app) {
   add_node_command(app, Role::access_node, "Run one satellite or ground cell until SIGTERM");
   add_node_command(app, Role::gateway, "Run one gateway until SIGTERM");
   add_node_command(app, Role::terminal_host, "Run one host of simulated terminals until SIGTERM");
+  add_node_command(app, Role::registry, "Run one replica of the customer registry until SIGTERM");
+  add_node_command(app, Role::api_agent, "Run the API agent of one machine until SIGTERM");
 }
 
 }  // namespace skylease

@@ -1,2 +1,3 @@
 skylease_add_library(controller
-  skylease_customer skylease_forecast skylease_protocol skylease_raft skylease_rpc skylease_scheduler)
+  skylease_customer skylease_forecast skylease_membership skylease_protocol
+  skylease_raft skylease_rpc skylease_scheduler)

@@ -26,67 +26,20 @@ void describe_bisection(const SplitSweeper& sweeper, std::uint32_t min_user_coun
   message.set_share(bisection->share);
 }
 
-bool is_removed(const Network& network, const Region& region, std::size_t member_index) {
-  return member_index < region.replicas.size() &&
-         network.get_controller(region.replicas[member_index]).is_removed;
-}
-
-/// A restored log can precede a move that the layout has completed. Its membership then has a
-/// replica that never starts again, so the successor takes that slot. The replica is not voting,
-/// so it wins only with the votes of all members, and thus only with the newest log.
-void replace_removed_members(const Network& network, const Region& region, raft::Replica& replica,
-                             Time now) {
-  if (replica.is_voting() || replica.is_data_lost() || replica.get_leader() ||
-      replica.get_term() <= replica.get_last_position().first)
-    return;
-  raft::Membership membership{replica.get_membership().slots};
-  for (std::size_t index = 0; index < region.replicas.size(); ++index) {
-    std::size_t& member_index = membership.slots[network.get_slot(region, index)];
-    if (member_index < index && is_removed(network, region, member_index)) member_index = index;
-  }
-  if (membership.slots != replica.get_membership().slots)
-    replica.force_recovery(replica.get_term(), /*is_voting=*/false, membership, now);
-}
-
 }  // namespace
 
 void LayoutService::request_replacements(Epoch epoch) const {
-  const Network& network = environment_.network;
-  const Region& region = network.get_region(environment_.region);
-  raft::Membership latest = raft::Membership::make_initial(network.count_slots(region));
-  for (std::size_t index = latest.slots.size(); index < region.replicas.size(); ++index) {
-    const ReplicaAddition& addition =
-        network.get_controller(region.replicas[index]).addition.value();
-    if (addition.first_epoch > epoch) continue;
-    latest.slots[addition.slot] = index;
-    const bool is_approved =
-        !approved_replacements_ || std::ranges::count(approved_replacements_->controllers(),
-                                                      to_index(region.replicas[index])) > 0;
-    // After a restore, a member can be one that the layout has already removed.
-    const bool repeats_move =
-        !is_removed(network, region, index) &&
-        is_removed(network, region, environment_.replica.get_membership().slots[addition.slot]);
-    if (!is_approved && !repeats_move) continue;
-    environment_.replica.request_replacement({addition.slot, index}, environment_.get_time());
-  }
-  // A machine that started with the removal has no key for this replica, and can run its successor.
-  if (environment_.replica.is_ready() &&
-      network.controllers[environment_.options.address.index].is_removed)
-    environment_.replica.resign_leadership(environment_.get_time());
-  if (region.first_epoch == Region::inactive) environment_.replica.set_founding_membership(latest);
-  replace_removed_members(network, region, environment_.replica, environment_.get_time());
+  const Region& region = environment_.network.get_region(environment_.region);
+  replacer_.request_replacements(epoch, region.first_epoch == Region::inactive, environment_.get_time());
 }
 
 wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,
                                                const SplitSweeper* sweeper) {
-  if (query.has_approved_replacements()) approved_replacements_ = query.approved_replacements();
   raft::Replica& replica = environment_.replica;
-  wire::LayoutAnswer answer;
+  wire::LayoutAnswer answer = replacer_.answer_query(query);
   if (const auto next = changes_.find(query.change_count()); next != changes_.end()) {
     *answer.mutable_next_change() = next->second;
   }
-  for (const std::size_t index : replica.get_committed_membership().slots)
-    answer.add_committed_members(index);
   if (!sweeper || !replica.is_ready()) return answer;
 
   answer.set_is_ready_leader(true);

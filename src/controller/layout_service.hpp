@@ -2,12 +2,11 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <string_view>
 
 #include "controller/environment.hpp"
-#include "controller/layout.pb.h"
+#include "membership/member_replacer.hpp"
 #include "controller/split_sweeper.hpp"
 
 namespace skylease::controller {
@@ -31,8 +30,7 @@ class LayoutService {
 
   const Environment& environment_;
   std::map<std::uint32_t, wire::NumberedChange> changes_;
-  /// Absent in `run` and `simulate`, where the scenario schedules all replacements.
-  std::optional<wire::ControllerList> approved_replacements_;
+  MemberReplacer replacer_{environment_.network, environment_.region, environment_.options.address, environment_.replica};
 };
 
 }  // namespace skylease::controller

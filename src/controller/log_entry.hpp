@@ -1,7 +1,7 @@
 // The parts of a Raft entry or snapshot. Every reader of the log uses `parse_log_entry`.
 #pragma once
 
-#include "controller/layout.pb.h"
+#include "membership/layout.pb.h"
 #include "controller/ledger.hpp"
 
 namespace skylease::controller {

@@ -9,8 +9,7 @@
 namespace skylease::controller {
 namespace {
 
-/// Lets the undrained members of all ranks campaign first, but no isolated one.
-constexpr Duration drained_candidacy_delay = 300ms;
+using raft::drained_candidacy_delay;
 static_assert(drained_candidacy_delay < isolated_candidacy_delay);
 
 wire::Message make_offer() {

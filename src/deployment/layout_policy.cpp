@@ -18,15 +18,18 @@ constexpr double min_split_share = 0.2;
 constexpr std::size_t max_removed_replica_count = 48;
 
 std::vector<std::string> list_replaced_replicas(const Network& network,
-                                                const LayoutAnswers& answers) {
+                                                const LayoutAnswers& answers, std::span<const std::uint32_t> registry_members) {
   std::vector<std::string> names;
   for (const auto& [id, answer] : answers) {
     const Region& region = network.get_region(network.get_controller(id).region);
     for (std::size_t index = 0; answer.is_ready_leader() && index < region.replicas.size();
          ++index) {
       const ControllerReplica& replica = network.get_controller(region.replicas[index]);
-      if (!replica.is_removed &&
-          index < answer.committed_members(network.get_slot(region, index)) &&
+      const std::size_t slot = network.get_slot(region, index);
+      const bool is_registry_member =
+          network.has_registry() && &region == &network.get_registry_layout() &&
+          (slot >= registry_members.size() || index >= registry_members[slot]);
+      if (!replica.is_removed && index < answer.committed_members(slot) && !is_registry_member &&
           names.size() < max_removed_replica_count) {
         names.push_back(replica.name);
       }
@@ -44,8 +47,9 @@ std::optional<std::string> find_unfinished_move(const Network& network, const Re
         network.get_controller(latest[network.get_slot(region, index)]);
     if (!replica.is_removed && &successor != &replica &&
         successor.addition->first_epoch <= get_epoch(now)) {
-      return fmt::format("controller:{} has not replaced controller:{} yet", successor.name,
-                         replica.name);
+      const bool is_mirrored = network.has_registry() && &region == &network.get_registry_layout();
+      return fmt::format("controller:{} has not replaced controller:{} yet{}", successor.name,
+                         replica.name, is_mirrored ? fmt::format(", or registry:{} is still a member", index) : "");
     }
   }
   return std::nullopt;
@@ -65,8 +69,8 @@ topology::HalfSpace decode_half_space(const wire::RegionBisection& bisection) {
 
 std::optional<LayoutChange> choose_layout_change(const Network& network,
                                                  const LayoutAnswers& answers, Time now,
-                                                 bool may_activate, bool may_split) {
-  if (std::vector<std::string> names = list_replaced_replicas(network, answers); !names.empty()) {
+                                                 bool may_activate, bool may_split, std::span<const std::uint32_t> registry_members) {
+  if (std::vector<std::string> names = list_replaced_replicas(network, answers, registry_members); !names.empty()) {
     return LayoutChange{LayoutAction::remove_replicas, now, std::move(names)};
   }
   for (const auto& [id, answer] : answers) {

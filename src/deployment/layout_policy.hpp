@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "controller/layout.pb.h"
+#include "membership/layout.pb.h"
 #include "scenario/scenario.hpp"
 
 namespace skylease {
@@ -16,10 +16,11 @@ std::optional<std::uint32_t> get_split_user_count(const Tunables& tunables);
 topology::HalfSpace decode_half_space(const wire::RegionBisection& bisection);
 
 /// Returns the change that `answers` call for. `may_activate` says that all running machines know
-/// the current layout, and `may_split` that all machines with controllers run.
+/// the current layout, and `may_split` that all machines with controllers run. A replica of region
+/// 0 is removed only once the registry's `registry_members`, by slot, have its successor too.
 std::optional<LayoutChange> choose_layout_change(const Network& network,
                                                  const LayoutAnswers& answers, Time now,
-                                                 bool may_activate, bool may_split);
+                                                 bool may_activate, bool may_split, std::span<const std::uint32_t> registry_members);
 
 /// Returns the added replicas that may replace a member now. One waits while its machine has a
 /// member of the same region that an earlier move takes away, so that no step is less tolerant of a

@@ -14,6 +14,9 @@
 
 namespace skylease::raft {
 
+/// Lets the undrained members of all ranks campaign first. See `Replica::set_candidacy_delay`.
+inline constexpr Duration drained_candidacy_delay = 300ms;
+
 /// Every `now` is a reading of the host's monotonic clock. Members' clocks need not agree.
 class Replica {
  public:

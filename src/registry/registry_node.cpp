@@ -8,6 +8,7 @@ namespace skylease::registry {
 namespace {
 
 constexpr std::size_t max_example_count = 10;
+constexpr Duration maintenance_interval = 100ms;
 
 }  // namespace
 
@@ -16,6 +17,7 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
       context_(context),
       address_(options.address),
       is_first_start_(options.first_start),
+      is_group_unused_(options.is_group_unused),
       replica_({.member_index = options.address.index,
                 .member_count = network.count_slots(network.get_registry_layout()),
                 .first_start = options.first_start,
@@ -54,6 +56,12 @@ void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& req
 }
 
 void RegistryNode::handle_timer() {
+  if (const Time now = context_.get_time(); now >= next_maintenance_time_) {
+    next_maintenance_time_ = now + maintenance_interval;
+    replacer_.request_replacements(get_epoch(now), is_group_unused_, now);
+    if (is_draining_ && replica_.is_ready()) replica_.resign_leadership(now);
+    finish_event();
+  }
   if (context_.get_time() >= replica_.get_next_timer()) {
     replica_.handle_timer(context_.get_time());
     finish_event();
@@ -64,13 +72,24 @@ void RegistryNode::handle_timer() {
 }
 
 Time RegistryNode::get_next_timer() const {
-  return std::min({replica_.get_next_timer(), endpoint_.get_next_timer(),
+  return std::min({next_maintenance_time_, replica_.get_next_timer(), endpoint_.get_next_timer(),
                    leadership_ ? leadership_->get_next_timer() : infinite_time});
 }
 
 void RegistryNode::handle_write_result(std::uint64_t write_id, bool succeeded) {
   replica_.handle_write_result(write_id, succeeded, context_.get_time());
   finish_event();
+}
+
+void RegistryNode::set_draining(bool is_draining) {
+  is_draining_ = is_draining;
+  replica_.set_candidacy_delay(is_draining ? raft::drained_candidacy_delay : 0ms);
+}
+
+wire::LayoutAnswer RegistryNode::answer_layout_query(const wire::LayoutQuery& query) {
+  wire::LayoutAnswer answer = replacer_.answer_query(query);
+  answer.set_is_ready_leader(replica_.is_ready());
+  return answer;
 }
 
 void RegistryNode::raise_term(Term min_term) {

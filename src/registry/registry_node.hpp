@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "membership/member_replacer.hpp"
 #include "registry/leadership.hpp"
 
 namespace skylease::registry {
@@ -17,10 +18,12 @@ class RegistryNode final : public Node, private raft::Host {
   void handle_timer() override;
   Time get_next_timer() const override;
   void handle_write_result(std::uint64_t write_id, bool succeeded) override;
+  void set_draining(bool is_draining) override;
   Metrics get_metrics() const override;
 
   /// Returns the entries that this replica has applied.
   const CustomerTable& get_table() const { return table_; }
+  wire::LayoutAnswer answer_layout_query(const wire::LayoutQuery& query);
   // See `raft::Replica` for these.
   std::string describe_status() const;
   void raise_term(Term min_term);
@@ -44,9 +47,13 @@ class RegistryNode final : public Node, private raft::Host {
   NodeContext& context_;
   NodeAddress address_;
   bool is_first_start_;
+  bool is_group_unused_;
+  bool is_draining_ = false;
   UnseenChanges unseen_changes_;
   CustomerTable table_ = make_table();
   raft::Replica replica_;
+  MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
+  Time next_maintenance_time_ = context_.get_time();
   rpc::Endpoint endpoint_;
   Environment environment_{network_, context_, replica_, endpoint_, table_, unseen_changes_};
   std::unique_ptr<Leadership> leadership_;

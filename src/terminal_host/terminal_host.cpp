@@ -194,7 +194,11 @@ void TerminalHost::handle_stop() {
   components_->store.save_final_state();
 }
 
-Metrics TerminalHost::get_metrics() const { return components_->terminals.get_metrics(); }
+Metrics TerminalHost::get_metrics() const {
+  Metrics metrics = components_->terminals.get_metrics();
+  metrics["catching_up"] = components_->catch_up_start.has_value();
+  return metrics;
+}
 
 void TerminalHost::restore_state(const DiskImage& disk) {
   Components& host = *components_;

@@ -60,6 +60,12 @@ std::optional<ControllerId> Network::find_placement(NodeAddress node) const {
   return std::nullopt;
 }
 
+std::pair<const Region&, std::size_t> Network::locate_replica(NodeAddress replica) const {
+  const ControllerId id = find_placement(replica).value();
+  const Region& region = get_region(get_controller(id).region);
+  return {region, std::ranges::find(region.replicas, id) - region.replicas.begin()};
+}
+
 RegionId Network::get_tile_region(TileId tile) const {
   return std::prev(std::ranges::upper_bound(region_runs, tile, {}, &RegionRun::first_tile))->region;
 }
@@ -104,6 +110,11 @@ void adopt_network_update(Network updated, Network& network) {
   network.controllers = std::move(updated.controllers);
   network.regions = std::move(updated.regions);
   network.region_runs = std::move(updated.region_runs);
+}
+
+NodeAddress get_member_address(Role role, const Region& region, std::size_t member_index) {
+  return role == Role::registry ? NodeAddress{role, static_cast<std::uint32_t>(member_index)}
+                                : to_address(region.replicas[member_index]);
 }
 
 std::uint32_t get_node_revision(const Network& network, NodeAddress node) {

@@ -239,6 +239,8 @@ struct Network {
   const Region& get_registry_layout() const { return regions.front(); }
   /// Returns the controller that `node` is or, for a registry replica, mirrors.
   std::optional<ControllerId> find_placement(NodeAddress node) const;
+  /// Returns the region that lays out the group of `replica`, and its member index.
+  std::pair<const Region&, std::size_t> locate_replica(NodeAddress replica) const;
 
   std::uint32_t get_first_customer_host() const {
     return (user_count + users_per_host - 1) / users_per_host;
@@ -293,6 +295,8 @@ Network parse_network_excerpt(std::string_view bytes, AccessNodeId access_node);
 
 /// Moves into `network` what an update can change. References to its other members stay valid.
 void adopt_network_update(Network updated, Network& network);
+/// Returns a member of the group of `region` or, with `Role::registry`, its mirror.
+NodeAddress get_member_address(Role role, const Region& region, std::size_t member_index);
 /// Returns the `Network::revision` that added `node`.
 std::uint32_t get_node_revision(const Network& network, NodeAddress node);
 /// Returns the epoch from which `node` is retired, or `Lifetime::unbounded`.

@@ -81,13 +81,22 @@ void create_empty_log(const fs::path& path) {
   store_private_file(path / raft::log_file_name, raft::encode_file({}));
 }
 
+bool has_empty_log(const DiskImage& disk) {
+  // A larger file has entries, and is not worth decoding twice.
+  constexpr std::size_t max_empty_log_bytes = 1 << 20;
+  const auto file = disk.find(raft::log_file_name);
+  if (file == disk.end() || file->second.size() > max_empty_log_bytes) return false;
+  const raft::DecodedFile decoded = raft::decode_file(file->second);
+  return decoded.condition != raft::FileCondition::corrupt && !decoded.state.data_lost &&
+         decoded.state.log.get_last_index() == 0;
+}
+
 void create_initial_logs(const ClusterDirectory& directory, const Network& network,
                          std::span<const NodeAddress> nodes) {
-  for (const Region& region : network.regions) {
-    for (const ControllerId id : std::span(region.replicas).first(network.count_slots(region))) {
-      if (std::ranges::count(nodes, to_address(id)) > 0)
-        create_empty_log(directory.get_data_path(to_address(id)));
-    }
+  for (const NodeAddress node : nodes) {
+    if (!is_replica(node.role)) continue;
+    const auto [region, member_index] = network.locate_replica(node);
+    if (member_index < network.count_slots(region)) create_empty_log(directory.get_data_path(node));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "core/node.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 
 namespace skylease::runtime {
@@ -15,7 +16,10 @@ void create_state_layout(const ClusterDirectory& directory, std::string_view ser
 /// Durably stores a log without entries in the data directory `path`.
 void create_empty_log(const std::filesystem::path& path);
 
-/// Gives an empty log to each of `nodes` that is an initial member of its region. Without a file,
+/// Whether `disk` has an intact log that never had an entry.
+bool has_empty_log(const DiskImage& disk);
+
+/// Gives an empty log to each of `nodes` that is an initial member of its group. Without a file,
 /// its log would count as lost after a crash that precedes its first write.
 void create_initial_logs(const ClusterDirectory& directory, const Network& network,
                          std::span<const NodeAddress> nodes);

@@ -23,10 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// In version 1, terminal hosts had other files, which they convert when they start. Version 3
-/// added drains and restores. From version 4 on, regions hold copies of terminals, which an older
-/// program would not keep current.
-constexpr std::uint32_t state_version = 4;
 constexpr const char* state_name = "state.bin";
 constexpr const char* token_key_name = "token.key";
 constexpr Duration drain_write_timeout = 2s;
@@ -55,7 +51,6 @@ wire::ServiceState read_state(const fs::path& path) {
     throw InputError(
         fmt::format("{}: not a state file of version 1 to {}", path.string(), state_version));
   }
-  state.set_version(state_version);
   return state;
 }
 
@@ -251,6 +246,17 @@ void StateDirectory::check_restart(const std::string& host_name, UtcTime start_t
                     "would decrease. Correct the clock",
                     root, format_utc_time(last_instant)));
   }
+}
+
+void StateDirectory::complete_upgrade(std::span<const NodeAddress> local_nodes) {
+  // No node has started since the last attempt, so no log has an entry yet.
+  for (const NodeAddress node : local_nodes) {
+    if (node.role == Role::registry) create_empty_log(directory_.get_data_path(node));
+  }
+  state_.set_version(state_version);
+  write_state();
+  wait_until_synced();
+  fs::remove_all(directory_.get_cluster_path() / "api");  // The identifiers that version 4 issued.
 }
 
 void StateDirectory::record_start(const std::string& host_name, UtcTime start_time) {

@@ -13,6 +13,9 @@
 
 namespace skylease::runtime {
 
+/// In version 1, terminal hosts had other files, which they convert when they start. Version 3
+/// added drains and restores, version 4 the regions' copies of terminals, and version 5 the registry.
+inline constexpr std::uint32_t state_version = 5;
 /// Distinguishes a backup from a state directory.
 inline constexpr const char* backup_manifest_name = "backup.json";
 /// Held by a command that changes nodes. The launcher creates it, so that `drain` needs no write.
@@ -53,6 +56,12 @@ class StateDirectory {
   /// Returns the stored key of admission tokens. If there is none, it first stores `new_key`.
   Key load_or_store_token_key(const Key& new_key) const;
   void store_token_key(const Key& key) const;
+
+  /// Whether an earlier program has written the directory, and `complete_upgrade` is due.
+  bool needs_upgrade() const { return has_started() && state_.version() < state_version; }
+  /// Creates the logs of the registry replicas among `local_nodes`, and then stores the version.
+  /// From then on, a missing log counts as lost. No node may be running.
+  void complete_upgrade(std::span<const NodeAddress> local_nodes);
 
   /// True from a `restore` until `complete_restore`.
   bool is_restored() const { return state_.is_restored(); }

@@ -49,14 +49,37 @@ void ClusterControl::publish_deployment(const Deployment& deployment) {
       DeploymentSnapshot{deployment, supervisor_.list_nodes()});
 }
 
-bool ClusterControl::can_create_terminals(NodeAddress host) const {
-  const std::lock_guard lock(mutex_);
-  return !unavailable_hosts_.contains(host);
+void ClusterControl::start_query(NodeAddress node, wire::NodeQuery query, Duration timeout,
+                                 QueryHandler handler) {
+  std::unique_lock lock(mutex_);
+  if (is_closed_) {
+    lock.unlock();
+    return handler(std::nullopt);
+  }
+  unsent_queries_.push_back({node, std::move(query), timeout, std::move(handler)});
+  if (unsent_queries_.size() == 1) asio::post(io_, [this] { send_queries(); });
 }
 
-void ClusterControl::set_unavailable_hosts(const NodeSet& hosts) {
-  const std::lock_guard lock(mutex_);
-  unavailable_hosts_ = hosts;
+void ClusterControl::send_queries() {
+  std::unique_lock lock(mutex_);
+  std::vector<UnsentQuery> queries = std::exchange(unsent_queries_, {});
+  lock.unlock();
+  for (auto& [node, query, timeout, handler] : queries) {
+    if (!supervisor_.is_running(node)) {
+      handler(std::nullopt);
+      continue;
+    }
+    const std::uint64_t id = ++last_query_id_;
+    SentQuery& sent = sent_queries_.try_emplace(id, std::move(handler), asio::steady_timer(io_, timeout)).first->second;
+    sent.second.async_wait([this, id](std::error_code error) {
+      if (!error) finish_query(id, {});
+    });
+    supervisor_.query_node(node, query, std::bind_front(&ClusterControl::finish_query, this, id));
+  }
+}
+
+void ClusterControl::finish_query(std::uint64_t id, wire::NodeAnswer&& answer) {
+  if (const auto sent = sent_queries_.extract(id)) sent.mapped().first(std::move(answer));
 }
 
 void ClusterControl::run_task(std::function<void()> task) {
@@ -83,7 +106,6 @@ std::vector<wire::NodeAnswer> ClusterControl::query_nodes(std::span<const NodeAd
       for (; index < end; ++index) {
         supervisor_.query_node(nodes[index], query,
                                std::bind_front(&AnswerCollector::store_answer, collector, index));
-        if (query_observer_) query_observer_(nodes[index], query);
       }
     });
   }
@@ -118,9 +140,13 @@ void ClusterControl::run_pending_tasks() {
 }
 
 void ClusterControl::close() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   is_closed_ = true;
   tasks_.clear();
+  const std::vector<UnsentQuery> queries = std::exchange(unsent_queries_, {});
+  lock.unlock();
+  for (const UnsentQuery& query : queries) query.handler(std::nullopt);
+  while (!sent_queries_.empty()) finish_query(sent_queries_.begin()->first, {});
 }
 
 }  // namespace skylease::runtime

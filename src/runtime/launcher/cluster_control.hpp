@@ -1,7 +1,9 @@
 // Thread-safe access to a running launcher.
 #pragma once
 
+#include <asio/steady_timer.hpp>
 #include <deque>
+#include <map>
 #include <functional>
 #include <future>
 #include <mutex>
@@ -14,10 +16,6 @@
 #include "history/run_summary.hpp"
 #include "runtime/launcher.pb.h"
 #include "runtime/system/run_clock.hpp"
-
-namespace asio {
-class io_context;
-}
 
 namespace skylease::runtime {
 
@@ -40,7 +38,8 @@ struct DeploymentSnapshot {
 /// `close`, calls that need the launcher throw UnavailableError.
 class ClusterControl {
  public:
-  using QueryObserver = std::function<void(NodeAddress, const wire::NodeQuery&)>;
+  /// Gets nothing if the query was not sent, and an empty answer if it is unanswered.
+  using QueryHandler = std::function<void(std::optional<wire::NodeAnswer>)>;
 
   ClusterControl(asio::io_context& io, const RunClock& clock, Supervisor& supervisor,
                  FaultExecutor& executor)
@@ -48,8 +47,9 @@ class ClusterControl {
 
   Time get_time() const { return clock_.get_time(); }
   std::shared_ptr<const DeploymentSnapshot> get_snapshot() const;
-  /// False while `host` is dead or silent, and after a restart until it has the ledgers' terminals.
-  bool can_create_terminals(NodeAddress host) const;
+  /// Queries a local node without blocking, from any thread. `handler` is called once, usually on
+  /// the launcher's thread, and must not block.
+  void start_query(NodeAddress node, wire::NodeQuery query, Duration timeout, QueryHandler handler);
 
   // These block. Any thread except the launcher's may call them.
 
@@ -68,21 +68,30 @@ class ClusterControl {
 
   /// Call before any other thread has this object, and after each change of `deployment`.
   void publish_deployment(const Deployment& deployment);
-  void set_unavailable_hosts(const NodeSet& hosts);
-  /// `observer` is called on the launcher's thread after `query_nodes` has sent a query.
-  void set_query_observer(QueryObserver observer) { query_observer_ = std::move(observer); }
   bool has_tasks() const;
   void run_pending_tasks();
   void close();
 
  private:
+  struct UnsentQuery {
+    NodeAddress node;
+    wire::NodeQuery query;
+    Duration timeout;
+    QueryHandler handler;
+  };
+  using SentQuery = std::pair<QueryHandler, asio::steady_timer>;
+
+  void send_queries();
+  void finish_query(std::uint64_t id, wire::NodeAnswer&& answer);
+
   asio::io_context& io_;
   const RunClock clock_;
   Supervisor& supervisor_;
   FaultExecutor& executor_;
-  QueryObserver query_observer_;
+  std::map<std::uint64_t, SentQuery> sent_queries_;  ///< Only for the launcher's thread.
+  std::uint64_t last_query_id_ = 0;
   mutable std::mutex mutex_;
-  NodeSet unavailable_hosts_;
+  std::vector<UnsentQuery> unsent_queries_;
   std::shared_ptr<const DeploymentSnapshot> snapshot_;
   std::deque<std::packaged_task<void()>> tasks_;
   bool is_closed_ = false;

@@ -21,7 +21,7 @@ CpuCores get_cpu_cores(const PerRole<Duration>& first, const PerRole<Duration>& 
     return to_seconds(last[to_index(role)] - first[to_index(role)]) /
            to_seconds(std::max(elapsed, epoch_duration));
   };
-  return {get_cores(Role::controller), get_cores(Role::access_node), get_cores(Role::gateway),
+  return {get_cores(Role::controller) + get_cores(Role::registry) + get_cores(Role::api_agent), get_cores(Role::access_node), get_cores(Role::gateway),
           get_cores(Role::terminal_host)};
 }
 
@@ -111,9 +111,8 @@ void LauncherBase::wait_for_start_time() {
   }
 }
 
-void LauncherBase::open_control(const NodeSet& unavailable_hosts) {
+void LauncherBase::open_control() {
   control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, executor_);
-  control_->set_unavailable_hosts(unavailable_hosts);
   control_->publish_deployment(deployment_);
   if (start_handler_ && !should_abort()) start_handler_(control_);
 }

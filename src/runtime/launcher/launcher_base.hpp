@@ -26,6 +26,7 @@ class InterruptListener {
 };
 
 /// Returns the mean number of busy cores between two results of `Supervisor::read_cpu_times`.
+/// The registry and the API agents count as controllers.
 CpuCores get_cpu_cores(const PerRole<Duration>& first, const PerRole<Duration>& last,
                        Duration elapsed);
 
@@ -49,7 +50,7 @@ class LauncherBase {
   void align_clock(Time min_time = Time::min());
   double get_clock_error_ms() const;
   /// Makes the cluster available to other threads.
-  void open_control(const NodeSet& unavailable_hosts = {});
+  void open_control();
   /// Executes the fault steps up to `time`, and the tasks of other threads.
   void run_due_work(Time time);
   /// Each machine records the faults of its own nodes, and the first one those without a node.

@@ -53,8 +53,6 @@ struct Supervisor::Process {
   DescriptorWatcher watcher;
   std::map<std::uint64_t, AnswerHandler> answer_handlers;  ///< By `query_id`.
   std::uint64_t last_query_id = 0;
-  /// The time of the first query after the last event.
-  std::optional<std::chrono::steady_clock::time_point> silence_start;
   bool is_loaded = false;
   bool is_started = false;
   bool is_paused = false;
@@ -99,12 +97,6 @@ bool Supervisor::has_process(NodeAddress node) const {
 
 bool Supervisor::is_running(NodeAddress node) const {
   return has_process(node) && !processes_.at(node)->is_paused;
-}
-
-bool Supervisor::is_responsive(NodeAddress node, Duration timeout) const {
-  if (!is_running(node)) return false;
-  const auto& start = processes_.at(node)->silence_start;
-  return !start || std::chrono::steady_clock::now() < *start + timeout;
 }
 
 bool Supervisor::are_only_replicas_loading() const {
@@ -269,7 +261,6 @@ void Supervisor::query_node(NodeAddress node, const wire::NodeQuery& query, Answ
   Process* const process = find_process(node);
   // Another host can ask at any time, but a node takes its first command for `start`.
   if (!process || !process->is_started || process->is_paused) return handler({});
-  if (!process->silence_start) process->silence_start = std::chrono::steady_clock::now();
   wire::LauncherCommand command;
   command.set_query_id(++process->last_query_id);
   process->answer_handlers[command.query_id()] = std::move(handler);
@@ -371,7 +362,6 @@ void Supervisor::watch_unsent_commands(Process& process) {
 void Supervisor::read_events(Process& process) {
   wire::NodeEvent event;
   while (process.channel.receive_message(event)) {
-    process.silence_start.reset();
     if (event.loaded()) {
       process.is_loaded = true;
       --loading_count_;

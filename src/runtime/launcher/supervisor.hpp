@@ -45,8 +45,6 @@ class Supervisor {
   bool has_process(NodeAddress node) const;
   /// Whether `node` has a process that is neither killed nor paused.
   bool is_running(NodeAddress node) const;
-  /// Whether `node` is running, and has not been silent for `timeout` since a query.
-  bool is_responsive(NodeAddress node, Duration timeout) const;
   void add_nodes(SocketMap sockets) { sockets_.merge(sockets); }
   /// Stops `node` for good, without waiting for it. Has no effect unless it is local.
   void remove_node(NodeAddress node);

@@ -9,7 +9,9 @@
 #include <csignal>
 
 #include "access_node/access_node.hpp"
+#include "api_agent/api_agent.hpp"
 #include "controller/controller.hpp"
+#include "runtime/node/replica_control.hpp"
 #include "core/errors.hpp"
 #include "history/timer_lag.hpp"
 #include "runtime/node/timer_gate.hpp"
@@ -59,8 +61,9 @@ wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam
 
 /// A query can come from another machine.
 bool can_answer_query(Role role, const wire::NodeQuery& query) {
-  return (role == Role::controller || !(query.has_layout() || query.has_ledger())) &&
-         (role == Role::terminal_host || !(query.has_host() || query.has_population_index()));
+  if (query.has_layout()) return is_replica(role);
+  if (query.has_host()) return role == Role::terminal_host || role == Role::api_agent;
+  return role == Role::terminal_host || !query.has_population_index();
 }
 
 }  // namespace
@@ -252,9 +255,7 @@ void NodeLoop::handle_commands(Node& node) {
     } else if (command.reload_keys()) {
       resources_.reload_peers(node);
     } else if (command.has_force_recovery()) {
-      const wire::ForcedRecovery& recovery = command.force_recovery();
-      force_replica_recovery(node, recovery.min_term(), recovery.is_voting(),
-                             {{recovery.members().begin(), recovery.members().end()}});
+      force_recovery(node, command.force_recovery());
     } else {
       handle_query(node, command.query(), command.query_id());
     }
@@ -309,17 +310,17 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
     *event.mutable_answer()->mutable_host() = std::move(answer);
     resources_.launcher->send_message(event);
   };
+  if (auto* const agent = dynamic_cast<ApiAgent*>(&node))
+    return agent->handle_query(query.host(), std::move(send_answer));
   dynamic_cast<TerminalHost&>(node).handle_query(query.host(), std::move(send_answer));
 }
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
-  if (query.has_layout()) *answer.mutable_layout() = answer_layout_query(node, query.layout());
-  if (query.has_ledger()) {
-    if (auto ledger = answer_ledger_query(node, query.ledger()))
-      *answer.mutable_ledger() = std::move(*ledger);
+  if (query.has_layout()) {
+    *answer.mutable_layout() = query_layout(node, query.layout());
+    return answer;
   }
-  if (query.has_layout() || query.has_ledger()) return answer;
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
@@ -341,7 +342,7 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
     }
     return answer;
   }
-  if (resources_.role == Role::controller) answer.set_status(describe_replica_status(node));
+  if (is_replica(resources_.role)) answer.set_status(describe_status(node));
   Metrics metrics = node.get_metrics();
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));

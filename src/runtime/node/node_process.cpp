@@ -10,14 +10,15 @@
 #include <csignal>
 #include <thread>
 
-#include "controller/controller.hpp"
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "history/segments.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/directories/replica_locks.hpp"
+#include "runtime/directories/first_start.hpp"
 #include "runtime/network/key_ring.hpp"
+#include "runtime/node/replica_control.hpp"
 #include "runtime/node/background_logging.hpp"
 #include "runtime/node/heap_reserve.hpp"
 #include "runtime/node/node_file_reader.hpp"
@@ -25,7 +26,6 @@
 #include "runtime/node_key.hpp"
 #include "runtime/system/daemon.hpp"
 #include "runtime/system/output_lock.hpp"
-#include "terminal_host/terminal_host.hpp"
 
 namespace skylease::runtime {
 namespace {
@@ -175,7 +175,8 @@ void run_node_process(const NodeProcessOptions& options) {
   }
   const std::unique_ptr<DiskWriter> disk = open_disk(directory, node_options);
   const Term min_term =
-      address.role == Role::controller && !node_options.disk.empty() ? config.min_term() : 0;
+      is_replica(address.role) && !node_options.disk.empty() ? config.min_term() : 0;
+  node_options.is_group_unused = address.role == Role::registry && has_empty_log(node_options.disk);
   HistoryRecorder history(output_thread, address.role, directory.find_unused_history_path(address));
 
   wire::NodeStart start;
@@ -214,9 +215,7 @@ void run_node_process(const NodeProcessOptions& options) {
       start.conditions());
   const std::unique_ptr<Node> node = make_node(network, world.get(), std::move(node_options), loop);
   load_token_keys(std::exchange(credential, {}), *node);
-  if (min_term > 0) raise_replica_term(*node, min_term);
-  if (address.role == Role::terminal_host && options.supervised && !options.first_start)
-    dynamic_cast<TerminalHost&>(*node).start_reconciliation();
+  if (min_term > 0) raise_term(*node, min_term);
   // Returns the memory that parsing used, which would otherwise stay resident in every process.
   ::malloc_trim(0);
   // By default, glibc raises this threshold to the size of a log snapshot and keeps its buffers.

@@ -169,7 +169,10 @@ bool LayoutExchange::may_serve_without_launcher(std::size_t host_index) const {
 std::set<std::size_t> LayoutExchange::list_peer_hosts() const {
   if (!hosts_) return {};
   std::set<std::size_t> indexes;
-  for (const NodeAddress node : deployment_.nodes) indexes.insert(deployment_.get_host_index(node));
+  for (const NodeAddress node : deployment_.nodes) {
+    // A retired machine has an API agent too.
+    if (node.role != Role::api_agent) indexes.insert(deployment_.get_host_index(node));
+  }
   const Scenario& scenario = deployment_.scenario;
   for (std::size_t index = 0; index < scenario.hosts.size(); ++index) {
     if (accepts_replicas(scenario.hosts[index], scenario.changes) || is_answering(index))
@@ -257,6 +260,7 @@ Time LayoutExchange::poll_sources() {
       find_outdated_host() ? wire::ControllerList()
                            : list_due_replacements(deployment_.scenario, deployment_.network, now);
   query_controllers(query);
+  query_registry(query);
   return now + poll_interval;
 }
 
@@ -272,7 +276,7 @@ void LayoutExchange::propose_automatic_change(Time now) {
                           [](const auto& entry) { return entry.second.has_bisection(); }) &&
       !find_scheduled_change(deployment_.scenario, now) && !find_silent_host();
   const auto change =
-      choose_layout_change(deployment_.network, answers, now, may_activate, may_split);
+      choose_layout_change(deployment_.network, answers, now, may_activate, may_split, find_registry_members());
   if (!change) return;
   try {
     if (change->action == LayoutAction::split)
@@ -291,17 +295,41 @@ void LayoutExchange::query_controllers(const wire::LayoutQuery& query) {
     const auto id = to_id<ControllerId>(index);
     if (!supervisor_.is_local(to_address(id)) ||
         (query.has_proposal() ? deployment_.network.get_controller(id).region != RegionId{}
-                              : !polled_controllers_.insert(id).second)) {
+                              : !polled_replicas_.insert(to_address(id)).second)) {
       continue;
     }
     supervisor_.query_node(to_address(id), node_query,
                            [this, id, count = applied_count_](const wire::NodeAnswer& answer) {
-                             polled_controllers_.erase(id);
+                             polled_replicas_.erase(to_address(id));
                              if (count == applied_count_) answers_[id] = answer.layout();
                              if (answer.layout().has_next_change())
                                learn_change(answer.layout().next_change());
                            });
   }
+}
+
+void LayoutExchange::query_registry(const wire::LayoutQuery& query) {
+  wire::NodeQuery node_query;
+  *node_query.mutable_layout() = query;
+  own_gossip_.clear_registry_members();
+  for (NodeAddress node{Role::registry, 0};
+       node.index < deployment_.network.get_node_count(Role::registry); ++node.index) {
+    if (!supervisor_.is_local(node) || !polled_replicas_.insert(node).second) continue;
+    supervisor_.query_node(node, node_query, [this, node](const wire::NodeAnswer& answer) {
+      polled_replicas_.erase(node);
+      if (answer.layout().is_ready_leader())
+        *own_gossip_.mutable_registry_members() = answer.layout().committed_members();
+    });
+  }
+}
+
+/// The leaders of the registry and of region 0 can be on different machines.
+std::vector<std::uint32_t> LayoutExchange::find_registry_members() const {
+  const auto* members = &own_gossip_.registry_members();
+  for (const auto& [index, contact] : contacts_) {
+    if (members->empty() && is_recent(contact)) members = &contact.gossip.registry_members();
+  }
+  return {members->begin(), members->end()};
 }
 
 void LayoutExchange::handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip) {

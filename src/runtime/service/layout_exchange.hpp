@@ -65,6 +65,8 @@ class LayoutExchange {
   Time poll_sources();
   void propose_automatic_change(Time now);
   void query_controllers(const wire::LayoutQuery& query);
+  void query_registry(const wire::LayoutQuery& query);
+  std::vector<std::uint32_t> find_registry_members() const;
   void handle_gossip(std::size_t host_index, const wire::LayoutGossip& gossip);
   void learn_change(const wire::NumberedChange& change);
   bool is_answering(std::size_t host_index) const;
@@ -79,7 +81,7 @@ class LayoutExchange {
   std::vector<wire::NumberedChange> unapplied_changes_;
   bool has_lost_changes_ = false;
   std::set<RegionId> unsplittable_regions_;    ///< In the applied layout.
-  std::set<ControllerId> polled_controllers_;  ///< Those whose answer is outstanding.
+  std::set<NodeAddress> polled_replicas_;  ///< Those whose answer is outstanding.
   LayoutAnswers answers_;
   std::map<std::size_t, Contact> contacts_;  ///< By host index.
   wire::LayoutGossip own_gossip_;            ///< Caches the digests.

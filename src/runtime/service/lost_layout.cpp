@@ -33,17 +33,17 @@ void discard_lost_changes(StateDirectory& state, const ClusterDirectory& directo
     print_line("warning: discarding a layout change that a recovery of region 0 has lost: " +
                serialize_layout_change(change));
   }
-  const std::size_t replica_count = Deployment(stored).network.controllers.size();
+  const Network previous = Deployment(stored).network;
   truncate_layout_changes(first_lost - stored.changes.begin(), stored);
   const Epoch epoch = get_epoch(RunClock::from_start_time(state.get_start_time()).get_time());
   NodeSet replicas;
-  for (NodeAddress node{Role::controller,
-                        Deployment(stored).network.get_node_count(Role::controller)};
-       node.index < replica_count; ++node.index) {
-    replicas.insert(node);
-    if (std::filesystem::exists(directory.get_data_path(node)))
-      archive_data_directory(directory.get_data_path(node),
-                             directory.get_archive_path(node, epoch));
+  const Network truncated = Deployment(stored).network;
+  for (const Role role : {Role::controller, Role::registry}) {
+    for (NodeAddress node{role, truncated.get_node_count(role)}; node.index < previous.get_node_count(role); ++node.index) {
+      replicas.insert(node);
+      if (std::filesystem::exists(directory.get_data_path(node)))
+        archive_data_directory(directory.get_data_path(node), directory.get_archive_path(node, epoch));
+    }
   }
   if (state.has_started()) state.record_drains(replicas, /*is_drained=*/false);
   state.store_scenario(stored);

@@ -176,22 +176,19 @@ void Service::check_remote_revisions() {
 /// another machine's layout has removed.
 bool Service::may_be_member(NodeAddress node) const {
   const bool has_started_nodes = control_ != nullptr;
-  return node.role == Role::controller && has_started_nodes && state_.may_have_lost_moves() &&
+  return is_replica(node.role) && has_started_nodes && state_.may_have_lost_moves() &&
          !replaced_replicas_.contains(node);
 }
 
 void Service::confirm_replacements() {
   const Network& network = deployment_.network;
   for (const NodeAddress node : deployment_.nodes) {
-    if (!may_be_member(node) || !network.controllers[node.index].is_removed) continue;
-    const Region& region = network.get_region(network.controllers[node.index].region);
-    const std::size_t member_index =
-        std::ranges::find(region.replicas, to_id<ControllerId>(node.index)) -
-        region.replicas.begin();
+    if (!may_be_member(node) || get_end_epoch(network, node) == Lifetime::unbounded) continue;
+    const auto [region, member_index] = network.locate_replica(node);
     std::vector<NodeAddress> successors;
     for (std::size_t index = member_index + 1; index < region.replicas.size(); ++index) {
       if (network.get_slot(region, index) == network.get_slot(region, member_index))
-        successors.push_back(to_address(region.replicas[index]));
+        successors.push_back(get_member_address(node.role, region, index));
     }
     query_nodes(gatherer_, successors, [this, node](const Answers& answers) {
       for (const auto& [successor, answer] : answers) {

@@ -21,8 +21,6 @@ constexpr Duration min_restart_delay = 1s;
 constexpr Duration max_restart_delay = 60s;
 /// Other hosts ask for the observations of a scheduled fault within this time.
 constexpr Duration observation_lifetime = 5s;
-/// A terminal host that leaves a query unanswered for this long gets no new terminals.
-constexpr Duration host_silence_timeout = 3s;
 /// A disk task that takes longer counts as failing.
 constexpr Duration stalled_task_duration = 5s;
 
@@ -43,9 +41,6 @@ void Service::run_cluster() {
   publish_element_catalog();
   start_nodes();
   layout_.start_polling();
-  ledger_relay_.start_polling();
-  if (control_)
-    control_->set_query_observer(std::bind_front(&LedgerRelay::observe_query, &ledger_relay_));
   const auto should_stop = [this] { return interrupt_.is_interrupted() || is_stop_requested_; };
   const BackgroundPrinting printing;
   is_serving_ = true;
@@ -121,6 +116,7 @@ void Service::start_nodes() {
     remove_retired_nodes(RunClock::from_start_time(state_.get_start_time()).get_time());
   if (!setup_.is_first_start && state_.has_incomplete_first_start())
     create_initial_logs(directory_, deployment_.network, supervisor_.list_nodes());
+  if (state_.needs_upgrade()) state_.complete_upgrade(supervisor_.list_nodes());
   load_nodes(setup_.is_first_start);
   // After the first start, the main loop restarts a node that fails while others run.
   if (const auto& failures = supervisor_.get_failures();
@@ -134,9 +130,9 @@ void Service::start_nodes() {
   } else if (options_.host) {
     // Grant versions are epochs, so time must not move back. A machine that joined for controllers
     // can have run ahead on its own wall clock.
-    const bool has_only_controllers = std::ranges::all_of(
-        supervisor_.list_nodes(), [](NodeAddress node) { return node.role == Role::controller; });
-    align_clock(has_only_controllers ? Time::min() : state_.get_last_time());
+    const bool has_only_replicas = std::ranges::all_of(
+        supervisor_.list_nodes(), [](NodeAddress node) { return is_replica(node.role) || node.role == Role::api_agent; });
+    align_clock(has_only_replicas ? Time::min() : state_.get_last_time());
   } else {
     clock_ = RunClock::from_start_time(state_.get_start_time());
   }
@@ -155,10 +151,7 @@ void Service::start_nodes() {
   next_rotation_ = next_tick_ + options_.retention.segment_s * 1s;
   if (setup_.is_first_start || list_terminal_hosts().empty()) segment_start_ = next_tick_;
   segment_cpu_times_ = supervisor_.read_cpu_times();
-  if (setup_.is_first_start) {
-    for (const NodeAddress host : list_terminal_hosts()) recovered_hosts_.insert(host);
-  }
-  open_control(list_unavailable_hosts());
+  open_control();
 }
 
 void Service::record_first_start() {
@@ -214,9 +207,7 @@ void Service::handle_tick() {
   restart_terminal_hosts(now);
   if (now >= next_rotation_ && !rotation_) rotate_history();
   write_checkpoint();
-  const NodeSet unavailable_hosts = list_unavailable_hosts();
-  control_->set_unavailable_hosts(unavailable_hosts);
-  if (!segment_start_ || state_.is_restored() || !unavailable_hosts.empty()) poll_service_state();
+  if (!segment_start_ || state_.is_restored()) poll_service_state();
 }
 
 void Service::restart_terminal_hosts(Time now) {
@@ -232,15 +223,6 @@ void Service::restart_terminal_hosts(Time now) {
   leaders_ready_time_ = infinite_time;
 }
 
-NodeSet Service::list_unavailable_hosts() const {
-  NodeSet hosts;
-  for (const NodeAddress host : list_terminal_hosts()) {
-    if (!recovered_hosts_.contains(host) || !supervisor_.is_responsive(host, host_silence_timeout))
-      hosts.insert(host);
-  }
-  return hosts;
-}
-
 void Service::poll_service_state() {
   if (std::exchange(is_polling_service_, true)) return;
   std::vector<NodeAddress> nodes = list_terminal_hosts();
@@ -254,7 +236,6 @@ void Service::poll_service_state() {
                   segment_start_ = clock_.get_time();
                   progress_.print_timed_line("service has resumed");
                 }
-                control_->set_unavailable_hosts(list_unavailable_hosts());
               });
 }
 
@@ -270,15 +251,10 @@ bool Service::has_service_resumed(const Answers& answers) {
       deployment_.network.regions,
       [](const Region& region) { return region.first_epoch != Region::inactive; });
   if (ready_leader_count < active_count) return false;
-  bool are_hosts_ready = true;
   for (const NodeAddress host : list_terminal_hosts()) {
-    if (!answers.at(host).metrics().empty() && ledger_relay_.has_recovered_terminals(host)) {
-      recovered_hosts_.insert(host);
-    } else {
-      are_hosts_ready = false;
-    }
+    if (answers.at(host).metrics().empty() || get_metric(answers.at(host), "catching_up") > 0)
+      return false;
   }
-  if (!are_hosts_ready) return false;
   if (state_.is_restored()) complete_restore();
   leaders_ready_time_ = std::min(leaders_ready_time_, clock_.get_time());
   return unserved_user_count == 0 || clock_.get_time() >= leaders_ready_time_ + max_resume_duration;
@@ -327,7 +303,6 @@ void Service::restart_failed_nodes() {
       write_checkpoint();  // No later segment reports the failure unless service resumes.
       segment_start_.reset();
       ++host_failure_count_;
-      control_->set_unavailable_hosts(list_unavailable_hosts());
     } else {
       schedule_.inject_fault({.action = FaultAction::kill, .duration = delay}, {node}, now);
     }
@@ -358,7 +333,7 @@ void Service::query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddres
       nodes, query_timeout,
       [this, query_time = clock_.get_time(), handler = std::move(handler)](const Answers& answers) {
         for (const auto& [node, answer] : answers) {
-          if (get_metric(answer, "voting") > 0 && supervisor_.is_running(node))
+          if (node.role == Role::controller && get_metric(answer, "voting") > 0 && supervisor_.is_running(node))
             record_voting(node, query_time);
         }
         handler(answers);

@@ -7,7 +7,6 @@
 #include "runtime/launcher/launcher_base.hpp"
 #include "runtime/service/answer_gatherer.hpp"
 #include "runtime/service/layout_exchange.hpp"
-#include "runtime/service/ledger_relay.hpp"
 #include "runtime/service/operator_socket.hpp"
 #include "runtime/system/memory_monitor.hpp"
 
@@ -78,7 +77,6 @@ class Service : private LauncherBase {
   void stop_nodes();
   void handle_tick();
   void restart_terminal_hosts(Time now);
-  NodeSet list_unavailable_hosts() const;
   void poll_service_state();
   bool has_service_resumed(const Answers& answers);
   void complete_restore();
@@ -187,7 +185,6 @@ class Service : private LauncherBase {
   OperatorSocket socket_;
   MemoryMonitor memory_;
   LayoutExchange layout_{io_, clock_, deployment_, supervisor_, host_channel_.get()};
-  LedgerRelay ledger_relay_{io_, clock_, deployment_, supervisor_, observer_};
   bool is_stop_requested_ = false;
   AnswerGatherer gatherer_{io_, supervisor_, observer_};
   AnswerGatherer request_gatherer_{io_, supervisor_, observer_};  ///< Its handlers use no disk.
@@ -201,7 +198,6 @@ class Service : private LauncherBase {
   Time network_reload_time_{};
   std::optional<Rotation> rotation_;
   std::vector<Responder> flush_responders_;  ///< They wait for the next rotation.
-  NodeSet recovered_hosts_;                  ///< Those that have every terminal of the ledgers.
   NodeSet replaced_replicas_;
   std::set<RegionId> recovering_regions_;  ///< From `recover` until they have a leader.
   std::uint64_t host_failure_count_ = 0;

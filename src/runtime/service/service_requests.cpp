@@ -7,6 +7,7 @@
 #include "deployment/nodes.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/service/service.hpp"
+#include "scenario/host_placement.hpp"
 #include "scenario/selector_checker.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -19,16 +20,11 @@ using Json = nlohmann::json;
 constexpr Duration restart_check_lifetime = 2s;
 
 Json describe_membership(const Network& network, NodeAddress node, Time now) {
-  const bool is_controller = node.role == Role::controller;
-  const RegionId id = is_controller ? network.controllers[node.index].region : RegionId{};
-  const Region& region = network.get_region(id);
-  const std::size_t member_index =
-      is_controller ? std::ranges::find(region.replicas, to_id<ControllerId>(node.index)) -
-                          region.replicas.begin()
-                    : 0;
+  if (!is_replica(node.role)) return Json::object();
+  const auto [region, member_index] = network.locate_replica(node);
   const std::optional<ReplicaAddition>& addition =
       network.get_controller(region.replicas[member_index]).addition;
-  return {{"region", id},
+  return {{"region", network.get_controller(region.replicas[member_index]).region},
           {"is_scheduled", addition && addition->first_epoch > get_epoch(now)},
           {"member_index", member_index},
           {"slot", network.get_slot(region, member_index)},
@@ -115,6 +111,11 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
   Json nodes = Json::array();
   for (const auto& [node, answer] : answers) {
     if (deployment_.retired_nodes.contains(node)) continue;
+    const Scenario& scenario = deployment_.scenario;
+    // A retired machine can stop for good.
+    if (node.role == Role::api_agent && answer.metrics().empty() && !supervisor_.is_local(node) &&
+        is_retired(scenario.hosts[node.index], scenario.changes))
+      continue;
     is_resuming |= answer.is_resuming();
     std::vector<std::string> faults(answer.fault_actions().begin(), answer.fault_actions().end());
     if (faults.empty()) faults = schedule_.list_actions(node);
@@ -289,8 +290,8 @@ void Service::recover_replicas(const Json& request, const Responder& respond) {
     command.mutable_force_recovery()->add_members(member);
   }
   const NodeSet replicas = select_local_nodes(request);
-  if (!replicas.empty() && replicas.rbegin()->role != Role::controller) {
-    throw InputError("only controllers can be recovered");
+  if (!std::ranges::all_of(replicas, is_replica, &NodeAddress::role)) {
+    throw InputError("only controllers and registry replicas can be recovered");
   }
   state_.record_recovery();
   if (request.contains("region")) recovering_regions_.insert(request["region"].get<RegionId>());

@@ -1,0 +1,1 @@
+skylease_add_library(membership skylease_raft skylease_topology)
