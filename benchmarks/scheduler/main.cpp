@@ -174,7 +174,8 @@ class Benchmark {
  private:
   void start_planner() {
     planner_ = std::make_unique<Planner>(network_, tunables_, get_policy(options_.policy),
-                                         RegionId{}, epoch_);
+                                         RegionId{}, views_.emplace(network_), epoch_);
+    planner_->start_at(epoch_);
   }
 
   void finish_phase(std::string_view name, const PassStatistics& statistics) const {
@@ -270,6 +271,7 @@ class Benchmark {
   Epoch epoch_;
   Workload workload_;
   const Tunables& tunables_;
+  std::optional<ViewCache> views_;
   std::unique_ptr<Planner> planner_;
   /// The sum of the hashes of the leases that the access nodes have.
   std::uint64_t lease_digest_ = 0;

@@ -72,7 +72,7 @@ UserId BorderLockTable::take_ready_user() {
 bool BorderLockTable::may_be_partitioned(TileId tile, Epoch epoch) {
   const auto is_silent = [&](RegionId region) { return peers_[region].acquisition.is_timed_out; };
   return std::ranges::any_of(get_nearby_regions(tile), is_silent) &&
-         !router_.reaches_covering_nodes(tile, epoch);
+         !router_.reaches_covering_nodes(tile, epoch).value_or(false);
 }
 
 void BorderLockTable::handle_border_loads(RegionId source, const wire::BorderLoads& message) {
@@ -116,8 +116,9 @@ void BorderLockTable::probe_tiles(const std::vector<RegionId>& regions, WaitQueu
            peer.get_silence(environment_.get_input_time()) >= relayed_round_trip;
   };
   if (std::ranges::none_of(regions, may_time_out)) return;
-  for (const TileId tile : std::exchange(queue.unprobed_tiles, {}))
-    router_.reaches_covering_nodes(tile, epoch);
+  std::erase_if(queue.unprobed_tiles, [&](TileId tile) {
+    return router_.reaches_covering_nodes(tile, epoch).has_value();
+  });
 }
 
 void BorderLockTable::update_locks(Epoch current_epoch) {

@@ -56,17 +56,18 @@ void BorderRouter::add_detour(RegionId region, AccessNodeId node, GatewayId gate
   detours_[region] = {node, gateway, environment_.get_time() + detour_lifetime};
 }
 
-bool BorderRouter::reaches_covering_nodes(TileId tile, Epoch epoch) {
+std::optional<bool> BorderRouter::reaches_covering_nodes(TileId tile, Epoch epoch) {
   const auto is_responsive = [&](AccessNodeId node) {
     return sessions_.open_session(node).is_responsive(environment_.get_input_time());
   };
-  const TileView& view = coverage_.get_view(tile, epoch);
+  const TileView* const view = environment_.views.request_view(tile, epoch);
+  if (!view) return std::nullopt;
   bool reaches_all = true;
-  for (const BeamPass& pass : view.passes) {
+  for (const BeamPass& pass : view->passes) {
     const bool is_covering = pass.start_epoch <= epoch && epoch < pass.end_epoch;
     reaches_all &= is_responsive(pass.access_node) || !is_covering;
   }
-  for (const AccessNodeId cell : view.cells)
+  for (const AccessNodeId cell : view->cells)
     reaches_all &=
         is_responsive(cell) || !environment_.network.get_cell(cell).lifetime.contains(epoch);
   return reaches_all;

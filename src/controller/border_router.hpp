@@ -5,7 +5,6 @@
 #include <map>
 
 #include "controller/session_table.hpp"
-#include "topology/coverage.hpp"
 
 namespace skylease::controller {
 
@@ -13,7 +12,7 @@ namespace skylease::controller {
 class BorderRouter {
  public:
   BorderRouter(const Environment& environment, SessionTable& sessions)
-      : environment_(environment), sessions_(sessions), coverage_(environment.network) {}
+      : environment_(environment), sessions_(sessions) {}
 
   /// Sends `message`, which has `border_loads`, directly and on the detour to `region`, if any.
   void send_message(RegionId region, const wire::Message& message) const;
@@ -24,7 +23,8 @@ class BorderRouter {
   void add_detour(RegionId region, AccessNodeId node, GatewayId gateway);
   void note_direct_message(RegionId region);
   /// Returns false if an access node that covers `tile` does not respond. Opens missing sessions.
-  bool reaches_covering_nodes(TileId tile, Epoch epoch);
+  /// Returns nothing until the view of `tile` is computed.
+  std::optional<bool> reaches_covering_nodes(TileId tile, Epoch epoch);
 
  private:
   struct Detour {
@@ -38,7 +38,6 @@ class BorderRouter {
 
   const Environment& environment_;
   SessionTable& sessions_;
-  CoverageCache coverage_;
   std::map<RegionId, Detour> detours_;
   std::map<RegionId, Time> direct_path_expiries_;
   std::map<RegionId, AccessNodeId> last_relay_nodes_;

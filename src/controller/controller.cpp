@@ -31,7 +31,8 @@ class Controller final : public Node, private raft::Host {
                       static_cast<std::size_t>(options_.tunables.snapshot_threshold_kib) << 10,
                   .is_group_unused = network.get_region(region_).first_epoch == Region::inactive},
                  std::exchange(options_.disk, {}), *this, context.get_time()),
-        environment_{network, options_, context, region_, replica_, ledger_},
+        views_(network, &context),
+        environment_{network, options_, context, region_, replica_, ledger_, views_},
         peers_(environment_, find_member_index(options_.address).value()),
         gateways_(environment_),
         succession_(environment_, peers_, gateways_),
@@ -56,6 +57,7 @@ class Controller final : public Node, private raft::Host {
       succession_.send_deferred_notice();
       succession_.balance_load(!leadership_ || leadership_->is_busy());
       layout_.request_replacements(get_epoch(clock_.get_time()));
+      if (!leadership_) views_.update_views(get_epoch(clock_.get_time()));
     }
     if (succession_.is_draining() && replica_.is_ready()) replica_.resign_leadership(now);
     if (clock_.is_refuted() && replica_.is_ready()) replica_.resign_leadership(now);
@@ -90,6 +92,7 @@ class Controller final : public Node, private raft::Host {
   void set_draining(bool is_draining) override { succession_.set_draining(is_draining); }
 
   void handle_network_change() override {
+    views_.handle_network_change(get_epoch(clock_.get_time()));
     if (leadership_) leadership_->handle_network_change();
     warm_planner_.clear();
   }
@@ -153,6 +156,8 @@ class Controller final : public Node, private raft::Host {
             {"advance_fences_total", counters.advance_fences},
             {"lowered_ranks_total", counters.lowered_ranks},
             {"planned_users_total", counters.planned_users},
+            {"prefetched_views_total", views_.get_prefetch_count()},
+            {"missed_views_total", views_.get_miss_count()},
             {"lease_changes_total", counters.lease_changes},
             {"plan_bytes_total", counters.plan_bytes},
             {"session_resets_total", counters.session_resets},
@@ -369,6 +374,7 @@ class Controller final : public Node, private raft::Host {
   Ledger ledger_;
   TerminalCopyTable terminal_copies_;
   raft::Replica replica_;
+  scheduler::ViewCache views_;
   Environment environment_;
   PeerRouter peers_;
   GatewayMonitor gateways_;

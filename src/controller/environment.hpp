@@ -6,6 +6,7 @@
 #include "core/node.hpp"
 #include "protocol/messages.pb.h"
 #include "raft/replica.hpp"
+#include "scheduler/view_cache.hpp"
 #include "topology/network.hpp"
 
 namespace skylease::controller {
@@ -32,6 +33,7 @@ struct Environment {
   RegionId region;
   raft::Replica& replica;
   const Ledger& ledger;
+  scheduler::ViewCache& views;
   Counters counters;
   IncarnationTable incarnations;
 

@@ -34,11 +34,11 @@ Leadership::Leadership(Environment& environment, const EpochClock& clock,
       fencer_(environment, loads_, sessions_),
       inherited_users_(is_warm_ ? adopt_warm_planner() : environment.ledger.list_users()),
       next_timer_(environment.get_time()) {
+  planner_.start_at(epoch_);
   begin_epoch(epoch_);
 }
 
 std::vector<UserId> Leadership::adopt_warm_planner() {
-  planner_.restart_at(epoch_);
   std::vector<UserId> departing_users;
   for (const LedgerEntry& entry : environment_.ledger.get_entries()) {
     if (entry.state == LedgerState::admitted) admissions_.adopt_user(entry);
@@ -143,7 +143,9 @@ void Leadership::handle_timer() {
   if (started > next_timer_ + leader_stall_threshold) sessions_.handle_stall();
   const Epoch epoch = get_epoch(clock_.get_time() - planning_offset);
   const bool periodic = epoch > epoch_;
+  planner_.collect_views();
   if (periodic) begin_epoch(epoch);
+  sessions_.open_new_sessions();
   planner_.resolve_unknown_leases(!environment_.replica.has_applied_earlier_terms());
   const Duration budget = std::clamp(schedule_.get_budget(periodic, clock_.get_time()),
                                      admission_slice_duration, slice_duration);

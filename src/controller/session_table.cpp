@@ -38,9 +38,16 @@ std::optional<AccessNodeId> SessionTable::find_next_responsive_node(AccessNodeId
   return std::nullopt;
 }
 
+void SessionTable::open_new_sessions() {
+  const std::set<AccessNodeId>& nodes = planner_.get_needed_nodes();
+  if (std::exchange(needed_count_, nodes.size()) == nodes.size()) return;
+  for (const AccessNodeId node : nodes) open_session(node);
+}
+
 void SessionTable::begin_epoch(Epoch epoch) {
   epoch_ = epoch;
-  for (const AccessNodeId node : planner_.get_needed_nodes()) open_session(node);
+  needed_count_ = 0;
+  open_new_sessions();
   for (auto& [node, entry] : sessions_) {
     if (planner_.get_node(node).get_lease_count() > 0) entry.needed_epoch = epoch;
   }

@@ -20,6 +20,8 @@ class SessionTable {
 
   /// Opens the sessions that the planner needs, and closes idle ones.
   void begin_epoch(Epoch epoch);
+  /// Opens sessions with the access nodes that the planner has come to need within the epoch.
+  void open_new_sessions();
   /// Applies timeouts. Until `connect_deadline`, it also gives read-back leases to the planner.
   void update_sessions(Time connect_deadline);
   void enqueue_changes(scheduler::PassNumber pass, Epoch plan_epoch);
@@ -50,6 +52,7 @@ class SessionTable {
   ReachabilityMonitor reachability_;
   std::map<AccessNodeId, Entry> sessions_;
   std::uint64_t session_counter_ = 0;
+  std::size_t needed_count_ = 0;  ///< Of the planner's needed nodes, when they were last opened.
   std::size_t responsive_count_ = 0;
   /// When the first access node became responsive.
   std::optional<Time> settling_since_;

@@ -1,12 +1,11 @@
 #include "controller/warm_planner.hpp"
 
 namespace skylease::controller {
-namespace {}  // namespace
 
 std::unique_ptr<scheduler::Planner> make_planner(const Environment& environment, Epoch epoch) {
   return std::make_unique<scheduler::Planner>(environment.network, environment.options.tunables,
                                               scheduler::get_policy(environment.options.policy),
-                                              environment.region, epoch);
+                                              environment.region, environment.views, epoch);
 }
 
 bool WarmPlanner::is_complete() const {

@@ -40,7 +40,7 @@ class CandidateFinder::Search {
         user_(user),
         tile_(*user.tile_table),
         next_view_(user.next_tile == user.tile ? nullptr
-                                               : &finder.coverage_.get_view(user.next_tile, epoch)),
+                                               : &finder.views_.get_view(user.next_tile, epoch)),
         scope_(scope),
         epoch_(epoch) {
     const std::size_t max_count = tile_.get_passes().size() + tile_.get_cells().size();

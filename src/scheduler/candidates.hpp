@@ -75,11 +75,11 @@ enum class SearchScope : std::uint8_t {
 
 class CandidateFinder {
  public:
-  CandidateFinder(const Network& network, const Tunables& tunables, CoverageCache& coverage,
+  CandidateFinder(const Network& network, const Tunables& tunables, ViewCache& views,
                   const std::vector<NodeLoad>& nodes, RegionId region)
       : network_(network),
         tunables_(tunables),
-        coverage_(coverage),
+        views_(views),
         nodes_(nodes),
         sampler_(network, region, tunables.load_limits) {}
 
@@ -97,7 +97,7 @@ class CandidateFinder {
 
   const Network& network_;
   const Tunables& tunables_;
-  CoverageCache& coverage_;
+  ViewCache& views_;
   const std::vector<NodeLoad>& nodes_;
   SatelliteSampler sampler_;
   std::vector<Candidate> candidates_;

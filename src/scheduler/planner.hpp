@@ -46,12 +46,15 @@ struct PassResult {
 class Planner {
  public:
   Planner(const Network& network, const Tunables& tunables, const Policy& policy, RegionId region,
-          Epoch epoch);
+          ViewCache& views, Epoch epoch);
   Planner(const Planner&) = delete;
   Planner& operator=(const Planner&) = delete;
 
-  /// Makes a planner that has only had users added and removed act as if it was created in `epoch`.
-  void restart_at(Epoch epoch);
+  /// Call once, before any method except those that add or remove users. Until then the planner
+  /// requests no view.
+  void start_at(Epoch epoch);
+  /// Marks the access nodes of the views that were computed since the last call as needed.
+  void collect_views();
 
   /// Adds an absent user. `phase` is `reserving`, which ends in a `UserEvent`, or `admitted`.
   /// `report_version` is 0 if `report` is a stored one.
@@ -139,6 +142,7 @@ class Planner {
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;
+  /// If the view of `tile` is not computed yet, `collect_views` does this later.
   void mark_needed_nodes(TileTable& tile);
   void enter_tile(UserState& user, TileId tile);
   void leave_tile(const UserState& user);
@@ -171,10 +175,11 @@ class Planner {
   const Policy& policy_;
   Epoch epoch_;
   Epoch first_epoch_ = epoch_;
+  bool has_started_ = false;
   PassResult result_;
   Random random_{0};
 
-  CoverageCache coverage_;
+  ViewCache& views_;
   std::vector<NodeLoad> nodes_;
   CandidateFinder finder_;
   FastPath fast_path_{tunables_, policy_, finder_, nodes_};

@@ -22,14 +22,14 @@ bool changes_only_demand(const UserState& user, const TerminalReport& report) {
 }  // namespace
 
 Planner::Planner(const Network& network, const Tunables& tunables, const Policy& policy,
-                 RegionId region, Epoch epoch)
+                 RegionId region, ViewCache& views, Epoch epoch)
     : network_(network),
       tunables_(tunables),
       policy_(policy),
       epoch_(epoch),
-      coverage_(network),
+      views_(views),
       nodes_(network.get_access_node_count()),
-      finder_(network, tunables, coverage_, nodes_, region),
+      finder_(network, tunables, views_, nodes_, region),
       needed_until_epochs_(nodes_.size(), epoch),
       reviews_(epoch) {
   // Growing the table later would copy it in the middle of an epoch.
@@ -40,16 +40,23 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
     const auto& table = tiles_[entry.tile] = std::make_unique<TileTable>(entry.tile);
     table->population = 1;
   }
-  restart_at(epoch);
 }
 
-void Planner::restart_at(Epoch epoch) {
+void Planner::start_at(Epoch epoch) {
   epoch_ = first_epoch_ = epoch;
-  // Computing every view of a wide region would block a new leader for longer than an election.
+  has_started_ = true;
   // A sample finds nearly all access nodes, and the first sweep finds the others.
   for (const auto& [tile, table] :
        tiles_ | std::views::take(tunables_.load_limits.initial_tile_count)) {
     mark_needed_nodes(*table);
+  }
+}
+
+void Planner::collect_views() {
+  views_.update_views(epoch_);
+  for (const TileId tile : views_.take_finished_tiles()) {
+    if (const auto found = tiles_.find(tile); found != tiles_.end())
+      mark_needed_nodes(*found->second);
   }
 }
 
@@ -136,6 +143,7 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
   user.uplink_node = uplink_node;
   user.demand_bps = user.terms.limit_rate(report.demand_bps);
   user.next_tile = report.next_tile.value_or(report.tile);
+  if (has_started_ && user.next_tile != user.tile) views_.request_view(user.next_tile, epoch_);
   user.satellite_loss_db = report.satellite_loss_db;
   user.cell_loss_db = report.cell_loss_db;
   user.moving = report.moving;
@@ -370,7 +378,10 @@ void Planner::queue_users_of_avoided_satellites() {
     const UserState& user = users_[index];
     if (user.links.empty()) continue;
     TileTable& tile = *user.tile_table;
-    tile.update_view(coverage_, epoch_);
+    if (!tile.has_view(epoch_) && !tile.request_view(views_, epoch_)) {
+      queue_user(index, Priority::review);
+      continue;
+    }
     const auto is_setting = [&](const PlannedLink& link) {
       const std::span<const TilePass> passes = tile.find_passes(link.node);
       return !passes.empty() && tile.get_first_epoch() + passes.front().set_offset == set_epoch;
@@ -431,7 +442,7 @@ void Planner::avoid_node(UserState& user, AccessNodeId node) const {
 }
 
 void Planner::mark_needed_nodes(TileTable& tile) {
-  tile.update_view(coverage_, epoch_);
+  if (!has_started_ || !tile.request_view(views_, epoch_)) return;
   const auto mark_node = [&](AccessNodeId node) {
     if (!needs_node(node)) needed_nodes_.insert(node);
     needed_until_epochs_[to_index(node)] = epoch_ + needed_epochs;

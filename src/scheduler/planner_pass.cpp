@@ -71,11 +71,13 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
       const UserIndex index = queue.pop_front();
       if (to_index(users_[index].queued_priority) != priority) continue;
       users_[index].queued_priority = Priority::none;
+      const std::uint64_t miss_count = views_.get_miss_count();
       if (const int delay = plan_user(index); delay > 0) reviews_.set_review(index, epoch_ + delay);
       const bool is_last_review =
           priority == to_index(Priority::review) && ++result_.review_count >= max_review_count;
-      if ((++result_.planned_count % users_per_deadline_check == 0 && is_past_deadline()) ||
-          is_last_review) {
+      const bool checks_deadline = ++result_.planned_count % users_per_deadline_check == 0 ||
+                                   views_.get_miss_count() > miss_count;
+      if ((checks_deadline && is_past_deadline()) || is_last_review) {
         result_.interrupted_priority = to_id<Priority>(priority);
         return result_;
       }
@@ -105,7 +107,7 @@ int Planner::plan_user(UserIndex index) {
   }
   if (awaits_first_report(user)) return plan_unreported_user(user);
   if (fast_path_.try_change_cap(user)) return 0;
-  user.tile_table->update_view(coverage_, epoch_);
+  user.tile_table->update_view(views_, epoch_);
   const bool may_move =
       (joint_allocator_.accepts_user(user) && !user.inherited) || is_dwell_over(user);
   if (!fast_path_.try_plan_user(user, may_move, epoch_, result_.pass)) {

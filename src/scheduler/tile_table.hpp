@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "scheduler/sorted_keys.hpp"
-#include "topology/coverage.hpp"
+#include "scheduler/view_cache.hpp"
 
 namespace skylease::scheduler {
 
@@ -37,9 +37,16 @@ class alignas(64) TileTable {
   explicit TileTable(TileId tile) : tile_(tile) {}
 
   /// Makes the table that of `epoch`.
-  void update_view(CoverageCache& coverage, Epoch epoch) {
-    if (epoch < first_epoch_ || epoch > last_epoch_) copy_view(coverage.get_view(tile_, epoch));
+  void update_view(ViewCache& views, Epoch epoch) {
+    if (!has_view(epoch)) copy_view(views.get_view(tile_, epoch));
   }
+  /// The same with `ViewCache::request_view`. Returns false if the view is not computed yet.
+  bool request_view(ViewCache& views, Epoch epoch) {
+    const TileView* const view = views.request_view(tile_, epoch);
+    if (view && !has_view(epoch)) copy_view(*view);
+    return view != nullptr;
+  }
+  bool has_view(Epoch epoch) const { return epoch >= first_epoch_ && epoch <= last_epoch_; }
 
   TileSampling& get_sampling() { return sampling_; }
   Epoch get_first_epoch() const { return first_epoch_; }

@@ -101,13 +101,16 @@ bool WorldRadio::crosses_tile_or_cell_edge(const Vec3& origin, const Vec3& desti
 }
 
 void WorldRadio::handle_network_change() {
+  nearby_nodes_.clear();
   for (Vehicle& vehicle : vehicles_) {
     if (vehicle.is_moving()) vehicle.expiry_epoch = vehicle.cell_expiry_epoch = Vehicle::expired;
   }
 }
 
 void WorldRadio::set_epoch(Epoch epoch) {
-  if (std::exchange(epoch_, epoch) == epoch) return;
+  const Epoch previous_epoch = std::exchange(epoch_, epoch);
+  if (previous_epoch == epoch) return;
+  if (get_interval_start(previous_epoch) != get_interval_start(epoch)) nearby_nodes_.clear();
   boost::unordered::erase_if(frames_,
                              [&](const auto& entry) { return entry.first.second < epoch; });
 }
@@ -151,8 +154,7 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
   float max_penalty_db = 0;
   for (int count = 0; count <= interval_count; ++count) {
     const float penalty_db =
-        coverage_.get_penalties(key.tile, epoch - count * avoidance_interval_epochs)
-            .get_penalty_db(satellite);
+        coverage_.get_penalty_db(key.tile, satellite, epoch - count * avoidance_interval_epochs);
     const bool ends_before_rise =
         penalty_db == avoidance_penalty_db && count > 0 && count == interval_count;
     if (!ends_before_rise) max_penalty_db = std::max(max_penalty_db, penalty_db);
@@ -188,9 +190,12 @@ BeamMask WorldRadio::get_beams(UserId user, AccessNodeId node, Epoch epoch) {
                ? 1
                : 0;
   }
-  if (coverage_.get_penalties(predict_tile(vehicle, epoch), epoch).is_avoided(node)) return 0;
   const std::optional<SatelliteFrame>& frame = get_frame(node, epoch);
-  return frame ? get_covering_beams(*frame, predict_tile_centre(vehicle, epoch)) : 0;
+  const BeamMask beams =
+      frame ? get_covering_beams(*frame, predict_tile_centre(vehicle, epoch)) : 0;
+  const bool is_avoided = beams != 0 && coverage_.get_penalty_db(predict_tile(vehicle, epoch), node,
+                                                                 epoch) == avoidance_penalty_db;
+  return is_avoided ? 0 : beams;
 }
 
 Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch epoch) {
@@ -209,12 +214,9 @@ Cqi WorldRadio::get_cqi(UserId user, AccessNodeId node, BeamMask beams, Epoch ep
 std::vector<AccessNodeId> WorldRadio::find_candidate_nodes(UserId user) {
   const Vehicle& vehicle = get_vehicle(user);
   if (vehicle.fade.blocked) return {};
-  const TileView& view = coverage_.get_view(vehicle.tile, epoch_);
-  std::vector<AccessNodeId> nodes = view.cells;
-  for (const BeamPass& pass : view.passes) {
-    if (nodes.empty() || nodes.back() != pass.access_node) nodes.push_back(pass.access_node);
-  }
-  return nodes;
+  const auto [entry, is_new] = nearby_nodes_.try_emplace(vehicle.tile);
+  if (is_new) entry->second = coverage_.find_nearby_nodes(vehicle.tile, epoch_);
+  return entry->second;
 }
 
 }  // namespace skylease::terminal_host

@@ -78,6 +78,8 @@ class WorldRadio : public terminal::Radio {
   Epoch epoch_ = 0;
   VehicleTracker tracker_;
   CoverageCache coverage_;
+  /// Of the current avoidance interval.
+  boost::unordered_flat_map<TileId, std::vector<AccessNodeId>> nearby_nodes_;
   std::vector<Antenna> antennas_;
   std::vector<Vehicle> vehicles_;  ///< The first is shared by the users without a vehicle.
   boost::unordered_flat_map<std::pair<AccessNodeId, Epoch>, std::optional<SatelliteFrame>> frames_;

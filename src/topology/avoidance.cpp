@@ -150,6 +150,25 @@ float compute_penalty_db(const SkyTrack& victim, const SkyTracks& tracks, double
       10 * std::log10((1 + worst_interference) / (1 + allowed_neighbour_interference)));
 }
 
+/// Returns the chord between the initial directions of two satellites above which they are no
+/// neighbours, if each direction changes by at most `max_direction_change`.
+double get_max_neighbour_chord(double max_direction_change) {
+  return to_radians(neighbour_angle_deg + track_tolerance_deg) + 2 * max_direction_change;
+}
+
+bool may_cover_point(const SatelliteMotion& motion, const Vec3& point) {
+  return is_near_footprint(*motion.start, point) || is_near_footprint(*motion.end, point);
+}
+
+float compute_track_penalty_db(const Network& network, const SkyTrack& track,
+                               const SkyTracks& tracks, double max_chord, const Vec3& point) {
+  if (network.gso_avoidance_deg > 0 &&
+      is_near_arc(*track.motion->start, *track.motion->end, point, network.gso_avoidance_deg)) {
+    return avoidance_penalty_db;
+  }
+  return network.has_interference() ? compute_penalty_db(track, tracks, max_chord, point) : 0;
+}
+
 std::vector<AccessNodeId> list_satellites(const Network& network) {
   std::vector<AccessNodeId> satellites(network.satellites.size());
   for (std::size_t index = 0; index < satellites.size(); ++index)
@@ -177,23 +196,50 @@ Penalties compute_penalties(const Network& network, std::span<const SatelliteMot
     const Vec3 travel = track.end - track.start;
     max_squared_travel = std::max(max_squared_travel, dot(travel, travel));
   }
-  const double max_chord =
-      to_radians(neighbour_angle_deg + track_tolerance_deg) + 2 * std::sqrt(max_squared_travel);
+  const double max_chord = get_max_neighbour_chord(std::sqrt(max_squared_travel));
   for (const SkyTrack& track : tracks) {
     const SatelliteMotion& motion = *track.motion;
-    if (!is_near_footprint(*motion.start, point) && !is_near_footprint(*motion.end, point))
-      continue;
-    float penalty_db = 0;
-    if (network.gso_avoidance_deg > 0 &&
-        is_near_arc(*motion.start, *motion.end, point, network.gso_avoidance_deg)) {
-      penalty_db = avoidance_penalty_db;
-    } else if (network.has_interference()) {
-      penalty_db = compute_penalty_db(track, tracks, max_chord, point);
-    }
+    if (!may_cover_point(motion, point)) continue;
+    const float penalty_db = compute_track_penalty_db(network, track, tracks, max_chord, point);
     if (penalty_db > 0) penalties.entries.push_back({motion.satellite, penalty_db});
   }
   std::ranges::sort(penalties.entries, {}, &Penalties::Entry::satellite);
   return penalties;
+}
+
+double get_max_direction_change(std::span<const SatelliteMotion> motions) {
+  double max_change = 0;
+  for (const auto& [satellite, start, end] : motions) {
+    const double min_range_km = std::min(start->radius_km, end->radius_km) - earth_radius_km;
+    max_change = std::max(max_change, get_length(end->position - start->position) / min_range_km);
+  }
+  return max_change;
+}
+
+float compute_satellite_penalty_db(const Network& network, std::span<const SatelliteMotion> motions,
+                                   double max_direction_change, const Vec3& point,
+                                   AccessNodeId satellite) {
+  if (!network.has_interference() && network.gso_avoidance_deg == 0) return 0;
+  const auto victim = std::ranges::lower_bound(motions, satellite, {}, &SatelliteMotion::satellite);
+  if (victim == motions.end() || victim->satellite != satellite || !may_cover_point(*victim, point))
+    return 0;
+  const double max_chord = get_max_neighbour_chord(max_direction_change);
+  const double min_cosine = 1 - max_chord * max_chord / 2;
+  const Vec3 direction = normalize(victim->start->position - point);
+  boost::container::small_vector<SatelliteMotion, 256> nearby_motions;
+  for (const SatelliteMotion& motion : motions) {
+    const Vec3 path = motion.start->position - point;
+    const double along_km = dot(path, direction);
+    if (along_km * std::abs(along_km) >= min_cosine * std::abs(min_cosine) * dot(path, path))
+      nearby_motions.push_back(motion);
+  }
+  const SkyTracks tracks =
+      find_tracks(network, {nearby_motions.data(), nearby_motions.size()}, point);
+  const auto track = std::ranges::find(
+      tracks, satellite, [](const SkyTrack& other) { return other.motion->satellite; });
+  return track == tracks.end()
+             ? 0
+             : compute_track_penalty_db(network, *track, tracks, max_chord, point);
 }
 
 IntervalFrames::IntervalFrames(const Network& network, Epoch epoch,

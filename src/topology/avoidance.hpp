@@ -59,6 +59,16 @@ struct Penalties {
 Penalties compute_penalties(const Network& network, std::span<const SatelliteMotion> motions,
                             const Vec3& point);
 
+/// Returns an upper bound of the chord by which the direction to a satellite of `motions` changes
+/// during the interval, from any point of the Earth's surface.
+double get_max_direction_change(std::span<const SatelliteMotion> motions);
+
+/// Equals `compute_penalties(network, motions, point).get_penalty_db(satellite)`, in time linear in
+/// `motions`. They are ascending, and have `max_direction_change`.
+float compute_satellite_penalty_db(const Network& network, std::span<const SatelliteMotion> motions,
+                                   double max_direction_change, const Vec3& point,
+                                   AccessNodeId satellite);
+
 /// Returns true if a satellite, seen from `point`, comes within `avoidance_deg` of the
 /// geostationary arc between two frames that are at most one interval apart.
 bool is_near_arc(const SatelliteFrame& start, const SatelliteFrame& end, const Vec3& point,

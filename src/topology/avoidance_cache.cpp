@@ -10,6 +10,8 @@ constexpr Epoch retained_epochs = 6 * avoidance_interval_epochs;
 /// A degree of elevation is less than a degree at the Earth's centre.
 constexpr double candidate_margin_km =
     max_tile_group_radius_km + earth_radius_km * to_radians(neighbour_angle_deg);
+/// All penalties of a tile cost as much as one single penalty per this many nearby satellites.
+constexpr std::size_t satellites_per_single_penalty = 16;
 
 }  // namespace
 
@@ -17,7 +19,7 @@ AvoidanceCache::Interval::Interval(const Network& network, SatelliteIndex& index
     : start(network, index, start_epoch, candidate_margin_km),
       end(network, get_epoch_start(start_epoch + avoidance_interval_epochs)) {}
 
-const Penalties& AvoidanceCache::get_penalties(TileId tile, Epoch epoch) {
+AvoidanceCache::Interval& AvoidanceCache::get_interval(Epoch epoch) {
   if (std::exchange(revision_, network_.revision) != network_.revision) intervals_.clear();
   const Epoch start_epoch = get_interval_start(epoch);
   const auto [entry, is_new] = intervals_.try_emplace(start_epoch, network_, index_, start_epoch);
@@ -26,21 +28,47 @@ const Penalties& AvoidanceCache::get_penalties(TileId tile, Epoch epoch) {
       return std::abs(other.first - start_epoch) > retained_epochs;
     });
   }
-  Interval& interval = entry->second;
-  const auto [penalties, is_new_tile] = interval.penalties_by_tile.try_emplace(tile);
-  if (!is_new_tile) return penalties->second;
+  return entry->second;
+}
 
-  const auto [motions, is_new_group] = interval.motions_by_group.try_emplace(get_tile_group(tile));
-  if (is_new_group) {
-    for (const AccessNodeId satellite : interval.start.find_candidates(tile)) {
-      const SatelliteFrame* start = interval.start.find_frame(satellite);
-      const std::optional<SatelliteFrame>& end = interval.end.get_entry(satellite).frame;
-      if (start != nullptr && end && is_in_service(network_, satellite, epoch))
-        motions->second.push_back({satellite, start, &*end});
-    }
+const AvoidanceCache::Group& AvoidanceCache::get_group(Interval& interval, TileId tile,
+                                                       Epoch epoch) {
+  const auto [entry, is_new] = interval.groups.try_emplace(get_tile_group(tile));
+  Group& group = entry->second;
+  if (!is_new) return group;
+  for (const AccessNodeId satellite : interval.start.find_candidates(tile)) {
+    const SatelliteFrame* start = interval.start.find_frame(satellite);
+    const std::optional<SatelliteFrame>& end = interval.end.get_entry(satellite).frame;
+    if (start != nullptr && end && is_in_service(network_, satellite, epoch))
+      group.motions.push_back({satellite, start, &*end});
   }
-  penalties->second = compute_penalties(network_, motions->second, get_tile_centre(tile));
-  return penalties->second;
+  group.max_direction_change = get_max_direction_change(group.motions);
+  return group;
+}
+
+const Penalties& AvoidanceCache::get_penalties(TileId tile, Epoch epoch) {
+  Interval& interval = get_interval(epoch);
+  auto& [penalties, is_complete] = interval.penalties_by_tile[tile];
+  if (!std::exchange(is_complete, true)) {
+    penalties = compute_penalties(network_, get_group(interval, tile, epoch).motions,
+                                  get_tile_centre(tile));
+  }
+  return penalties;
+}
+
+float AvoidanceCache::get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch) {
+  Interval& interval = get_interval(epoch);
+  auto& [penalties, is_complete] = interval.penalties_by_tile[tile];
+  std::vector<Penalties::Entry>& entries = penalties.entries;
+  const auto entry = std::ranges::lower_bound(entries, satellite, {}, &Penalties::Entry::satellite);
+  if (entry != entries.end() && entry->satellite == satellite) return entry->penalty_db;
+  if (is_complete) return 0;
+  const Group& group = get_group(interval, tile, epoch);
+  if (entries.size() >= group.motions.size() / satellites_per_single_penalty)
+    return get_penalties(tile, epoch).get_penalty_db(satellite);
+  const float penalty_db = compute_satellite_penalty_db(
+      network_, group.motions, group.max_direction_change, get_tile_centre(tile), satellite);
+  return entries.insert(entry, {satellite, penalty_db})->penalty_db;
 }
 
 }  // namespace skylease::topology

@@ -17,16 +17,33 @@ class AvoidanceCache {
   /// For the interval that contains `epoch`. The result is valid until the next call that is not
   /// for an adjacent interval.
   const Penalties& get_penalties(TileId tile, Epoch epoch);
+  /// Computes only the entry of `satellite`, until the tile has been asked for so many that
+  /// computing all is cheaper.
+  float get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch);
 
  private:
+  struct Group {
+    std::vector<SatelliteMotion> motions;
+    double max_direction_change = 0;
+  };
+
+  struct TilePenalties {
+    /// Unless `is_complete`, it has exactly the requested satellites, also those without a penalty.
+    Penalties penalties;
+    bool is_complete = false;
+  };
+
   struct Interval {
     Interval(const Network& network, SatelliteIndex& index, Epoch start_epoch);
 
     Keyframe start;
     FrameCache end;
-    boost::unordered_flat_map<std::uint32_t, std::vector<SatelliteMotion>> motions_by_group;
-    boost::unordered_flat_map<TileId, Penalties> penalties_by_tile;
+    boost::unordered_flat_map<std::uint32_t, Group> groups;
+    boost::unordered_flat_map<TileId, TilePenalties> penalties_by_tile;
   };
+
+  Interval& get_interval(Epoch epoch);
+  const Group& get_group(Interval& interval, TileId tile, Epoch epoch);
 
   const Network& network_;
   SatelliteIndex& index_;

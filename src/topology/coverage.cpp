@@ -5,6 +5,7 @@
 
 #include "core/random.hpp"
 #include "topology/avoidance_cache.hpp"
+#include "topology/beam_grid.hpp"
 #include "topology/cell_index.hpp"
 #include "topology/keyframe.hpp"
 #include "topology/pass_finder.hpp"
@@ -17,9 +18,8 @@ namespace {
 using topology::Keyframe;
 using topology::keyframe_interval_epochs;
 
-constexpr Epoch refresh_interval_epochs = 30;
-constexpr Epoch view_length_epochs = refresh_interval_epochs - 1 + min_view_lookahead_epochs;
-static_assert(view_length_epochs <= keyframe_interval_epochs, "three keyframes span a view");
+constexpr Epoch view_length_epochs = view_interval_epochs - 1 + min_view_lookahead_epochs;
+static_assert(view_length_epochs == keyframe_interval_epochs, "three keyframes span a view");
 static_assert(keyframe_interval_epochs == avoidance_interval_epochs);
 constexpr Epoch eviction_age_epochs = 300;
 constexpr double candidate_margin_km =
@@ -52,6 +52,11 @@ void apply_penalties(const Penalties& before, const Penalties& after, Epoch midd
 
 }  // namespace
 
+Epoch get_view_start(TileId tile, Epoch epoch) {
+  const auto phase = static_cast<Epoch>(mix_bits(to_index(tile)) % view_interval_epochs);
+  return round_down(epoch - phase, view_interval_epochs) + phase;
+}
+
 class CoverageCache::Implementation {
  public:
   explicit Implementation(const Network& network) : network_(network) {}
@@ -59,51 +64,79 @@ class CoverageCache::Implementation {
   const TileView& get_view(TileId tile, Epoch epoch) {
     if (const auto entry = views_.find(tile); entry != views_.end()) {
       const TileView& view = *entry->second;
-      if (epoch >= view.first_epoch && epoch < view.first_epoch + refresh_interval_epochs) {
+      if (epoch >= view.first_epoch && epoch < view.first_epoch + view_interval_epochs) {
         return view;
       }
     }
-    return refresh_view(tile, epoch);
+    evict_unused_views(epoch);
+    std::unique_ptr<TileView>& view = views_[tile];
+    if (!view) view = std::make_unique<TileView>();
+    return *view = compute_view(tile, epoch);
+  }
+
+  TileView compute_view(TileId tile, Epoch epoch) {
+    const Epoch first_epoch = get_view_start(tile, epoch);
+    TileView view{.first_epoch = first_epoch,
+                  .horizon_epoch = first_epoch + view_length_epochs,
+                  .cells = find_cells(tile, first_epoch)};
+    compute_passes(tile, get_tile_centre(tile), view);
+    return view;
+  }
+
+  std::vector<AccessNodeId> find_nearby_nodes(TileId tile, Epoch epoch) {
+    std::vector<AccessNodeId> nodes = find_cells(tile, get_interval_start(epoch));
+    const Epoch end_epoch = get_interval_start(epoch) + keyframe_interval_epochs;
+    evict_distant_keyframes(end_epoch);
+    Keyframe& start = get_keyframe(end_epoch - keyframe_interval_epochs);
+    Keyframe& end = get_keyframe(end_epoch);
+    const Vec3 centre = get_tile_centre(tile);
+    const auto is_near = [&](const SatelliteFrame* frame) {
+      return frame != nullptr && topology::is_near_footprint(*frame, centre);
+    };
+    for (const AccessNodeId satellite : end.find_candidates(tile)) {
+      if ((is_near(end.find_frame(satellite)) || is_near(start.find_frame(satellite))) &&
+          is_in_service(network_, satellite, epoch)) {
+        nodes.push_back(satellite);
+      }
+    }
+    return nodes;
   }
 
   std::size_t get_cached_tile_count() const { return views_.size(); }
   topology::AvoidanceCache& get_avoidance() { return avoidance_; }
 
  private:
-  const TileView& refresh_view(TileId tile, Epoch epoch) {
-    evict_unused_views(epoch);
-    const Vec3 centre = get_tile_centre(tile);
-    std::unique_ptr<TileView>& view = views_[tile];
-    if (!view) view = std::make_unique<TileView>();
-    const auto phase = static_cast<Epoch>(mix_bits(to_index(tile)) % refresh_interval_epochs);
-    view->first_epoch = round_down(epoch - phase, refresh_interval_epochs) + phase;
-    view->horizon_epoch = view->first_epoch + view_length_epochs;
-    compute_passes(tile, centre, *view);
-    view->cells = cells_.find_cells(tile);
-    std::erase_if(view->cells, [&](AccessNodeId cell) {
-      return !network_.get_cell(cell).lifetime.overlaps_range(view->first_epoch,
-                                                              view->horizon_epoch);
+  std::vector<AccessNodeId> find_cells(TileId tile, Epoch first_epoch) {
+    std::vector<AccessNodeId> cells = cells_.find_cells(tile);
+    std::erase_if(cells, [&](AccessNodeId cell) {
+      return !network_.get_cell(cell).lifetime.overlaps_range(first_epoch,
+                                                              first_epoch + view_length_epochs);
     });
-    return *view;
+    return cells;
   }
 
   void compute_passes(TileId tile, const Vec3& centre, TileView& view) {
     const Epoch middle_epoch =
         round_down(view.first_epoch, keyframe_interval_epochs) + keyframe_interval_epochs;
-    std::erase_if(keyframes_, [&](const auto& entry) {
-      return std::abs(entry.first - middle_epoch) > 2 * keyframe_interval_epochs;
-    });
+    evict_distant_keyframes(middle_epoch);
     Keyframe& first = get_keyframe(middle_epoch - keyframe_interval_epochs);
     Keyframe& middle = get_keyframe(middle_epoch);
     Keyframe& last = get_keyframe(middle_epoch + keyframe_interval_epochs);
-    view.passes.clear();
+    view.passes.reserve(last_pass_count_ * 9 / 8);
     for (const AccessNodeId satellite : middle.find_candidates(tile)) {
       const std::array frames = {first.find_frame(satellite), middle.find_frame(satellite),
                                  last.find_frame(satellite)};
       topology::append_passes(network_, {satellite, middle_epoch, frames}, centre, view);
     }
+    last_pass_count_ = view.passes.size();
     const Penalties& before = avoidance_.get_penalties(tile, middle_epoch - 1);
     apply_penalties(before, avoidance_.get_penalties(tile, middle_epoch), middle_epoch, view);
+  }
+
+  void evict_distant_keyframes(Epoch middle_epoch) {
+    std::erase_if(keyframes_, [&](const auto& entry) {
+      return std::abs(entry.first - middle_epoch) > 2 * keyframe_interval_epochs;
+    });
   }
 
   Keyframe& get_keyframe(Epoch epoch) {
@@ -128,6 +161,7 @@ class CoverageCache::Implementation {
   topology::AvoidanceCache avoidance_{network_, satellites_};
   std::map<Epoch, Keyframe> keyframes_;
   Epoch next_eviction_epoch_ = 0;
+  std::size_t last_pass_count_ = 0;
 };
 
 CoverageCache::CoverageCache(const Network& network)
@@ -139,8 +173,16 @@ const TileView& CoverageCache::get_view(TileId tile, Epoch epoch) {
   return implementation_->get_view(tile, epoch);
 }
 
-const Penalties& CoverageCache::get_penalties(TileId tile, Epoch epoch) {
-  return implementation_->get_avoidance().get_penalties(tile, epoch);
+TileView CoverageCache::compute_view(TileId tile, Epoch epoch) {
+  return implementation_->compute_view(tile, epoch);
+}
+
+std::vector<AccessNodeId> CoverageCache::find_nearby_nodes(TileId tile, Epoch epoch) {
+  return implementation_->find_nearby_nodes(tile, epoch);
+}
+
+float CoverageCache::get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch) {
+  return implementation_->get_avoidance().get_penalty_db(tile, satellite, epoch);
 }
 
 std::size_t CoverageCache::get_cached_tile_count() const {

@@ -14,6 +14,12 @@ namespace skylease {
 /// A view reaches at least this far beyond the epoch that it was requested for.
 inline constexpr Epoch min_view_lookahead_epochs = 35;
 
+/// A tile's view changes after this many epochs, at a phase that depends on the tile.
+inline constexpr Epoch view_interval_epochs = 30;
+
+/// Returns the `first_epoch` of the view of `tile` for `epoch`.
+Epoch get_view_start(TileId tile, Epoch epoch);
+
 struct BeamPass {
   /// The beam covers the tile in [start_epoch, end_epoch), clipped to the view's range.
   Epoch start_epoch = 0;
@@ -50,14 +56,19 @@ class CoverageCache {
   ~CoverageCache();
 
   /// Returns a view with `first_epoch <= epoch` and `horizon_epoch >= epoch + 35`, as a pure
-  /// function of the arguments. A tile's view changes every 30 epochs, at a phase that depends on
-  /// the tile. The contents are stable until a call for the same tile needs another view; the
-  /// reference is valid until the tile has not been requested for 300 epochs.
+  /// function of the arguments. Its cost grows with the square of the satellites in view.
+  TileView compute_view(TileId tile, Epoch epoch);
+  /// Memoizes `compute_view`. The contents are stable until a call for the same tile needs another
+  /// view; the reference is valid until the tile has not been requested for 300 epochs.
   const TileView& get_view(TileId tile, Epoch epoch);
 
-  /// Unlike a view, this can be asked for up to 256 epochs ahead without evicting the present.
-  /// The result is valid until the next call.
-  const Penalties& get_penalties(TileId tile, Epoch epoch);
+  /// Returns a superset of the access nodes that cover the tile in the avoidance interval of
+  /// `epoch`: cells, then satellites, each ascending. Its cost is linear in the satellites in view.
+  std::vector<AccessNodeId> find_nearby_nodes(TileId tile, Epoch epoch);
+
+  /// Returns the entry of `compute_penalties` for one satellite, or 0. Unlike a view, this can be
+  /// asked for up to 256 epochs ahead without evicting the present.
+  float get_penalty_db(TileId tile, AccessNodeId satellite, Epoch epoch);
 
   std::size_t get_cached_tile_count() const;
 

@@ -41,11 +41,11 @@ class ModelledContext final : public NodeContext {
     }
     return base_.get_time();
   }
-  TaskId start_task(const std::function<void()>& task) override {
+  TaskId start_task(TaskLane lane, const std::function<void()>& task) override {
     tasks_.emplace_back(base_.get_time() + task_duration_, task);
-    return completed_count_ + tasks_.size();
+    return {lane, completed_count_ + tasks_.size()};
   }
-  bool is_task_complete(TaskId task) override { return task <= completed_count_; }
+  bool is_task_complete(TaskId task) override { return task.sequence <= completed_count_; }
   std::optional<MachineLoad> measure_machine_load() override { return load_; }
 
   Time get_record_time() override { return base_.get_record_time(); }
@@ -61,7 +61,7 @@ class ModelledContext final : public NodeContext {
   Duration task_duration_;
   MachineLoad load_;
   std::deque<std::pair<Time, std::function<void()>>> tasks_;
-  TaskId completed_count_ = 0;
+  std::uint64_t completed_count_ = 0;
 };
 
 class SlowMachineTest : public testing::Test {

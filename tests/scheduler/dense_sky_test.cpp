@@ -12,6 +12,7 @@ namespace {
 class DenseSkyTest : public testing::Test {
  protected:
   DenseSkyTest() {
+    planner.start_at(0);
     planner.begin_epoch(1);
     connect_needed_nodes(planner, network, [](AccessNodeId) { return std::vector<UserLease>(); });
   }
@@ -55,7 +56,8 @@ class DenseSkyTest : public testing::Test {
   const Network network = make_test_network(
       {.shell = {.satellite_count = 12'000, .plane_count = 120, .phasing = 1}, .cell_count = 0});
   Tunables tunables;
-  Planner planner{network, tunables, get_policy("price"), RegionId{}, 0};
+  ViewCache views{network};
+  Planner planner{network, tunables, get_policy("price"), RegionId{}, views, 0};
 };
 
 TEST_F(DenseSkyTest, LightLoadStaysOnOneSample) {

@@ -33,7 +33,9 @@ class PlannerTest : public testing::TestWithParam<std::string> {
   }
 
   void restart_planner() {
-    planner.emplace(network, tunables, get_policy(GetParam()), RegionId{}, epoch);
+    planner.emplace(network, tunables, get_policy(GetParam()), RegionId{}, views.emplace(network),
+                    epoch);
+    planner->start_at(epoch);
   }
   void SetUp() override { restart_planner(); }
 
@@ -110,6 +112,7 @@ class PlannerTest : public testing::TestWithParam<std::string> {
   Tunables tunables;
   CoverageCache coverage{network};
   Epoch epoch = 0;
+  std::optional<ViewCache> views;
   std::optional<Planner> planner;
   std::map<AccessNodeId, std::map<UserId, Lease>> leases;
 };

@@ -53,10 +53,41 @@ TEST(Avoidance, CachedPredictionFollowsAnOrbitUpdate) {
   Network network = make_pair_network(5);
   CoverageCache cache(network);
   const TileId tile = get_tile(to_position(town));
-  EXPECT_FALSE(cache.get_penalties(tile, 256).is_avoided(first_satellite));
+  EXPECT_NE(cache.get_penalty_db(tile, first_satellite, 256), avoidance_penalty_db);
   network.satellites[1].updates.push_back({180, make_orbit(0.1)});
   ++network.revision;
-  EXPECT_TRUE(cache.get_penalties(tile, 256).is_avoided(first_satellite));
+  EXPECT_EQ(cache.get_penalty_db(tile, first_satellite, 256), avoidance_penalty_db);
+}
+
+TEST(Avoidance, SinglePenaltiesAndNearbyNodesAgreeWithWholeViewsInADenseSky) {
+  Network network = make_test_network(
+      {.shell = {.satellite_count = 12'000, .plane_count = 120, .phasing = 1}, .cell_count = 0});
+  network.gso_avoidance_deg = 5;
+  constexpr Epoch epoch = 100;
+  const IntervalFrames frames(network, epoch);
+  const double max_change = get_max_direction_change(frames.get_motions());
+  CoverageCache cache(network);
+  Random random(1);
+  int penalty_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    const TileId tile = get_tile(to_position(draw_lat_lon(random)));
+    const Vec3 centre = get_tile_centre(tile);
+    const Penalties penalties = frames.compute_penalties(centre);
+    const std::vector<AccessNodeId> nodes = cache.find_nearby_nodes(tile, epoch);
+    for (const AccessNodeId node : nodes) {
+      const float expected_db = penalties.get_penalty_db(node);
+      ASSERT_EQ(
+          compute_satellite_penalty_db(network, frames.get_motions(), max_change, centre, node),
+          expected_db);
+      ASSERT_EQ(cache.get_penalty_db(tile, node, epoch), expected_db);
+      penalty_count += expected_db > 0;
+    }
+    for (const BeamPass& pass : cache.compute_view(tile, epoch).passes) {
+      if (pass.start_epoch >= get_interval_start(epoch) + avoidance_interval_epochs) continue;
+      ASSERT_TRUE(std::ranges::binary_search(nodes, pass.access_node));
+    }
+  }
+  EXPECT_GT(penalty_count, 100);
 }
 
 double search_arc_angle_deg(const Vec3& satellite, const Vec3& point) {
