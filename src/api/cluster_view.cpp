@@ -37,18 +37,10 @@ ClusterView::ClusterView(std::shared_ptr<runtime::ClusterControl> control,
       loads_(max_access_node_sample_age,
              [this] { return sample_nodes(get_nodes(Role::access_node), make_load_query()); }),
       timeline_(max_sample_age, [this] { return read_timeline(); }) {
-  for (const Role role :
-       {Role::controller, Role::access_node, Role::gateway, Role::terminal_host}) {
+  for (const Role role : all_roles) {
     std::ranges::copy_if(snapshot_->local_nodes, std::back_inserter(nodes_[role]),
                          [&](NodeAddress node) { return node.role == role; });
   }
-}
-
-std::vector<NodeAddress> ClusterView::list_local_hosts(std::size_t population_index) const {
-  std::vector<NodeAddress> hosts;
-  std::ranges::set_intersection(get_deployment().list_terminal_hosts(population_index),
-                                get_nodes(Role::terminal_host), std::back_inserter(hosts));
-  return hosts;
 }
 
 std::set<std::uint32_t> ClusterView::list_external_host_users() const {
@@ -56,7 +48,7 @@ std::set<std::uint32_t> ClusterView::list_external_host_users() const {
   const std::vector<PopulationSpec>& populations = get_deployment().scenario.populations;
   for (std::size_t index = 0; index < populations.size(); ++index) {
     if (!populations[index].external) continue;
-    for (const NodeAddress host : list_local_hosts(index))
+    for (const NodeAddress host : get_deployment().list_terminal_hosts(index))
       first_users.insert(get_network().get_first_user(host.index));
   }
   return first_users;
@@ -112,33 +104,35 @@ wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   wire::NodeQuery node_query;
   *node_query.mutable_host() = query;
   const TerminalHostId host = get_network().get_terminal_host(to_id<UserId>(query.user()));
-  // The wait for copies follows a change, which was paced.
-  const Duration interval = query.has_wait_for_copies() ? Duration::zero() : host_query_interval;
-  wire::HostAnswer answer = query_node(to_address(host), node_query, interval).host();
-  if (!answer.storage_error().empty()) {
-    throw runtime::UnavailableError(get_node_name(get_network(), to_address(host)) + " " +
-                                    answer.storage_error());
-  }
+  const bool needs_agent = query.has_list_terminals() || query.has_find_name() ||
+                           get_deployment().world.is_external(to_id<UserId>(query.user()));
+  pace_query(to_address(host), host_query_interval);
+  wire::HostAnswer answer = needs_agent ? query_node(get_agent(), node_query, agent_query_timeout).host()
+                                        : query_node(to_address(host), node_query, query_timeout).host();
+  if (answer.error() != wire::HostAnswer::NONE) throw runtime::UnavailableError(answer.error_message());
   return answer;
 }
 
 wire::NodeAnswer ClusterView::query_beam(AccessNodeId node, BeamIndex beam) {
   wire::NodeQuery query;
   query.set_beam(beam);
-  return query_node(to_address(node), query, beam_query_interval);
+  pace_query(to_address(node), beam_query_interval);
+  return query_node(to_address(node), query, query_timeout);
 }
 
-wire::NodeAnswer ClusterView::query_node(NodeAddress node, const wire::NodeQuery& query,
-                                         Duration interval) {
+void ClusterView::pace_query(NodeAddress node, Duration interval) {
   const Time now = control_->get_time();
   std::unique_lock lock(pacing_mutex_);
   const Time start = std::max(now, next_query_times_[node]);
   next_query_times_[node] = start + interval;
   lock.unlock();
-  if (interval > Duration::zero()) std::this_thread::sleep_for(start - now);
+  std::this_thread::sleep_for(start - now);
+}
 
+wire::NodeAnswer ClusterView::query_node(NodeAddress node, const wire::NodeQuery& query,
+                                         Duration timeout) {
   wire::NodeAnswer answer =
-      std::move(control_->query_nodes({&node, 1}, query, query_timeout).front());
+      std::move(control_->query_nodes({&node, 1}, query, timeout).front());
   if (answer.ByteSizeLong() == 0) {
     throw runtime::UnavailableError(get_node_name(get_network(), node) +
                                     " does not run on this machine or did not answer");

@@ -5,6 +5,7 @@
 #include "api/access_node_aggregator.hpp"
 #include "api/cached_value.hpp"
 #include "api/service_accumulator.hpp"
+#include "api_agent/api_agent.hpp"
 #include "deployment/deployment.hpp"
 #include "runtime/launcher/cluster_control.hpp"
 
@@ -12,6 +13,7 @@ namespace skylease::api {
 
 /// Keeps a query and its answer within one message of the control channel.
 inline constexpr int max_terminals_per_query = 250;
+inline constexpr Duration agent_query_timeout = max_agent_answer_delay + 1s;
 
 /// What outlives each version of the deployment, so that no counter decreases at a change.
 struct LauncherStatistics {
@@ -45,9 +47,9 @@ class ClusterView {
 
   /// Returns this machine's nodes with `role`, in ascending order.
   const std::vector<NodeAddress>& get_nodes(Role role) const { return nodes_.at(role); }
-  /// Returns those of this machine's terminal hosts that have identifiers of the population.
-  std::vector<NodeAddress> list_local_hosts(std::size_t population_index) const;
-  /// Returns the first user of each of this machine's hosts that can have external terminals.
+  /// Returns this machine's API agent. Requires an external population.
+  NodeAddress get_agent() const { return get_nodes(Role::api_agent).at(0); }
+  /// Returns the first user of each of the cluster's hosts that can have external terminals.
   std::set<std::uint32_t> list_external_host_users() const;
 
   std::shared_ptr<const StatusSamples> get_status_samples() { return status_samples_.get_value(); }
@@ -58,7 +60,7 @@ class ClusterView {
   std::shared_ptr<const std::vector<NodeSample>> get_loads() { return loads_.get_value(); }
   std::shared_ptr<const ServiceTimeline> get_timeline() { return timeline_.get_value(); }
 
-  // These throw runtime::UnavailableError if the node does not answer, or cannot save its state.
+  // These throw runtime::UnavailableError if the node does not answer.
   wire::HostAnswer query_host(const wire::HostQuery& query);
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 
@@ -69,7 +71,8 @@ class ClusterView {
   AccessNodeMetrics read_access_node_metrics();
   ServiceTimeline read_timeline();
   /// Waits until the `interval`s of the earlier queries of `node` have passed.
-  wire::NodeAnswer query_node(NodeAddress node, const wire::NodeQuery& query, Duration interval);
+  void pace_query(NodeAddress node, Duration interval);
+  wire::NodeAnswer query_node(NodeAddress node, const wire::NodeQuery& query, Duration timeout);
 
   std::shared_ptr<const runtime::DeploymentSnapshot> snapshot_;
   std::shared_ptr<runtime::ClusterControl> control_;

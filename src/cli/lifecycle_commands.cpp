@@ -7,6 +7,7 @@
 #include "cli/launch_options.hpp"
 #include "cli/operator_options.hpp"
 #include "history/segments.hpp"
+#include "operations/backup.hpp"
 #include "operations/layout.hpp"
 #include "operations/status.hpp"
 #include "runtime/directories/state_directory.hpp"
@@ -114,6 +115,10 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
 void open_and_launch(const UpArguments& arguments, const std::function<void()>& start_handler) {
   runtime::StateDirectory state(arguments.state_directory, arguments.scenario_path,
                                 arguments.launch.options.host);
+  if (state.needs_upgrade()) {
+    fmt::print(stderr, "upgrading the state directory; its earlier state is in the backup {}\n",
+               operations::create_upgrade_backup(arguments.state_directory).string());
+  }
   std::optional<Scenario> previous;
   if (arguments.launch.customer_host_count) previous = state.read_scenario();
   bool has_started = false;

@@ -18,6 +18,7 @@ struct Arguments : OperatorOptions {
   bool undoes_drain = false;
   std::size_t max_busy_count = 64;
   std::uint16_t region = 0;
+  bool recovers_registry = false;
   bool accepts_data_loss = false;
 };
 
@@ -76,9 +77,9 @@ void run_restart(const Arguments& arguments, ClusterClient& client) {
 void run_replace(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
   const Nodes nodes = select_local_nodes(client, arguments.selectors);
-  if (!nodes.empty() && nodes.back().get_address().role != Role::controller) {
-    throw InputError(fmt::format("{} is not a controller and has no disk; use `skylease restart`",
-                                 nodes.back().name));
+  for (const NodeState& node : nodes) {
+    if (is_replica(node.get_address().role)) continue;
+    throw InputError(fmt::format("{} is not a controller or registry replica, and has no disk; use `skylease restart`", node.name));
   }
   restart_replicas(client, nodes, RestartDisk::empty);
   print_nodes(arguments, "replaced", nodes);
@@ -86,14 +87,15 @@ void run_replace(const Arguments& arguments, ClusterClient& client) {
 
 void run_recover(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
+  const GroupId group = arguments.recovers_registry ? registry_group : to_id<RegionId>(arguments.region);
   const auto [leader, term, absent_replicas] =
-      recover_group(client, to_id<RegionId>(arguments.region), arguments.accepts_data_loss);
+      recover_group(client, group, arguments.accepts_data_loss);
   arguments.print_result(
-      {{"region", arguments.region},
+      {{"region", group ? nlohmann::ordered_json(*group) : nlohmann::ordered_json()},
        {"leader", leader},
        {"term", term},
        {"absent_replicas", absent_replicas}},
-      fmt::format("{} leads region {} in term {}\n", leader, arguments.region, term));
+      fmt::format("{} leads {} in term {}\n", leader, get_group_name(group), term));
 }
 
 void add_selectors(CLI::App& command, Arguments& arguments, const char* description) {
@@ -130,7 +132,7 @@ void add_maintenance_commands(CLI::App& app) {
   CLI::App& drain = add_command("drain", run_drain,
                                 "Move all links, paths or leadership off nodes, without a gap",
                                 "Example:\n  skylease drain --state state satellite:main.3.7");
-  add_selectors(drain, *arguments, "Satellites, cells, gateways or controllers");
+  add_selectors(drain, *arguments, "Satellites, cells, gateways, controllers or registry replicas");
   drain.add_flag("--undo", arguments->undoes_drain, "Return the nodes to service");
 
   CLI::App& restart =
@@ -146,17 +148,19 @@ void add_maintenance_commands(CLI::App& app) {
 
   CLI::App& replace =
       add_command("replace", run_replace,
-                  "Restart controllers in turn with an empty disk, and wait for catch-up",
+                  "Restart replicas in turn with an empty disk, and wait for catch-up",
                   "Example:\n  skylease replace --state state controller:0.2");
-  add_selectors(replace, *arguments, "The controllers");
+  add_selectors(replace, *arguments, "The controllers or registry replicas");
 
   CLI::App& recover = add_command(
-      "recover", run_recover, "Force a region without a quorum to continue; can lose admissions",
+      "recover", run_recover, "Force a region or the registry to continue without a quorum; can lose data",
       "Without --accept-data-loss it only states the risk.\n\n"
       "Example:\n  skylease recover --state state --region 0 --accept-data-loss");
-  recover.add_option("--region", arguments->region, "The region's number in `status`")->required();
+  CLI::App& group = *recover.add_option_group("group", "The Raft group")->require_option(1);
+  group.add_option("--region", arguments->region, "The region's number in `status`");
+  group.add_flag("--registry", arguments->recovers_registry, "The customer registry");
   recover.add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                   "Confirm that acknowledged admissions may be lost");
+                   "Confirm that acknowledged admissions or changes may be lost");
   add_timeout_option(recover, *arguments);
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/errors.hpp"
+#include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
 #include "history/segments.hpp"
 #include "operations/unreadable_replicas.hpp"
@@ -33,14 +34,14 @@ std::set<fs::path> list_removed_directories(const ClusterDirectory& state) {
   if (scenario.changes.empty()) return {};
   const Network network = Deployment(scenario).network;
   std::set<fs::path> paths;
-  for (NodeAddress node{Role::controller, 0}; node.index < network.controllers.size();
-       ++node.index) {
-    if (network.controllers[node.index].is_removed) paths.insert(state.get_data_path(node));
+  for (const NodeAddress node : list_all_nodes(network)) {
+    if (is_replica(node.role) && get_end_epoch(network, node) != Lifetime::unbounded)
+      paths.insert(state.get_data_path(node));
   }
   return paths;
 }
 
-/// Access nodes and gateways store nothing, and a name with a dot is a disk that was set aside.
+/// Access nodes, gateways and API agents store nothing, and a name with a dot is a disk that was set aside.
 std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
                                               const std::set<fs::path>& omitted_paths) {
   std::vector directories{state.get_root(), state.get_cluster_path()};
@@ -49,7 +50,7 @@ std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
       const std::string name = entry.path().filename();
       if (!omitted_paths.contains(entry) && entry.is_directory() &&
           !state.is_derived_entry(entry) && !entry.path().has_extension() &&
-          !name.starts_with("access-node-") && !name.starts_with("gateway-")) {
+          !name.starts_with("access-node-") && !name.starts_with("gateway-") && !name.starts_with("api-agent-")) {
         directories.push_back(entry);
       }
     }
@@ -116,13 +117,9 @@ void check_host_name(const fs::path& backup_directory, const std::string& host_n
   }
 }
 
-}  // namespace
-
-BackupSummary create_backup(const fs::path& state_directory, const fs::path& backup_directory,
-                            Duration timeout) {
-  if (std::error_code error; !fs::exists(runtime::get_state_path(state_directory), error)) {
-    throw InputError(fmt::format("--state {} holds no cluster", state_directory.string()));
-  }
+/// With `requires_majorities`, throws unless each group can do without its unreadable replicas.
+BackupSummary write_backup(const fs::path& state_directory, const fs::path& backup_directory,
+                           Duration timeout, bool requires_majorities) {
   const ClusterDirectory state(fs::canonical(state_directory));
   create_empty_directory("--output", backup_directory);
   BackupSummary summary{
@@ -143,9 +140,9 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
                                     store_file(backup_directory, name, contents, summary);
                                     manifest.digests[name] = runtime::compute_digest(contents);
                                   });
-  check_omitted_replicas(state, ClusterDirectory(backup_directory), unreadable);
+  if (requires_majorities) check_omitted_replicas(state, ClusterDirectory(backup_directory), unreadable);
   for (const auto& [path, error] : unreadable) {
-    fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its region have its data\n",
+    fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its group have its data\n",
                path.string(), error);
   }
   // An interrupted backup has no manifest.
@@ -154,11 +151,37 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
   return summary;
 }
 
+}  // namespace
+
+BackupSummary create_backup(const fs::path& state_directory, const fs::path& backup_directory,
+                            Duration timeout) {
+  if (std::error_code error; !fs::exists(runtime::get_state_path(state_directory), error)) {
+    throw InputError(fmt::format("--state {} holds no cluster", state_directory.string()));
+  }
+  return write_backup(state_directory, backup_directory, timeout, /*requires_majorities=*/true);
+}
+
+fs::path create_upgrade_backup(const fs::path& state_directory) {
+  constexpr Duration timeout = 60s;
+  const fs::path path = state_directory / "before-upgrade";
+  const fs::path temporary_path = path.string() + ".new";
+  fs::remove_all(temporary_path);
+  write_backup(state_directory, temporary_path, timeout, /*requires_majorities=*/false);
+  // The earlier program can have run again since an interrupted upgrade.
+  fs::remove_all(path);
+  fs::rename(temporary_path, path);
+  runtime::sync_path(state_directory);
+  return path;
+}
+
 BackupSummary restore_backup(const fs::path& backup_directory, const fs::path& state_directory,
                              const std::optional<std::string>& host_name, bool is_new_host) {
   const Manifest manifest = read_verified_manifest(backup_directory);
   const fs::path state_name = runtime::get_state_path("");
   wire::ServiceState state = runtime::read_state(backup_directory / state_name);
+  // A program before version 3 would ignore `is_restored`. A replaced machine gets no upgrade,
+  // because the registry can exist already, and its replicas there have then lost their logs.
+  state.set_version(host_name ? runtime::state_version : std::max(state.version(), 3U));
   state.set_is_restored(!host_name);
   if (host_name) {
     if (state.host_name().empty()) {

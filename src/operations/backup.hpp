@@ -26,4 +26,7 @@ BackupSummary restore_backup(const std::filesystem::path& backup_directory,
                              const std::filesystem::path& state_directory,
                              const std::optional<std::string>& host_name, bool is_new_host);
 
+/// Saves a state directory whose nodes are stopped to a backup inside it, and returns that path.
+std::filesystem::path create_upgrade_backup(const std::filesystem::path& state_directory);
+
 }  // namespace skylease::operations

@@ -43,12 +43,15 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "admitted_users",
                           "clock_synchronized",
                           "clock_unconfirmed",
-                          "data_lost",
+                          "customers",
+"data_lost",
                           "disk_failing",
                           "disk_stalled",
                           "draining",
+"duplicate_names",
                           "gateways_unreachable",
                           "has_leader",
+"importing_hosts",
                           "last_log_index",
                           "last_log_term",
                           "leader",
@@ -60,6 +63,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "served_users",
                           "serving",
                           "term",
+"users_without_row",
                           "voting"};
   return send_operator_request(directory, std::move(selection));
 }
@@ -75,6 +79,14 @@ json end_faults(const std::filesystem::path& directory, std::span<const NodeStat
 
 NodeAddress NodeState::get_address() const { return runtime::parse_node_key(key).value(); }
 
+GroupId NodeState::get_group() const {
+  return get_address().role == Role::registry ? registry_group : region;
+}
+
+std::string get_group_name(GroupId group) {
+  return group ? fmt::format("region {}", to_index(*group)) : "the registry";
+}
+
 double NodeState::get_metric(const std::string& metric_name) const {
   const auto found = metrics.find(metric_name);
   return found == metrics.end() ? 0 : found->second;
@@ -88,6 +100,11 @@ Nodes filter_nodes(Nodes nodes, const std::function<bool(const NodeState&)>& pre
 Nodes filter_nodes(Nodes nodes, Role role) {
   return filter_nodes(std::move(nodes),
                       [&](const NodeState& node) { return node.get_address().role == role; });
+}
+
+Nodes filter_replicas(Nodes nodes) {
+  return filter_nodes(std::move(nodes),
+                      [](const NodeState& node) { return is_replica(node.get_address().role); });
 }
 
 std::vector<std::string> list_names(std::span<const NodeState> nodes) {
@@ -172,13 +189,11 @@ void ClusterClient::delete_replaced_disks(std::span<const NodeState> replicas) c
                         {{"command", "delete_replaced_disks"}, {"keys", list_keys(replicas)}});
 }
 
-void ClusterClient::force_recovery(RegionId region, std::span<const NodeState> replicas,
+void ClusterClient::force_recovery(GroupId group, std::span<const NodeState> replicas,
                                    bool is_voting, const std::vector<std::size_t>& members) const {
-  send_operator_request(directory_, {{"command", "recover"},
-                                     {"keys", list_keys(replicas)},
-                                     {"region", region},
-                                     {"is_voting", is_voting},
-                                     {"members", members}});
+  json request = {{"command", "recover"}, {"keys", list_keys(replicas)}, {"is_voting", is_voting}, {"members", members}};
+  if (group) request["region"] = *group;
+  send_operator_request(directory_, request);
 }
 
 void ClusterClient::retire_replicas(std::span<const NodeState> replicas) const {

@@ -14,6 +14,13 @@
 
 namespace skylease::operations {
 
+/// The Raft group of a region or, without one, that of the registry.
+using GroupId = std::optional<RegionId>;
+inline constexpr GroupId registry_group;
+
+/// Returns `region N` or `the registry`.
+std::string get_group_name(GroupId group);
+
 struct NodeState {
   std::uint32_t key = 0;
   std::string name;
@@ -23,13 +30,15 @@ struct NodeState {
   std::vector<std::string> faults;  ///< The actions in effect, as far as this machine knows.
   Metrics metrics;
   RegionId region{};   ///< Of a controller.
-  std::string status;  ///< Of a controller, like the rest.
+  std::string status;  ///< Of a replica, like the rest.
   std::size_t member_index = 0;
   std::size_t slot = 0;
   bool is_region_active = true;
   bool is_scheduled = false;  ///< The move that makes it a member is not due yet.
 
   NodeAddress get_address() const;
+  /// Requires a replica.
+  GroupId get_group() const;
   /// Returns 0 if the node has not answered.
   double get_metric(const std::string& metric_name) const;
   bool has_flag(const std::string& metric_name) const { return get_metric(metric_name) > 0; }
@@ -58,6 +67,8 @@ struct InjectedFault {
 
 Nodes filter_nodes(Nodes nodes, const std::function<bool(const NodeState&)>& predicate);
 Nodes filter_nodes(Nodes nodes, Role role);
+/// Keeps the controllers and the registry replicas.
+Nodes filter_replicas(Nodes nodes);
 std::vector<std::string> list_names(std::span<const NodeState> nodes);
 /// Returns the first names, and how many follow.
 std::string describe_nodes(std::span<const NodeState> nodes);
@@ -94,8 +105,8 @@ class ClusterClient {
       const std::function<void()>& check_preconditions = [] {}) const;
   /// Deletes the files that a restart with `RestartDisk::empty` has kept.
   void delete_replaced_disks(std::span<const NodeState> replicas) const;
-  /// Once `region` has a leader, the launcher makes all of its terminals request again.
-  void force_recovery(RegionId region, std::span<const NodeState> replicas, bool is_voting,
+  /// Once a region has a leader, the launcher makes all of its terminals request again.
+  void force_recovery(GroupId group, std::span<const NodeState> replicas, bool is_voting,
                       const std::vector<std::size_t>& members) const;
   /// Stops the replicas, and sets their disks aside.
   void retire_replicas(std::span<const NodeState> replicas) const;

@@ -30,9 +30,9 @@ std::optional<std::string> find_gateway_user(const ClusterClient& client, const 
 std::optional<std::string> find_group_dependency(const ClusterClient& client, const Nodes& replicas,
                                                  DrainedVoters drained_voters) {
   if (replicas.empty()) return std::nullopt;
-  const std::map<RegionId, Group> groups = group_by_region(client.select_nodes({"controller:*"}));
+  const std::map<GroupId, Group> groups = query_groups(client, replicas);
   for (const NodeState& replica : replicas) {
-    const NodeState* const leader = groups.at(replica.region).find_leader();
+    const NodeState* const leader = groups.at(replica.get_group()).find_leader();
     if (!leader || leader->key == replica.key) return "no replica leads instead of " + replica.name;
   }
   return find_quorum_risk(client, replicas, RestartDisk::kept, drained_voters);
@@ -50,11 +50,11 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
     }
   }
   if (auto dependency =
-          find_group_dependency(client, filter_nodes(running, Role::controller), drained_voters))
+          find_group_dependency(client, filter_replicas(running), drained_voters))
     return dependency;
   // A replica that is down can return, and is then needed beside a drained one.
   const Nodes stopped =
-      filter_nodes(filter_nodes(current, Role::controller), std::not_fn(&NodeState::is_running));
+      filter_nodes(filter_replicas(current), std::not_fn(&NodeState::is_running));
   if (auto risk = stopped.empty()
                       ? std::nullopt
                       : find_quorum_risk(client, stopped, RestartDisk::kept, drained_voters))
@@ -92,6 +92,19 @@ void restart_batch(const ClusterClient& client, const Nodes& batch, const std::s
   });
 }
 
+/// An agent has nothing to hand over. The API of its machine answers 503 meanwhile.
+void restart_agents(const ClusterClient& client, const Nodes& agents) {
+  if (agents.empty()) return;
+  fmt::print(stderr, "restarting {}\n", describe_nodes(agents));
+  client.restart_nodes(agents, RestartDisk::kept);
+  client.wait_for([&]() -> std::optional<std::string> {
+    for (const NodeState& agent : client.refresh_nodes(agents)) {
+      if (!agent.has_answered) return agent.name + " is starting";
+    }
+    return std::nullopt;
+  });
+}
+
 void drain_and_wait(const ClusterClient& client, const Nodes& nodes, DrainedVoters drained_voters) {
   const Nodes undrained = list_undrained_nodes(nodes);
   client.set_draining(undrained, true);
@@ -122,7 +135,8 @@ void run_while_drained(const ClusterClient& client, const Nodes& nodes,
 
 void run_rolling_restart(const ClusterClient& client, const Nodes& nodes,
                          std::size_t max_busy_count) {
-  restart_replicas(client, filter_nodes(nodes, Role::controller), RestartDisk::kept);
+  restart_replicas(client, filter_replicas(nodes), RestartDisk::kept);
+  restart_agents(client, filter_nodes(nodes, Role::api_agent));
   Nodes gateways = filter_nodes(nodes, Role::gateway);
   std::ranges::stable_sort(gateways, {}, &NodeState::is_running);
   for (const NodeState& gateway : gateways) restart_batch(client, {gateway}, "clock_synchronized");

@@ -14,8 +14,20 @@ namespace {
 /// Longer than an election.
 constexpr Duration leaderless_confirmation_time = 2s;
 
-std::map<RegionId, Group> query_groups(const ClusterClient& client) {
-  return group_by_region(client.select_nodes({"controller:*"}));
+std::map<GroupId, Group> group_replicas(const Nodes& replicas) {
+  std::map<GroupId, Group> groups;
+  for (const NodeState& replica : replicas) groups[replica.get_group()].replicas.push_back(replica);
+  return groups;
+}
+
+Group query_group(const ClusterClient& client, GroupId id) {
+  const std::map<GroupId, Group> groups =
+      group_replicas(client.select_nodes({id ? "controller:*" : "registry:*"}));
+  if (!groups.contains(id)) {
+    throw InputError(fmt::format("--region {}: expected a region from 0 to {}", to_index(id.value()),
+                                 groups.size() - 1));
+  }
+  return groups.at(id);
 }
 
 std::pair<double, double> get_log_position(const NodeState& replica) {
@@ -46,16 +58,15 @@ std::optional<std::string> find_restart_risk(const Group& group, const NodeState
   }
   if ((target.has_answered || has_excluded_voter) && voter_count < group.get_majority_count()) {
     return fmt::format(
-        "region {} would lose its quorum without {}: {} other replicas vote{}, {} are needed",
-        to_index(target.region), target.name, voter_count,
+        "{} would lose its quorum without {}: {} other replicas vote{}, {} are needed",
+        get_group_name(target.get_group()), target.name, voter_count,
         drained_voters == DrainedVoters::excluded ? " and are not drained" : "",
         group.get_majority_count());
   }
   if (disk == RestartDisk::empty && intact_log_count < group.get_majority_count()) {
     return fmt::format(
-        "region {} could lose admissions with the disk of {}: {} other replicas run with their "
-        "log, {} are needed",
-        to_index(target.region), target.name, intact_log_count, group.get_majority_count());
+        "{} could lose {} with the disk of {}: {} other replicas run with their log, {} are needed",
+        get_group_name(target.get_group()), target.get_group() ? "admissions" : "customers", target.name, intact_log_count, group.get_majority_count());
   }
   return std::nullopt;
 }
@@ -77,14 +88,16 @@ void restart_and_catch_up(const ClusterClient& client, const Nodes& replicas, Re
   if (disk == RestartDisk::empty) client.delete_replaced_disks(replicas);
 }
 
-std::string describe_recovery_risk(RegionId region, const Nodes& present, const Nodes& absent) {
+std::string describe_recovery_risk(GroupId id, const Nodes& present, const Nodes& absent) {
   const NodeState& source = present.front();
   std::string text = fmt::format(
-      "Region {} would continue from the log of {}, which ends at entry {:.0f} of term {:.0f}.\n"
-      "Admissions, releases and transfers that were committed after it are lost. Terminals then "
-      "request again, and a user whose admission was acknowledged can be refused.\n",
-      to_index(region), source.name, source.get_metric("last_log_index"),
-      source.get_metric("last_log_term"));
+      "{} would continue from the log of {}, which ends at entry {:.0f} of term {:.0f}.\n{}\n",
+      id ? fmt::format("Region {}", to_index(*id)) : "The registry", source.name, source.get_metric("last_log_index"),
+      source.get_metric("last_log_term"),
+      id ? "Admissions, releases and transfers that were committed after it are lost. Terminals then "
+      "request again, and a user whose admission was acknowledged can be refused."
+      : "Changes of customers that were confirmed after it are lost. `skylease status` then lists "
+      "the served users that have no row.");
   for (const NodeState& replica : present) {
     if (get_log_position(replica) <= get_log_position(source)) continue;
     text += fmt::format(
@@ -100,18 +113,13 @@ std::string describe_recovery_risk(RegionId region, const Nodes& present, const 
   return text;
 }
 
-Group query_leaderless_group(const ClusterClient& client, RegionId region) {
-  const std::map<RegionId, Group> groups = query_groups(client);
-  if (!groups.contains(region)) {
-    throw InputError(fmt::format("--region {}: expected a region from 0 to {}", to_index(region),
-                                 groups.size() - 1));
-  }
-  const Group& group = groups.at(region);
+Group query_leaderless_group(const ClusterClient& client, GroupId id) {
+  Group group = query_group(client, id);
   if (std::ranges::any_of(group.replicas,
                           [](const auto& each) { return each.has_flag("has_leader"); })) {
     throw InputError(fmt::format(
-        "region {} has a leader and needs no recovery; use `skylease replace` for a lost replica",
-        to_index(region)));
+        "{} has a leader and needs no recovery; use `skylease replace` for a lost replica",
+        get_group_name(id)));
   }
   return group;
 }
@@ -153,11 +161,18 @@ std::map<RegionId, Group> group_by_region(const Nodes& nodes) {
   return groups;
 }
 
+std::map<GroupId, Group> query_groups(const ClusterClient& client, const Nodes& replicas) {
+  // The launcher that an upgrade is about to stop has no registry.
+  SelectorList selectors{"controller:*"};
+  if (!filter_nodes(replicas, Role::registry).empty()) selectors.emplace_back("registry:*");
+  return group_replicas(client.select_nodes(selectors));
+}
+
 std::optional<std::string> find_quorum_risk(const ClusterClient& client, const Nodes& replicas,
                                             RestartDisk disk, DrainedVoters drained_voters) {
-  const std::map<RegionId, Group> groups = query_groups(client);
+  const std::map<GroupId, Group> groups = query_groups(client, replicas);
   for (const NodeState& replica : replicas) {
-    if (auto risk = find_restart_risk(groups.at(replica.region), replica, disk, drained_voters))
+    if (auto risk = find_restart_risk(groups.at(replica.get_group()), replica, disk, drained_voters))
       return risk;
   }
   return std::nullopt;
@@ -177,7 +192,7 @@ void restart_replicas(const ClusterClient& client, const Nodes& replicas, Restar
   for (Nodes remaining = filter_nodes(replicas, &NodeState::has_answered); !remaining.empty();) {
     remaining = client.refresh_nodes(remaining);  // Omits those that have been moved.
     Nodes round;
-    for (const auto& [region, group] : group_by_region(remaining)) {
+    for (const auto& [id, group] : group_replicas(remaining)) {
       round.push_back(std::ranges::min(
           group.replicas, {}, [](const NodeState& each) { return each.has_flag("leader"); }));
       std::erase_if(remaining, [&](const NodeState& each) { return each.key == round.back().key; });
@@ -187,10 +202,10 @@ void restart_replicas(const ClusterClient& client, const Nodes& replicas, Restar
   }
 }
 
-Recovery recover_group(const ClusterClient& client, RegionId region, bool accepts_data_loss) {
-  query_leaderless_group(client, region);
+Recovery recover_group(const ClusterClient& client, GroupId id, bool accepts_data_loss) {
+  query_leaderless_group(client, id);
   std::this_thread::sleep_for(leaderless_confirmation_time);
-  const Group group = query_leaderless_group(client, region);
+  const Group group = query_leaderless_group(client, id);
   const Nodes members = group.list_members();
   std::vector<std::size_t> indexes;
   for (const NodeState& member : members) indexes.push_back(member.member_index);
@@ -198,9 +213,9 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
   const Nodes absent = filter_nodes(group.replicas, std::not_fn(&NodeState::has_answered));
   if (present.size() < group.get_majority_count()) {
     throw InputError(
-        fmt::format("region {} needs {} running replicas, even with empty disks; start more of {} "
+        fmt::format("{} needs {} running replicas, even with empty disks; start more of {} "
                     "with `skylease restart` or `skylease up`",
-                    to_index(region), group.get_majority_count(), describe_nodes(absent)));
+                    get_group_name(id), group.get_majority_count(), describe_nodes(absent)));
   }
   // A replica cannot vote without storing the term. A slow disk is no reason to lose entries.
   std::ranges::stable_sort(present, std::greater(), [](const NodeState& replica) {
@@ -211,16 +226,16 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
   std::stable_partition(present.begin() + 1, present.end(), [](const NodeState& replica) {
     return !replica.has_flag("disk_failing") && !replica.has_flag("disk_stalled");
   });
-  const std::string risk = describe_recovery_risk(region, present, absent);
+  const std::string risk = describe_recovery_risk(id, present, absent);
   if (!accepts_data_loss) throw InputError("recovery needs --accept-data-loss.\n" + risk);
   fmt::print(stderr, "{}", risk);
 
   client.retire_replicas(filter_nodes(absent, &NodeState::is_local));
   // A leader needs the votes of all of an exact majority, so it has the most up-to-date log.
   const auto voters_end = present.begin() + group.get_majority_count();
-  client.force_recovery(region, filter_nodes({voters_end, present.end()}, &NodeState::is_local),
+  client.force_recovery(id, filter_nodes({voters_end, present.end()}, &NodeState::is_local),
                         false, indexes);
-  client.force_recovery(region, filter_nodes({present.begin(), voters_end}, &NodeState::is_local),
+  client.force_recovery(id, filter_nodes({present.begin(), voters_end}, &NodeState::is_local),
                         true, indexes);
   const Nodes remote = filter_nodes(present, std::not_fn(&NodeState::is_local));
   if (!remote.empty())
@@ -228,7 +243,7 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
 
   Recovery recovery{.absent_replicas = list_names(absent)};
   client.wait_for([&]() -> std::optional<std::string> {
-    const Group current = query_groups(client).at(region);
+    const Group current = query_group(client, id);
     const NodeState* const leader = current.find_leader();
     // A restarted replica notices a full disk only at its first write.
     for (const NodeState& voter : client.refresh_nodes(std::span(present.begin(), voters_end))) {
@@ -240,7 +255,7 @@ Recovery recover_group(const ClusterClient& client, RegionId region, bool accept
       }
     }
     if (!leader) return current.describe_wait();
-    if (std::ranges::count(client.query_cluster().recovering_regions, region) > 0)
+    if (std::ranges::count(client.query_cluster().recovering_regions, id) > 0)
       return "the terminals have not requested again yet";
     recovery.leader = leader->name;
     recovery.term = static_cast<Term>(leader->get_metric("term"));

@@ -7,7 +7,7 @@
 
 namespace skylease::operations {
 
-/// The controllers of one region.
+/// The replicas of one region, or of the registry.
 struct Group {
   Nodes replicas;
 
@@ -22,6 +22,8 @@ struct Group {
 
 /// Ignores the `nodes` that are not controllers.
 std::map<RegionId, Group> group_by_region(const Nodes& nodes);
+/// Returns the current state of the groups of `replicas`, among others.
+std::map<GroupId, Group> query_groups(const ClusterClient& client, const Nodes& replicas);
 
 /// `drain` permits stopping a replica at any later time, so it cannot rely on other drained ones.
 enum class DrainedVoters : std::uint8_t { counted, excluded };
@@ -33,7 +35,7 @@ std::optional<std::string> find_quorum_risk(const ClusterClient& client, const N
 /// Throws InputError if that risk outlasts an election.
 void check_replica_restarts(const ClusterClient& client, const Nodes& replicas, RestartDisk disk);
 
-/// Restarts first those of `replicas` that are down, then one per region at a time, the leader
+/// Restarts first those of `replicas` that are down, then one per group at a time, the leader
 /// last. Repeats `check_replica_restarts` before each, and waits until it votes again.
 void restart_replicas(const ClusterClient& client, const Nodes& replicas, RestartDisk disk);
 
@@ -45,6 +47,6 @@ struct Recovery {
 
 /// Makes the running replicas of a group without a quorum continue from their most up-to-date
 /// log. Unless `accepts_data_loss`, it changes nothing and throws an InputError with the risk.
-Recovery recover_group(const ClusterClient& client, RegionId region, bool accepts_data_loss);
+Recovery recover_group(const ClusterClient& client, GroupId id, bool accepts_data_loss);
 
 }  // namespace skylease::operations

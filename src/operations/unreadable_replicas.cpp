@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "deployment/nodes.hpp"
 #include "history/file_io.hpp"
 #include "operations/cluster_client.hpp"
 #include "raft/log_file.hpp"
@@ -65,7 +66,8 @@ NodeSet list_remote_substitutes(const Nodes& replicas, NodeAddress omitted) {
 UnreadableReplicas find_unreadable_replicas(const ClusterDirectory& state) {
   UnreadableReplicas replicas;
   for (const fs::path& path : fs::directory_iterator(state.get_root() / "data")) {
-    if (!path.filename().string().starts_with("controller-") || path.has_extension()) continue;
+    const std::string name = path.filename();
+    if (!(name.starts_with("controller-") || name.starts_with("registry-")) || path.has_extension()) continue;
     if (const std::error_code error = find_read_error(path)) replicas[path] = error.message();
   }
   return replicas;
@@ -80,17 +82,16 @@ void check_omitted_replicas(const ClusterDirectory& state, const ClusterDirector
       Time(runtime::read_state(runtime::get_state_path(backup.get_root())).last_time_us()));
   Nodes replicas;
   if (scenario.hosts.size() > 1 && runtime::is_launcher_running(state.get_root()))
-    replicas = ClusterClient(state.get_root(), {}).select_nodes({"controller:*"});
-  for (NodeAddress node{Role::controller, 0}; node.index < network.controllers.size();
-       ++node.index) {
+    replicas = ClusterClient(state.get_root(), {}).select_nodes({"controller:*", "registry:*"});
+  for (const NodeAddress node : list_all_nodes(network)) {
     const auto error = omitted.find(state.get_data_path(node));
     if (error == omitted.end()) continue;
     const NodeSet substitutes = list_remote_substitutes(replicas, node);
-    const Region& region = network.get_region(network.controllers[node.index].region);
+    const Region& region = network.locate_replica(node).first;
     std::set<std::size_t> lost_slots;
     for (std::size_t index = 0; index < region.replicas.size(); ++index) {
       const ControllerReplica& member = network.get_controller(region.replicas[index]);
-      const NodeAddress address = to_address(region.replicas[index]);
+      const NodeAddress address = get_member_address(node.role, region, index);
       if (member.is_removed || (member.addition && member.addition->first_epoch > epoch)) continue;
       if (!substitutes.contains(address) && !has_intact_log(backup, address))
         lost_slots.insert(network.get_slot(region, index));
@@ -98,9 +99,9 @@ void check_omitted_replicas(const ClusterDirectory& state, const ClusterDirector
     const std::size_t slot_count = network.count_slots(region);
     if (slot_count - lost_slots.size() >= raft::get_majority_count(slot_count)) continue;
     throw std::runtime_error(fmt::format(
-        "cannot read {} ({}), and no majority of its region is known to have an intact log; repair "
+        "cannot read {} ({}), and no majority of its group is known to have an intact log; repair "
         "the disk, or `replace`, `move` or stop {}",
-        error->first.string(), error->second, network.controllers[node.index].name));
+        error->first.string(), error->second, node.role == Role::registry ? get_node_name(network, node) : network.controllers[node.index].name));
   }
 }
 

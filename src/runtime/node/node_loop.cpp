@@ -61,6 +61,7 @@ wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam
 
 /// A query can come from another machine.
 bool can_answer_query(Role role, const wire::NodeQuery& query) {
+  if (query.has_ledger()) return role == Role::controller;
   if (query.has_layout()) return is_replica(role);
   if (query.has_host()) return role == Role::terminal_host || role == Role::api_agent;
   return role == Role::terminal_host || !query.has_population_index();
@@ -317,10 +318,12 @@ void NodeLoop::handle_query(Node& node, const wire::NodeQuery& query, std::uint6
 
 wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query) const {
   wire::NodeAnswer answer;
-  if (query.has_layout()) {
-    *answer.mutable_layout() = query_layout(node, query.layout());
-    return answer;
+  if (query.has_layout()) *answer.mutable_layout() = query_layout(node, query.layout());
+  if (query.has_ledger()) {
+    if (auto ledger = answer_ledger_query(node, query.ledger()))
+      *answer.mutable_ledger() = std::move(*ledger);
   }
+  if (query.has_layout() || query.has_ledger()) return answer;
   if (const auto* const inspector = dynamic_cast<const BeamInspector*>(&node)) {
     for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
       answer.add_occupied_units(inspector->get_occupied_unit_count(beam));
