@@ -127,7 +127,8 @@ fs::path ApiServer::rotate_token(bool is_read_only, Duration grace_period) {
 
 void ApiServer::handle_request(HttpRequest request, HttpResponder respond) {
   if (!service_ || service_->view.is_outdated())
-    service_ = std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_, workers_);
+    service_ =
+        std::make_shared<Service>(control_, tokens_, terminal_workers_, *statistics_, workers_);
   // A pending request refers to its service, and so keeps it alive.
   const HttpResponder complete_request =
       [this, service = service_, respond = std::move(respond),

@@ -107,9 +107,11 @@ wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   const bool needs_agent = query.has_list_terminals() || query.has_find_name() ||
                            get_deployment().world.is_external(to_id<UserId>(query.user()));
   pace_query(to_address(host), host_query_interval);
-  wire::HostAnswer answer = needs_agent ? query_node(get_agent(), node_query, agent_query_timeout).host()
-                                        : query_node(to_address(host), node_query, query_timeout).host();
-  if (answer.error() != wire::HostAnswer::NONE) throw runtime::UnavailableError(answer.error_message());
+  wire::HostAnswer answer = needs_agent
+                                ? query_node(get_agent(), node_query, agent_query_timeout).host()
+                                : query_node(to_address(host), node_query, query_timeout).host();
+  if (answer.error() != wire::HostAnswer::NONE)
+    throw runtime::UnavailableError(answer.error_message());
   return answer;
 }
 
@@ -131,8 +133,7 @@ void ClusterView::pace_query(NodeAddress node, Duration interval) {
 
 wire::NodeAnswer ClusterView::query_node(NodeAddress node, const wire::NodeQuery& query,
                                          Duration timeout) {
-  wire::NodeAnswer answer =
-      std::move(control_->query_nodes({&node, 1}, query, timeout).front());
+  wire::NodeAnswer answer = std::move(control_->query_nodes({&node, 1}, query, timeout).front());
   if (answer.ByteSizeLong() == 0) {
     throw runtime::UnavailableError(get_node_name(get_network(), node) +
                                     " does not run on this machine or did not answer");

@@ -17,10 +17,10 @@ constexpr Duration fleet_poll_interval = 100ms;
 /// Between two scans of a silent host's terminals in the registry, which lists no changes.
 constexpr Duration silent_scan_interval = 1s;
 
-/// Merges at most `limit` snapshots from `query.user()` on into `page`. Returns where the next page starts,
-/// or nothing after the last host.
-std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query,
-                                       int limit, wire::HostAnswer& page) {
+/// Merges at most `limit` snapshots from `query.user()` on into `page`. Returns where the next page
+/// starts, or nothing after the last host.
+std::optional<std::uint32_t> read_page(ClusterView& view, wire::HostQuery query, int limit,
+                                       wire::HostAnswer& page) {
   const auto get_host = [&](std::uint32_t user) {
     return view.get_network().get_terminal_host(to_id<UserId>(user));
   };
@@ -42,7 +42,8 @@ wire::HostAnswer find_name(ClusterView& view, const std::string& name) {
   wire::HostQuery query;
   query.mutable_find_name()->set_name(name);
   for (const std::uint32_t user : view.list_external_host_users()) {
-    query.mutable_find_name()->add_hosts(to_index(view.get_network().get_terminal_host(to_id<UserId>(user))));
+    query.mutable_find_name()->add_hosts(
+        to_index(view.get_network().get_terminal_host(to_id<UserId>(user))));
   }
   return query.find_name().hosts().empty() ? wire::HostAnswer() : view.query_host(query);
 }
@@ -64,13 +65,16 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
         "admission",
         {"inactive", "requesting", "refused", "admitted", "suspended", "released", "changing"}));
     next_user = read_page(
-        view, query, parameters.read_integer("limit", 1, max_page_size).value_or(default_page_size), page);
+        view, query, parameters.read_integer("limit", 1, max_page_size).value_or(default_page_size),
+        page);
   }
   Json terminals = Json::array();
   for (const wire::UserSnapshot& snapshot : page.snapshots())
     terminals.push_back(describe_terminal(view.get_deployment(), snapshot));
-  return make_json_response(
-      {{"terminals", std::move(terminals)}, {"next_user", next_user ? Json(*next_user) : Json()}, {"is_stale", page.is_stale()}, {"is_host_silent", page.is_host_silent()}});
+  return make_json_response({{"terminals", std::move(terminals)},
+                             {"next_user", next_user ? Json(*next_user) : Json()},
+                             {"is_stale", page.is_stale()},
+                             {"is_host_silent", page.is_host_silent()}});
 }
 
 /// Returns the current state of one user, then every sampled change.
@@ -83,7 +87,8 @@ class UserPoller {
 
   PollResult operator()() {
     const wire::HostAnswer answer = view_.query_host(query_);
-    if (query_.watch_after_us() == Time::min().count()) reject_missing_terminal(answer.snapshots(0));
+    if (query_.watch_after_us() == Time::min().count())
+      reject_missing_terminal(answer.snapshots(0));
     if (!answer.snapshots().empty())
       query_.set_watch_after_us(answer.snapshots().rbegin()->time_us());
     return {answer.snapshots(), user_poll_interval};
@@ -151,7 +156,8 @@ class FleetPoller {
   void read_next_page(Scan& scan, PollResult& result) {
     const wire::HostAnswer answer = query_page(scan);
     for (const wire::UserSnapshot& snapshot : answer.snapshots()) {
-      if (update_member(scan, snapshot, answer.is_host_silent())) *result.snapshots.Add() = snapshot;
+      if (update_member(scan, snapshot, answer.is_host_silent()))
+        *result.snapshots.Add() = snapshot;
     }
     if (scan.query.user() == scan.first_user || answer.is_host_silent())
       scan.start_change_number = answer.page().change_number();
@@ -163,7 +169,8 @@ class FleetPoller {
       return;
     }
     if (scan.query.list_terminals().changed_after() == 0) read_unlisted_members(scan, result);
-    if (answer.is_host_silent()) scan.next_time = view_.get_control().get_time() + silent_scan_interval;
+    if (answer.is_host_silent())
+      scan.next_time = view_.get_control().get_time() + silent_scan_interval;
     restart_scan(scan, scan.start_change_number);
   }
 
@@ -178,7 +185,8 @@ class FleetPoller {
     for (const std::uint32_t user : users) {
       query.set_user(user);
       const wire::UserSnapshot snapshot = view_.query_host(query).snapshots(0);
-      if (update_member(scan, snapshot, /*is_from_registry=*/false)) *result.snapshots.Add() = snapshot;
+      if (update_member(scan, snapshot, /*is_from_registry=*/false))
+        *result.snapshots.Add() = snapshot;
     }
   }
 

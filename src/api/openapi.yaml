@@ -55,10 +55,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createTerminal
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Create a terminal
       description: >-
-        Identifiers are not reused. Only a restore or a lost state directory can lose a terminal,
-        and then its identifier too. 409 if the name is taken or no identifier is left.
+        Identifiers are not reused. Only a restore or a forced recovery of the registry can lose a
+        terminal. 409 if the name is taken or no identifier is left.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NewTerminal"}}}
@@ -76,6 +77,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: updateTerminal
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Change several settings together
       requestBody:
         required: true
@@ -85,6 +87,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteTerminal
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Release the admission and delete the terminal
       description: Can be repeated. Afterwards, the name is free and other requests get 404.
       responses:
@@ -95,6 +98,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/User"}]
     put:
       operationId: requestAdmission
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Request admission
       description: >-
         Returns before the network answers. After a refusal, the terminal repeats its request until
@@ -111,6 +115,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: releaseAdmission
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Release the admission or withdraw the request
       responses:
         "202": {$ref: "#/components/responses/Terminal"}
@@ -120,6 +125,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/User"}]
     put:
       operationId: setDemand
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Set the offered rate
       description: A terminal offers at least its minimum, and nothing unless it requested admission.
       requestBody:
@@ -140,6 +146,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/User"}]
     put:
       operationId: setPosition
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Move the terminal at the start of the next epoch
       description: Without customer hosts, 400 for a position outside the area of the terminal's pool.
       requestBody:
@@ -173,6 +180,7 @@ paths:
   /v1/batch/create:
     post:
       operationId: createTerminals
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Create terminals
       requestBody:
         required: true
@@ -194,6 +202,7 @@ paths:
   /v1/batch/update:
     post:
       operationId: updateTerminals
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Change terminals
       requestBody:
         required: true
@@ -215,6 +224,7 @@ paths:
   /v1/batch/delete:
     post:
       operationId: deleteTerminals
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Delete terminals
       requestBody:
         required: true
@@ -362,6 +372,13 @@ components:
 
   parameters:
     User: {name: user, in: path, required: true, schema: {type: integer, minimum: 0}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        Requests with the same key, method, path and body take effect once, on whichever machines
+        they arrive. The registry remembers the last 1,000,000 changes for 10 minutes
+      schema: {type: string, minLength: 1, maxLength: 255}
     Fleet: {name: fleet, in: query, schema: {type: string, minLength: 1}}
 
   responses:
@@ -417,6 +434,11 @@ components:
           properties:
             status: {type: integer}
             message: {type: string}
+            may_take_effect:
+              description: >-
+                With 429 and 503 of a change. If true, the change can have been committed, or can
+                still commit. Otherwise this request had no effect
+              type: boolean
 
     RouteList:
       type: object
@@ -505,10 +527,16 @@ components:
 
     TerminalPage:
       type: object
-      required: [terminals, next_user]
+      required: [terminals, next_user, is_stale, is_host_silent]
       properties:
         terminals: {type: array, items: {$ref: "#/components/schemas/TerminalState"}}
         next_user: {type: integer, nullable: true, description: The first_user of the next page}
+        is_stale:
+          description: A part is from a cache, and can omit terminals whose creation was confirmed
+          type: boolean
+        is_host_silent:
+          description: A terminal host does not answer, so a filter can miss its suspensions
+          type: boolean
 
     WorstTiles:
       type: object
@@ -566,6 +594,12 @@ components:
         demand_bps: {type: integer, format: int64}
         lat_deg: {$ref: "#/components/schemas/Latitude"}
         lon_deg: {$ref: "#/components/schemas/Longitude"}
+        is_stale:
+          description: From a cache while the registry does not answer. It can lack confirmed changes
+          type: boolean
+        is_host_silent:
+          description: The terminal's host does not answer, so its links and a suspension are unknown
+          type: boolean
         links: {type: array, maxItems: 3, items: {$ref: "#/components/schemas/Link"}}
 
     Link:

@@ -210,7 +210,8 @@ Changes read_batch(const ElementReader& read_element, const NullableKeys& nulls,
   }
   Changes changes;
   for (const toml::node& element : *elements) {
-    const TableReader reader(*element.as_table(), fmt::format("terminals[{}].", changes.size()), {});
+    const TableReader reader(*element.as_table(), fmt::format("terminals[{}].", changes.size()),
+                             {});
     changes.push_back(read_element(deployment, reader));
   }
   reject_repetitions(changes);
@@ -225,7 +226,8 @@ struct ChangeRoute {
         Changes changes = read_changes(view.get_deployment(), request);
         set_idempotency_keys(request, changes);
         send_changes(view, std::move(changes), [this, respond](auto results) {
-          workers.post_task([this, respond, results = std::move(results)] { respond(make_response(results)); });
+          workers.post_task(
+              [this, respond, results = std::move(results)] { respond(make_response(results)); });
         });
       } catch (const std::exception&) {
         respond(make_exception_response());
@@ -242,7 +244,9 @@ struct ChangeRoute {
   HttpResponse make_response(const std::vector<wire::HostAnswer>& results) const try {
     if (success_status) {
       const wire::HostAnswer& result = results.front();
-      return make_json_response(describe_result(result), result.error() == wire::HostAnswer::NONE ? *success_status : get_error_status(result));
+      return make_json_response(describe_result(result), result.error() == wire::HostAnswer::NONE
+                                                             ? *success_status
+                                                             : get_error_status(result));
     }
     Json elements = Json::array();
     for (const wire::HostAnswer& result : results) elements.push_back(describe_result(result));
@@ -272,10 +276,11 @@ void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers)
   const auto add_change_route = [&](const char* method, const std::string& path,
                                     const RequestReader& read_changes,
                                     std::optional<HttpStatus> success_status) {
-    router.add_async_route(method, path,
-                           std::bind_front(&ChangeRoute::handle_request,
-                                           ChangeRoute{view, workers, read_changes, success_status}),
-                           {.headers = {"idempotency-key"}});
+    router.add_async_route(
+        method, path,
+        std::bind_front(&ChangeRoute::handle_request,
+                        ChangeRoute{view, workers, read_changes, success_status}),
+        {.headers = {"idempotency-key"}});
   };
   add_change_route("POST", "/v1/terminals", read_single_creation, HttpStatus::created);
   router.add_route("GET", "/v1/terminals/{user}", std::bind_front(get_terminal, std::ref(view)));
@@ -295,7 +300,8 @@ void add_terminal_routes(Router& router, ClusterView& view, WorkerPool& workers)
 
   const auto add_batch_route = [&](const std::string& action, const ElementReader& read_element,
                                    const NullableKeys& nulls) {
-    add_change_route("POST", "/v1/batch/" + action, std::bind_front(read_batch, read_element, nulls), std::nullopt);
+    add_change_route("POST", "/v1/batch/" + action,
+                     std::bind_front(read_batch, read_element, nulls), std::nullopt);
   };
   add_batch_route("create", read_creation, creation_nulls);
   add_batch_route("update",

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "customer/terminal_states.hpp"
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
 #include "radio/link_budget.hpp"
-#include "customer/terminal_states.hpp"
 
 namespace skylease::api {
 namespace {
@@ -82,8 +82,8 @@ void reject_missing_terminal(const wire::UserSnapshot& snapshot) {
   const bool is_deleted = snapshot.state() == customer::deleted_state;
   if (!is_deleted && snapshot.state() != customer::absent_state) return;
   throw HttpError(HttpStatus::not_found,
-                   fmt::format("the terminal of user {} {}", snapshot.user(),
-                               is_deleted ? "was deleted" : "does not exist"));
+                  fmt::format("the terminal of user {} {}", snapshot.user(),
+                              is_deleted ? "was deleted" : "does not exist"));
 }
 
 bool StreamSemaphore::try_acquire_for(Duration timeout) {

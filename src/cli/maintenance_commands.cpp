@@ -79,7 +79,9 @@ void run_replace(const Arguments& arguments, ClusterClient& client) {
   const Nodes nodes = select_local_nodes(client, arguments.selectors);
   for (const NodeState& node : nodes) {
     if (is_replica(node.get_address().role)) continue;
-    throw InputError(fmt::format("{} is not a controller or registry replica, and has no disk; use `skylease restart`", node.name));
+    throw InputError(fmt::format(
+        "{} is not a controller or registry replica, and has no disk; use `skylease restart`",
+        node.name));
   }
   restart_replicas(client, nodes, RestartDisk::empty);
   print_nodes(arguments, "replaced", nodes);
@@ -87,7 +89,8 @@ void run_replace(const Arguments& arguments, ClusterClient& client) {
 
 void run_recover(const Arguments& arguments, ClusterClient& client) {
   client.lock_operations();
-  const GroupId group = arguments.recovers_registry ? registry_group : to_id<RegionId>(arguments.region);
+  const GroupId group =
+      arguments.recovers_registry ? registry_group : to_id<RegionId>(arguments.region);
   const auto [leader, term, absent_replicas] =
       recover_group(client, group, arguments.accepts_data_loss);
   arguments.print_result(
@@ -146,16 +149,16 @@ void add_maintenance_commands(CLI::App& app) {
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
 
-  CLI::App& replace =
-      add_command("replace", run_replace,
-                  "Restart replicas in turn with an empty disk, and wait for catch-up",
-                  "Example:\n  skylease replace --state state controller:0.2");
+  CLI::App& replace = add_command(
+      "replace", run_replace, "Restart replicas in turn with an empty disk, and wait for catch-up",
+      "Example:\n  skylease replace --state state controller:0.2");
   add_selectors(replace, *arguments, "The controllers or registry replicas");
 
-  CLI::App& recover = add_command(
-      "recover", run_recover, "Force a region or the registry to continue without a quorum; can lose data",
-      "Without --accept-data-loss it only states the risk.\n\n"
-      "Example:\n  skylease recover --state state --region 0 --accept-data-loss");
+  CLI::App& recover =
+      add_command("recover", run_recover,
+                  "Force a region or the registry to continue without a quorum; can lose data",
+                  "Without --accept-data-loss it only states the risk.\n\n"
+                  "Example:\n  skylease recover --state state --region 0 --accept-data-loss");
   CLI::App& group = *recover.add_option_group("group", "The Raft group")->require_option(1);
   group.add_option("--region", arguments->region, "The region's number in `status`");
   group.add_flag("--registry", arguments->recovers_registry, "The customer registry");

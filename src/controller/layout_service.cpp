@@ -30,7 +30,8 @@ void describe_bisection(const SplitSweeper& sweeper, std::uint32_t min_user_coun
 
 void LayoutService::request_replacements(Epoch epoch) const {
   const Region& region = environment_.network.get_region(environment_.region);
-  replacer_.request_replacements(epoch, region.first_epoch == Region::inactive, environment_.get_time());
+  replacer_.request_replacements(epoch, region.first_epoch == Region::inactive,
+                                 environment_.get_time());
 }
 
 wire::LayoutAnswer LayoutService::answer_query(const wire::LayoutQuery& query,

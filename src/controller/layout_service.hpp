@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "controller/environment.hpp"
-#include "membership/member_replacer.hpp"
 #include "controller/split_sweeper.hpp"
+#include "membership/member_replacer.hpp"
 
 namespace skylease::controller {
 
@@ -30,7 +30,8 @@ class LayoutService {
 
   const Environment& environment_;
   std::map<std::uint32_t, wire::NumberedChange> changes_;
-  MemberReplacer replacer_{environment_.network, environment_.region, environment_.options.address, environment_.replica};
+  MemberReplacer replacer_{environment_.network, environment_.region, environment_.options.address,
+                           environment_.replica};
 };
 
 }  // namespace skylease::controller

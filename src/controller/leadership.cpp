@@ -178,7 +178,8 @@ void Leadership::handle_timer() {
 std::optional<wire::LedgerAnswer> Leadership::answer_ledger_query(
     const wire::LedgerQuery& query) const {
   if (!users_loaded_ || !environment_.replica.is_ready()) return std::nullopt;
-  return list_minimums(environment_.ledger, query.first_minimum_user(), environment_.network.get_end_user());
+  return list_minimums(environment_.ledger, query.first_minimum_user(),
+                       environment_.network.get_end_user());
 }
 
 bool Leadership::handle_registry_message(NodeAddress source, std::string_view payload,

@@ -1,8 +1,8 @@
 // The parts of a Raft entry or snapshot. Every reader of the log uses `parse_log_entry`.
 #pragma once
 
-#include "membership/layout.pb.h"
 #include "controller/ledger.hpp"
+#include "membership/layout.pb.h"
 
 namespace skylease::controller {
 

@@ -18,7 +18,8 @@ constexpr double min_split_share = 0.2;
 constexpr std::size_t max_removed_replica_count = 48;
 
 std::vector<std::string> list_replaced_replicas(const Network& network,
-                                                const LayoutAnswers& answers, std::span<const std::uint32_t> registry_members) {
+                                                const LayoutAnswers& answers,
+                                                std::span<const std::uint32_t> registry_members) {
   std::vector<std::string> names;
   for (const auto& [id, answer] : answers) {
     const Region& region = network.get_region(network.get_controller(id).region);
@@ -48,8 +49,9 @@ std::optional<std::string> find_unfinished_move(const Network& network, const Re
     if (!replica.is_removed && &successor != &replica &&
         successor.addition->first_epoch <= get_epoch(now)) {
       const bool is_mirrored = network.has_registry() && &region == &network.get_registry_layout();
-      return fmt::format("controller:{} has not replaced controller:{} yet{}", successor.name,
-                         replica.name, is_mirrored ? fmt::format(", or registry:{} is still a member", index) : "");
+      return fmt::format(
+          "controller:{} has not replaced controller:{} yet{}", successor.name, replica.name,
+          is_mirrored ? fmt::format(", or registry:{} is still a member", index) : "");
     }
   }
   return std::nullopt;
@@ -69,8 +71,10 @@ topology::HalfSpace decode_half_space(const wire::RegionBisection& bisection) {
 
 std::optional<LayoutChange> choose_layout_change(const Network& network,
                                                  const LayoutAnswers& answers, Time now,
-                                                 bool may_activate, bool may_split, std::span<const std::uint32_t> registry_members) {
-  if (std::vector<std::string> names = list_replaced_replicas(network, answers, registry_members); !names.empty()) {
+                                                 bool may_activate, bool may_split,
+                                                 std::span<const std::uint32_t> registry_members) {
+  if (std::vector<std::string> names = list_replaced_replicas(network, answers, registry_members);
+      !names.empty()) {
     return LayoutChange{LayoutAction::remove_replicas, now, std::move(names)};
   }
   for (const auto& [id, answer] : answers) {

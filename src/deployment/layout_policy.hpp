@@ -20,7 +20,8 @@ topology::HalfSpace decode_half_space(const wire::RegionBisection& bisection);
 /// 0 is removed only once the registry's `registry_members`, by slot, have its successor too.
 std::optional<LayoutChange> choose_layout_change(const Network& network,
                                                  const LayoutAnswers& answers, Time now,
-                                                 bool may_activate, bool may_split, std::span<const std::uint32_t> registry_members);
+                                                 bool may_activate, bool may_split,
+                                                 std::span<const std::uint32_t> registry_members);
 
 /// Returns the added replicas that may replace a member now. One waits while its machine has a
 /// member of the same region that an earlier move takes away, so that no step is less tolerant of a

@@ -46,8 +46,7 @@ void MemberReplacer::request_replacements(Epoch epoch, bool is_group_unused, Tim
     replica_.request_replacement({addition.slot, index}, now);
   }
   // A machine that started with the removal has no key for this replica, and can run its successor.
-  if (replica_.is_ready() &&
-      network_.get_controller(*network_.find_placement(address_)).is_removed)
+  if (replica_.is_ready() && network_.get_controller(*network_.find_placement(address_)).is_removed)
     replica_.resign_leadership(now);
   if (is_group_unused) replica_.set_founding_membership(latest);
   replace_removed_members(network_, region, replica_, now);

@@ -16,8 +16,8 @@ class MemberReplacer {
                  raft::Replica& replica)
       : network_(network), region_(region), address_(address), replica_(replica) {}
 
-  /// Makes a leader replace the members whose replacements are due in `epoch`. If `is_group_unused`,
-  /// the group is created with those replacements.
+  /// Makes a leader replace the members whose replacements are due in `epoch`. If
+  /// `is_group_unused`, the group is created with those replacements.
   void request_replacements(Epoch epoch, bool is_group_unused, Time now) const;
   /// Adopts the approvals of `query`. The answer has only the committed members.
   wire::LayoutAnswer answer_query(const wire::LayoutQuery& query);

@@ -41,7 +41,8 @@ std::set<fs::path> list_removed_directories(const ClusterDirectory& state) {
   return paths;
 }
 
-/// Access nodes, gateways and API agents store nothing, and a name with a dot is a disk that was set aside.
+/// Access nodes, gateways and API agents store nothing, and a name with a dot is a disk that was
+/// set aside.
 std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
                                               const std::set<fs::path>& omitted_paths) {
   std::vector directories{state.get_root(), state.get_cluster_path()};
@@ -50,7 +51,8 @@ std::vector<fs::path> list_stored_directories(const ClusterDirectory& state,
       const std::string name = entry.path().filename();
       if (!omitted_paths.contains(entry) && entry.is_directory() &&
           !state.is_derived_entry(entry) && !entry.path().has_extension() &&
-          !name.starts_with("access-node-") && !name.starts_with("gateway-") && !name.starts_with("api-agent-")) {
+          !name.starts_with("access-node-") && !name.starts_with("gateway-") &&
+          !name.starts_with("api-agent-")) {
         directories.push_back(entry);
       }
     }
@@ -140,7 +142,8 @@ BackupSummary write_backup(const fs::path& state_directory, const fs::path& back
                                     store_file(backup_directory, name, contents, summary);
                                     manifest.digests[name] = runtime::compute_digest(contents);
                                   });
-  if (requires_majorities) check_omitted_replicas(state, ClusterDirectory(backup_directory), unreadable);
+  if (requires_majorities)
+    check_omitted_replicas(state, ClusterDirectory(backup_directory), unreadable);
   for (const auto& [path, error] : unreadable) {
     fmt::print(stderr, "warning: omitted {} ({}); the other replicas of its group have its data\n",
                path.string(), error);

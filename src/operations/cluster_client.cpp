@@ -44,14 +44,14 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "clock_synchronized",
                           "clock_unconfirmed",
                           "customers",
-"data_lost",
+                          "data_lost",
                           "disk_failing",
                           "disk_stalled",
                           "draining",
-"duplicate_names",
+                          "duplicate_names",
                           "gateways_unreachable",
                           "has_leader",
-"importing_hosts",
+                          "importing_hosts",
                           "last_log_index",
                           "last_log_term",
                           "leader",
@@ -63,7 +63,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "served_users",
                           "serving",
                           "term",
-"users_without_row",
+                          "users_without_row",
                           "voting"};
   return send_operator_request(directory, std::move(selection));
 }
@@ -191,7 +191,10 @@ void ClusterClient::delete_replaced_disks(std::span<const NodeState> replicas) c
 
 void ClusterClient::force_recovery(GroupId group, std::span<const NodeState> replicas,
                                    bool is_voting, const std::vector<std::size_t>& members) const {
-  json request = {{"command", "recover"}, {"keys", list_keys(replicas)}, {"is_voting", is_voting}, {"members", members}};
+  json request = {{"command", "recover"},
+                  {"keys", list_keys(replicas)},
+                  {"is_voting", is_voting},
+                  {"members", members}};
   if (group) request["region"] = *group;
   send_operator_request(directory_, request);
 }

@@ -49,12 +49,10 @@ std::optional<std::string> find_dependency(const ClusterClient& client, const No
       return fmt::format("{} still has {} links", node.name, node.get_metric("links"));
     }
   }
-  if (auto dependency =
-          find_group_dependency(client, filter_replicas(running), drained_voters))
+  if (auto dependency = find_group_dependency(client, filter_replicas(running), drained_voters))
     return dependency;
   // A replica that is down can return, and is then needed beside a drained one.
-  const Nodes stopped =
-      filter_nodes(filter_replicas(current), std::not_fn(&NodeState::is_running));
+  const Nodes stopped = filter_nodes(filter_replicas(current), std::not_fn(&NodeState::is_running));
   if (auto risk = stopped.empty()
                       ? std::nullopt
                       : find_quorum_risk(client, stopped, RestartDisk::kept, drained_voters))

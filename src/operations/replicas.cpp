@@ -24,8 +24,8 @@ Group query_group(const ClusterClient& client, GroupId id) {
   const std::map<GroupId, Group> groups =
       group_replicas(client.select_nodes({id ? "controller:*" : "registry:*"}));
   if (!groups.contains(id)) {
-    throw InputError(fmt::format("--region {}: expected a region from 0 to {}", to_index(id.value()),
-                                 groups.size() - 1));
+    throw InputError(fmt::format("--region {}: expected a region from 0 to {}",
+                                 to_index(id.value()), groups.size() - 1));
   }
   return groups.at(id);
 }
@@ -66,7 +66,8 @@ std::optional<std::string> find_restart_risk(const Group& group, const NodeState
   if (disk == RestartDisk::empty && intact_log_count < group.get_majority_count()) {
     return fmt::format(
         "{} could lose {} with the disk of {}: {} other replicas run with their log, {} are needed",
-        get_group_name(target.get_group()), target.get_group() ? "admissions" : "customers", target.name, intact_log_count, group.get_majority_count());
+        get_group_name(target.get_group()), target.get_group() ? "admissions" : "customers",
+        target.name, intact_log_count, group.get_majority_count());
   }
   return std::nullopt;
 }
@@ -92,12 +93,14 @@ std::string describe_recovery_risk(GroupId id, const Nodes& present, const Nodes
   const NodeState& source = present.front();
   std::string text = fmt::format(
       "{} would continue from the log of {}, which ends at entry {:.0f} of term {:.0f}.\n{}\n",
-      id ? fmt::format("Region {}", to_index(*id)) : "The registry", source.name, source.get_metric("last_log_index"),
-      source.get_metric("last_log_term"),
-      id ? "Admissions, releases and transfers that were committed after it are lost. Terminals then "
-      "request again, and a user whose admission was acknowledged can be refused."
-      : "Changes of customers that were confirmed after it are lost. `skylease status` then lists "
-      "the served users that have no row.");
+      id ? fmt::format("Region {}", to_index(*id)) : "The registry", source.name,
+      source.get_metric("last_log_index"), source.get_metric("last_log_term"),
+      id ? "Admissions, releases and transfers that were committed after it are lost. Terminals "
+           "then "
+           "request again, and a user whose admission was acknowledged can be refused."
+         : "Changes of customers that were confirmed after it are lost. `skylease status` then "
+           "lists "
+           "the served users that have no row.");
   for (const NodeState& replica : present) {
     if (get_log_position(replica) <= get_log_position(source)) continue;
     text += fmt::format(
@@ -172,7 +175,8 @@ std::optional<std::string> find_quorum_risk(const ClusterClient& client, const N
                                             RestartDisk disk, DrainedVoters drained_voters) {
   const std::map<GroupId, Group> groups = query_groups(client, replicas);
   for (const NodeState& replica : replicas) {
-    if (auto risk = find_restart_risk(groups.at(replica.get_group()), replica, disk, drained_voters))
+    if (auto risk =
+            find_restart_risk(groups.at(replica.get_group()), replica, disk, drained_voters))
       return risk;
   }
   return std::nullopt;
@@ -233,10 +237,10 @@ Recovery recover_group(const ClusterClient& client, GroupId id, bool accepts_dat
   client.retire_replicas(filter_nodes(absent, &NodeState::is_local));
   // A leader needs the votes of all of an exact majority, so it has the most up-to-date log.
   const auto voters_end = present.begin() + group.get_majority_count();
-  client.force_recovery(id, filter_nodes({voters_end, present.end()}, &NodeState::is_local),
-                        false, indexes);
-  client.force_recovery(id, filter_nodes({present.begin(), voters_end}, &NodeState::is_local),
-                        true, indexes);
+  client.force_recovery(id, filter_nodes({voters_end, present.end()}, &NodeState::is_local), false,
+                        indexes);
+  client.force_recovery(id, filter_nodes({present.begin(), voters_end}, &NodeState::is_local), true,
+                        indexes);
   const Nodes remote = filter_nodes(present, std::not_fn(&NodeState::is_local));
   if (!remote.empty())
     fmt::print(stderr, "run this command on the hosts of {} too\n", describe_nodes(remote));

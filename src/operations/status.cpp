@@ -58,6 +58,46 @@ std::string render_regions(const Json& regions) {
   return text;
 }
 
+/// Returns null for a launcher of a version without the registry.
+Json summarize_registry(const Nodes& nodes) {
+  const Group group{filter_nodes(nodes, Role::registry)};
+  if (group.replicas.empty()) return {};
+  Json summary = summarize_region(RegionId{}, group);
+  summary.erase("region");
+  summary.erase("user_count");
+  const NodeState* const leader = group.find_leader();
+  for (const char* name : {"customers", "importing_hosts", "users_without_row", "duplicate_names"})
+    summary[name] = leader ? Json(sum_metric({*leader}, name)) : Json();
+  return summary;
+}
+
+std::string render_registry(const Json& registry) {
+  if (registry.is_null()) return "";
+  const std::string voters =
+      fmt::format("{}/{} voting", registry["voting_count"].dump(), registry["replicas"].size());
+  if (registry["leader"].is_null()) {
+    return fmt::format("\nRegistry: no leader, so customers cannot change; {}\n        {}\n",
+                       voters, registry["waiting_for"].get<std::string>());
+  }
+  std::string text = fmt::format("\nRegistry: {} leads in term {}; {}; {} customers\n",
+                                 registry["leader"].get<std::string>(), registry["term"].dump(),
+                                 voters, registry["customers"].dump());
+  if (registry["importing_hosts"] > 0) {
+    text +=
+        fmt::format("        importing {} terminal hosts, which needs a leader in every region\n",
+                    registry["importing_hosts"].dump());
+  }
+  for (const Json& replica : registry["replicas"]) {
+    if (replica["name"] != registry["leader"] ||
+        (registry["users_without_row"] == 0 && registry["duplicate_names"] == 0))
+      continue;
+    text += fmt::format("        {} users without a row, {} duplicate names: {}\n",
+                        registry["users_without_row"].dump(), registry["duplicate_names"].dump(),
+                        replica["status"].get<std::string>());
+  }
+  return text;
+}
+
 }  // namespace
 
 std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
@@ -133,7 +173,8 @@ Json summarize_status(const ClusterState& cluster) {
           {"rotating_keys", cluster.is_rotating_keys},
           {"hosts_without_new_key", cluster.hosts_without_new_key},
           {"host_differences", cluster.host_differences},
-          {"regions", std::move(regions)}};
+          {"regions", std::move(regions)},
+          {"registry", summarize_registry(nodes)}};
 }
 
 std::string render_status(const Json& status) {
@@ -158,7 +199,7 @@ std::string render_status(const Json& status) {
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +
          render_list("Hosts without the new key", status["hosts_without_new_key"]) +
          render_list("Differences", status["host_differences"]) + "\n" +
-         render_regions(status["regions"]);
+         render_regions(status["regions"]) + render_registry(status["registry"]);
 }
 
 }  // namespace skylease::operations

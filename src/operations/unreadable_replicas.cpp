@@ -67,7 +67,8 @@ UnreadableReplicas find_unreadable_replicas(const ClusterDirectory& state) {
   UnreadableReplicas replicas;
   for (const fs::path& path : fs::directory_iterator(state.get_root() / "data")) {
     const std::string name = path.filename();
-    if (!(name.starts_with("controller-") || name.starts_with("registry-")) || path.has_extension()) continue;
+    if (!(name.starts_with("controller-") || name.starts_with("registry-")) || path.has_extension())
+      continue;
     if (const std::error_code error = find_read_error(path)) replicas[path] = error.message();
   }
   return replicas;
@@ -101,7 +102,9 @@ void check_omitted_replicas(const ClusterDirectory& state, const ClusterDirector
     throw std::runtime_error(fmt::format(
         "cannot read {} ({}), and no majority of its group is known to have an intact log; repair "
         "the disk, or `replace`, `move` or stop {}",
-        error->first.string(), error->second, node.role == Role::registry ? get_node_name(network, node) : network.controllers[node.index].name));
+        error->first.string(), error->second,
+        node.role == Role::registry ? get_node_name(network, node)
+                                    : network.controllers[node.index].name));
   }
 }
 

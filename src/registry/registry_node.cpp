@@ -167,25 +167,26 @@ std::string RegistryNode::describe_status() const {
 }
 
 Metrics RegistryNode::get_metrics() const {
-  return {{"leader", replica_.is_leader()},
-          {"ready", leadership_ && leadership_->is_serving()},
-          {"voting", replica_.is_voting() && replica_.is_member()},
-          {"has_spare_voter", replica_.has_spare_voter()},
-          {"non_member", !replica_.is_member()},
-          {"has_leader", replica_.get_leader().has_value()},
-          {"disk_failing", replica_.is_disk_failing()},
-          {"disk_stalled", replica_.is_disk_stalled()},
-          {"data_lost", replica_.is_data_lost()},
-          {"term", replica_.get_term()},
-          {"last_log_term", replica_.get_last_position().first},
-          {"last_log_index", replica_.get_last_position().second},
-          {"customers", table_.get_rows().get_terminal_count()},
-          {"unsettled_customers", table_.get_unsettled_users().size()},
-          {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
-          {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
-          {"users_without_row",
-           leadership_ ? leadership_->get_auditor().list_users_without_row().size() : 0},
-          {"malformed_messages_total", malformed_message_count_}};
+  return {
+      {"leader", replica_.is_leader()},
+      {"ready", leadership_ && leadership_->is_serving()},
+      {"voting", replica_.is_voting() && replica_.is_member()},
+      {"has_spare_voter", replica_.has_spare_voter()},
+      {"non_member", !replica_.is_member()},
+      {"has_leader", replica_.get_leader().has_value()},
+      {"disk_failing", replica_.is_disk_failing()},
+      {"disk_stalled", replica_.is_disk_stalled()},
+      {"data_lost", replica_.is_data_lost()},
+      {"term", replica_.get_term()},
+      {"last_log_term", replica_.get_last_position().first},
+      {"last_log_index", replica_.get_last_position().second},
+      {"customers", table_.get_rows().get_terminal_count()},
+      {"unsettled_customers", table_.get_unsettled_users().size()},
+      {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
+      {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
+      {"users_without_row",
+       leadership_ ? leadership_->get_auditor().list_users_without_row().size() : 0},
+      {"malformed_messages_total", malformed_message_count_}};
 }
 
 }  // namespace skylease::registry

@@ -18,7 +18,8 @@ namespace {
 constexpr Duration registry_contact_timeout = 400ms;
 constexpr Duration max_catch_up_time = 5s;
 
-std::vector<terminal::UserRange> list_external_ranges(const World& world, terminal::UserRange users) {
+std::vector<terminal::UserRange> list_external_ranges(const World& world,
+                                                      terminal::UserRange users) {
   std::vector<terminal::UserRange> ranges;
   for (const Population& population : world.get_populations()) {
     const terminal::UserRange range = terminal_host::get_population_users(population, users);
@@ -207,7 +208,8 @@ void TerminalHost::restore_state(const DiskImage& disk) {
     log = terminal_host::read_terminal_log(disk, host.users);
   } catch (const terminal_host::DamagedLogError& error) {
     if (!host.world.is_customer(host.users.get_user(0))) throw;
-    spdlog::warn("{}; reading the customers from the registry, if it has imported them", error.what());
+    spdlog::warn("{}; reading the customers from the registry, if it has imported them",
+                 error.what());
     host.store.keep_damaged_log();
     host.registry->report_damaged_cache();
   }

@@ -60,7 +60,11 @@ class BatchError(Exception):
 
 
 def is_throttled(result: TerminalState | Exception) -> bool:
-    return isinstance(result, ApiError) and result.status == HTTPStatus.TOO_MANY_REQUESTS
+    return (
+        isinstance(result, ApiError)
+        and result.status == HTTPStatus.TOO_MANY_REQUESTS
+        and not result.may_take_effect
+    )
 
 
 def send_batches(

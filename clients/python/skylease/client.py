@@ -2,14 +2,14 @@
 
 import json
 import time
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Literal
 
 from .batches import NewTerminal, TerminalUpdate, send_batches
 from .models import AdmissionFilter, Json, Status, TerminalState, parse_status, parse_terminal_state
-from .transport import Transport, add_query
+from .transport import Token, Transport, add_query
 
 DEFAULT_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.2
@@ -120,15 +120,25 @@ class Terminal:
 class Client:
     """One cluster's API. `transport` reaches the routes that have no method here."""
 
-    def __init__(self, url: str, token: str | Path, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        """A `token` that is a Path is read for each request, and so follows rotations."""
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: Token | Sequence[Token],
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        """Fails over between the URLs of several machines, which have one token or one each.
+
+        A token that is a Path is read for each request, and so follows rotations.
+        """
         self.transport = Transport(url, token, timeout_s)
 
     @classmethod
-    def from_directory(cls, directory: str | Path) -> "Client":
-        """Reads the URL and token from the output or state directory of a running cluster."""
-        endpoint = json.loads(Path(directory, "api.json").read_bytes())
-        return cls(endpoint["url"], Path(endpoint["token_file"]))
+    def from_directory(cls, directory: str | Path, *other_directories: str | Path) -> "Client":
+        """Reads the URL and token from the output or state directory of each running machine."""
+        paths = [Path(each, "api.json") for each in (directory, *other_directories)]
+        endpoints = [json.loads(path.read_bytes()) for path in paths]
+        tokens = [Path(endpoint["token_file"]) for endpoint in endpoints]
+        return cls([endpoint["url"] for endpoint in endpoints], tokens)
 
     def create_terminal(
         self,

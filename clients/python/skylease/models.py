@@ -40,6 +40,10 @@ class Link:
 
 @dataclass(frozen=True)
 class TerminalState:
+    """`is_stale` marks a cached state that can lack confirmed changes. With `is_host_silent`, the
+    links and a suspension are unknown.
+    """
+
     time_s: float
     user: int
     population: str
@@ -60,6 +64,8 @@ class TerminalState:
     require_protection: bool = False
     change_pending: bool = False
     change_refusal: str | None = None
+    is_stale: bool = False
+    is_host_silent: bool = False
 
     @property
     def awaits_answer(self) -> bool:
@@ -92,7 +98,8 @@ class Status:
 
 
 def _parse_model(model: type[Model], source: Json, **parsed_fields: object) -> Model:
-    values: Json = {field.name: source[field.name] for field in fields(model)}
+    names = {field.name for field in fields(model)}
+    values: Json = {name: value for name, value in source.items() if name in names}
     values.update(parsed_fields)
     return model(**values)
 

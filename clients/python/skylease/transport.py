@@ -1,35 +1,55 @@
 """JSON over HTTP with a bearer token."""
 
+import itertools
 import json
 import threading
 import time
-from collections.abc import Generator, Iterator
-from contextlib import closing, contextmanager, suppress
+import uuid
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, suppress
+from http import HTTPStatus
 from http.client import BadStatusLine, HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from pathlib import Path
+from typing import TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from .models import Json
 
 # The server accepts 32 streams. The rest is left to other clients.
 MAX_CONCURRENT_WAITS = 28
+RETRY_INTERVAL_S = 0.2
+# The routes that take an Idempotency-Key.
+REPEATABLE_PATHS = ("/v1/terminals", "/v1/batch/")
+TRANSIENT_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
+
+Token = str | Path
+Result = TypeVar("Result")
 
 
 class ApiError(Exception):
     """The server answered with an error. A failed connection raises OSError instead.
 
     `retry_after_s` is the header Retry-After of a response with status 429 or 503.
+    `may_take_effect` is true for a change that can have been committed, or can still commit.
     """
 
-    def __init__(self, status: int, message: str, retry_after_s: int | None = None) -> None:
+    def __init__(
+        self,
+        status: int,
+        message: str,
+        retry_after_s: int | None = None,
+        may_take_effect: bool = False,
+    ) -> None:
         super().__init__(f"HTTP {status}: {message}")
         self.status = status
         self.message = message
         self.retry_after_s = retry_after_s
+        self.may_take_effect = may_take_effect
 
 
 def parse_error(source: Json) -> ApiError:
-    return ApiError(source["error"]["status"], source["error"]["message"])
+    error = source["error"]
+    return ApiError(error["status"], error["message"], None, error.get("may_take_effect", False))
 
 
 def add_query(path: str, **parameters: str | int | None) -> str:
@@ -40,23 +60,31 @@ def add_query(path: str, **parameters: str | int | None) -> str:
 
 def _read_error(response: HTTPResponse) -> ApiError:
     try:
-        message = json.load(response)["error"]["message"]
+        error = parse_error(json.load(response))
     except (ValueError, KeyError, TypeError):  # A reverse proxy has its own error format.
-        message = response.reason
+        error = ApiError(response.status, response.reason, may_take_effect=response.status >= 500)
     delay = response.headers.get("Retry-After", "")
-    return ApiError(response.status, message, int(delay) if delay.isdecimal() else None)
+    error.retry_after_s = int(delay) if delay.isdecimal() else None
+    return error
 
 
-class Transport:
-    """Opens one connection per request, so it is thread-safe. Ignores proxy settings."""
+def _is_server_failure(error: Exception) -> bool:
+    return not isinstance(error, ApiError) or error.status > HTTPStatus.INTERNAL_SERVER_ERROR
 
-    def __init__(self, url: str, token: str | Path, timeout_s: float) -> None:
+
+def _is_transient(result: Json) -> bool:
+    return "error" in result and result["error"]["status"] in TRANSIENT_STATUSES
+
+
+class Server:
+    """One machine's API."""
+
+    def __init__(self, url: str, token: Token, timeout_s: float) -> None:
         self._url = urlsplit(url.rstrip("/"))
         if self._url.scheme not in ("http", "https"):
             raise ValueError(f"url {url!r}: expected the scheme http or https")
         self._token = token
         self._timeout_s = timeout_s
-        self._wait_permits = threading.Semaphore(MAX_CONCURRENT_WAITS)
 
     def _make_headers(self) -> dict[str, str]:
         token = self._token.read_text().strip() if isinstance(self._token, Path) else self._token
@@ -64,13 +92,23 @@ class Transport:
 
     @contextmanager
     def open_response(
-        self, method: str, path: str, body: Json | None = None
+        self,
+        method: str,
+        path: str,
+        body: Json | None = None,
+        idempotency_key: str | None = None,
+        on_connect: Callable[[], None] = lambda: None,
     ) -> Iterator[HTTPResponse]:
         connection_type = HTTPSConnection if self._url.scheme == "https" else HTTPConnection
         with closing(connection_type(self._url.netloc, timeout=self._timeout_s)) as connection:
             text = json.dumps(body, allow_nan=False, ensure_ascii=False)
             payload = None if body is None else text.encode()
-            connection.request(method, self._url.path + path, payload, self._make_headers())
+            headers = self._make_headers()
+            if idempotency_key:
+                headers["Idempotency-Key"] = idempotency_key
+            connection.connect()
+            on_connect()
+            connection.request(method, self._url.path + path, payload, headers)
             try:
                 with connection.getresponse() as response:
                     if response.status >= 300:
@@ -79,14 +117,131 @@ class Transport:
             except (BadStatusLine, IncompleteRead, json.JSONDecodeError) as error:
                 raise ConnectionError(f"{path}: the response is incomplete: {error!r}") from error
 
+
+class Change:
+    """The attempts at one change or batch. They share a key, so that at most one takes effect."""
+
+    def __init__(self, method: str, path: str, body: Json | None) -> None:
+        self._request = (method, path, body, uuid.uuid4().hex)
+        self._response: Json | None = None
+        self._error: Exception | None = None
+        self._was_sent = False
+        self.is_outcome_unknown = False
+
+    def _record_connection(self) -> None:
+        self._was_sent = True
+
+    def try_send(self, server: Server) -> bool:
+        """Returns true if no further attempt is needed."""
+        self._was_sent = False
+        try:
+            with server.open_response(*self._request, self._record_connection) as response:
+                return self._add_response(json.load(response))
+        except OSError as error:
+            self._error = error
+            self.is_outcome_unknown |= self._was_sent
+            return False
+        except ApiError as error:
+            self._error = error
+            self.is_outcome_unknown |= error.may_take_effect
+            is_throttled = error.status == HTTPStatus.TOO_MANY_REQUESTS
+            if error.status in (HTTPStatus.NOT_FOUND, HTTPStatus.CONFLICT):
+                self.is_outcome_unknown = False
+            return not (_is_server_failure(error) or (is_throttled and self.is_outcome_unknown))
+
+    def _add_response(self, response: Json) -> bool:
+        if self._response and "results" in response:
+            pairs = zip(self._response["results"], response["results"])
+            response["results"] = [new if _is_transient(old) else old for old, new in pairs]
+        self._response = response
+        errors = [result["error"] for result in filter(_is_transient, response.get("results", []))]
+        self.is_outcome_unknown |= any(error.get("may_take_effect") for error in errors)
+        return not any(
+            self.is_outcome_unknown or error["status"] == HTTPStatus.SERVICE_UNAVAILABLE
+            for error in errors
+        )
+
+    def get_response(self) -> Json:
+        """A later attempt without effect says nothing about an earlier one."""
+        if self._response is None:
+            assert self._error is not None
+            if isinstance(self._error, ApiError):
+                self._error.may_take_effect = self.is_outcome_unknown
+            raise self._error
+        for result in filter(_is_transient, self._response.get("results", [])):
+            result["error"]["may_take_effect"] = self.is_outcome_unknown
+        return self._response
+
+
+class Transport:
+    """Opens one connection per request, so it is thread-safe. Ignores proxy settings.
+
+    Uses one server until it fails, and then tries each of the others.
+    """
+
+    def __init__(
+        self, url: str | Sequence[str], token: Token | Sequence[Token], timeout_s: float
+    ) -> None:
+        urls = [url] if isinstance(url, str) else url
+        tokens = [token] * len(urls) if isinstance(token, str | Path) else token
+        if not urls or len(tokens) != len(urls):
+            raise ValueError(f"{len(urls)} URLs, {len(tokens)} tokens: expected a token per URL")
+        self._servers = [Server(*pair, timeout_s) for pair in zip(urls, tokens)]
+        self._server_index = 0
+        self._timeout_s = timeout_s
+        self._wait_permits = threading.Semaphore(MAX_CONCURRENT_WAITS)
+
+    def _cycle_servers(self) -> Iterator[Server]:
+        for index in itertools.count(self._server_index):
+            self._server_index = index % len(self._servers)
+            yield self._servers[index % len(self._servers)]
+
+    def open_response(
+        self, method: str, path: str, body: Json | None = None
+    ) -> AbstractContextManager[HTTPResponse]:
+        """Makes one attempt."""
+        return self._servers[self._server_index].open_response(method, path, body)
+
+    def _read_from_any_server(self, read: Callable[[Server], Result]) -> Result:
+        servers = self._cycle_servers()
+        for _ in self._servers[1:]:
+            try:
+                return read(next(servers))
+            except (ApiError, OSError) as error:
+                if not _is_server_failure(error):
+                    raise
+        return read(next(servers))
+
+    def _send_change(self, change: Change) -> Json:
+        """Repeats a change with an unknown outcome until `timeout_s` has passed."""
+        deadline_s = time.monotonic() + self._timeout_s
+        for attempt_count, server in enumerate(self._cycle_servers(), 1):
+            if change.try_send(server):
+                break
+            if attempt_count >= len(self._servers):
+                if not change.is_outcome_unknown or time.monotonic() >= deadline_s:
+                    break
+                time.sleep(RETRY_INTERVAL_S)
+        return change.get_response()
+
     def send_request(self, method: str, path: str, body: Json | None = None) -> Json:
-        with self.open_response(method, path, body) as response:
-            result: Json = json.load(response)
-            return result
+        def read_json(server: Server) -> Json:
+            with server.open_response(method, path, body) as response:
+                result: Json = json.load(response)
+                return result
+
+        if method == "GET":
+            return self._read_from_any_server(read_json)
+        if path.startswith(REPEATABLE_PATHS):
+            return self._send_change(Change(method, path, body))
+        return read_json(self._servers[self._server_index])
 
     def stream_events(self, path: str, timeout_s: float | None) -> Generator[Json, None, None]:
         start_s = time.monotonic()
-        with self.open_response("GET", path) as response:
+        with ExitStack() as stack:
+            response = self._read_from_any_server(
+                lambda server: stack.enter_context(server.open_response("GET", path))
+            )
             # The server's heartbeat, an empty line, bounds the time between checks of timeout_s.
             for line in response:
                 if timeout_s is not None and time.monotonic() - start_s > timeout_s:

@@ -14,7 +14,8 @@
 namespace skylease::runtime {
 
 /// In version 1, terminal hosts had other files, which they convert when they start. Version 3
-/// added drains and restores, version 4 the regions' copies of terminals, and version 5 the registry.
+/// added drains and restores, version 4 the regions' copies of terminals, and version 5 the
+/// registry.
 inline constexpr std::uint32_t state_version = 5;
 /// Distinguishes a backup from a state directory.
 inline constexpr const char* backup_manifest_name = "backup.json";

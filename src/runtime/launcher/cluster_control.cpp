@@ -70,7 +70,9 @@ void ClusterControl::send_queries() {
       continue;
     }
     const std::uint64_t id = ++last_query_id_;
-    SentQuery& sent = sent_queries_.try_emplace(id, std::move(handler), asio::steady_timer(io_, timeout)).first->second;
+    SentQuery& sent =
+        sent_queries_.try_emplace(id, std::move(handler), asio::steady_timer(io_, timeout))
+            .first->second;
     sent.second.async_wait([this, id](std::error_code error) {
       if (!error) finish_query(id, {});
     });

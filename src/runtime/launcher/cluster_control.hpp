@@ -3,9 +3,9 @@
 
 #include <asio/steady_timer.hpp>
 #include <deque>
-#include <map>
 #include <functional>
 #include <future>
+#include <map>
 #include <mutex>
 #include <span>
 #include <stdexcept>

@@ -19,8 +19,7 @@ void FaultExecutor::start_node(NodeAddress node) {
 void FaultExecutor::drain_replicas() {
   NodeSet replicas;
   for (const NodeAddress node : supervisor_.list_nodes()) {
-    if (is_replica(node.role) &&
-        std::ranges::count(schedule_.list_actions(node), "drain") == 0)
+    if (is_replica(node.role) && std::ranges::count(schedule_.list_actions(node), "drain") == 0)
       replicas.insert(node);
   }
   if (!replicas.empty())

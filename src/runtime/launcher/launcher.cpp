@@ -196,8 +196,8 @@ void Launcher::write_metrics() const {
                             {"access_nodes", sums[to_index(Role::access_node)]},
                             {"gateways", sums[to_index(Role::gateway)]},
                             {"terminal_hosts", sums[to_index(Role::terminal_host)]},
-{"registry", sums[to_index(Role::registry)]},
-{"api_agents", sums[to_index(Role::api_agent)]},
+                            {"registry", sums[to_index(Role::registry)]},
+                            {"api_agents", sums[to_index(Role::api_agent)]},
                             {"launcher", {{"held_drops_total", held_datagrams_.get_drop_count()}}}};
   for (std::size_t index = 0; host_channel_ && index < deployment_.scenario.hosts.size(); ++index) {
     if (const std::optional<ClockEstimate>& estimate = host_channel_->get_clock_estimate(index)) {

@@ -21,8 +21,8 @@ CpuCores get_cpu_cores(const PerRole<Duration>& first, const PerRole<Duration>& 
     return to_seconds(last[to_index(role)] - first[to_index(role)]) /
            to_seconds(std::max(elapsed, epoch_duration));
   };
-  return {get_cores(Role::controller) + get_cores(Role::registry) + get_cores(Role::api_agent), get_cores(Role::access_node), get_cores(Role::gateway),
-          get_cores(Role::terminal_host)};
+  return {get_cores(Role::controller) + get_cores(Role::registry) + get_cores(Role::api_agent),
+          get_cores(Role::access_node), get_cores(Role::gateway), get_cores(Role::terminal_host)};
 }
 
 LauncherBase::LauncherBase(const Deployment& deployment, const LaunchOptions& options, Time end)

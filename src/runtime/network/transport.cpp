@@ -143,7 +143,9 @@ void Transport::receive_datagram(std::string_view bytes, Time now) {
 
 DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Envelope& envelope) {
   const bool has_priority =
-      address_.role == Role::registry ? envelope.source.role == Role::registry : address_.role == Role::controller && envelope.source.role != Role::access_node;
+      address_.role == Role::registry
+          ? envelope.source.role == Role::registry
+          : address_.role == Role::controller && envelope.source.role != Role::access_node;
   return has_priority ? priority_arrivals_ : arrivals_;
 }
 

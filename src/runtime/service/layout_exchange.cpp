@@ -275,8 +275,8 @@ void LayoutExchange::propose_automatic_change(Time now) {
       std::ranges::any_of(answers,
                           [](const auto& entry) { return entry.second.has_bisection(); }) &&
       !find_scheduled_change(deployment_.scenario, now) && !find_silent_host();
-  const auto change =
-      choose_layout_change(deployment_.network, answers, now, may_activate, may_split, find_registry_members());
+  const auto change = choose_layout_change(deployment_.network, answers, now, may_activate,
+                                           may_split, find_registry_members());
   if (!change) return;
   try {
     if (change->action == LayoutAction::split)

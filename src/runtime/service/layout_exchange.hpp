@@ -80,8 +80,8 @@ class LayoutExchange {
   std::size_t applied_count_ = deployment_.scenario.changes.size();
   std::vector<wire::NumberedChange> unapplied_changes_;
   bool has_lost_changes_ = false;
-  std::set<RegionId> unsplittable_regions_;    ///< In the applied layout.
-  std::set<NodeAddress> polled_replicas_;  ///< Those whose answer is outstanding.
+  std::set<RegionId> unsplittable_regions_;  ///< In the applied layout.
+  std::set<NodeAddress> polled_replicas_;    ///< Those whose answer is outstanding.
   LayoutAnswers answers_;
   std::map<std::size_t, Contact> contacts_;  ///< By host index.
   wire::LayoutGossip own_gossip_;            ///< Caches the digests.

@@ -39,10 +39,12 @@ void discard_lost_changes(StateDirectory& state, const ClusterDirectory& directo
   NodeSet replicas;
   const Network truncated = Deployment(stored).network;
   for (const Role role : {Role::controller, Role::registry}) {
-    for (NodeAddress node{role, truncated.get_node_count(role)}; node.index < previous.get_node_count(role); ++node.index) {
+    for (NodeAddress node{role, truncated.get_node_count(role)};
+         node.index < previous.get_node_count(role); ++node.index) {
       replicas.insert(node);
       if (std::filesystem::exists(directory.get_data_path(node)))
-        archive_data_directory(directory.get_data_path(node), directory.get_archive_path(node, epoch));
+        archive_data_directory(directory.get_data_path(node),
+                               directory.get_archive_path(node, epoch));
     }
   }
   if (state.has_started()) state.record_drains(replicas, /*is_drained=*/false);

@@ -131,7 +131,8 @@ void Service::start_nodes() {
     // Grant versions are epochs, so time must not move back. A machine that joined for controllers
     // can have run ahead on its own wall clock.
     const bool has_only_replicas = std::ranges::all_of(
-        supervisor_.list_nodes(), [](NodeAddress node) { return is_replica(node.role) || node.role == Role::api_agent; });
+        supervisor_.list_nodes(),
+        [](NodeAddress node) { return is_replica(node.role) || node.role == Role::api_agent; });
     align_clock(has_only_replicas ? Time::min() : state_.get_last_time());
   } else {
     clock_ = RunClock::from_start_time(state_.get_start_time());
@@ -333,7 +334,8 @@ void Service::query_nodes(AnswerGatherer& gatherer, const std::vector<NodeAddres
       nodes, query_timeout,
       [this, query_time = clock_.get_time(), handler = std::move(handler)](const Answers& answers) {
         for (const auto& [node, answer] : answers) {
-          if (node.role == Role::controller && get_metric(answer, "voting") > 0 && supervisor_.is_running(node))
+          if (node.role == Role::controller && get_metric(answer, "voting") > 0 &&
+              supervisor_.is_running(node))
             record_voting(node, query_time);
         }
         handler(answers);
