@@ -22,6 +22,12 @@ bool can_registry_answer(const wire::HostQuery& query) {
          (query.has_list_terminals() && query.list_terminals().changed_after() <= 0);
 }
 
+/// Hosts answer at different times, so two can show a name that has moved. Only the registry can
+/// tell that from the duplicates of an import.
+bool has_ambiguous_name(const wire::HostQuery& query, const HostAnswer& answer) {
+  return query.has_find_name() && answer.snapshots_size() > 1;
+}
+
 /// Returns what the hosts' `merged` answer is worth without the registry.
 HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged) {
   const bool is_found =
@@ -37,6 +43,13 @@ HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged)
     return customer::make_error(HostAnswer::UNAVAILABLE,
                                 "no terminal host's cache has the terminal, and the registry does "
                                 "not answer");
+  }
+  if (has_ambiguous_name(query, merged)) {
+    wire::UserSnapshot latest = std::ranges::max(merged.snapshots(), {}, &wire::UserSnapshot::revision);
+    latest.set_is_stale(true);
+    merged.clear_snapshots();
+    *merged.add_snapshots() = std::move(latest);
+    merged.set_is_stale(true);
   }
   return merged;
 }
@@ -82,7 +95,7 @@ void TerminalReader::read_terminals(const wire::HostQuery& query, AnswerHandler 
 
 void TerminalReader::handle_host_answers(const wire::HostQuery& query, HostAnswer merged,
                                          AnswerHandler handler) {
-  if (!merged.is_stale() && !merged.is_host_silent())
+  if (!merged.is_stale() && !merged.is_host_silent() && !has_ambiguous_name(query, merged))
     return handler(std::move(merged));
   if (!can_registry_answer(query) || !registry_.has_leader())
     return handler(make_fallback_answer(query, std::move(merged)));

@@ -66,10 +66,11 @@ bool RegistryService::handle_request(const wire::MeasuredRequest& measured) {
     handle_answer(make_ledger_answer(*entry, random));
     return true;
   }
+  if (measured.is_inquiry() && (!entry || entry->sequence < request.sequence)) return true;
   RequestOrigin origin{measured.report_version(), to_id<AccessNodeId>(measured.access_node())};
   // The radio is faster than the registry, so the leader can have a later report.
   if (const scheduler::UserState* const state = planner_.find_user(user);
-      state && state->report_version > origin.version) {
+      state && state->report_version >= origin.version) {
     request.report = make_location_report(*state);
     request.report.demand_bps = state->demand_bps;
     origin = {state->report_version, state->uplink_node};

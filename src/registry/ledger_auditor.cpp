@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration page_interval = 100ms;
 constexpr Duration pass_interval = 500ms;
+constexpr int rows_per_sweep_step = 2000;
 
 }  // namespace
 
@@ -21,6 +22,30 @@ void LedgerAuditor::handle_timer() {
         make_ledger_scan(std::views::values(ranges)),
         std::bind_front(&LedgerAuditor::handle_page, this, region, std::ref(audit)));
   }
+  continue_sweep();
+}
+
+void LedgerAuditor::continue_sweep() {
+  if (environment_.get_time() < next_sweep_time_) return;
+  next_sweep_time_ = environment_.get_time() + page_interval;
+  // The first pass that ends in a round can have begun before it.
+  if (!swept_round_ && std::ranges::all_of(regions_.list_regions(), [this](RegionId region) {
+        return audits_.at(region).pass_count >= 2;
+      })) {
+    swept_round_ = std::exchange(round_, {environment_.table.get_cursor().revision()});
+    next_swept_user_ = 0;
+    for (auto& [region, audit] : audits_) audit.pass_count = 0;
+  }
+  const customer::CustomerRows& rows = environment_.table.get_rows();
+  for (int count = 0; swept_round_ && count < rows_per_sweep_step; ++count) {
+    const std::optional<UserId> user = rows.find_next_user(next_swept_user_, UINT32_MAX);
+    if (!user) return swept_round_.reset();
+    next_swept_user_ = to_index(*user) + 1;
+    if (swept_round_->served_users.contains(*user)) continue;
+    const wire::Customer row = *rows.find_row(*user);
+    if (row.phase() == wire::Customer::ADMITTED && row.revision() <= swept_round_->start_revision)
+      driver_.verify_admission(row);
+  }
 }
 
 void LedgerAuditor::handle_page(RegionId region, RegionAudit& audit, const wire::RegionReply& page,
@@ -30,6 +55,7 @@ void LedgerAuditor::handle_page(RegionId region, RegionAudit& audit, const wire:
     const wire::IdentifierRange* const range = environment_.table.find_range(entry.user());
     if (!range) continue;
     if (environment_.table.get_rows().contains(user)) {
+      round_.served_users.insert(user);
       driver_.compare_entry(region, user, entry.decision().sequence());
       continue;
     }
@@ -41,6 +67,7 @@ void LedgerAuditor::handle_page(RegionId region, RegionAudit& audit, const wire:
     proposals_.propose_operation(std::move(operation));
   }
   if (!is_last) return;
+  ++audit.pass_count;
   audit.users_without_row = std::exchange(audit.next_users_without_row, {});
   audit.next_page_time = environment_.get_time() + pass_interval;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
@@ -24,10 +25,18 @@ class LedgerAuditor {
   struct RegionAudit {
     LedgerScanner scanner;
     Time next_page_time = Time::min();
+    int pass_count = 0;  ///< Of those that ended in this round.
     std::set<UserId> users_without_row;
     std::set<UserId> next_users_without_row;  ///< Of the pass in progress.
   };
 
+  /// Lasts until each ledger was read completely.
+  struct Round {
+    std::uint64_t start_revision = 0;
+    boost::unordered_flat_set<UserId> served_users;
+  };
+
+  void continue_sweep();
   void handle_page(RegionId region, RegionAudit& audit, const wire::RegionReply& page,
                    bool is_last);
 
@@ -36,6 +45,11 @@ class LedgerAuditor {
   RegionClients& regions_;
   RequestDriver& driver_;
   std::map<RegionId, RegionAudit> audits_;
+  Round round_{environment_.table.get_cursor().revision()};
+  /// The sweep looks for the admitted rows that no ledger had in this earlier round.
+  std::optional<Round> swept_round_;
+  std::uint32_t next_swept_user_ = 0;
+  Time next_sweep_time_ = Time::min();
 };
 
 }  // namespace skylease::registry

@@ -44,7 +44,7 @@ RequestDriver::RequestDriver(const Environment& environment, ProposalQueue& prop
                              const HostFeed& feed, RegionClients& regions)
     : environment_(environment), proposals_(proposals), feed_(feed), regions_(regions) {
   for (const UserId user : environment.table.get_unsettled_users())
-    handle_row(*environment.find_row(user));
+    start_task(*environment.find_row(user)).is_inherited = true;
 }
 
 RequestDriver::Task& RequestDriver::start_task(const Customer& row) {
@@ -100,7 +100,7 @@ bool RequestDriver::handle_measured_request(TerminalHostId host,
   Task& task = start_task(*row);
   if (task.measurement && task.measurement->report_version > measured.report_version()) return true;
   task.measurement = {request.report, measured.report_version(), measured.access_node()};
-  if (!task.was_sent && task.state == Task::State::scheduled)
+  if (!task.is_measurement_sent && task.state == Task::State::scheduled)
     schedule_task(user, task, environment_.get_time());
   return true;
 }
@@ -112,10 +112,17 @@ void RequestDriver::compare_entry(RegionId region, UserId user, std::uint32_t se
     return restate_request(row, sequence, region);
   if (!customer::is_bound(row)) return queue_repair_release(region, user, row.generation());
   if (row.phase() != Customer::ADMITTED) return;
-  if (to_index(region) != row.region()) {
+  if (to_index(region) == row.region()) {
+    if (sequence < row.generation()) start_task(row);
+  } else if (sequence == row.generation() &&
+             region == environment_.get_tile_region(to_id<TileId>(row.tile()))) {
+    // The user was transferred to where it is.
+    commit_decision(row, customer::encode_decision({.user = user,
+                                                    .sequence = sequence,
+                                                    .kind = AnswerKind::redirected,
+                                                    .region = region}));
+  } else {
     start_task(row).suspect = {region, sequence};
-  } else if (sequence < row.generation()) {
-    start_task(row);
   }
 }
 
@@ -128,6 +135,7 @@ void RequestDriver::advance_task(UserId user, Task& task, Time now) {
     return schedule_task(user, task, now + visibility_poll_interval);
   const Customer row = environment_.find_row(user).value();
   const Duration age = now - task.start_time;
+  if (getenv("DBG") && atoi(getenv("DBG")) == (int)to_index(user)) fprintf(stderr, "DBG %.3f task gen %u phase %d region %u meas %d tile %u/%u\n", to_seconds(now), row.generation(), row.phase(), row.region(), task.measurement.has_value(), task.measurement ? to_index(task.measurement->report.tile) : 0, row.tile());
   if (row.phase() == Customer::REFUSED) {
     const Time retry_time = task.start_time + row.decision().retry_after_ms() * 1ms;
     return now < retry_time ? schedule_task(user, task, retry_time) : restate_request(row);
@@ -138,8 +146,9 @@ void RequestDriver::advance_task(UserId user, Task& task, Time now) {
   }
   if (!task.measurement && customer::has_request_in_flight(row)) {
     if (age >= unmeasured_request_timeout && row.has_queued_request()) return restate_request(row);
-    if (needs_measurement(row)) return schedule_task(user, task, now + unmeasured_request_timeout);
-    if (age < measurement_wait) return schedule_task(user, task, task.start_time + measurement_wait);
+    if (needs_measurement(row) && !task.is_inherited)
+      return schedule_task(user, task, now + unmeasured_request_timeout);
+    if (age < measurement_wait && !task.is_inherited) return schedule_task(user, task, task.start_time + measurement_wait);
   }
   task.state = Task::State::queued;
   queues_[task.region].users.push_back(user);
@@ -161,6 +170,7 @@ wire::MeasuredRequest RequestDriver::make_request(UserId user, const Task& task)
   wire::MeasuredRequest message = encode_request(request);
   message.set_report_version(measurement.report_version);
   message.set_access_node(measurement.access_node);
+  message.set_is_inquiry(!task.measurement && needs_measurement(row));
   return message;
 }
 
@@ -173,7 +183,7 @@ void RequestDriver::send_requests(RegionId region, RegionQueue& queue, Time now)
     auto& [user, task] = *found;
     if (task.state != Task::State::queued || task.region != region) continue;
     *requests.Add() = make_request(user, task);
-    task.was_sent = true;
+    task.is_measurement_sent = task.measurement.has_value();
     schedule_task(user, task, now + repeat_interval);
     queue.answer_deadline = now + 2 * repeat_interval;
   }
@@ -212,6 +222,7 @@ void RequestDriver::handle_timer() {
 }
 
 void RequestDriver::handle_answer(RegionId region, const wire::UserDecision& answer) {
+  if (getenv("DBG") && atoi(getenv("DBG")) == (int)answer.user()) fprintf(stderr, "DBG %.3f answer from %u seq %u kind %u dest %u\n", to_seconds(environment_.get_time()), to_index(region), answer.decision().sequence(), answer.decision().kind(), answer.decision().destination_region());
   const auto found = tasks_.find(to_id<UserId>(answer.user()));
   if (found == tasks_.end() || found->second.region != region ||
       found->second.state == Task::State::committing) {
@@ -227,9 +238,13 @@ void RequestDriver::handle_answer(RegionId region, const wire::UserDecision& ans
     tasks_.erase(found);
     return handle_confirmation(row, suspect);
   }
+  commit_decision(row, decision);
+}
+
+void RequestDriver::commit_decision(const Customer& row, const wire::Decision& decision) {
   wire::RegistryOperation operation;
   operation.mutable_decision()->set_user(row.user());
-  operation.mutable_decision()->set_region(to_index(region));
+  operation.mutable_decision()->set_region(row.region());
   *operation.mutable_decision()->mutable_decision() = decision;
   commit_operation(row, std::move(operation));
 }

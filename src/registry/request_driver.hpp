@@ -22,6 +22,8 @@ class RequestDriver {
   bool handle_measured_request(TerminalHostId host, const wire::MeasuredRequest& measured);
   /// Call for each entry that the ledger of `region` serves.
   void compare_entry(RegionId region, UserId user, std::uint32_t sequence);
+  /// Asks the region of the admitted `row` to confirm its admission, or else to decide it again.
+  void verify_admission(const wire::Customer& row) { start_task(row); }
   void handle_timer();
   Time get_next_timer() const { return schedule_.empty() ? infinite_time : schedule_.top().first; }
 
@@ -48,7 +50,9 @@ class RequestDriver {
     std::uint64_t revision = 0;  ///< It must be visible before the first transmission.
     Time start_time{};
     Time due_time{};
-    bool was_sent = false;
+    bool is_measurement_sent = false;
+    /// An earlier leader can have sent it, and its terminal can have the answer already.
+    bool is_inherited = false;
     std::optional<Measurement> measurement;
     std::optional<SuspectEntry> suspect;
   };
@@ -68,6 +72,7 @@ class RequestDriver {
   void send_requests(RegionId region, RegionQueue& queue, Time now);
   wire::MeasuredRequest make_request(UserId user, const Task& task) const;
   void handle_answer(RegionId region, const wire::UserDecision& answer);
+  void commit_decision(const wire::Customer& row, const wire::Decision& decision);
   void handle_confirmation(const wire::Customer& row, std::optional<SuspectEntry> suspect);
   void queue_repair_release(RegionId region, UserId user, std::uint32_t sequence);
   void restate_request(const wire::Customer& row, std::uint32_t used_sequence = 0,

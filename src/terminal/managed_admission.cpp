@@ -88,9 +88,14 @@ void ManagedAdmissions::handle_radio_answer(Terminal& terminal, RegionId sender,
 void ManagedAdmissions::forward_request(Terminal& terminal, const TerminalReport& report,
                                         std::uint64_t report_version, AccessNodeId node) {
   AdmissionState& admission = terminal.admission;
-  if (!awaits_decision(terminal) && !terminal.is_admitted()) {
+  if (!terminal.is_active()) {
     admission.next_transmission = infinite_time;
     return;
+  }
+  // The registry repeats a refused request under a new number, unless it has missed the refusal.
+  if (admission.phase == Phase::refused) {
+    admission.next_transmission = clock_.get_time() + managed_request_timeout;
+    return forwarder_({{report, admission.sequence}, report_version, node});
   }
   forwarder_({client_.transmit_request(terminal, report), report_version, node});
   admission.next_transmission = clock_.get_time() + managed_repeat_interval;

@@ -180,7 +180,7 @@ void ExternalTerminals::apply_admission(const Customer& row) {
   terminals_.set_demand(user, terminals_.get_terminal(user).is_active() ? row.demand_bps() : 0);
   if (!row.requests_admission() || !customer::awaits_decision(row)) {
     overdue_times_.erase(user);
-  } else if (row.phase() == Customer::RELEASING) {
+  } else if (row.phase() == Customer::RELEASING || has_decision(user)) {
     start_wait(user);
   }
 }
@@ -191,6 +191,11 @@ Epoch ExternalTerminals::get_first_request_epoch(UserId user) const {
   const ExternalRecord& last = *users.find_last_record(user);
   const ExternalRecord& current = *users.find_record(user, get_epoch(context_.get_time()));
   return get_lat_lon(current) != get_lat_lon(last) ? last.epoch : 0;
+}
+
+bool ExternalTerminals::has_decision(UserId user) const {
+  const terminal::Terminal& state = terminals_.get_terminal(user);
+  return state.is_admitted() && !state.admission.is_changing;
 }
 
 void ExternalTerminals::start_wait(UserId user) {
@@ -213,8 +218,14 @@ std::vector<UserId> ExternalTerminals::take_overdue_users() {
   std::vector<UserId> users;
   for (; !overdue_queue_.empty() && context_.get_time() >= overdue_queue_.front().first;
        overdue_queue_.pop_front()) {
-    if (is_request_overdue(overdue_queue_.front().second))
-      users.push_back(overdue_queue_.front().second);
+    const auto [time, user] = overdue_queue_.front();
+    const auto found = overdue_times_.find(user);
+    if (found == overdue_times_.end() || (time - found->second) % terminal::managed_request_timeout != 0us)
+      continue;
+    users.push_back(user);
+    overdue_queue_.emplace_back(time + terminal::managed_request_timeout, user);
+    // The region has answered by radio, and the registry can need a measurement to ask again.
+    if (has_decision(user)) terminals_.repeat_request(user);
   }
   shrink_if_sparse(overdue_times_);
   return users;

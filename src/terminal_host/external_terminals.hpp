@@ -36,7 +36,7 @@ class ExternalTerminals {
   void note_request(UserId user);
   /// Whether the customer has awaited a decision for so long that the API shows `commit_timeout`.
   bool is_request_overdue(UserId user) const;
-  /// Returns the users whose requests have become overdue since the last call.
+  /// Returns the users whose requests have become overdue, or still are, since the last call.
   std::vector<UserId> take_overdue_users();
   /// Call after each review.
   void handle_review(const terminal::Terminal& state);
@@ -63,6 +63,7 @@ class ExternalTerminals {
   void apply_release(const wire::Customer& row);
   void apply_admission(const wire::Customer& row);
   Epoch get_first_request_epoch(UserId user) const;
+  bool has_decision(UserId user) const;
   void start_wait(UserId user);
   std::optional<std::uint32_t> find_used_sequence(const wire::Customer& row) const;
 

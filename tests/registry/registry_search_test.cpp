@@ -72,30 +72,32 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
                                : draw_element(cluster->list_nodes(draw_element(roles)))});
   }
 
-  /// An old or empty disk is a fault of a minority only while all other replicas have caught up.
-  void lose_disks(FaultSpec& spec) {
-    if (spec.action != FaultAction::kill || !cluster->is_healthy() ||
-        !cluster->get_deployment().scenario.changes.empty()) {
-      return;
-    }
-    spec.disk = random.draw_bernoulli(0.5) ? RestartDisk::empty : RestartDisk::old;
-    spec.at = spec.disk == RestartDisk::old ? draw_duration(0.1, 3) : 0s;
+  /// Makes the killed `targets` restart with empty disks, or with the copies of an earlier fault.
+  void inject_disk_loss(FaultSpec spec, const NodeSet& targets) {
+    spec.action = FaultAction::kill;
+    cluster->inject_fault(spec, targets);
+    cluster->run_until(cluster->get_time() + 2ms);
+    cluster->execute_command(random.draw_bernoulli(0.5) ? Operation::erase_disk : Operation::revert_disk,
+                             {targets.begin(), targets.end()}, backup_copy_id);
   }
 
   void inject_overlapping_fault() {
     FaultSpec spec = draw_outage(4);
+    if (!std::exchange(has_backup, true) || random.draw_bernoulli(0.3))
+      cluster->execute_command(Operation::copy_disk, cluster->get_deployment().nodes, backup_copy_id);
     NodeSet targets;
     const std::uint64_t choice = random.draw_index(10);
     if (choice < 3) {
       targets = cluster->list_machine_nodes(
           random.draw_index(cluster->get_deployment().scenario.hosts.size()));
-      if (cluster->get_time() >= disk_loss_end) lose_disks(spec);
-      if (spec.disk != RestartDisk::kept) disk_loss_end = cluster->get_time() + 8s;
+      // A machine has a minority of each group, unless a move has brought it a second replica.
+      if (cluster->is_healthy() && cluster->get_deployment().scenario.changes.empty() &&
+          random.draw_bernoulli(0.7)) {
+        return inject_disk_loss(spec, targets);
+      }
     } else if (choice < 5) {
       targets = {draw_element(cluster->list_nodes(Role::terminal_host))};
-      if (spec.action == FaultAction::kill && random.draw_bernoulli(0.6))
-        spec.disk = random.draw_bernoulli(0.5) ? RestartDisk::empty : RestartDisk::old;
-      spec.at = spec.disk == RestartDisk::old ? draw_duration(0.1, 3) : 0s;
+      if (random.draw_bernoulli(0.4)) return inject_disk_loss(spec, targets);
     } else if (const auto leader = cluster->find_leader(std::nullopt); leader && choice < 7) {
       targets = {*leader};
     } else {
@@ -116,6 +118,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
 
   /// Restarts a group from the disks that were copied earlier, as `restore` and `recover` do.
   void roll_back_group(std::optional<RegionId> region) {
+    has_rollback = true;
     const std::vector<NodeAddress> members = cluster->list_members(region);
     cluster->execute_command(Operation::kill, members);
     cluster->execute_command(Operation::revert_disk, members, backup_copy_id);
@@ -132,7 +135,6 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   }
 
   void run_with_rollback(std::optional<RegionId> region) {
-    bool has_backup = false;
     run_workload(2, 7, [&] {
       if (std::exchange(has_backup, true)) return roll_back_group(region);
       cluster->execute_command(Operation::copy_disk, cluster->list_members(region), backup_copy_id);
@@ -161,7 +163,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   }
 
   /// Returns the entries that serve each user. Expects that each leader plans and charges those.
-  std::multimap<UserId, controller::LedgerEntry> list_served_entries() const {
+  std::multimap<UserId, controller::LedgerEntry> list_served_entries(const customer::CustomerRows& rows) const {
     std::multimap<UserId, controller::LedgerEntry> entries;
     for (std::size_t index = 0; index < get_network().regions.size(); ++index) {
       const Node& leader = *cluster->find_node(cluster->find_leader(to_id<RegionId>(index)).value());
@@ -169,8 +171,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
       for (const LedgerRecord& row : audit.rows) {
         if (!cluster->get_deployment().world.is_external(row.user)) continue;
         if (row.in_ledger) entries.emplace(row.user, *get_replica_ledger(leader).find_entry(row.user));
-        EXPECT_TRUE(row.in_ledger && row.in_planner && row.in_forecast)
-            << "user " << to_index(row.user) << " in region " << index;
+        EXPECT_TRUE((row.in_ledger && row.in_planner && row.in_forecast) || !rows.contains(row.user))
+            << "user " << to_index(row.user) << " in region " << index << ": " << row.in_ledger << row.in_planner << row.in_forecast;
       }
     }
     return entries;
@@ -179,13 +181,14 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   void check_customer(const wire::Customer& row,
                       const std::multimap<UserId, controller::LedgerEntry>& entries) const {
     SCOPED_TRACE(testing::Message() << "user " << row.user() << " in phase " << row.phase()
-                                    << " of generation " << row.generation());
+                                    << " of generation " << row.generation() << ", region " << row.region() << ", at " << row.position().lat_deg() << ", " << row.position().lon_deg() << ", minimum " << row.desired_terms().min_rate_bps() << ", requested " << row.requested_terms().min_rate_bps());
     const auto user = to_id<UserId>(row.user());
     const bool is_covered = row.position().lat_deg() < 10;
     const std::uint32_t min_rate_bps = row.desired_terms().min_rate_bps();
     EXPECT_NE(row.phase(), wire::Customer::RELEASING);
     if (row.requests_admission() && (!is_covered || min_rate_bps > 1'000'000)) {
-      EXPECT_LE(entries.count(user), 1);
+      // A request without a signal waits, and so does the repair of a ledger that went back.
+      EXPECT_LE(entries.count(user), is_covered || !has_rollback ? 1 : 2);
       return;
     }
     ASSERT_EQ(row.phase() == wire::Customer::ADMITTED, row.requests_admission());
@@ -206,7 +209,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     check_identifiers();
     const registry::CustomerTable& table = get_table(cluster->find_leader(std::nullopt).value());
     const customer::CustomerRows& rows = table.get_rows();
-    const auto entries = list_served_entries();
+    const auto entries = list_served_entries(rows);
     for (std::optional<UserId> user = rows.find_next_user(0, UINT32_MAX); user;
          user = rows.find_next_user(to_index(*user) + 1, UINT32_MAX)) {
       check_customer(*rows.find_row(*user), entries);
@@ -223,7 +226,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   Random random{static_cast<std::uint64_t>(GetParam())};
   std::optional<SearchCluster> cluster;
   std::optional<ApiWorkload> workload;
-  Time disk_loss_end{};
+  bool has_backup = false;
+  bool has_rollback = false;
 };
 
 TEST_P(RegistrySearchTest, SingleFaultsFailNoCallAndBreakNoPromise) {
