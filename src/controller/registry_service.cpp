@@ -67,13 +67,15 @@ bool RegistryService::handle_request(const wire::MeasuredRequest& measured) {
     return true;
   }
   if (measured.is_inquiry() && (!entry || entry->sequence < request.sequence)) return true;
-  RequestOrigin origin{measured.report_version(), to_id<AccessNodeId>(measured.access_node())};
+  // The planner reserves nothing for version 0, which stands for a stored report.
+  RequestOrigin origin{std::max<std::uint64_t>(measured.report_version(), 1),
+                       to_id<AccessNodeId>(measured.access_node())};
   // The radio is faster than the registry, so the leader can have a later report.
   if (const scheduler::UserState* const state = planner_.find_user(user);
-      state && state->report_version >= origin.version) {
+      state && state->report_version >= measured.report_version()) {
     request.report = make_location_report(*state);
     request.report.demand_bps = state->demand_bps;
-    origin = {state->report_version, state->uplink_node};
+    origin = {std::max(state->report_version, origin.version), state->uplink_node};
   }
   admissions_.handle_request(request, origin);
   return true;

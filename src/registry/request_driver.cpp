@@ -135,7 +135,6 @@ void RequestDriver::advance_task(UserId user, Task& task, Time now) {
     return schedule_task(user, task, now + visibility_poll_interval);
   const Customer row = environment_.find_row(user).value();
   const Duration age = now - task.start_time;
-  if (getenv("DBG") && atoi(getenv("DBG")) == (int)to_index(user)) fprintf(stderr, "DBG %.3f task gen %u phase %d region %u meas %d tile %u/%u\n", to_seconds(now), row.generation(), row.phase(), row.region(), task.measurement.has_value(), task.measurement ? to_index(task.measurement->report.tile) : 0, row.tile());
   if (row.phase() == Customer::REFUSED) {
     const Time retry_time = task.start_time + row.decision().retry_after_ms() * 1ms;
     return now < retry_time ? schedule_task(user, task, retry_time) : restate_request(row);
@@ -222,7 +221,6 @@ void RequestDriver::handle_timer() {
 }
 
 void RequestDriver::handle_answer(RegionId region, const wire::UserDecision& answer) {
-  if (getenv("DBG") && atoi(getenv("DBG")) == (int)answer.user()) fprintf(stderr, "DBG %.3f answer from %u seq %u kind %u dest %u\n", to_seconds(environment_.get_time()), to_index(region), answer.decision().sequence(), answer.decision().kind(), answer.decision().destination_region());
   const auto found = tasks_.find(to_id<UserId>(answer.user()));
   if (found == tasks_.end() || found->second.region != region ||
       found->second.state == Task::State::committing) {
