@@ -21,6 +21,6 @@ delimiter and an empty last field equals one with trailing delimiters. Both were
 **Fix.** No rule can choose the author's reading, and skipping such rows would break documented spellings. They keep their documented reading, and a warning names
 the ambiguity, the first line and the number of records. `apply` prints it too. A short row gets none if its types allow no shift of a used field.
 
-**Open.** Such rows are still read shifted if their author meant the other reading. A valid short row whose numbers resemble later columns is skipped with a message. Both are in `known_issues/test_ambiguous_rows.py`. Element files have no warnings.
+row-readings.md replaced both rules.
 
 **Tests.** `InputAmbiguityTest.RowWithTwoReadingsGetsAWarning`, `RowWithOneReadingGetsNoWarning`, `AmbiguousRowOfAGroundCellGetsAWarning`.

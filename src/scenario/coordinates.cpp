@@ -151,6 +151,11 @@ std::optional<double> parse_coordinate(std::string_view text, Axis axis) {
   return angle_deg && get_range_deg(axis).contains(*angle_deg) ? angle_deg : std::nullopt;
 }
 
+bool is_number_or_angle(std::string_view text) {
+  return parse_formatted_number(text, false) || parse_coordinate(text, Axis::latitude) ||
+         parse_coordinate(text, Axis::longitude);
+}
+
 bool is_position_text(std::string_view text) {
   const std::optional<AngleTexts> texts = split_position(text);
   return parse_pair(texts, Axis::latitude) || parse_pair(texts, Axis::longitude);

@@ -19,6 +19,9 @@ inline Interval get_range_deg(Axis axis) {
 /// Returns nothing for a value outside the range of `axis`.
 std::optional<double> parse_coordinate(std::string_view text, Axis axis);
 
+/// Returns true for a number of any size, and for a coordinate of either axis.
+bool is_number_or_angle(std::string_view text);
+
 /// Returns true if `text` has the form of a position, whatever its range and order of axes.
 bool is_position_text(std::string_view text);
 

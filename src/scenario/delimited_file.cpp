@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "scenario/coordinates.hpp"
-#include "scenario/short_row_detector.hpp"
+#include "scenario/row_readings.hpp"
 
 namespace skylease::input {
 namespace {
@@ -18,8 +18,6 @@ namespace {
 constexpr std::size_t max_preamble_lines = 100;
 constexpr std::size_t max_lines_per_row = 100;
 constexpr std::size_t max_field_count = 16'384;
-constexpr const char* excess_fields_reason =
-    "has more fields than the first row; quote fields that contain the delimiter";
 
 struct Row {
   std::size_t line = 0;
@@ -122,13 +120,9 @@ struct Layout {
   }
 };
 
-bool is_number(std::string_view field) {
-  return parse_formatted_number(field, false) || parse_coordinate(field, Axis::latitude) ||
-         parse_coordinate(field, Axis::longitude);
-}
-
 bool is_coordinate(std::string_view field, const Column& column) {
-  return column.is_position ? is_position_text(field) : column.is_small_number && is_number(field);
+  return column.is_position ? is_position_text(field)
+                            : column.is_small_number && is_number_or_angle(field);
 }
 
 bool has_coordinate(const Row& row, const Layout& layout) {
@@ -275,14 +269,13 @@ bool has_excess_fields(const Row& row, const Layout& layout) {
          !std::ranges::all_of(std::span(row.fields).subspan(expected_count), &std::string::empty);
 }
 
-/// If so, the empty last field of a long row cannot be the shifted value of the last column.
-bool is_last_column_required(const Layout& layout) {
-  for (std::size_t index = 0; index < layout.columns.size(); ++index) {
-    if (layout.columns[index].is_required &&
-        layout.field_indexes[index] == layout.first_row.fields.size() - 1)
-      return true;
-  }
-  return false;
+/// A trailing delimiter of the header starts no column.
+std::size_t count_columns(const Layout& layout) {
+  const std::size_t used_count = std::ranges::max(layout.field_indexes).value_or(0) + 1;
+  std::size_t count = layout.first_row.fields.size();
+  while (layout.has_header && count > used_count && layout.first_row.fields[count - 1].empty())
+    --count;
+  return count;
 }
 
 /// Returns null unless `row` is something other than a record.
@@ -329,7 +322,7 @@ class SectionReader {
     for (std::size_t column = 0; column < layout_.columns.size(); ++column) {
       const Column& axis = layout_.columns[column];
       has_uncertain_axes_ |= axis.is_small_number && !axis.index && layout_.field_indexes[column] &&
-                             !find_heading(axis.names, axis.qualifiers, layout_.get_header());
+                             !find_heading(axis.names, axis, layout_.get_header());
     }
   }
 
@@ -381,15 +374,9 @@ class SectionReader {
       return records_.skip_annotation(row.line, reason);
     if (row.has_open_quote)
       return records_.skip_line(row.line, "has a quoted field that is not closed");
-    if (has_excess_fields(row, layout_)) return records_.skip_line(row.line, excess_fields_reason);
-    const std::size_t field_count = layout_.first_row.fields.size();
-    if (has_coordinate(row, layout_)) {
-      follows_header_ = false;
-      if (row.fields.size() <= field_count) detector_.add_row(row.fields);
-      min_field_count_ = std::min(min_field_count_, row.fields.size());
-      if (row.fields.size() != field_count)
-        irregular_rows_.push_back({records_.get_records().size(), row.line, row.fields.size()});
-    }
+    if (const char* reason = find_field_count_reason(row))
+      return records_.skip_line(row.line, reason);
+    if (has_coordinate(row, layout_)) follows_header_ = false;
     Record record = records_.select_fields(
         file_.format_location(row.line), layout_.columns, layout_.field_indexes,
         layout_.get_header(), [&](std::size_t index) { return std::string(row.get_field(index)); });
@@ -397,62 +384,22 @@ class SectionReader {
     records_.add_record(std::move(record));
   }
 
-  /// Call after the last row.
-  void remove_ambiguous_rows(char quote) {
-    if (irregular_rows_.empty()) return;
-    std::vector<Record>& records = records_.get_records();
-    RowParser parser(file_, layout_.delimiter, quote, file_.get_line_count());
-    const std::size_t used_field_count = std::ranges::max(layout_.field_indexes).value_or(0) + 1;
-    // A trailing delimiter of the first row starts no column.
-    std::size_t column_count = layout_.first_row.fields.size();
-    while (layout_.has_header && column_count > used_field_count &&
-           layout_.first_row.fields[column_count - 1].empty())
-      --column_count;
-    for (const IrregularRow& row : irregular_rows_) {
-      if (row.field_count > layout_.first_row.fields.size()) {
-        if (is_last_column_required(layout_)) continue;
-        // Empty excess fields that every record has are trailing delimiters.
-        if (row.field_count == min_field_count_) {
-          records_.add_ambiguous_line(
-              row.line,
-              "has more fields than the first row, and is read as ending in a delimiter; if a "
-              "field contains the delimiter, quote it");
-          continue;
-        }
-        records_.skip_line(row.line, excess_fields_reason);
-      } else {
-        const std::vector<std::string> fields = parser.read_row_at(row.line).fields;
-        if (!detector_.is_shifted(fields, used_field_count)) {
-          if (detector_.can_be_shifted(fields, used_field_count, column_count))
-            records_.add_ambiguous_line(
-                row.line,
-                "has fewer fields than the first row, and is read as omitting its last ones; write "
-                "a delimiter for each empty field");
-          continue;
-        }
-        records_.skip_line(
-            row.line,
-            "has fewer fields than other rows, and its values fit later columns; write "
-            "a delimiter for each empty field");
-      }
-      records[row.record_index].fields.clear();
-    }
-    const auto section = std::ranges::subrange(
-        records.begin() + static_cast<std::ptrdiff_t>(irregular_rows_.front().record_index),
-        records.end());
-    records.erase(
-        std::ranges::remove_if(section, [](const Record& each) { return each.fields.empty(); })
-            .begin(),
-        records.end());
-  }
-
  private:
-  /// A record with fewer or more fields than the first row.
-  struct IrregularRow {
-    std::size_t record_index = 0;
-    std::size_t line = 0;
-    std::size_t field_count = 0;
-  };
+  /// Returns null unless the number of fields of `row` leaves the columns of its values in doubt.
+  const char* find_field_count_reason(const Row& row) const {
+    const std::size_t field_count = row.fields.size();
+    if (field_count >= column_count_ && field_count <= layout_.first_row.fields.size())
+      return nullptr;
+    // The checks of the record name a missing position.
+    if (!has_excess_fields(row, layout_) &&
+        (!has_coordinate(row, layout_) || readings_.is_unambiguous(row.fields)))
+      return nullptr;
+    return field_count < column_count_
+               ? "has fewer fields than the first row, and does not show which are missing; write "
+                 "a delimiter for each empty field"
+               : "has more fields than the first row; quote fields that contain the delimiter, and "
+                 "remove trailing delimiters";
+  }
 
   bool is_header(const Row& row) const {
     return layout_.has_header && row.fields == layout_.first_row.fields;
@@ -463,9 +410,8 @@ class SectionReader {
   RecordList& records_;
   bool has_uncertain_axes_ = false;
   bool follows_header_ = true;  ///< No record has been read since the header or its repetition.
-  ShortRowDetector detector_;
-  std::vector<IrregularRow> irregular_rows_;
-  std::size_t min_field_count_ = max_field_count;  ///< Of the records.
+  std::size_t column_count_ = count_columns(layout_);
+  RowReadings readings_{layout_.columns, layout_.field_indexes, column_count_, layout_.delimiter};
 };
 
 }  // namespace
@@ -482,13 +428,11 @@ bool read_delimited_records(const TextFile& file, std::span<const ColumnSet> col
       row = parser.read_row_at(row.line, 1);
     next_row = parser.read_row();
     if (std::optional<Layout> next_layout = section->match_header(row, column_sets)) {
-      section->remove_ambiguous_rows(quote);
       section->report_missing_columns(*next_layout);
       section.emplace(file, std::move(*next_layout), records);
     }
     section->read_row(row, !next_row);
   }
-  section->remove_ambiguous_rows(quote);
   std::optional<bool> has_decimal_comma =
       infer_decimal_comma(layout->columns, records.get_records());
   if (layout->delimiter == ',') has_decimal_comma = has_decimal_comma.value_or(false);

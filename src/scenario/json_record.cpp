@@ -104,7 +104,7 @@ JsonRecordFactory::Match JsonRecordFactory::match_column(const Column& column) c
       if (&group == groups_.data() || (column.is_small_number && is_position_group(group)))
         return {{index}, true, names == &column.names};
       // `customer.name` outranks an own `city`, but `country.name` does not.
-      if (!has_own_fallback || find_heading(column.names, column.qualifiers, {&group.key, 1}))
+      if (!has_own_fallback || find_heading(column.names, column, {&group.key, 1}))
         nested.indexes.push_back(index);
     }
     if (!nested.indexes.empty()) return nested;
@@ -118,8 +118,8 @@ JsonRecordFactory::Match JsonRecordFactory::match_column(const Column& column) c
 std::optional<std::size_t> JsonRecordFactory::find_member(std::span<const std::string> names,
                                                           const Column& column,
                                                           const MemberGroup& group) const {
-  const std::optional<std::size_t> offset = find_heading(
-      names, column.qualifiers, std::span(member_names_).subspan(group.first_index, group.size));
+  const std::optional<std::size_t> offset =
+      find_heading(names, column, std::span(member_names_).subspan(group.first_index, group.size));
   return offset ? std::optional(group.first_index + *offset) : std::nullopt;
 }
 

@@ -18,9 +18,12 @@ std::vector<Column> make_omm_columns() {
   }
   // The three above identify the header. A record's own check names any other missing key.
   for (const char* key :
-       {"NORAD_CAT_ID", "EPOCH", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER", "MEAN_ANOMALY", "BSTAR",
-        "OBJECT_NAME", "OBJECT_TYPE", "DECAY_DATE", "MEAN_ELEMENT_THEORY", "REF_FRAME",
-        "TIME_SYSTEM", "CENTER_NAME", "EPHEMERIS_TYPE"}) {
+       {"NORAD_CAT_ID", "RA_OF_ASC_NODE", "ARG_OF_PERICENTER", "MEAN_ANOMALY", "BSTAR"}) {
+    columns.push_back({.key = key, .names = {key}, .is_number = true, .needs_value = true});
+  }
+  columns.push_back({.key = "EPOCH", .names = {"EPOCH"}, .needs_value = true});
+  for (const char* key : {"OBJECT_NAME", "OBJECT_TYPE", "DECAY_DATE", "MEAN_ELEMENT_THEORY",
+                          "REF_FRAME", "TIME_SYSTEM", "CENTER_NAME", "EPHEMERIS_TYPE"}) {
     columns.push_back({.key = key, .names = {key}});
   }
   return columns;

@@ -82,7 +82,6 @@ void read_population_file(const TableReader& table, PopulationSpec& spec, Scenar
   const std::size_t first_skipped_index = skipped.size();
   const double user_weight = table.read_number("weight", share_weight_range).value_or(spec.weight);
   auto [file, has_terms] = read_site_source(table, FeatureUse::users, skipped, user_weight);
-  std::ranges::move(file.warnings, std::back_inserter(scenario.warnings));
   std::vector<Feature>& features = file.features;
   const bool has_points = !features.front().is_line;
   const bool has_unweighted_points = has_points && !has_field(features, "weight");

@@ -37,26 +37,28 @@ bool is_qualified_name(std::string heading, const std::string& name,
 
 }  // namespace
 
-std::optional<std::size_t> find_heading(std::span<const std::string> names,
-                                        std::span<const std::string> qualifiers,
+std::optional<std::size_t> find_heading(std::span<const std::string> names, const Column& column,
                                         std::span<const std::string> header) {
   if (names.empty()) return std::nullopt;
   std::vector<std::string> headings;
   std::ranges::transform(header, std::back_inserter(headings), normalize_name);
+  for (const std::string& name : column.ignored_names)
+    std::ranges::replace(headings, normalize_name(name), " ");  // No normalized name has a space.
   std::set<std::size_t> qualified_indexes;
   for (const std::string& spelling : names) {
     const std::string name = normalize_name(spelling);
     for (std::size_t index = 0; index < headings.size(); ++index) {
       if (headings[index] == name) return index;
-      if (is_qualified_name(headings[index], name, qualifiers)) qualified_indexes.insert(index);
+      if (is_qualified_name(headings[index], name, column.qualifiers))
+        qualified_indexes.insert(index);
     }
   }
   return qualified_indexes.size() == 1 ? std::optional(*qualified_indexes.begin()) : std::nullopt;
 }
 
 std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header) {
-  const auto index = find_heading(column.names, column.qualifiers, header);
-  return index ? index : find_heading(column.fallback_names, column.qualifiers, header);
+  const auto index = find_heading(column.names, column, header);
+  return index ? index : find_heading(column.fallback_names, column, header);
 }
 
 void reject_record_value(std::string_view key, std::string_view value, std::string_view problem) {
@@ -122,7 +124,11 @@ std::optional<double> Record::find_number(std::string_view key) const {
 }
 
 double Record::get_number(std::string_view key, const Interval& range) const {
-  const std::optional<double> value = find_number(key);
+  std::optional<double> value = find_number(key);
+  if (const auto entry = conversions.find(key); value && entry != conversions.end()) {
+    // The rounding makes 1.001 Mbit/s exactly 1,001 kbit/s.
+    value = parse_number(fmt::format("{:.14g}", *value * entry->second.factor));
+  }
   if (!value || !range.contains(*value)) {
     reject_field(key, "expected a number " + describe_range(range));
   }
@@ -130,7 +136,10 @@ double Record::get_number(std::string_view key, const Interval& range) const {
 }
 
 void Record::reject_field(std::string_view key, std::string_view problem) const {
-  reject_record_value(key, get_text(key), problem);
+  std::string text(get_text(key));
+  if (const auto entry = conversions.find(key); entry != conversions.end())
+    text += fmt::format(" {}", entry->second.symbol);
+  reject_record_value(key, text, problem);
 }
 
 SkippedRecord Record::make_skipped(std::string reason, std::string detail) const {

@@ -15,6 +15,8 @@
 
 namespace skylease::input {
 
+struct Unit;
+
 /// Says which column or property of a file holds the field `key`.
 struct Column {
   std::string key;
@@ -28,12 +30,17 @@ struct Column {
   /// True for a number that is below 1,000, in which a comma can only be a decimal mark.
   bool is_small_number = false;
   bool is_position = false;  ///< True for a latitude and a longitude in one field.
+  bool is_number = false;
+  bool needs_value = false;  ///< A record without it is unusable, as without a required coordinate.
+  /// Of `key`, for a rate or radius that is used. See quantities.hpp.
+  const Unit* unit = nullptr;
+  const Unit* selected_unit = nullptr;     ///< Of the key of `columns` that selects this column.
+  std::vector<std::string> ignored_names;  ///< Headings that never match, and need not be used.
 };
 
-/// Returns the index in `header` of the best of `names`, or else of the only name with
-/// `qualifiers`. Letter case, spaces and punctuation are ignored.
-std::optional<std::size_t> find_heading(std::span<const std::string> names,
-                                        std::span<const std::string> qualifiers,
+/// Returns the index in `header` of the best of `names`, or else of the only name with qualifiers
+/// of `column`. Letter case, spaces and punctuation are ignored.
+std::optional<std::size_t> find_heading(std::span<const std::string> names, const Column& column,
                                         std::span<const std::string> header);
 /// Calls `find_heading` with `column.names`, and then with `column.fallback_names`.
 std::optional<std::size_t> find_column(const Column& column, std::span<const std::string> header);
@@ -55,6 +62,11 @@ class RecordError : public InputError {
 [[noreturn]] void reject_record_value(std::string_view key, std::string_view value,
                                       std::string_view problem);
 
+struct UnitConversion {
+  std::string_view symbol;  ///< Of the unit in the file.
+  double factor = 1;
+};
+
 /// One row, object or element set of an input file, as text fields. All formats share its checks.
 struct Record {
   std::string location;
@@ -67,6 +79,8 @@ struct Record {
   boost::container::flat_map<std::string, std::string, std::less<>> ambiguities;
   /// Fields whose point is a decimal mark regardless of `has_decimal_comma`.
   boost::container::flat_set<std::string, std::less<>> decimal_point_keys;
+  /// The fields whose text has another unit than their key. `get_number` converts them.
+  boost::container::flat_map<std::string, UnitConversion, std::less<>> conversions;
 
   /// Returns the trimmed field, which is empty if `key` is absent. Throws `InputError`, for the
   /// whole file, if `key` is in `ambiguities`.

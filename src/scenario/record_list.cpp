@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "scenario/quantities.hpp"
+
 namespace skylease::input {
 
 void check_record_count(const Record& record, std::size_t count, std::size_t max_count) {
@@ -46,18 +48,27 @@ void RecordList::skip_annotation(std::size_t line, std::string reason) {
   skip_annotation(describe_line(line, std::move(reason)));
 }
 
-void RecordList::add_ambiguous_line(std::size_t line, std::string_view reason) {
-  ++ambiguous_lines_by_reason_.try_emplace(reason, AmbiguousLines{line}).first->second.count;
-}
-
-std::vector<std::string> RecordList::list_warnings() const {
-  std::vector<std::string> warnings;
-  warnings.reserve(ambiguous_lines_by_reason_.size());
-  for (const auto& [reason, lines] : ambiguous_lines_by_reason_) {
-    warnings.push_back(fmt::format("{}: the record {} (such records: {})",
-                                   file_.format_location(lines.first_line), reason, lines.count));
+void RecordList::resolve_units(const std::string& location, std::span<const Column> columns,
+                               std::span<const std::optional<std::size_t>> indexes,
+                               std::span<const std::string> names) {
+  resolved_names_.assign(names.begin(), names.end());
+  resolved_indexes_.assign(indexes.begin(), indexes.end());
+  conversions_.clear();
+  for (std::size_t column_index = 0; column_index < columns.size(); ++column_index) {
+    const Column& column = columns[column_index];
+    if (column.unit == nullptr) continue;
+    if (const auto index = indexes[column_index]) {
+      const Unit& unit =
+          find_column_unit(column, *index < names.size() ? names[*index] : "", location);
+      if (&unit != column.unit)
+        conversions_.emplace(column.key,
+                             UnitConversion{unit.symbol, unit.size / column.unit->size});
+    }
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (std::ranges::count(indexes, std::optional(index)) == 0)
+        check_unused_heading(column, names[index], location);
+    }
   }
-  return warnings;
 }
 
 SkippedRecord RecordList::describe_line(std::size_t line, std::string reason) const {
@@ -69,7 +80,10 @@ Record RecordList::select_fields(std::string location, std::span<const Column> c
                                  std::span<const std::optional<std::size_t>> indexes,
                                  std::span<const std::string> names,
                                  const std::function<std::string(std::size_t)>& get_field) {
-  Record record{std::move(location)};
+  if (!std::ranges::equal(names, resolved_names_) ||
+      !std::ranges::equal(indexes, resolved_indexes_))
+    resolve_units(location, columns, indexes, names);
+  Record record{.location = std::move(location), .conversions = conversions_};
   record.fields.reserve(std::ranges::count_if(indexes, &std::optional<std::size_t>::has_value));
   for (std::size_t column = 0; column < columns.size(); ++column) {
     if (const auto index = indexes[column])

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -35,11 +34,9 @@ class RecordList {
   void skip_line(std::size_t line, std::string reason);
   /// As `skip_line`, for a title, comment or other line that is not meant as a record.
   void skip_annotation(std::size_t line, std::string reason);
-  /// Notes that the record in `line` is used, but has another reading. `reason` must be a string
-  /// literal.
-  void add_ambiguous_line(std::size_t line, std::string_view reason);
   /// Returns a record, without adding it, that has the field at `indexes[i]` for `columns[i]`.
   /// `names` has the name of each field, if known, and `get_field` returns the text at an index.
+  /// Throws `InputError` if a name states a rate or radius that cannot be used.
   Record select_fields(std::string location, std::span<const Column> columns,
                        std::span<const std::optional<std::size_t>> indexes,
                        std::span<const std::string> names,
@@ -51,15 +48,11 @@ class RecordList {
   /// Returns the names of the numbers that the first calls of `select_fields` did not select.
   const std::set<std::string>& get_unused_numeric_fields() const { return unused_numeric_fields_; }
 
-  /// Returns one warning for each reason of `add_ambiguous_line`.
-  std::vector<std::string> list_warnings() const;
-
  private:
-  struct AmbiguousLines {
-    std::size_t first_line = 0;
-    std::size_t count = 0;
-  };
-
+  /// Sets `conversions_` for `names`, and checks those that are unused.
+  void resolve_units(const std::string& location, std::span<const Column> columns,
+                     std::span<const std::optional<std::size_t>> indexes,
+                     std::span<const std::string> names);
   SkippedRecord describe_line(std::size_t line, std::string reason) const;
 
   const TextFile& file_;
@@ -70,7 +63,10 @@ class RecordList {
   std::size_t malformed_count_ = 0;
   std::size_t sampled_record_count_ = 0;
   std::set<std::string> unused_numeric_fields_;
-  std::map<std::string_view, AmbiguousLines> ambiguous_lines_by_reason_;
+  /// The arguments of the last call of `resolve_units`.
+  std::vector<std::string> resolved_names_;
+  std::vector<std::optional<std::size_t>> resolved_indexes_;
+  decltype(Record::conversions) conversions_;
 };
 
 }  // namespace skylease::input

@@ -9,6 +9,7 @@
 #include "scenario/delimited_file.hpp"
 #include "scenario/geojson_geometry.hpp"
 #include "scenario/names.hpp"
+#include "scenario/quantities.hpp"
 #include "scenario/track_times.hpp"
 
 namespace skylease::input {
@@ -181,14 +182,15 @@ std::vector<Column> make_site_columns() {
            .fallback_names = {"city", "town", "place", "customer"}},
           {.key = "weight",
            .names = {"weight", "population", "pop_max", "pop", "subscribers", "users"},
-           .qualifiers = {"#", "total", "estimated", "estimate", "est", "census"}},
-          {.key = "min_rate_kbps", .names = {"min_rate_kbps", "min_rate_kbit/s"}},
-          {.key = "max_rate_kbps", .names = {"max_rate_kbps", "max_rate_kbit/s"}},
-          {.key = "priority", .names = {"priority"}},
-          {.key = "share_weight", .names = {"share_weight", "weight"}},
+           .qualifiers = {"#", "total", "estimated", "estimate", "est", "census"},
+           .is_number = true},
+          make_quantity_column("min_rate_kbps", {"min_rate", "minimum_rate", "cir"}),
+          make_quantity_column("max_rate_kbps", {"max_rate", "maximum_rate"}),
+          {.key = "priority", .names = {"priority"}, .is_number = true},
+          {.key = "share_weight", .names = {"share_weight", "weight"}, .is_number = true},
           {.key = "zone", .names = {"zone"}},
-          {.key = "capacity_gbps", .names = {"capacity_gbps"}},
-          {.key = "radius_km", .names = {"radius_km"}},
+          make_quantity_column("capacity_gbps", {"capacity"}),
+          make_quantity_column("radius_km", {"radius", "range"}),
           {.key = "route", .names = {"route", "route_id"}},
           {.key = "time",
            .names = {"time", "time_s", "timestamp", "date_time", "base_date_time"},
@@ -211,7 +213,7 @@ SiteFile read_site_file(const TextFile& file, std::span<const Column> columns,
   std::optional<SkippedRecord> first_unreadable_time = add_records(rows, has_routes, sites);
   return {sites.take_features(file, skipped), records.get_unused_numeric_fields(),
           records.get_malformed_count() + sites.get_unusable_count(),
-          std::move(first_unreadable_time), records.list_warnings()};
+          std::move(first_unreadable_time)};
 }
 
 bool has_field(std::span<const Feature> features, std::string_view key) {

@@ -31,7 +31,6 @@ struct SiteFile {
   std::set<std::string> unused_numeric_fields;  ///< Their names in the file.
   std::size_t unusable_count = 0;  ///< Records that are malformed or have no valid position.
   std::optional<SkippedRecord> first_unreadable_time;  ///< Of a point of a route.
-  std::vector<std::string> warnings;                   ///< About rows that have another reading.
 };
 
 /// Returns true if `records` are separate points although they have a `route`. `record_count`

@@ -37,13 +37,13 @@ void read_radius_field(const Record& record, Site& site) {
 /// Reads the entries of one kind of site.
 class SiteReader {
  public:
-  SiteReader(std::string default_name, std::size_t max_count, FieldReader read_fields,
-             Scenario& scenario)
-      : default_name_(std::move(default_name)),
+  SiteReader(FeatureUse use, std::string default_name, std::size_t max_count,
+             FieldReader read_fields, Scenario& scenario)
+      : use_(use),
+        default_name_(std::move(default_name)),
         max_count_(max_count),
         read_fields_(read_fields),
-        skipped_(scenario.skipped_records),
-        warnings_(scenario.warnings) {}
+        skipped_(scenario.skipped_records) {}
 
   std::vector<Site> read_sites(const TableReader& table) {
     std::vector<Site> sites =
@@ -70,8 +70,7 @@ class SiteReader {
     if (!is_valid_name(prefix)) table.reject_key("name", name_requirement);
     std::vector<Site> sites;
     const std::size_t first_skipped_index = skipped_.size();
-    const SiteSource source = read_site_source(table, FeatureUse::sites, skipped_);
-    std::ranges::copy(source.file.warnings, std::back_inserter(warnings_));
+    const SiteSource source = read_site_source(table, use_, skipped_);
     for (const Feature& feature : source.file.features) {
       Site site{.position = to_position(feature.points.front()),
                 .location = feature.record->location};
@@ -91,11 +90,11 @@ class SiteReader {
     return sites;
   }
 
+  FeatureUse use_;
   std::string default_name_;
   std::size_t max_count_;
   FieldReader read_fields_;
   std::vector<SkippedRecord>& skipped_;
-  std::vector<std::string>& warnings_;
   NameRegistry names_;
   std::size_t site_count_ = 0;
 };
@@ -104,7 +103,7 @@ class SiteReader {
 
 void read_gateways(const Documents& documents, Scenario& scenario) {
   ZoneSpellings zone_spellings;
-  SiteReader reader("gateway", max_node_count, read_gateway_fields, scenario);
+  SiteReader reader(FeatureUse::gateways, "gateway", max_node_count, read_gateway_fields, scenario);
   for (const TableReader& table : documents.get_entries("gateways")) {
     check_site_keys(table, {"name", "zone", "lat_deg", "lon_deg", "capacity_gbps"});
     const std::optional<double> capacity_gbps =
@@ -122,8 +121,8 @@ void read_gateways(const Documents& documents, Scenario& scenario) {
 }
 
 void read_ground_cells(const Documents& documents, Scenario& scenario) {
-  SiteReader reader("cell", max_node_count - scenario.satellites.size(), read_radius_field,
-                    scenario);
+  SiteReader reader(FeatureUse::cells, "cell", max_node_count - scenario.satellites.size(),
+                    read_radius_field, scenario);
   for (const TableReader& table : documents.get_entries("ground_cells")) {
     check_site_keys(table, {"name", "lat_deg", "lon_deg", "radius_km"});
     const std::optional<double> radius_km = table.read_number("radius_km", cell_radius_range_km);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/errors.hpp"
+#include "scenario/quantities.hpp"
 
 namespace skylease::input {
 namespace {
@@ -20,32 +21,50 @@ SiteFilter read_filter(const TableReader& entry) {
   return filter;
 }
 
+FeatureUse get_quantity_use(const Column& column) {
+  if (column.key == "radius_km") return FeatureUse::cells;
+  return column.key == "capacity_gbps" ? FeatureUse::gateways : FeatureUse::users;
+}
+
+/// Applies the key of the table `columns` that selects `column`, if there is one.
+void select_column(const TableReader& table, Column& column) {
+  if (column.is_small_number && table.has_key("position")) {
+    column.names.clear();
+    column.fallback_names.clear();
+  }
+  column.ignored_names = table.read_strings("ignored").value_or(std::vector<std::string>());
+  for (const auto& [key, unit] : list_unit_keys(column)) {
+    if (!table.has_key(key)) continue;
+    if (column.is_required) table.reject_key(key, "another key selects this field in another unit");
+    column.is_required = true;
+    column.selected_unit = unit;
+    if (table.get_node(key)->is_string()) {
+      column.names = {*table.read_string(key)};
+      column.fallback_names.clear();
+      column.qualifiers.clear();
+    } else {
+      column.index = table.read_integer(key, {0, 10'000});
+    }
+  }
+}
+
 std::vector<Column> read_columns(const TableReader& entry, FeatureUse use) {
   std::vector<Column> columns = make_site_columns();
   if (use == FeatureUse::users) {
     std::vector<std::string>& names = std::ranges::find(columns, "name", &Column::key)->names;
     names.insert(names.end(), {"customer", "site_name", "station_name", "customer_name"});
   }
-  const std::optional<TableReader> table = entry.read_table("columns");
-  if (!table) return columns;
-  KeyList keys;
-  for (const Column& column : columns) keys.push_back(column.key);
-  table->check_keys(keys);
-  for (Column& column : columns) {
-    if (column.is_small_number && table->has_key("position")) {
-      column.names.clear();
-      column.fallback_names.clear();
+  if (const std::optional<TableReader> table = entry.read_table("columns")) {
+    std::vector<std::string> keys = {"ignored"};
+    for (const Column& column : columns) {
+      for (const auto& [key, unit] : list_unit_keys(column)) keys.push_back(key);
     }
-    if (!table->has_key(column.key)) continue;
-    column.is_required = true;
-    if (table->get_node(column.key)->is_string()) {
-      column.names = {*table->read_string(column.key)};
-      column.fallback_names.clear();
-      column.qualifiers.clear();
-    } else {
-      column.index = table->read_integer(column.key, {0, 10'000});
-    }
+    table->check_keys({keys.begin(), keys.end()});
+    for (Column& column : columns) select_column(*table, column);
   }
+  std::erase_if(columns, [&](const Column& column) {
+    return column.unit != nullptr && get_quantity_use(column) != use;
+  });
   return columns;
 }
 

@@ -10,8 +10,9 @@
 namespace skylease::input {
 
 enum class FeatureUse : std::uint8_t {
-  sites,  ///< Points, whatever their weight.
-  users,  ///< Valid lines if the file has lines, otherwise points with a positive weight.
+  gateways,  ///< Points, whatever their weight.
+  cells,     ///< Likewise.
+  users,     ///< Valid lines if the file has lines, otherwise points with a positive weight.
 };
 
 /// Checks that `table` has only `entry_keys` and the keys that refer to a file.

@@ -14,8 +14,8 @@ namespace skylease::input {
 
 inline constexpr std::uintmax_t max_file_bytes = 512 << 20;
 inline constexpr Interval latitude_range_deg{-90, 90};
-/// Includes the convention of 0 to 360 degrees east.
-inline constexpr Interval longitude_range_deg{-180.000001, 360};
+/// Includes the convention of 0 to 360 degrees east, and routes that continue west of -180.
+inline constexpr Interval longitude_range_deg{-360, 360};
 
 /// The text of an input file, with `\n` line ends. Byte order marks are removed, and the lines of
 /// Markdown code fences are blank.

@@ -51,36 +51,59 @@ TEST_P(UserFileTest, IsReadAsIntended) {
   EXPECT_THAT(skipped, HasSubstr(GetParam().expected_skipped));
 }
 
-TEST_F(InputAmbiguityTest, RowWithTwoReadingsGetsAWarning) {
-  const std::pair<std::string, std::string> warnings_by_table[] = {
-      {"name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,64,2000\nB,42.1,-8.3,2000",
-       "users:3: the record has fewer fields"},
-      {"name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,900\nB,42.1,-8.3,2000",
-       "empty field (such records: 2)"},
-      {"name,lat,lon,min_rate_kbps\nA,51.5,-0.1,64\nB,13.4,64.5",
-       "users:3: the record has fewer fields"},
-      {"name,lat,lon,min_rate_kbps,note\nA,41.1,-8.2,2,500,\nB,42.1,-8.3,1,500,",
-       "users:2: the record has more fields"}};
-  for (const auto& [table, warning] : warnings_by_table) {
-    const Scenario scenario = load_text(make_text(table));
-    EXPECT_THAT(scenario.warnings, testing::Contains(HasSubstr(warning))) << table;
-    EXPECT_EQ(scenario.populations[0].listed_users.size(), 2) << table;
+TEST_F(InputAmbiguityTest, RowWithTwoReadingsIsNamedAndNotUsed) {
+  const std::array<const char*, 3> cases[] = {
+      {"name,lat,lon,min_rate_kbps,max_rate_kbps", "B,42.1,-8.3,2000", "fewer"},
+      {"name,lat,lon,note,min_rate_kbps", "B,42.1,-8.3,7", "fewer"},
+      {"name,lat,lon,min_rate_kbps,note", "B,42.1,-8.3,7", "fewer"},
+      {"lat,lon,name,note", "42.1,-8.3,B", "fewer"},
+      {"id,lat,lon,height", "7,42.1,-8.3", "fewer"},
+      {"name,lat,lon,min_rate_kbps,note", "B,42.1,-8.3,1,500,", "more"},
+      {"name,lat,lon,min_rate_kbps", "Rua Augusta,12,42.1,8,", "more"},
+      {"lat,lon,name,note", "42.1,-8.3,Acme,Inc,", "more"},
+      {"name,lat,lon", "B,42.1,-8.3,5", "more"}};
+  for (const auto& [header, row, difference] : cases) {
+    EXPECT_THAT(get_error(make_text(fmt::format("{}\n{}", header, row))),
+                testing::AllOf(HasSubstr(fmt::format("1 skipped: the record has {}", difference)),
+                               HasSubstr(fmt::format("users:2: {}", row))));
   }
 }
 
-TEST_F(InputAmbiguityTest, RowWithOneReadingGetsNoWarning) {
+TEST_F(InputAmbiguityTest, RowWithOneReadingIsUsed) {
   for (const char* table :
        {"name,lat,lon,note\nA,41.1,-8.2\nB,42.1,-8.3,on the roof",
         "name,lat,lon,\nA,41.1,-8.2\nB,42.1,-8.3", "name,lat,lon\nA,41.1,-8.2,\nB,42.1,-8.3,",
-        "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,,2000"}) {
-    EXPECT_THAT(load_text(make_text(table)).warnings, testing::IsEmpty()) << table;
+        "name,lat,lon,min_rate_kbps,\nA,41.1,-8.2,5\nB,42.1,-8.3,7,",
+        "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,,2000\nB,42.1,-8.3",
+        "name,lat,lon,min_rate_kbps,zone,note\nA,41.1,-8.2,5,west,,\nB,42.1,-8.3,,,,"}) {
+    const Scenario scenario = load_text(make_text(table));
+    EXPECT_EQ(scenario.populations[0].listed_users.size(), 2) << table;
+    EXPECT_THAT(scenario.warnings, testing::IsEmpty()) << table;
   }
 }
 
-TEST_F(InputAmbiguityTest, AmbiguousRowOfAGroundCellGetsAWarning) {
-  directory_.write_file("cells", "name,lat,lon,radius_km\nA,41.1,-8.2,5\nB,42.1,-8.3");
-  EXPECT_THAT(load_text(std::string("[[ground_cells]]\npath = 'cells'\n") + minimal_toml).warnings,
-              testing::Contains(HasSubstr("cells:3: the record has fewer fields")));
+TEST_F(InputAmbiguityTest, ElementSetWithoutAnInnerFieldIsNotUsed) {
+  directory_.write_file("sets",
+                        "NORAD_CAT_ID,EPOCH,MEAN_MOTION,ECCENTRICITY,INCLINATION,RA_OF_ASC_NODE,"
+                        "ARG_OF_PERICENTER,MEAN_ANOMALY,BSTAR,MEAN_MOTION_DOT\n"
+                        "1,2025-07-09T00:00:00,15.06,0.0002,53,10,90,270,0.0001\n"
+                        "2,2025-07-09T00:00:00,15.06,0.0002,53,10,90,270,0.0001,0\n");
+  const std::string text = "element_files = [{path = 'sets'}]" + gateway_toml + population_toml;
+  EXPECT_EQ(load_text(text).satellites.size(), 2);
+  directory_.write_file("sets",
+                        "NORAD_CAT_ID,EPOCH,MEAN_MOTION,ECCENTRICITY,INCLINATION,RA_OF_ASC_NODE,"
+                        "ARG_OF_PERICENTER,MEAN_ANOMALY,REV_AT_EPOCH,BSTAR,MEAN_MOTION_DOT\n"
+                        "1,2025-07-09T00:00:00,15.06,0.0002,53,10,90,270,0.0001,0\n");
+  EXPECT_THAT(get_error(text), HasSubstr("has fewer fields"));
+}
+
+TEST_F(InputAmbiguityTest, RouteKeepsItsPointsWestOfTheAntimeridian) {
+  for (const char* content :
+       {R"({"type": "LineString", "coordinates": [[-175, 47], [-200, 42], [-219, 35]]})",
+        "route,lon,lat\na,-175,47\na,-200,42\na,-219,35"}) {
+    EXPECT_THAT(load_text(make_text(content, "count = 9")).populations[0].routes,
+                ElementsAre(ElementsAre(LatLon{47, -175}, LatLon{42, -200}, LatLon{35, -219})));
+  }
 }
 
 const std::vector<std::string> one_user = {"A 41.1 -8.2 0"};
@@ -115,29 +138,35 @@ const UserFile tables[] = {
     {"omitted_last_field", "name,lat,lon,note\nA,41.1,-8.2\nB,42.1,-8.3,on the roof", "",
      two_users},
     {"omitted_last_number",
-     "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,5\nB,42.1,-8.3,7,2000", "",
-     two_minimums},
+     "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,5\nB,42.1,-8.3,7,2000",
+     "",
+     {"B 42.1 -8.3 7"},
+     "has fewer fields"},
     {"omitted_number_like_the_last",
      "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,41.1,-8.2,7\nB,42.1,-8.3,5,7",
      "",
-     {"A 41.1 -8.2 7", "B 42.1 -8.3 5"}},
-    {"omitted_unused_text", "lat\tlon\tname\tnote\n41.1\t-8.2\tA\n42.1\t-8.3\tB\troof", "",
-     two_users},
+     {"B 42.1 -8.3 5"},
+     "has fewer fields"},
+    {"omitted_unused_text",
+     "lat\tlon\tname\tnote\n41.1\t-8.2\tA\n42.1\t-8.3\tB\troof",
+     "",
+     {"B 42.1 -8.3 0"},
+     "has fewer fields"},
     {"most_rows_omit_the_last_field",
      "name,lat,lon,min_rate_kbps,max_rate_kbps\nA,1,100,900\nB,2,110,800\nC,3,-8,100,900",
      "",
-     {"A 1 100 900", "B 2 110 800", "C 3 -8 100"}},
+     {"C 3 -8 100"},
+     "has fewer fields"},
     {"unused_field_of_another_type",
      "name,lat,lon,postcode,note\nA,41.1,-8.2,SW1\nB,42.1,-8.3,4000,roof", "", two_users},
     {"distant_row_omits_the_last_field",
      "name,lat,lon,min_rate_kbps\nA,51.5,-0.1,64\nB,52.5,13.4,128\nC,1.3,103.8",
      "",
      {"A 51.5 -0.1 64", "B 52.5 13.4 128", "C 1.3 103.8 0"}},
-    {"omitted_latitude",
-     "name,lat,lon,min_rate_kbps\nA,51.5,-0.1,64\nB,52.5,13.4,128\nC,1.3,100",
+    {"integer_coordinates_before_the_omitted_field",
+     "name,lat,lon,min_rate_kbps\nA,51.5,-0.1,64\nB,52.5,13.4,128\nC,1,104",
      "",
-     {"A 51.5 -0.1 64", "B 52.5 13.4 128"},
-     "has fewer fields"},
+     {"A 51.5 -0.1 64", "B 52.5 13.4 128", "C 1 104 0"}},
     {"omitted_inner_text",
      "name,lat,lon,note,min_rate_kbps\nA,41.1,-8.2,roof,5\nB,42.1,-8.3,7",
      "",
@@ -150,8 +179,10 @@ const UserFile tables[] = {
      "name,address,lat,lon,note\nA,Main St,41.1,-8.2\nB,Rua, 12,42,-8,\nC,Rua, 14,43,-8,", "",
      one_user, "has more fields"},
     {"delimiter_after_every_record",
-     "name,lat,lon,min_rate_kbps,note\nA,41.1,-8.2,5,,\nC,40,-8,1,500,,\nB,42.1,-8.3,7,roof,", "",
-     two_minimums, "has more fields"},
+     "name,lat,lon,min_rate_kbps,note\nA,41.1,-8.2,5,,\nC,40,-8,1,500,,\nB,42.1,-8.3,7,roof,",
+     "",
+     {"B 42.1 -8.3 7"},
+     "has more fields"},
     {"delimiter_after_a_required_field", "name,lat,lon\nA,41.1,-8.2,\nB,42.1,-8.3", "", two_users},
     {"ditto_marks_in_last_column",
      "name,lat,lon,note\nA,41.1,-8.2,roof\n\"B, b\",42,-8,\"\nC,43,-8,\"", "", one_user,

@@ -1,0 +1,121 @@
+#include "scenario/quantities.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/regex.hpp>
+
+#include "scenario/text_file.hpp"
+
+namespace skylease::input {
+namespace {
+
+// A spelling precedes those that it contains.
+const std::vector<Unit> rate_units = {{"kbps", "kbit/s", 1e3, {"kbps", "kbits", "kbit"}},
+                                      {"mbps", "Mbit/s", 1e6, {"mbps", "mbits", "mbit"}},
+                                      {"gbps", "Gbit/s", 1e9, {"gbps", "gbits", "gbit"}},
+                                      {"bps", "bit/s", 1, {"bps", "bits"}}};
+const std::vector<Unit> length_units = {{"km", "km", 1e3, {"kilometres", "kilometers", "km"}},
+                                        {"mi", "mi", 1609.344, {"miles", "mi"}},
+                                        {"m", "m", 1, {"metres", "meters", "m"}}};
+
+bool is_rate(std::string_view key) { return key.ends_with("bps"); }
+
+const std::vector<Unit>& get_units(std::string_view key) {
+  return is_rate(key) ? rate_units : length_units;
+}
+
+std::string get_stem(const std::string& key) { return key.substr(0, key.rfind('_') + 1); }
+
+/// Returns the lower-case words of `heading`, each between spaces: `maxRate(Mbit/s)` gives
+/// ` max rate mbits `.
+std::string split_words(const std::string& heading) {
+  static const boost::regex per_second(R"(bits?/s(ec)?\b)", boost::regex::icase);
+  static const boost::regex boundary(R"([^[:alpha:]]+|(?<=[a-z][a-z])(?=[A-Z]))"
+                                     R"(|(?i:(?<=rate)(?=[kmg]?b)|(?<=radius)|(?<=capacity)))");
+  const std::string text = boost::regex_replace(abbreviate_text(heading), per_second, "bits");
+  return " " + boost::to_lower_copy(boost::regex_replace(text, boundary, " ")) + " ";
+}
+
+bool states_bytes(const std::string& heading) {
+  static const boost::regex bytes(R"(Bps|B/s|[Bb]yte)");
+  return boost::regex_search(heading, bytes);
+}
+
+const Unit* find_stated_unit(std::string_view key, const std::string& heading) {
+  const std::string words = split_words(heading);
+  for (const Unit& unit : get_units(key)) {
+    for (const std::string& spelling : unit.spellings) {
+      if (words.find(" " + spelling + " ") != std::string::npos) return &unit;
+    }
+  }
+  return nullptr;
+}
+
+[[noreturn]] void reject_heading(const Column& column, const std::string& heading,
+                                 std::string_view location, std::string_view problem) {
+  std::vector<std::string_view> suffixes;
+  for (const Unit& unit : get_units(column.key)) suffixes.push_back(unit.suffix);
+  const std::string stem = get_stem(column.key);
+  reject_input(
+      location,
+      fmt::format("the column \"{0}\" {1}; rename it to {2}UNIT, or set columns.{2}UNIT = "
+                  "\"{0}\", where UNIT is one of {3}{4}; or set columns.ignored = [\"{0}\"]",
+                  abbreviate_text(heading), problem, stem, fmt::join(suffixes, ", "),
+                  stem == "min_rate_" ? ", and likewise for max_rate_UNIT" : ""));
+}
+
+}  // namespace
+
+Column make_quantity_column(const std::string& key, std::vector<std::string> names) {
+  names.insert(names.begin(), key);
+  Column column{.key = key, .names = std::move(names), .is_number = true};
+  for (const Unit& unit : get_units(key)) {
+    std::ranges::copy(unit.spellings, std::back_inserter(column.qualifiers));
+    if (get_stem(key) + std::string(unit.suffix) == key) column.unit = &unit;
+  }
+  column.qualifiers.emplace_back("in");
+  return column;
+}
+
+std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& column) {
+  if (column.unit == nullptr) return {{column.key, nullptr}};
+  std::vector<std::pair<std::string, const Unit*>> keys;
+  for (const Unit& unit : get_units(column.key))
+    keys.emplace_back(get_stem(column.key) + std::string(unit.suffix), &unit);
+  return keys;
+}
+
+const Unit& find_column_unit(const Column& column, const std::string& heading,
+                             std::string_view location) {
+  if (is_rate(column.key) && states_bytes(heading))
+    reject_heading(column, heading, location, "can state bytes instead of bits");
+  const Unit* const stated = find_stated_unit(column.key, heading);
+  const Unit* const selected = column.selected_unit;
+  if (stated == nullptr && selected == nullptr)
+    reject_heading(column, heading, location, "states no unit");
+  if (stated != nullptr && selected != nullptr && stated != selected) {
+    reject_heading(
+        column, heading, location,
+        fmt::format("states {}, but `columns` selects it as {}", stated->symbol, selected->symbol));
+  }
+  return stated != nullptr ? *stated : *selected;
+}
+
+void check_unused_heading(const Column& column, const std::string& heading,
+                          std::string_view location) {
+  static const boost::regex rate(
+      R"( ([kmgt]?bps|[kmgt]bits?|[kmgt]b s|bandwidth|bit ?rate|throughput|cir)"
+      R"(|(min|max|minimum|maximum|guaranteed|committed|peak|data) ?rate) )");
+  static const boost::regex radius(R"( radius | range (k?m|mi|miles|meters|metres) |^ +range +$)");
+  const bool states_rate = is_rate(column.key);
+  if (!boost::regex_search(split_words(heading), states_rate ? rate : radius) ||
+      find_heading(column.ignored_names, {}, {&heading, 1})) {
+    return;
+  }
+  reject_heading(column, heading, location,
+                 states_rate ? "states a rate, and is unused" : "states a radius, and is unused");
+}
+
+}  // namespace skylease::input

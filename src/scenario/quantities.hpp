@@ -1,0 +1,31 @@
+// The columns of rates and radii, whose headings state their units.
+#pragma once
+
+#include "scenario/record.hpp"
+
+namespace skylease::input {
+
+struct Unit {
+  std::string_view suffix;  ///< Of a key, as in `min_rate_kbps`.
+  std::string_view symbol;
+  double size = 1;                     ///< In bit/s or metres.
+  std::vector<std::string> spellings;  ///< In lower case, without punctuation.
+};
+
+/// Returns the column `key`, such as `radius_km`, whose heading is one of `names` with any unit.
+Column make_quantity_column(const std::string& key, std::vector<std::string> names);
+
+/// Returns the keys of `columns` that select `column`: its own with each unit of its dimension.
+std::vector<std::pair<std::string, const Unit*>> list_unit_keys(const Column& column);
+
+/// Returns the unit in which the table states `column` under `heading`. Throws an `InputError` at
+/// `location` if that is unknown, or contradicts the key that selected the column.
+const Unit& find_column_unit(const Column& column, const std::string& heading,
+                             std::string_view location);
+
+/// Throws an `InputError` at `location` if `heading`, which no column uses, states a value of the
+/// dimension of `column`.
+void check_unused_heading(const Column& column, const std::string& heading,
+                          std::string_view location);
+
+}  // namespace skylease::input

@@ -1,0 +1,116 @@
+// Columns that state a rate or a radius.
+#include <fmt/format.h>
+
+#include "scenario/fixture.hpp"
+
+namespace skylease {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+class QuantityColumnsTest : public ScenarioFixture {
+ protected:
+  /// Returns a scenario whose first entry of `section` reads one record with a position.
+  std::string make_text(const std::string& section, const std::string& heading,
+                        const std::string& value, const std::string& keys = "") const {
+    directory_.write_file("sites", fmt::format("lat,lon,{}\n41.1,-8.2,{}\n", heading, value));
+    return fmt::format("[[{}]]\npath = 'sites'\n{}{}", section, keys, minimal_toml);
+  }
+
+  ListedUser load_user(const std::string& heading, const std::string& value,
+                       const std::string& keys = "") const {
+    return load_text(make_text("populations", heading, value, keys))
+        .populations[0]
+        .listed_users.at(0);
+  }
+
+  double load_radius_km(const std::string& heading, const std::string& value,
+                        const std::string& keys = "") const {
+    return load_text(make_text("ground_cells", heading, value, keys)).ground_cells[0].radius_km;
+  }
+};
+
+TEST_F(QuantityColumnsTest, RateIsUsedInTheUnitOfItsHeading) {
+  const std::pair<const char*, const char*> values_by_heading[] = {
+      {"min_rate_kbps", "1001"},       {"min_rate_kbit/s", "1001"},
+      {"MINRATEKBPS", "1001"},         {"min_rate_mbps", "1.001"},
+      {"minRateMbps", "1.001"},        {"Minimum rate in Mbit/s", "1.001"},
+      {"CIR (Mbit/s)", "1.001"},       {"min_rate_bps", "1001000"},
+      {"Min rate [bit/s]", "1001000"}, {"min-rate-gbps", "0.001001"}};
+  for (const auto& [heading, value] : values_by_heading)
+    EXPECT_EQ(load_user(heading, value).min_rate_kbps, 1001) << heading;
+  EXPECT_EQ(load_user("max_rate_mbps", "50").max_rate_kbps, 50'000);
+  EXPECT_EQ(load_text(make_text("gateways", "Capacity (Mbps)", "2500")).gateways[0].capacity_gbps,
+            2.5);
+}
+
+TEST_F(QuantityColumnsTest, RadiusIsUsedInTheUnitOfItsHeading) {
+  EXPECT_EQ(load_radius_km("radius_m", "1800"), 1.8);
+  EXPECT_EQ(load_radius_km("Range (km)", "1.8"), 1.8);
+  EXPECT_EQ(load_radius_km("radiusMeters", "1800"), 1.8);
+  EXPECT_EQ(load_radius_km("radius_mi", "10"), 16.09344);
+}
+
+TEST_F(QuantityColumnsTest, EachJsonObjectHasItsOwnUnit) {
+  const std::string text = make_text("ground_cells", "", "");
+  directory_.write_file("sites", R"([{"lat": 1, "lon": 2, "radius_m": 300},
+      {"type": "Feature", "geometry": {"type": "Point", "coordinates": [3, 4]},
+       "properties": {"radius_mi": 10}}, {"lat": 5, "lon": 6, "radius_km": 300}])");
+  std::vector<double> radii_km;
+  for (const GroundCell& cell : load_text(text).ground_cells) radii_km.push_back(cell.radius_km);
+  EXPECT_THAT(radii_km, testing::UnorderedElementsAre(0.3, 16.09344, 300));
+}
+
+TEST_F(QuantityColumnsTest, KeyOfColumnsStatesTheUnit) {
+  EXPECT_EQ(load_radius_km("range", "300", "columns.radius_m = 'range'"), 0.3);
+  EXPECT_EQ(load_user("Plan", "2", "columns.min_rate_mbps = 2").min_rate_kbps, 2000);
+  EXPECT_EQ(load_user("Plan", "2", "columns.min_rate_kbps = 'Plan'").min_rate_kbps, 2);
+  EXPECT_THAT(
+      get_error(make_text("populations", "Plan (Mbit/s)", "2", "columns.min_rate_kbps = 2")),
+      HasSubstr("states Mbit/s, but `columns` selects it as kbit/s"));
+  EXPECT_THAT(
+      get_error(make_text("ground_cells", "r", "2", "columns = {radius_km = 2, radius_m = 2}")),
+      HasSubstr("another key selects this field"));
+}
+
+TEST_F(QuantityColumnsTest, UnusableColumnIsRefusedByNameUnlessIgnored) {
+  const std::array<const char*, 3> cases[] = {{"ground_cells", "range", "states no unit"},
+                                              {"ground_cells", "radius_ft", "states a radius"},
+                                              {"ground_cells", "Cell range (m)", "states a radius"},
+                                              {"populations", "min_rate", "states no unit"},
+                                              {"populations", "min_rate_MBps", "bytes"},
+                                              {"populations", "Min rate (Mb/s)", "states a rate"},
+                                              {"populations", "plan_mbps", "states a rate"},
+                                              {"populations", "Bandwidth", "states a rate"},
+                                              {"populations", "Guaranteed rate", "states a rate"},
+                                              {"gateways", "backhaul_gbps", "states a rate"}};
+  for (const auto& [section, heading, problem] : cases) {
+    EXPECT_THAT(get_error(make_text(section, heading, "2")),
+                AllOf(HasSubstr(fmt::format("the column \"{}\"", heading)), HasSubstr(problem)));
+    EXPECT_EQ(get_error(make_text(section, heading, "2",
+                                  fmt::format("columns.ignored = ['{}']", heading))),
+              "no error");
+  }
+  EXPECT_THAT(get_error(make_text("populations", "min_rate_kbps,min_rate_mbps", "2,2")),
+              HasSubstr("\"min_rate_mbps\" states a rate"));
+}
+
+TEST_F(QuantityColumnsTest, IgnoredColumnHidesNoOther) {
+  EXPECT_EQ(load_radius_km("radius,radius_m", "5,300", "columns.ignored = ['radius']"), 0.3);
+}
+
+TEST_F(QuantityColumnsTest, OtherHeadingsAreAccepted) {
+  for (const char* heading : {"birth_rate", "speed_kmh", "range", "orbits", "capacity"})
+    EXPECT_EQ(get_error(make_text("populations", heading, "2")), "no error") << heading;
+  for (const char* heading : {"ip_range", "height_m", "bandwidth"})
+    EXPECT_EQ(get_error(make_text("ground_cells", heading, "2")), "no error") << heading;
+}
+
+TEST_F(QuantityColumnsTest, RangeAppliesToTheConvertedValue) {
+  EXPECT_THAT(get_error(make_text("ground_cells", "radius_m", "5")),
+              HasSubstr("radius_km = \"5 m\": expected a number from 0.01"));
+}
+
+}  // namespace
+}  // namespace skylease
