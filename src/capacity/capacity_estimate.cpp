@@ -98,7 +98,7 @@ void remove_reductions(Request& request, Time time) {
   std::vector<TimedTerms> changes = std::exchange(request.changes, {});
   for (const TimedTerms& change : changes) {
     const ServiceTerms& current = request.get_last_terms();
-    if (change.time <= time || controller::is_increase(current, change.terms))
+    if (change.time <= time || is_increase(current, change.terms))
       request.changes.push_back(change);
   }
 }
@@ -174,10 +174,10 @@ void remove_distant_requests(const Population& population, std::vector<Request>&
 
 /// Returns the rate for which `terms` can need capacity that `previous` does not.
 std::uint64_t compute_increase_bps(const ServiceTerms& previous, const ServiceTerms& terms) {
-  if (!controller::is_increase(previous, terms)) return 0;
+  if (!is_increase(previous, terms)) return 0;
   ServiceTerms rate_change = previous;
   rate_change.min_rate_bps = terms.min_rate_bps;
-  return terms.min_rate_bps <= previous.min_rate_bps || controller::is_increase(rate_change, terms)
+  return terms.min_rate_bps <= previous.min_rate_bps || is_increase(rate_change, terms)
              ? terms.min_rate_bps
              : terms.min_rate_bps - previous.min_rate_bps;
 }
@@ -320,10 +320,9 @@ class AdmissionReplay {
     };
     update_forecast(&CapacityForecast::remove_load);
     request.load.terms = terms;
-    request.verdict =
-        controller::is_increase(request.admitted_terms.value_or(ServiceTerms{}), terms)
-            ? forecast_.evaluate_request(request.load, epoch_)
-            : AdmissionVerdict{true};
+    request.verdict = is_increase(request.admitted_terms.value_or(ServiceTerms{}), terms)
+                          ? forecast_.evaluate_request(request.load, epoch_)
+                          : AdmissionVerdict{true};
     if (request.verdict.admitted) request.admitted_terms = terms;
     request.has_refused_change |= request.admitted_terms && request.lacks_capacity();
     update_forecast(&CapacityForecast::add_load);
