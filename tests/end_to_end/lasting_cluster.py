@@ -95,12 +95,12 @@ class Cluster:
     def connect_client(self):
         return skylease.Client.from_directory(self.directory)
 
-    def crash_node(self, name):
+    def crash_node(self, name, nodes_down=()):
         """Returns once the launcher has restarted the node."""
         old_pid = find_node_processes(self.directory)[name]
         os.kill(old_pid, signal.SIGKILL)
         wait_until(lambda: find_node_processes(self.directory).get(name) not in (None, old_pid))
-        wait_until(lambda: not self.get_status()["nodes_down"])
+        wait_until(lambda: self.get_status()["nodes_down"] == list(nodes_down))
 
     def kill_launcher(self):
         """A launcher that waits for its disk keeps its lock after its nodes have exited."""

@@ -6,6 +6,7 @@ import contextlib
 import pytest
 import skylease
 from lasting_cluster import Cluster, write_scenario
+from process_cluster import wait_until
 
 NO_SPLITS = "scheduler.region_split_factor = 0\n"
 TWO_REGIONS = {
@@ -22,6 +23,18 @@ def start_ring(program, directory, prefix=NO_SPLITS, suffix=""):
     with Cluster(program, directory / "state", scenario) as cluster:
         cluster.start_cluster()
         yield cluster, cluster.connect_client()
+
+
+def wait_for_registry(cluster):
+    """Returns the registry's status once it has a leader, three voters and no import."""
+    registry = {}
+
+    def is_ready():
+        registry.update(cluster.get_status()["registry"])
+        return registry["voting_count"] == 3 and registry["importing_hosts"] == 0
+
+    wait_until(is_ready)
+    return registry
 
 
 def create_users(client, count, lon_deg, **terms):

@@ -10,13 +10,13 @@ import random
 import shutil
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
 import skylease
 from lasting_cluster import USER_COUNT, Cluster, write_scenario
 from process_cluster import TIMEOUT_S, wait_until
+from stored_states import read_state_version, set_start_time, unpack_archive
 
 HOST = "terminal-host-2"
 MIN_RATE_BPS = 64_000
@@ -260,15 +260,9 @@ def test_concurrent_calls_during_crashes_match_a_sequential_model(cluster):
     cluster.check_safety()
 
 
-def encode_varint(value):
-    return bytes([value]) if value < 128 else bytes([value % 128 + 128]) + encode_varint(value >> 7)
-
-
 def unpack_state(name, cluster):
-    shutil.unpack_archive(Path(__file__).with_name(name), cluster.directory)
-    # The last ServiceState.start_time_us holds, which makes the test independent of the date.
-    with open(cluster.directory / "cluster/state.bin", "ab") as file:
-        file.write(b"\x20" + encode_varint(2 * int((time.time() - 60) * 1e6)))  # A sint64.
+    unpack_archive(name, cluster.directory)
+    set_start_time(cluster.directory, time.time() - 60)
 
 
 def read_stored_routes(cluster):
@@ -314,6 +308,5 @@ def test_state_directory_of_version_1_opens(new_cluster):
         assert customer.get_state().population == "customers"
         cluster.run_command("down")
         assert os.listdir(cluster.directory / "data" / HOST) == ["terminals.log"]
-    # `ServiceState.version` is 4, which older programs refuse.
-    assert (cluster.directory / "cluster/state.bin").read_bytes().startswith(b"\x08\x04")
+    assert read_state_version(cluster.directory) == 5  # Older programs refuse it.
     assert cluster.check_safety()[0]["populations"]["external"]["admitted"] == 2

@@ -1,0 +1,144 @@
+"""`up` moves the customers of a version without the registry into it.
+
+Commit 701d347 wrote the archives. Their terminals.json is what its API listed last.
+"""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import shutil
+import time
+
+import pytest
+import skylease
+
+from lasting_cluster import SUBNET, USER_COUNT, Cluster
+from layout_recovery import run_without_waiting
+from process_cluster import format_time, wait_until
+from stored_states import read_state_version, set_start_time, unpack_archive
+
+STORED_SUBNET = "127.255.0"
+
+
+def read_expected_terminals(directory):
+    return json.loads((directory / "terminals.json").read_text())
+
+
+def wait_for_import(cluster, expected):
+    def is_imported():
+        registry = cluster.get_status()["registry"]
+        return registry["customers"] == len(expected) and registry["importing_hosts"] == 0
+
+    wait_until(is_imported)
+    admitted_count = sum(each["admission"] in ("admitted", "suspended") for each in expected)
+    cluster.wait_until_healthy(USER_COUNT + admitted_count)
+    states = list(cluster.connect_client().list_terminals())
+    assert [{key: getattr(state, key) for key in expected[0]} for state in states] == expected
+    assert cluster.get_status()["registry"]["users_without_row"] == 0
+
+
+def check_changes(cluster, expected):
+    """The last identifier of each host is that of a deleted terminal."""
+    client = cluster.connect_client()
+    with pytest.raises(skylease.ApiError, match="already has this name"):
+        client.create_terminal(0, 10, name=expected[0]["name"])
+    users = [state.user for state in client.create_terminals([{"lat_deg": 0, "lon_deg": 10}] * 6)]
+    assert not set(users) & {each["user"] + offset for each in expected for offset in (0, 1)}
+    client.delete_terminals(users + [each["user"] for each in expected])
+    cluster.wait_until_healthy()
+
+
+@pytest.fixture
+def cluster(program, tmp_path):
+    """All three replicas of its region have moved."""
+    unpack_archive("state_version_4.tar.xz", tmp_path)
+    set_start_time(tmp_path / "state", time.time() - 60)
+    with Cluster(program, tmp_path / "state") as cluster:
+        yield cluster
+
+
+def test_one_machine_keeps_its_customers_and_a_backup_of_the_old_state(cluster, tmp_path):
+    expected = read_expected_terminals(tmp_path)
+    old_log = (cluster.directory / "data/controller-3/raft.log").read_bytes()
+    for _ in range(2):
+        cluster.start_cluster()
+        wait_for_import(cluster, expected)
+        cluster.run_command("down")
+        backup = cluster.directory / "before-upgrade"
+        assert (read_state_version(backup), read_state_version(cluster.directory)) == (4, 5)
+        assert (backup / "data/controller-3/raft.log").read_bytes() == old_log
+    with Cluster(cluster.program, tmp_path / "restored") as restored:
+        restored.run_command("restore", backup)
+        restored.start_cluster()
+        wait_for_import(restored, expected)
+        check_changes(restored, expected)
+        restored.check_safety()
+
+
+def test_upgrade_continues_after_an_interruption_at_each_step(cluster, tmp_path):
+    expected = read_expected_terminals(tmp_path)
+    (cluster.directory / "before-upgrade.new/cluster").mkdir(parents=True)
+    # A file in place of a data directory fails the start after the backup and the first log.
+    (cluster.directory / "data/registry-4").touch()
+    cluster.run_program("up", "--state", cluster.directory, expected_statuses=(2, 3))
+    assert (cluster.directory / "data/registry-3/raft.log").exists()
+    assert read_state_version(cluster.directory) == 4
+    (cluster.directory / "data/registry-4").unlink()
+    run_without_waiting(cluster, "up")
+    cluster.crash_launcher()
+    wait_for_import(cluster, expected)
+    check_changes(cluster, expected)
+
+
+def test_registry_is_not_created_again_after_the_loss_of_its_logs(cluster, tmp_path):
+    cluster.start_cluster()
+    wait_for_import(cluster, read_expected_terminals(tmp_path))
+    cluster.run_command("down")
+    for directory in cluster.directory.glob("data/registry-*"):
+        shutil.rmtree(directory)
+    cluster.wait_until_time(cluster.start_cluster()["time_s"] + 3)
+    status = cluster.get_status()
+    assert status["serving"] and status["registry"]["leader"] is None
+
+
+@pytest.fixture
+def hosts(program, tmp_path):
+    """Each machine gave out the name `shared`, and controller:0.1 has moved."""
+    unpack_archive("state_version_4_hosts.tar.xz", tmp_path)
+    start_time_s = int(time.time()) - 60
+    key_file = tmp_path / "key"
+    key_file.touch(mode=0o600)
+    key_file.write_bytes(os.urandom(32))
+    with contextlib.ExitStack() as stack:
+        hosts = {}
+        for name in "abc":
+            set_start_time(tmp_path / name, start_time_s)
+            path = tmp_path / name / "scenario.bin"
+            path.write_text(path.read_text().replace(STORED_SUBNET, SUBNET))
+            (tmp_path / name / "cluster/previous.keys").unlink()
+            hosts[name] = stack.enter_context(Cluster(
+                program, tmp_path / name, "--host", name, "--key-file", key_file,
+                "--start-time", format_time(start_time_s)))
+        yield hosts
+
+
+@pytest.mark.parametrize("order", ["abc", "cba"])
+def test_machines_upgrade_in_any_order_and_keep_duplicate_names(hosts, tmp_path, order):
+    expected = read_expected_terminals(tmp_path)
+    for name in order[:2]:
+        run_without_waiting(hosts[name], "up", *hosts[name].up_arguments)
+    first = hosts[order[0]]
+    first.wait_until_time(first.get_status()["time_s"] + 2)
+    assert first.get_status()["registry"]["leader"] is None
+    first.kill_launcher()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        list(executor.map(Cluster.start_cluster, [first, hosts[order[2]]]))
+    for host in hosts.values():
+        wait_for_import(host, expected)
+    assert first.get_status()["registry"]["duplicate_names"] == 1
+    assert '"shared"' in first.run_program("status", "--state", first.directory).stdout
+    page = first.connect_client().transport.send_request("GET", "/v1/terminals?name=shared")
+    assert len(page["terminals"]) == 3
+    check_changes(first, expected)
+    assert first.get_status()["registry"]["duplicate_names"] == 0
