@@ -15,7 +15,7 @@ def unpack_archive(name, directory):
 def set_start_time(state_directory, start_time_s):
     """The last ServiceState.start_time_us holds, which makes a test independent of the date."""
     with open(state_directory / "cluster/state.bin", "ab") as file:
-        file.write(b"\x20" + encode_varint(2 * int(start_time_s) * 10**6))  # A sint64.
+        file.write(b"\x20" + encode_varint(2 * round(start_time_s * 1e6)))  # A sint64.
 
 
 def read_state_version(state_directory):

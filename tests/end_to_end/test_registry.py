@@ -149,8 +149,7 @@ def test_recover_continues_from_the_last_log(cluster):
     assert "needs no recovery" in cluster.read_error("recover", "--registry")
     old_term = cluster.get_status()["registry"]["term"]
     cluster.run_command("fault", "kill", "registry:0", "registry:1", "disk=empty", "duration_s=0")
-    wait_until(lambda: cluster.get_status()["registry"]["leader"] is None)
-    assert "Changes of customers" in cluster.read_error("recover", "--registry")
+    wait_until(lambda: "Changes of customers" in cluster.read_error("recover", "--registry"))
     result = cluster.run_command("recover", "--registry", "--accept-data-loss")
     assert result["leader"] == "registry:2" and result["term"] > old_term
     assert cluster.connect_client().create_terminal(0, 10).user not in users

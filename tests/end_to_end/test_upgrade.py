@@ -106,7 +106,7 @@ def test_registry_is_not_created_again_after_the_loss_of_its_logs(cluster, tmp_p
 def hosts(program, tmp_path):
     """Each machine gave out the name `shared`, and controller:0.1 has moved."""
     unpack_archive("state_version_4_hosts.tar.xz", tmp_path)
-    start_time_s = int(time.time()) - 60
+    start_time_s = round(time.time() - 60, 3)
     key_file = tmp_path / "key"
     key_file.touch(mode=0o600)
     key_file.write_bytes(os.urandom(32))
