@@ -1,1 +1,1 @@
-skylease_add_test(api skylease_api skylease_checker skylease_simulator)
+skylease_add_test(api skylease_api)

@@ -50,18 +50,16 @@ TEST_F(Restart, TimeoutRefusalOfAnAcknowledgedRequestIsStillVoid) {
   EXPECT_EQ(group.get_metrics().at("admitted_users"), 1);
 }
 
-TEST_F(Restart, WriteAheadUserSavesAHigherSequenceAndThenRequests) {
-  ChangeTracker& changes = group.get_change_tracker();
-  changes.enable_write_ahead(user);
+TEST_F(Restart, ManagedUserKeepsItsSequenceAndSendsNoRequestByRadio) {
+  std::vector<AdmissionRequest> forwarded;
+  group.set_request_forwarder([&](const auto& each) { forwarded.push_back(each.request); });
   restore_group();
-  changes.close_batch();
-  run_until(1s);
+  group.manage_admission(user);
+  group.assign_request(user, 7, RegionId{1}, {.min_rate_bps = 32'000}, 0);
+  run_until(200ms);
   EXPECT_THAT(requests, IsEmpty());
-  changes.confirm_closed_batches();
-  run_until(1200ms);
-  EXPECT_EQ(requests.at(0).region, RegionId{1});
-  EXPECT_EQ(requests.at(0).row.terms.min_rate_bps, 64'000);
-  EXPECT_GT(requests.at(0).row.sequence, 1000);
+  EXPECT_EQ(forwarded.at(0).sequence, 7);
+  EXPECT_EQ(forwarded.at(0).terms.min_rate_bps, 32'000);
 }
 
 TEST_F(Restart, ReleasesAnUnsavedRequestInTheRegionOfTheArrival) {

@@ -3,8 +3,9 @@
 #include "storage/checksummed_records.hpp"
 #include "support/test_network.hpp"
 #include "terminal/scripted_messages.hpp"
-#include "terminal_host/terminal_host.hpp"
 #include "terminal_host/terminal_log.hpp"
+#include "terminal_host/terminal_store.hpp"
+#include "terminal_host/world_radio.hpp"
 
 namespace skylease::terminal_host {
 namespace {
@@ -14,27 +15,37 @@ constexpr LatLon town{41.15, -8.61};
 
 class TerminalStoreTest : public testing::Test {
  protected:
-  TerminalStoreTest() { start_host(/*first_start=*/true); }
+  TerminalStoreTest() { start_host(); }
 
-  void start_host(bool first_start = false) {
+  /// Reads `disk` as a starting host does.
+  void start_host() {
     context.writes.clear();
-    answers.clear();
-    host = std::make_unique<TerminalHost>(
-        network, world,
-        NodeOptions{
-            .address = to_address(TerminalHostId{0}), .first_start = first_start, .disk = disk},
-        context);
+    const wire::TerminalLogRecord log = read_terminal_log(disk, {0, user_count});
+    terminals.emplace(network, radio, NodeOptions{.address = to_address(TerminalHostId{0})}, context);
+    cache = {};
+    cache.load_log(log);
+    store.emplace(terminal::UserRange{0, user_count}, *terminals, cache, disk, context);
+    store->set_revision(log.revision());
+    for (std::uint32_t user = 0; user < cache.get_next_user(0, user_count); ++user)
+      terminals->get_change_tracker().mark_changed(UserId{user});
   }
 
-  void send_query(const wire::HostQuery& query) {
-    host->handle_query(query,
-                       [this](wire::HostAnswer answer) { answers.push_back(std::move(answer)); });
+  void store_row(std::uint32_t user, const std::string& name = "") {
+    wire::Customer row;
+    row.set_user(user);
+    row.set_revision(1);
+    row.set_name(name);
+    row.mutable_position()->set_lat_deg(town.lat_deg);
+    cache.store_row(row);
+    terminals->get_change_tracker().mark_changed(UserId{user});
+    context.now += epoch_duration;
+    store->save_if_due();
   }
 
-  void send_creation() {
-    wire::HostQuery query;
-    query.mutable_create_terminal()->mutable_position()->set_lat_deg(town.lat_deg);
-    send_query(query);
+  std::uint32_t send_creation() {
+    const std::uint32_t user = cache.get_next_user(0, user_count);
+    store_row(user);
+    return user;
   }
 
   /// Completes the writes that have been submitted so far.
@@ -45,101 +56,51 @@ class TerminalStoreTest : public testing::Test {
       } else if (succeeded) {
         disk[write.file_name] = write.data;
       }
-      host->handle_write_result(write.id, succeeded);
+      store->handle_write_result(write.id, succeeded);
     }
   }
 
   std::uint32_t create_terminal() {
-    send_creation();
+    const std::uint32_t user = send_creation();
     complete_writes();
-    return std::exchange(answers, {}).at(0).snapshots().at(0).user();
+    return user;
   }
 
   const World world{
       {{.name = "external", .count = user_count, .external = true, .area = {town, 60}}}, {}, 1};
   const Network network = make_test_network({.users_per_town = user_count});
+  WorldRadio radio{network, world, {0, user_count}};
   FakeContext context;
   DiskImage disk;
-  std::unique_ptr<TerminalHost> host;
-  std::vector<wire::HostAnswer> answers;
+  CustomerCache cache;
+  std::optional<terminal::TerminalGroup> terminals;
+  std::optional<TerminalStore> store;
 };
 
 TEST_F(TerminalStoreTest, CommitsTheChangesDuringAWriteTogether) {
   for (int index = 0; index < 100; ++index) send_creation();
-  EXPECT_EQ(answers.size(), 0);
   complete_writes();
-  EXPECT_EQ(answers.size(), 1);
   EXPECT_EQ(context.writes.size(), log_file_names.size());
   complete_writes();
-  EXPECT_EQ(answers.size(), 100);
   EXPECT_EQ(context.writes.size(), 0);
+  EXPECT_EQ(read_terminal_log(disk, {0, user_count}).customers_size(), 100);
   send_creation();
   EXPECT_LT(context.writes.at(0).data.size(), 100);
 }
 
-TEST_F(TerminalStoreTest, ReadWaitsOnlyForTheChangesOfItsUser) {
-  create_terminal();
-  send_creation();
-  wire::HostQuery query;
-  query.set_get_user(true);
-  for (const std::uint32_t user : {1, 0}) {
-    query.set_user(user);
-    send_query(query);
-  }
-  ASSERT_EQ(answers.size(), 1);
-  EXPECT_EQ(answers[0].snapshots(0).user(), 0);
-}
-
-TEST_F(TerminalStoreTest, ReportsAFailedWriteAndRepairsTheLog) {
+TEST_F(TerminalStoreTest, RepairsTheLogAfterAFailedWrite) {
   create_terminal();
   send_creation();
   complete_writes(/*succeeded=*/false);  // The append.
   complete_writes(/*succeeded=*/false);  // The snapshot.
-  EXPECT_EQ(answers.at(0).storage_error(), "cannot write terminals.log");
-  EXPECT_EQ(answers.at(0).snapshots_size(), 0);
-  terminal::run_node_until(*host, context, 400ms);
+  context.now += 400ms;
+  store->save_if_due();
   EXPECT_EQ(context.writes.size(), 0);
-  terminal::run_node_until(*host, context, 1s);
+  context.now += 200ms;
+  store->save_if_due();
   complete_writes();
   start_host();
   EXPECT_EQ(create_terminal(), 2);
-}
-
-TEST_F(TerminalStoreTest, CreatesNoTerminalWhileWritesFail) {
-  send_creation();
-  complete_writes(/*succeeded=*/false);
-  send_creation();
-  ASSERT_EQ(answers.size(), 2);
-  EXPECT_TRUE(answers.back().is_disk_failing());
-  EXPECT_EQ(answers.back().snapshots_size(), 0);
-  answers.clear();
-  terminal::run_node_until(*host, context, 1s);
-  complete_writes();
-  EXPECT_EQ(create_terminal(), 1);
-}
-
-TEST_F(TerminalStoreTest, OnlyAnUnsavedReleaseOfANameDelaysItsLookUp) {
-  wire::HostQuery command;
-  command.set_user(create_terminal());
-  command.set_set_name("ferry");
-  send_query(command);
-  complete_writes();
-  const auto is_look_up_answered = [&](const char* name) {
-    wire::HostQuery query;
-    query.mutable_find_names()->add_names(name);
-    answers.clear();
-    send_query(query);
-    return !answers.empty();
-  };
-  command.set_set_name("tanker");
-  send_query(command);
-  EXPECT_FALSE(is_look_up_answered("ferry"));
-  EXPECT_TRUE(is_look_up_answered("yacht"));
-  complete_writes();
-  command.set_delete_terminal(true);
-  send_query(command);
-  EXPECT_FALSE(is_look_up_answered("tanker"));
-  EXPECT_TRUE(is_look_up_answered("ferry"));
 }
 
 TEST_F(TerminalStoreTest, IgnoresAnIncompleteLastRecord) {
@@ -174,14 +135,12 @@ TEST_F(TerminalStoreTest, RefusesToStartIfBothCopiesAreDamaged) {
   EXPECT_THROW(start_host(), InputError);
 }
 
-TEST_F(TerminalStoreTest, RewritesBothCopiesAndAnswersAfterAFailedAppend) {
+TEST_F(TerminalStoreTest, RewritesBothCopiesAfterAFailedAppend) {
   create_terminal();
   send_creation();
   complete_writes(/*succeeded=*/false);
   disk.clear();
-  EXPECT_EQ(answers.size(), 0);
   complete_writes();
-  EXPECT_EQ(answers.at(0).snapshots().at(0).user(), 1);
   start_host();
   EXPECT_EQ(create_terminal(), 2);
 }
@@ -207,7 +166,7 @@ TEST_F(TerminalStoreTest, CopyWithoutASnapshotOrWithAGapIsDamaged) {
           EXPECT_THROW(read_terminal_log(image, {0, user_count}), InputError);
         }
         image[log_file_names[1 - index]] = records[0] + records[1] + records[2];
-        EXPECT_EQ(read_terminal_log(image, {0, user_count}).external_terminals_size(), 3);
+        EXPECT_EQ(read_terminal_log(image, {0, user_count}).customers_size(), 3);
       }
     }
   }
@@ -261,14 +220,12 @@ TEST_F(TerminalStoreTest, AppendThatLostItsFirstSectorOrLeftGarbageIsIgnored) {
   create_terminal();
   // Each version ends at another offset within its sector.
   for (int index = 0; index < 200; ++index) {
-    wire::HostQuery query;
-    query.set_set_name(std::string(1 + index % 7, 'a'));
-    send_query(query);
+    store_row(0, std::string(1 + index % 7, 'a'));
     complete_writes();
     const std::string intact = disk.at(log_file_names[0]);
     const wire::TerminalLogRecord expected = read_terminal_log(disk, {0, user_count});
     wire::TerminalLogRecord unconfirmed = expected;
-    unconfirmed.mutable_external_terminals(0)->set_name(std::string(2 * sector_bytes, 'b'));
+    unconfirmed.add_customers(std::string(2 * sector_bytes, 'b'));
     std::string torn = intact;
     storage::append_record(torn, unconfirmed.SerializeAsString());
     std::fill_n(&torn[intact.size()], sector_bytes - intact.size() % sector_bytes, '\0');
@@ -291,16 +248,13 @@ TEST_F(TerminalStoreTest, OverwrittenLastRecordIsDamageUnlessTheOtherCopyReaches
 }
 
 TEST_F(TerminalStoreTest, SnapshotsBoundTheLog) {
-  wire::HostQuery query;
-  query.set_user(create_terminal());
-  for (std::uint32_t demand_bps = 1; demand_bps <= 10'000; ++demand_bps) {
-    query.set_set_demand_bps(demand_bps);
-    send_query(query);
+  for (int index = 1; index <= 10'000; ++index) {
+    store_row(0, std::to_string(index));
     complete_writes();
   }
   EXPECT_LT(disk.at(log_file_names[0]).size(), 100'000);
-  EXPECT_EQ(read_terminal_log(disk, {0, user_count}).external_terminals().rbegin()->demand_bps(),
-            10'000);
+  start_host();
+  EXPECT_EQ(cache.get_rows().find_row(UserId{0})->name(), "10000");
 }
 
 }  // namespace

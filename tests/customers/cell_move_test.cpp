@@ -1,5 +1,5 @@
 // Customers that move within one tile, where no satellite is in view, stay charged to their cells.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 
 namespace skylease {
 namespace {

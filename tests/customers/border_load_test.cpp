@@ -1,5 +1,5 @@
 // A new leader decides requests with its neighbours' loads and its users' current positions.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 #include "deployment/node_set.hpp"
 #include "forecast/capacity_forecast.hpp"
 
@@ -39,14 +39,12 @@ class BorderLoadTest : public testing::Test, protected MinimumCluster {
 
   std::vector<std::uint32_t> request_on_both_sides(int count) {
     std::vector<std::uint32_t> users;
-    wire::HostQuery query;
+    Commands changes;
     for (int index = 0; index < 2 * count; ++index) {
       users.push_back(create_terminal(index < count ? western_border : eastern_border));
-      wire::TerminalChange& change = *query.mutable_change_terminals()->add_changes();
-      change.set_user(users.back());
-      *change.add_commands() = make_request(min_rate_bps);
+      changes.push_back(merge_commands(users.back(), {make_request(min_rate_bps)}));
     }
-    send_query(query);
+    send_changes(changes);
     return users;
   }
 

@@ -1,5 +1,5 @@
 // The answers to requests for minimums are true, and stay true after a move.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease {
@@ -7,9 +7,9 @@ namespace {
 
 class AdmissionAnswerTest : public testing::Test, protected MinimumCluster {
  protected:
-  static wire::HostQuery make_protected_request() {
-    wire::HostQuery request = make_request();
-    request.mutable_request_admission()->set_require_protection(true);
+  static wire::TerminalChange make_protected_request() {
+    wire::TerminalChange request = make_request();
+    request.mutable_requested_terms()->set_require_protection(true);
     return request;
   }
 
@@ -36,7 +36,7 @@ TEST_F(AdmissionAnswerTest, MinimumIsProtectedWhileAGatewayFails) {
     for (int step = 0; step < 16; ++step) {
       if (step == 6) kill_nodes({gateway});
       for (const double lon_deg : {10, 100, -120}) {
-        for (const wire::HostQuery& request : {make_request(), make_protected_request()})
+        for (const wire::TerminalChange& request : {make_request(), make_protected_request()})
           users.push_back(create_terminal({0, lon_deg}, {request}));
       }
       run_for(80ms);
@@ -57,8 +57,8 @@ TEST(AdmissionAnswer, SingleLinkCanRaiseAMinimumThatFillsMostOfItsCell) {
         fmt::format("ground_cells = [{{ lat_deg = 50, lon_deg = 0 }}, {}]", second_cell));
     const std::uint32_t user = cluster.create_terminal({50, 0});
     for (const std::uint32_t rate_bps : {400'000'000, 410'000'000}) {
-      wire::HostQuery request = CustomerCluster::make_request(rate_bps);
-      request.mutable_request_admission()->set_max_links(1);
+      wire::TerminalChange request = CustomerCluster::make_request(rate_bps);
+      request.mutable_requested_terms()->set_max_links(1);
       cluster.change_terminal(user, {request});
       cluster.run_for(3s);
       const wire::UserSnapshot snapshot = cluster.get_terminal(user);
@@ -71,7 +71,7 @@ TEST(AdmissionAnswer, SingleLinkCanRaiseAMinimumThatFillsMostOfItsCell) {
 TEST_F(AdmissionAnswerTest, ProtectionMarkFollowsAMove) {
   constexpr LatLon equator{0, 70};
   constexpr LatLon edge{12.6, 70};
-  for (const wire::HostQuery& request : {make_request(), make_protected_request()}) {
+  for (const wire::TerminalChange& request : {make_request(), make_protected_request()}) {
     const std::uint32_t user = create_terminal(equator, {request});
     run_for(2s);
     const std::uint32_t admission_epoch = find_entry(get_region(equator), user)->admission_epoch;
@@ -134,10 +134,10 @@ TEST_F(AdmissionAnswerTest, MoveDuringARefusedChangeIsTransferred) {
 
 TEST_F(AdmissionAnswerTest, TransferExceedsTheRateLimitOnlyDuringTheHandover) {
   constexpr std::uint32_t max_rate_bps = 2'000'000;
-  wire::HostQuery request = make_request(max_rate_bps / 2);
-  request.mutable_request_admission()->set_max_rate_bps(max_rate_bps);
-  wire::HostQuery demand;
-  demand.set_set_demand_bps(50'000'000);
+  wire::TerminalChange request = make_request(max_rate_bps / 2);
+  request.mutable_requested_terms()->set_max_rate_bps(max_rate_bps);
+  wire::TerminalChange demand;
+  demand.set_demand_bps(50'000'000);
   const std::uint32_t user = create_terminal({0, 8}, {request, demand});
   run_for(3s);
   change_terminal(user, {make_move({0, 12})});

@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "api/customer_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 
@@ -41,10 +41,7 @@ struct MinimumCluster : CustomerCluster {
   explicit MinimumCluster(Deployment source) : CustomerCluster(std::move(source)) {}
 
   std::vector<std::uint32_t> request_minimums(const LatLon& position, std::size_t count) {
-    std::vector<std::uint32_t> users(count);
-    const Commands commands{make_request(min_rate_bps)};
-    for (std::uint32_t& user : users) user = create_terminal(position, commands);
-    return users;
+    return create_terminals(count, position, {make_request(min_rate_bps)});
   }
 
   int count_admitted(const std::vector<std::uint32_t>& users) {

@@ -1,5 +1,5 @@
 // Terminals and ledgers converge without a radio, and after either has lost state.
-#include "api/customer_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 namespace {
@@ -24,24 +24,17 @@ TEST_F(ReconciliationTest, ReleasesAndDeletionsOutsideCoverageEndTheAdmissions) 
   EXPECT_THAT(list_serving_regions(released), ElementsAre(get_region(east)));
 }
 
-TEST_F(ReconciliationTest, StoredDeletionIsReleasedAndSilentTerminalIsNot) {
-  relays_queries = false;
+TEST_F(ReconciliationTest, DeletionIsReleasedWithoutItsHostAndSilentTerminalIsNot) {
   const std::uint32_t silent = admit_terminal(west);
   const std::uint32_t deleted = admit_terminal(west);
-  for (const std::uint32_t user : {silent, deleted}) change_terminal(user, {make_move(uncovered)});
-  run_for(1s);
-  change_terminal(deleted, {make_deletion()});
-  run_for(3s);
-  ASSERT_THAT(list_serving_regions(deleted), ElementsAre(get_region(west)));
-  restart_nodes({customer_host});
-  relays_queries = true;
+  command_nodes({customer_host}, Operation::kill);
+  EXPECT_EQ(change_terminal(deleted, {make_deletion()}).state(), "deleted");
   run_for(10s);
   EXPECT_THAT(list_serving_regions(deleted), IsEmpty());
   EXPECT_THAT(list_serving_regions(silent), ElementsAre(get_region(west)));
 }
 
 TEST_F(ReconciliationTest, UsersOfAnEmptyLedgerRequestAgainWithoutACommand) {
-  relays_queries = false;
   const std::uint32_t customer = admit_terminal(west);
   std::map<NodeAddress, DiskImage> empty_disks;
   for (const NodeAddress replica : list_replicas(get_region(west))) empty_disks[replica] = {};
@@ -109,7 +102,7 @@ TEST_F(ReconciliationTest, ChangeThatARestoredLedgerRefusesEndsNoAdmission) {
 class RevertedTermsTest : public CustomerClusterTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(RevertedTermsTest, RepeatedRequestKeepsTermsThatTheLedgerLost) {
-  const RegionId region{1};  // Region 0 keeps the terminal's current copy.
+  const RegionId region{1};
   const std::uint32_t user = admit_terminal(get_region(west) == region ? west : east);
   const auto backup = back_up_nodes(list_replicas(region));
   change_terminal(user, {make_request(300'000)});
@@ -122,7 +115,8 @@ TEST_P(RevertedTermsTest, RepeatedRequestKeepsTermsThatTheLedgerLost) {
     cluster.execute_command({Operation::restart, customer_host});
     run_for(1ms);
   } else {
-    dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2);
+    cluster.call_node(customer_host, [this] {
+ dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2); });
   }
   for (const Time end = cluster.get_time() + 8s; cluster.get_time() < end; run_for(20ms))
     ASSERT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);
@@ -143,17 +137,16 @@ TEST_P(HostRecoveryTest, KeepsConfirmedSettings) {
   if (GetParam()) backup[customer_host] = {};
 
   Commands commands(3);
-  commands[0].set_set_name("ferry");
-  commands[1].set_set_fleet("north");
-  commands[2].set_set_demand_bps(700'000);
+  commands[0].set_name("ferry");
+  commands[1].set_fleet("north");
+  commands[2].set_demand_bps(700'000);
   commands.push_back(make_move({1, 2}));
   change_terminal(moved, commands);
   change_terminal(deleted, {make_deletion()});
   change_terminal(released, {make_release()});
   change_terminal(admitted, {make_request()});
   const std::uint32_t refused = create_terminal(west, {make_request(3'000'000'000)});
-  std::uint32_t last_user = 0;
-  for (int count = 0; count < 300; ++count) last_user = create_terminal(uncovered);
+  const std::uint32_t last_user = create_terminals(300, uncovered).back();
   run_for(2s);
   const std::uint32_t admission_epoch = find_entry(get_region(east), admitted)->admission_epoch;
   restore_nodes(backup);
@@ -177,16 +170,6 @@ TEST_P(HostRecoveryTest, KeepsConfirmedSettings) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LostOrOlderDisk, HostRecoveryTest, testing::Bool());
-
-TEST_F(ReconciliationTest, TerminalWithoutACopyIsRebuiltFromItsEntry) {
-  relays_queries = false;
-  const std::uint32_t user = admit_terminal(east);
-  restore_nodes({{customer_host, {}}});
-  relays_queries = true;
-  run_for(4s);
-  EXPECT_EQ(get_terminal(user).state(), "admitted");
-  EXPECT_NEAR(get_terminal(user).position().lon_deg(), east.lon_deg, 1e-3);
-}
 
 }  // namespace
 }  // namespace skylease

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "api_agent/api_agent.hpp"
 #include "checker/checker.hpp"
 #include "checker/records/recorded_run.hpp"
 #include "scenario/customers.hpp"
@@ -31,14 +32,34 @@ run = { duration_s = 30 }
   return Deployment(std::move(scenario));
 }
 
-/// Calls `drive_host(host, second)` with the last terminal host after each second.
+/// What a test can call after each second.
+struct Nodes {
+  /// Expects that every change succeeds.
+  void send_changes(const wire::TerminalBatch& batch) const {
+    wire::HostQuery query;
+    *query.mutable_change_terminals() = batch;
+    const NodeAddress address{Role::api_agent, 0};
+    cluster.call_node(address, [&] {
+      dynamic_cast<ApiAgent&>(*cluster.find_process(address)->get_node())
+          .handle_query(query, [](const wire::HostAnswer& answer) {
+            for (const wire::HostAnswer& result : answer.results())
+              EXPECT_EQ(result.error_message(), "");
+          });
+    });
+  }
+
+  simulator::VirtualCluster& cluster;
+  TerminalHost& host;  ///< The first.
+};
+
+/// Calls `drive_nodes(nodes, second)` after each second.
 template <typename Driver>
-Verdict simulate_and_check(const Deployment& deployment, Driver drive_host) {
+Verdict simulate_and_check(const Deployment& deployment, Driver drive_nodes) {
   SimulationOptions options;
   options.thread_count = 1;
-  options.inspect_cluster = [&](const simulator::VirtualCluster& cluster) {
-    Node* const node = cluster.find_process(deployment.nodes.back())->get_node();
-    drive_host(dynamic_cast<TerminalHost&>(*node), cluster.get_time() / 1s);
+  options.inspect_cluster = [&](simulator::VirtualCluster& cluster) {
+    Node* const node = cluster.find_process({Role::terminal_host, 0})->get_node();
+    drive_nodes(Nodes{cluster, dynamic_cast<TerminalHost&>(*node)}, cluster.get_time() / 1s);
   };
   const RunHistory history = simulate_deployment(deployment, options).history;
   World world = deployment.world;
@@ -47,28 +68,17 @@ Verdict simulate_and_check(const Deployment& deployment, Driver drive_host) {
                        Threading::single_thread);
 }
 
-/// Expects that the answer shows `query.user()`, without a conflict.
-void send_change(TerminalHost& host, const wire::HostQuery& query) {
-  host.handle_query(query, [user = query.user()](const wire::HostAnswer& answer) {
-    EXPECT_EQ(answer.conflict(), "");
-    EXPECT_EQ(answer.snapshots(0).user(), user);
-  });
-}
-
-void admit_terminals(TerminalHost& host) {
-  for (std::uint32_t index = 0; index < terminal_count; ++index) {
-    wire::HostQuery query;
-    query.mutable_create_terminal()->set_population_index(1);
-    query.mutable_create_terminal()->mutable_position()->set_lat_deg(41);
-    query.mutable_create_terminal()->mutable_position()->set_lon_deg(-8);
-    query.set_user(first_external_user + index);
-    send_change(host, query);
-    query.set_set_demand_bps(index % 4 < 2 ? 0 : 2'000'000);
-    send_change(host, query);
-    query.mutable_request_admission()->set_min_rate_bps(index % 2 * 500'000);
-    query.mutable_request_admission()->set_max_links(1 + index % 3);
-    send_change(host, query);
-  }
+/// Adds the creation of the terminal `index` of the last population, without its position.
+wire::TerminalChange& add_creation(const Deployment& deployment, std::uint32_t index,
+                                   wire::TerminalBatch& batch) {
+  wire::TerminalChange& change = *batch.add_changes();
+  wire::UserInterval& interval = *change.mutable_creation()->add_populations();
+  interval.set_first_user(deployment.world.get_populations().back().first_user);
+  interval.set_end_user(deployment.world.get_populations().back().get_end_user());
+  change.set_demand_bps(index % 4 < 2 ? 0 : 2'000'000);
+  change.mutable_requested_terms()->set_min_rate_bps(index % 2 * 500'000);
+  change.mutable_requested_terms()->set_max_links(1 + index % 3);
+  return change;
 }
 
 /// The parameter is the largest offset from the cell in degrees of longitude.
@@ -78,17 +88,17 @@ TEST_P(PositionJumpTest, KeepsAllPromises) {
   const Deployment deployment = make_deployment();
   ASSERT_GT(deployment.network.regions.size(), 1);
   Random random(1);
-  const Verdict verdict = simulate_and_check(deployment, [&](TerminalHost& host, int second) {
-    if (second == 1) admit_terminals(host);
-    if (second < 3 || second > 25) return;
+  const Verdict verdict = simulate_and_check(deployment, [&](const Nodes& nodes, int second) {
+    wire::TerminalBatch batch;
     for (std::uint32_t index = 0; index < terminal_count; ++index) {
-      if (!random.draw_bernoulli(0.3)) continue;
-      wire::HostQuery query;
-      query.set_user(first_external_user + index);
-      query.mutable_set_position()->set_lat_deg(41 + GetParam() * random.draw_uniform(-0.4, 0.4));
-      query.mutable_set_position()->set_lon_deg(-8 + GetParam() * random.draw_uniform(-1, 1));
-      send_change(host, query);
+      const bool moves = second >= 3 && second <= 25 && random.draw_bernoulli(0.3);
+      if (second != 1 && !moves) continue;
+      wire::TerminalChange& change = moves ? *batch.add_changes() : add_creation(deployment, index, batch);
+      change.set_user(first_external_user + index);
+      change.mutable_position()->set_lat_deg(41 + (moves ? GetParam() * random.draw_uniform(-0.4, 0.4) : 0));
+      change.mutable_position()->set_lon_deg(-8 + (moves ? GetParam() * random.draw_uniform(-1, 1) : 0));
     }
+    nodes.send_changes(batch);
   });
   EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
   EXPECT_EQ(verdict.unserved_user_count_at_end, 0);
@@ -113,30 +123,23 @@ TEST_P(CustomerTest, MovesAcrossTheGlobeAndDeletionsKeepAllPromises) {
   const Deployment deployment(scenario);
   const std::uint32_t first_customer = deployment.network.user_count;
   Random random(GetParam());
-  const Verdict verdict = simulate_and_check(deployment, [&](TerminalHost& host, int second) {
-    wire::HostQuery query;
-    wire::TerminalBatch& batch = *query.mutable_change_terminals();
+  const Verdict verdict = simulate_and_check(deployment, [&](const Nodes& nodes, int second) {
+    wire::TerminalBatch batch;
+    const auto add_change = [&](std::uint32_t index) {
+      wire::TerminalChange* const change = batch.add_changes();
+      change->set_user(first_customer + index);
+      return change;
+    };
     for (std::uint32_t index = 0; index < terminal_count; ++index) {
-      wire::TerminalChange& change = *batch.add_changes();
-      change.set_user(first_customer + index);
       if (second == 1) {
-        wire::TerminalCreation& creation = *change.add_commands()->mutable_create_terminal();
-        creation.set_population_index(2);
-        draw_global_position(random, *creation.mutable_position());
-        wire::TerminalTerms& terms = *change.add_commands()->mutable_request_admission();
-        terms.set_min_rate_bps(index % 2 * 500'000);
-        terms.set_max_links(1 + index % 3);
-        change.add_commands()->set_set_demand_bps(index % 4 < 2 ? 0 : 2'000'000);
+        draw_global_position(random, *add_creation(deployment, index, batch).mutable_position());
       } else if (second > 3 && second < 22 && random.draw_bernoulli(0.2)) {
-        draw_global_position(random, *change.add_commands()->mutable_set_position());
+        draw_global_position(random, *add_change(index)->mutable_position());
       } else if (second == 22 && index < terminal_count / 2) {
-        change.add_commands()->set_delete_terminal(true);
+        add_change(index)->set_deletes_terminal(true);
       }
     }
-    host.handle_query(query, [](const wire::HostAnswer& answer) {
-      ASSERT_EQ(answer.results_size(), terminal_count);
-      for (const wire::HostAnswer& result : answer.results()) EXPECT_EQ(result.conflict(), "");
-    });
+    nodes.send_changes(batch);
   });
   EXPECT_EQ(verdict.exit_status, ExitStatus::promises_kept) << verdict.text;
   EXPECT_EQ(verdict.unserved_user_count_at_end, 0);
@@ -166,12 +169,12 @@ TEST(UserSnapshotTest, ListsUnitsOnlyUntilTheirExpiry) {
       "faults = [{ action = 'pause', target = ['satellite:*', 'cell:*'], at_s = 9.5, duration_s = "
       "1 }]");
   std::map<int, int> granted_link_counts;
-  simulate_and_check(deployment, [&](TerminalHost& host, int second) {
+  simulate_and_check(deployment, [&](const Nodes& nodes, int second) {
     wire::HostQuery query;
     query.set_get_user(true);
     for (std::uint32_t user = 0; user < first_external_user; ++user) {
       query.set_user(user);
-      host.handle_query(query, [&granted_link_counts, second](const wire::HostAnswer& answer) {
+      nodes.host.handle_query(query, [&granted_link_counts, second](const wire::HostAnswer& answer) {
         granted_link_counts[second] += count_granted_links(answer.snapshots(0));
       });
     }
@@ -186,12 +189,12 @@ TEST(UserSnapshotTest, AbandonedWatchesDoNotBlockNewOnes) {
   scenario.populations[0].count = 1000;
   scenario.run.duration = 2s;
   int snapshot_count = 0;
-  simulate_and_check(Deployment(scenario), [&](TerminalHost& host, int second) {
+  simulate_and_check(Deployment(scenario), [&](const Nodes& nodes, int second) {
     wire::HostQuery query;
     query.set_watch_after_us(Time::min().count());
     for (std::uint32_t user = 0; second == 1 && user < 1000; ++user) {
       query.set_user(user);
-      host.handle_query(query, [&](const wire::HostAnswer& answer) {
+      nodes.host.handle_query(query, [&](const wire::HostAnswer& answer) {
         snapshot_count += answer.snapshots_size();
       });
     }
@@ -201,10 +204,10 @@ TEST(UserSnapshotTest, AbandonedWatchesDoNotBlockNewOnes) {
 
 std::pair<Verdict, wire::ServiceSample> measure_service(const Deployment& deployment) {
   wire::ServiceSample totals;
-  Verdict verdict = simulate_and_check(deployment, [&](TerminalHost& host, int /*second*/) {
+  Verdict verdict = simulate_and_check(deployment, [&](const Nodes& nodes, int /*second*/) {
     wire::HostQuery query;
     query.set_get_service_samples(1);
-    host.handle_query(query, [&](const wire::HostAnswer& answer) { totals = answer.samples(0); });
+    nodes.host.handle_query(query, [&](const wire::HostAnswer& answer) { totals = answer.samples(0); });
   });
   return {std::move(verdict), std::move(totals)};
 }

@@ -1,5 +1,5 @@
 // A rank falls only for a move, and then to the epoch of that move.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 
 namespace skylease {
 namespace {

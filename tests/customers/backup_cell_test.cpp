@@ -1,7 +1,7 @@
 // Three cells in a row, without satellites. The middle cell is the backup of both others.
 #include <gtest/gtest-spi.h>
 
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 
 namespace skylease {
 namespace {
@@ -19,9 +19,9 @@ class BackupCellTest : public testing::TestWithParam<int>, protected MinimumClus
       : MinimumCluster(
             "ground_cells = [{ lat_deg = 59.85, lon_deg = 10 }, { lat_deg = 60, lon_deg = 10 }, "
             "{ lat_deg = 60.15, lon_deg = 10 }]") {
-    wire::HostQuery request = make_request(rate_bps);
-    request.mutable_request_admission()->set_max_links(GetParam());
-    request.mutable_request_admission()->set_require_protection(true);
+    wire::TerminalChange request = make_request(rate_bps);
+    request.mutable_requested_terms()->set_max_links(GetParam());
+    request.mutable_requested_terms()->set_require_protection(true);
     const Commands commands{request};
     for (const LatLon& position : {north, south}) {
       for (int index = 0; index < user_count; ++index)

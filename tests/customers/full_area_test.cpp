@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "api/customer_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 namespace {

@@ -1,4 +1,4 @@
-#include "api/customer_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 namespace {
@@ -24,7 +24,8 @@ TEST_F(CustomerRequestTest, MovesInEveryEpochDoNotStarveAFirstRequest) {
     for (int step = 2; step < 22; ++step) {
       run_for(get_epoch_start(get_epoch(cluster.get_time()) + 1) - 1ms - cluster.get_time());
       // Requests that follow another one wait for the next uplink instant.
-      dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2);
+      cluster.call_node(customer_host, [this] {
+ dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2); });
       run_for(1ms + offset);
       change_terminal(user, {make_move({0, step * 1e-5})});
     }
@@ -45,7 +46,7 @@ TEST_F(CustomerRequestTest, CellAdmitsStationaryCustomers) {
 }
 
 TEST_F(CustomerRequestTest, RepeatOfARefusedRequestIsDecidedAgain) {
-  const wire::HostQuery request = make_request(3'000'000'000);
+  const wire::TerminalChange request = make_request(3'000'000'000);
   const std::uint32_t user = create_terminal(west, {request});
   run_for(1s);
   ASSERT_EQ(get_terminal(user).state(), "refused");
@@ -141,7 +142,11 @@ class CustomerEventTest : public CustomerClusterTest {
     query.mutable_list_terminals()->set_max_count(10);
     query.mutable_list_terminals()->set_fleet(fleet);
     query.mutable_list_terminals()->set_changed_after(change_number);
-    const wire::HostAnswer answer = send_query(query);
+    wire::HostAnswer answer;
+    dynamic_cast<TerminalHost&>(get_node(customer_host)).handle_query(query, [&](auto result) {
+      answer = std::move(result);
+    });
+    ASSERT_TRUE(answer.has_page());
     change_number = answer.page().change_number();
     if (!answer.snapshots().empty()) last_event = answer.snapshots(0);
   }
@@ -163,13 +168,14 @@ TEST_F(CustomerEventTest, LastEventFollowsSuspensionAndResumption) {
 }
 
 TEST_F(CustomerEventTest, DepartureFromAFleetIsListedAfterARestart) {
-  wire::HostQuery command;
-  command.set_set_fleet("north");
+  wire::TerminalChange command;
+  command.set_fleet("north");
   const std::uint32_t user = create_terminal(west, {command});
   read_events("north");
-  command.set_set_fleet("south");
+  command.set_fleet("south");
   change_terminal(user, {command});
   restart_nodes({customer_host});
+  run_for(100ms);
   read_events("north");
   EXPECT_EQ(last_event.fleet(), "south");
 }

@@ -1,14 +1,14 @@
 // A host frees its deleted customers, and keeps only their tombstones.
 #include <malloc.h>
 
-#include "api/recovery_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 namespace {
 
 using testing::IsEmpty;
 
-class DeletedTerminalTest : public RecoveryClusterTest {
+class DeletedTerminalTest : public CustomerClusterTest {
  protected:
   std::uint32_t create_deleted_terminal() {
     const std::uint32_t user = admit_terminal(west);
@@ -36,17 +36,11 @@ TEST_F(DeletedTerminalTest, HostKeepsUnder300BytesOfEach) {
   constexpr int batch_count = 20;
   constexpr int batch_size = 500;
   const std::int64_t initial_bytes = measure_host_bytes();
-  wire::HostQuery query;
   for (int batch = 0; batch < batch_count; ++batch) {
-    query.Clear();
-    for (int index = 0; index < batch_size; ++index) {
-      wire::TerminalChange& change = *query.mutable_change_terminals()->add_changes();
-      wire::TerminalCreation& creation = *change.add_commands()->mutable_create_terminal();
-      creation.set_population_index(deployment.world.get_populations().size() - 1);
-      *change.add_commands() = make_request(0);
-      *change.add_commands() = make_deletion();
-    }
-    ASSERT_EQ(send_query(query).results(batch_size - 1).snapshots(0).state(), "deleted");
+    Commands deletions;
+    for (const std::uint32_t user : create_terminals(batch_size, west, {make_request(0)}))
+      deletions.push_back(merge_commands(user, {make_deletion()}));
+    ASSERT_EQ(send_changes(deletions).results(batch_size - 1).snapshots(0).state(), "deleted");
     run_for(1s);
   }
   // The second measurement follows a restart, which loads every terminal.
@@ -56,8 +50,8 @@ TEST_F(DeletedTerminalTest, HostKeepsUnder300BytesOfEach) {
 
 TEST_F(DeletedTerminalTest, TombstoneIsListedOnceWithItsSettings) {
   Commands commands{make_request(), {}, {}};
-  commands[1].set_set_name("ferry");
-  commands[2].set_set_fleet("north");
+  commands[1].set_name("ferry");
+  commands[2].set_fleet("north");
   const std::uint32_t user = create_terminal(east, commands);
   run_for(2s);
   wire::HostQuery query;
@@ -96,15 +90,18 @@ TEST_F(DeletedTerminalTest, IdentifierIsNotReusedAfterASnapshot) {
   const std::uint32_t user = create_deleted_terminal();
   const std::uint32_t next_user = create_terminal(uncovered);
   EXPECT_GT(next_user, user);
-  wire::HostQuery demand;
-  demand.set_set_demand_bps(1);
+  wire::TerminalChange demand;
   // These appends exceed the budget, so the log is replaced by a snapshot.
-  for (int count = 0; count < 50; ++count) change_terminal(next_user, {demand});
+  for (int count = 0; count < 50; ++count) {
+    demand.set_demand_bps(count);
+    change_terminal(next_user, {demand});
+    run_for(epoch_duration);
+  }
   restore_host({}, 1ms);
   EXPECT_EQ(get_terminal(user).state(), "deleted");
 }
 
-TEST_F(DeletedTerminalTest, OlderLedgerReleasesItAndGetsItsCopy) {
+TEST_F(DeletedTerminalTest, OlderLedgerReleasesIt) {
   const std::uint32_t user = admit_terminal(west);
   const auto backup = back_up_nodes(list_nodes(Role::controller));
   change_terminal(user, {make_deletion()});

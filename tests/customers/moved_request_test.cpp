@@ -1,5 +1,5 @@
 // A move that overlaps an undecided request.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 
 namespace skylease {
 namespace {
@@ -32,8 +32,8 @@ TEST_F(MovedRequestTest, MoveBeforeTheFirstAnswerIsReviewed) {
 }
 
 TEST_F(MovedRequestTest, RepeatedTermsAreDecidedAtTheNewPosition) {
-  wire::HostQuery request = make_request();
-  request.mutable_request_admission()->set_require_protection(true);
+  wire::TerminalChange request = make_request();
+  request.mutable_requested_terms()->set_require_protection(true);
   for (Duration delay = 20ms; delay < 300ms; delay += 40ms) {
     for (const Duration request_delay : {0ms, 110ms}) {
       const std::uint32_t user = create_terminal(edge, {request});

@@ -1,4 +1,4 @@
-#include "api/customer_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 #include "core/timing.hpp"
 
 namespace skylease {

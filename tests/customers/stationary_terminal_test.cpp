@@ -1,5 +1,5 @@
 // A cell without satellites admits only stationary terminals.
-#include "api/customer_cluster.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 namespace {

@@ -1,5 +1,5 @@
 // Regions share the capacity of ground cells on their border, where no satellite is in view.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 
 namespace skylease {
 namespace {
@@ -33,8 +33,8 @@ class BorderCellTest : public testing::Test, protected MinimumCluster {
 
   /// With one link, no standby lease holds room at the second cell.
   std::vector<std::uint32_t> request_single_links(const LatLon& position, std::size_t count) {
-    wire::HostQuery request = make_request(8'000'000);
-    request.mutable_request_admission()->set_max_links(1);
+    wire::TerminalChange request = make_request(8'000'000);
+    request.mutable_requested_terms()->set_max_links(1);
     std::vector<std::uint32_t> users(count);
     for (std::uint32_t& user : users) user = create_terminal(position, {request});
     run_for(4s);

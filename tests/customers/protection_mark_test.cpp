@@ -1,5 +1,5 @@
 // The mark `unprotected` follows the lifetimes and the failures of access nodes.
-#include "api/minimum_cluster.hpp"
+#include "customers/minimum_cluster.hpp"
 #include "forecast/cells.hpp"
 
 namespace skylease {
@@ -40,8 +40,8 @@ struct ProtectionCluster : MinimumCluster {
   }
 
   std::uint32_t request_protection(const LatLon& position) {
-    wire::HostQuery request = make_request();
-    request.mutable_request_admission()->set_require_protection(true);
+    wire::TerminalChange request = make_request();
+    request.mutable_requested_terms()->set_require_protection(true);
     const std::uint32_t user = create_terminal(position, {request});
     run_for(2s);
     return user;
@@ -55,8 +55,8 @@ TEST(ProtectionMark, ClearsWhenAFailedNodeReturns) {
       ProtectionCluster cluster(make_cell_scenario());
       cluster.kill_nodes({cluster.get_cell(0)});
       cluster.run_for(1s);
-      wire::HostQuery request = cluster.make_request();
-      request.mutable_request_admission()->set_max_links(max_links);
+      wire::TerminalChange request = cluster.make_request();
+      request.mutable_requested_terms()->set_max_links(max_links);
       const std::uint32_t user = cluster.create_terminal(site, {request});
       cluster.run_for(4s);
       if (changes_leader) cluster.restart_nodes(cluster.list_replicas(cluster.get_region(site)));

@@ -1,5 +1,5 @@
-// A host with an older disk overrides nothing that the regions have stored.
-#include "api/recovery_cluster.hpp"
+// A host with an older disk overrides nothing that the registry has committed.
+#include "customers/customer_cluster.hpp"
 #include "terminal_host/terminal_log.hpp"
 
 namespace skylease {
@@ -8,7 +8,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class OlderDiskTest : public RecoveryClusterTest {
+class OlderDiskTest : public CustomerClusterTest {
  protected:
   /// Restarts the customer host, and returns the epoch by which `user` ranks in a shortage.
   std::uint32_t read_move_epoch(std::uint32_t user) {
@@ -21,12 +21,11 @@ class OlderDiskTest : public RecoveryClusterTest {
   }
 
   void command_all_replicas(RegionId region, Operation operation) {
-    for (const NodeAddress replica : list_replicas(region))
-      cluster.execute_command({operation, replica});
+    command_nodes(list_replicas(region), operation);
   }
 };
 
-TEST_F(OlderDiskTest, OnlyChangesOfOutdatedTerminalsWaitForAnotherRegion) {
+TEST_F(OlderDiskTest, NoChangeWaitsForAnotherRegion) {
   const LatLon position = get_region(west) == RegionId{0} ? west : east;
   const std::uint32_t current = admit_terminal(position);
   const std::uint32_t deleted = admit_terminal(position);
@@ -34,36 +33,15 @@ TEST_F(OlderDiskTest, OnlyChangesOfOutdatedTerminalsWaitForAnotherRegion) {
   change_terminal(deleted, {make_deletion()});
   const std::uint32_t added = admit_terminal(position);
   command_replicas(RegionId{1}, Operation::kill);
-  restore_host(backup, 1s);
-  EXPECT_FALSE(try_change(current, make_request(200'000)));
-  run_for(2s);
-  wire::HostQuery naming;
-  naming.set_set_name("ferry");
-  EXPECT_TRUE(try_change(current, make_request(200'000)));
-  EXPECT_FALSE(try_change(current, naming));
-  EXPECT_FALSE(try_change(deleted, make_request(200'000)));
-  EXPECT_FALSE(try_change(added, make_deletion()));
+  restore_host(backup, 1ms);
+  EXPECT_EQ(read_terminal(deleted).snapshots(0).state(), "deleted");
+  change_terminal(current, {make_request(200'000), make_naming("ferry")});
+  change_terminal(added, {make_deletion()});
+  EXPECT_EQ(try_change(deleted, {make_request()}).error(), wire::HostAnswer::NOT_FOUND);
   run_for(2s);
   EXPECT_EQ(find_entry(RegionId{0}, current)->terms.min_rate_bps, 200'000);
   EXPECT_THAT(list_serving_regions(deleted), IsEmpty());
-  command_replicas(RegionId{1}, Operation::restart);
-  run_for(6s);
-  EXPECT_EQ(get_terminal(deleted).state(), "deleted");
-  EXPECT_TRUE(try_change(current, naming));
-  EXPECT_TRUE(try_change(added, make_deletion()));
-}
-
-TEST_F(OlderDiskTest, OutageOfTheCopiesRegionDelaysNoRequestElsewhere) {
-  const LatLon position = get_region(west) == RegionId{0} ? east : west;
-  const std::uint32_t user = create_terminal(position, {make_request(3'000'000'000)});
-  run_for(1s);
-  ASSERT_EQ(get_terminal(user).state(), "refused");
-  command_replicas(RegionId{0}, Operation::kill);
-  run_for(2s);
-  const std::uint32_t sequence = find_entry(RegionId{1}, user)->sequence;
-  restore_host({}, 1ms);
-  run_for(4s);
-  EXPECT_GT(find_entry(RegionId{1}, user)->sequence, sequence);
+  EXPECT_THAT(list_serving_regions(added), IsEmpty());
 }
 
 TEST_F(OlderDiskTest, AnAdmissionInAnotherRegionKeepsItsRank) {
@@ -99,11 +77,9 @@ TEST_F(OlderDiskTest, AStoredReleaseDoesNotEndALaterAdmission) {
 TEST_F(OlderDiskTest, SequenceNumbersContinueAboveThoseOfTheLedger) {
   const std::uint32_t user = admit_terminal(west);
   const auto backup = back_up_nodes({customer_host});
-  for (std::uint32_t index = 0; index < 3; ++index) {
-    Commands commands;
-    while (commands.size() < 1000)
-      commands.push_back(make_request(200'000 + 1000 * (commands.size() % 2)));
-    change_terminal(user, commands);
+  for (std::uint32_t index = 0; index < 20; ++index) {
+    change_terminal(user, {make_release(), make_request(200'000 + 1000 * index)});
+    run_for(200ms);
   }
   run_for(2s);
   restore_host(backup, 100ms);
@@ -176,7 +152,6 @@ TEST_F(OlderDiskTest, ARedirectedRequestIsNoAdmission) {
       run_for(20ms);
     ASSERT_NE(find_entry(get_region(origin), user), nullptr);
     ASSERT_EQ(find_entry(get_region(origin), user)->state, controller::LedgerState::transferred);
-    wait_for_copies({user});
     restore_host(backup, 100ms);
     run_for(4s);
     EXPECT_EQ(get_terminal(user).state(), "refused");
@@ -195,7 +170,6 @@ TEST_F(OlderDiskTest, AReleaseThatTheLedgerLacksPrecedesTheNextRequest) {
   command_all_replicas(RegionId{1}, Operation::kill);
   const Epoch release_epoch = get_epoch(cluster.get_time());
   change_terminal(user, {make_release(), make_move(destination), make_request(64'000)});
-  wait_for_copies({user});
   restore_host(backup, 2s);
   command_all_replicas(RegionId{1}, Operation::restart);
   run_for(8s);
@@ -204,9 +178,11 @@ TEST_F(OlderDiskTest, AReleaseThatTheLedgerLacksPrecedesTheNextRequest) {
   EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 64'000);
 }
 
-TEST_F(OlderDiskTest, AnUnverifiedMinimumIsServed) {
+TEST_F(OlderDiskTest, AMinimumIsServedFromTheCacheWithoutTheRegistry) {
   const std::uint32_t user = admit_terminal(west);
-  restore_host(back_up_nodes({customer_host}), 4s);
+  const auto backup = back_up_nodes({customer_host});
+  command_nodes(list_nodes(Role::registry), Operation::kill);
+  restore_host(backup, 2s);
   const wire::UserSnapshot snapshot = get_terminal(user);
   EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
 }
@@ -220,10 +196,10 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
   const auto backup = back_up_nodes({customer_host});
   change_terminal(user, {make_move(destination)});
   run_for(3s);
-  for (int count = 0; count < 120; ++count) create_terminal(destination, {make_request(5'000'000)});
+  create_terminals(120, destination, {make_request(5'000'000)});
   run_for(3s);
   // Smaller minimums take the room that a repeated request with little loss could still use.
-  for (int count = 0; count < 40; ++count) create_terminal(destination, {make_request(500'000)});
+  create_terminals(40, destination, {make_request(500'000)});
   run_for(3s);
   const auto count_large_minimums = [&] {
     const auto& entries = get_replica_ledger(get_node(list_replicas(RegionId{1})[0])).get_entries();
@@ -244,17 +220,8 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
   };
   command_replicas(RegionId{0}, Operation::kill);
   restore_host(backup, 1ms);
+  EXPECT_EQ(read_terminal(user).snapshots(0).position().lon_deg(), destination.lon_deg);
   check_entry(5s);
-  std::vector<wire::HostQuery> reads(4);
-  reads[0].mutable_change_terminals()->add_changes()->set_user(user);
-  reads[1].set_watch_after_us(0);
-  reads[2].mutable_list_terminals();
-  reads[3].mutable_find_names();
-  for (wire::HostQuery& query : reads) {
-    query.set_user(user);
-    const wire::HostAnswer answer = send_query(query);
-    EXPECT_TRUE((answer.results().empty() ? answer : answer.results(0)).awaits_recovery());
-  }
   command_replicas(RegionId{0}, Operation::restart);
   check_entry(8s);
   EXPECT_EQ(count_large_minimums(), initial_count);
@@ -278,47 +245,57 @@ TEST_F(OlderDiskTest, AnEntryIntoACellSurvivesACrashBeforeItsEpoch) {
   EXPECT_EQ(read_move_epoch(user), entry_epoch);
 }
 
-TEST_F(OlderDiskTest, ABatchSurvivesTheLossOfTheDiskOnceItsWaitEnds) {
-  relays_queries = false;
-  std::vector<std::uint32_t> users(1000);
-  for (std::uint32_t& user : users) user = create_terminal(uncovered);
-  relays_queries = true;
-  wait_for_copies(users);
-  restore_host({{customer_host, {}}}, 1ms);
-  run_for(4s);
+TEST_F(OlderDiskTest, ABatchSurvivesTheLossOfTheDisk) {
+  const std::vector<std::uint32_t> users = create_terminals(1000, uncovered);
+  restore_host({{customer_host, {}}}, 1s);
   for (const std::uint32_t user : users) ASSERT_EQ(get_terminal(user).state(), "inactive");
 }
 
-TEST_F(OlderDiskTest, ChangesFailWhileNoRegionHasAQuorum) {
-  command_replicas(RegionId{0}, Operation::kill);
-  command_replicas(RegionId{1}, Operation::kill);
-  const Duration duration = wait_for_copies({create_terminal(west)}, /*expects_commit=*/false);
-  EXPECT_GT(duration, 1500ms);
-  EXPECT_LT(duration, 2200ms);
-  EXPECT_LT(wait_for_copies({create_terminal(west)}, /*expects_commit=*/false), 1100ms);
+TEST_F(OlderDiskTest, ADamagedCacheIsReplaced) {
+  const std::uint32_t user = admit_terminal(west);
+  auto backup = back_up_nodes({customer_host});
+  for (auto& [name, data] : backup.at(customer_host)) data[data.size() / 4] ^= 1;
+  restore_host(backup, 2s);
+  EXPECT_THAT(get_terminal(user).links(), testing::Not(IsEmpty()));
+  command_nodes(list_nodes(Role::registry), Operation::kill);
+  restore_host({}, 2s);
+  EXPECT_EQ(get_terminal(user).state(), "admitted");
 }
 
-TEST_F(OlderDiskTest, OutageOfTheCopiesRegionDelaysNoReportOfACurrentPosition) {
-  const std::uint32_t user = admit_terminal(get_region(west) == RegionId{1} ? west : east);
-  command_replicas(RegionId{0}, Operation::kill);
-  run_for(2s);
-  restore_host({}, 1ms);
-  run_for(1s);
-  EXPECT_FALSE(try_change(user, make_release()));
-  EXPECT_GT(get_node(customer_host).get_metrics().at("reports_total"), 0);
-}
-
-TEST_F(OlderDiskTest, ADeletedTerminalReleasesAnAdmissionThatOnlyTheLedgerHas) {
-  const std::uint32_t user = create_terminal(west);
+TEST_F(OlderDiskTest, ARefusedChangeKeepsItsReason) {
+  const std::uint32_t user = admit_terminal(west);
   const auto backup = back_up_nodes({customer_host});
-  relays_queries = false;  // No region gets the copy with the request.
-  change_terminal(user, {make_request()});
+  for (const std::uint32_t min_rate_bps : {200'000U, 3'000'000'000U}) {
+    change_terminal(user, {make_request(min_rate_bps)});
+    run_for(2s);
+  }
+  for (const DiskImage& disk : {backup.at(customer_host), DiskImage()}) {
+    restore_host({{customer_host, disk}}, 4s);
+    EXPECT_EQ(get_terminal(user).terms().min_rate_bps(), 200'000);
+    EXPECT_EQ(get_terminal(user).change_refusal(), to_index(AdmissionReason::no_capacity));
+    change_terminal(user, {make_move({0, 0.001})});
+    run_for(1s);
+  }
+}
+
+TEST_F(OlderDiskTest, AMoveThatTheLedgerLacksIsReportedAfterARestart) {
+  const RegionId region = get_region(west);
+  const LatLon destination{0, west.lon_deg - 2};
+  wire::TerminalChange demand;
+  demand.set_demand_bps(500'000);
+  const std::array users{create_terminal(west, {make_request(0), demand}),
+                         create_terminal(west, {make_request(), demand})};
   run_for(2s);
-  relays_queries = true;
-  restore_nodes(backup);
-  change_terminal(user, {make_deletion()});
-  run_for(10s);
-  EXPECT_THAT(list_serving_regions(user), IsEmpty());
+  command_replicas(region, Operation::kill);
+  for (const std::uint32_t user : users) change_terminal(user, {make_move(destination)});
+  restore_host({}, 1s);
+  command_replicas(region, Operation::restart);
+  run_for(8s);
+  for (const std::uint32_t user : users) {
+    EXPECT_EQ(find_entry(region, user)->tile, get_tile(to_position(destination)));
+    const wire::UserSnapshot snapshot = get_terminal(user);
+    EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
+  }
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+skylease_add_test(customers skylease_checker skylease_simulator)

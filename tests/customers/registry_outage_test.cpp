@@ -1,0 +1,175 @@
+// What works, and what the API says, without the registry or without a terminal host.
+#include "customers/customer_cluster.hpp"
+
+namespace skylease {
+namespace {
+
+using testing::ElementsAre;
+using wire::HostAnswer;
+
+class RegistryOutageTest : public CustomerClusterTest {
+ protected:
+  void command_registry(Operation operation) { command_nodes(list_nodes(Role::registry), operation); }
+
+  bool has_units(std::uint32_t user) {
+    const wire::UserSnapshot snapshot = get_terminal(user);
+    return std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us);
+  }
+
+  HostAnswer find_name(const std::string& name) {
+    wire::HostQuery query;
+    query.mutable_find_name()->set_name(name);
+    query.mutable_find_name()->add_hosts(customer_host.index);
+    return send_query(query);
+  }
+
+  HostAnswer list_terminals() {
+    wire::HostQuery query;
+    query.set_user(deployment.network.user_count);
+    query.mutable_list_terminals()->set_max_count(10);
+    return send_query(query);
+  }
+};
+
+TEST_F(RegistryOutageTest, MinimumOutlivesItsTokenAFailoverAndARestartOfItsHost) {
+  const std::uint32_t user = admit_terminal(west);
+  command_registry(Operation::kill);
+  restart_nodes({list_replicas(get_region(west)).front(), customer_host});
+  run_for(2s);
+  for (const Time end = cluster.get_time() + token_lifetime + 1min; cluster.get_time() < end;) {
+    run_for(10s);
+    ASSERT_TRUE(has_units(user)) << to_seconds(cluster.get_time()) << " s";
+  }
+}
+
+TEST_F(RegistryOutageTest, ReadsAreMarkedAsStale) {
+  const std::uint32_t user = create_terminal(west, {make_naming("ferry")});
+  EXPECT_FALSE(read_terminal(user).is_stale());
+  command_registry(Operation::kill);
+  run_for(1s);
+  for (const HostAnswer& answer : {read_terminal(user), find_name("ferry"), list_terminals()}) {
+    EXPECT_TRUE(answer.is_stale());
+    EXPECT_EQ(answer.snapshots().at(0).name(), "ferry");
+    EXPECT_TRUE(answer.snapshots().at(0).is_stale());
+  }
+  EXPECT_EQ(read_terminal(user + 1).error(), HostAnswer::UNAVAILABLE);
+  EXPECT_EQ(find_name("tug").error(), HostAnswer::UNAVAILABLE);
+}
+
+TEST_F(RegistryOutageTest, FailedChangeSaysWhetherItCanStillTakeEffect) {
+  const std::uint32_t user = create_terminal(west);
+  const std::vector<NodeAddress> members = list_nodes(Role::registry);
+  const std::vector followers(members.begin() + 1, members.end());
+  command_nodes(followers, Operation::pause);
+  EXPECT_EQ(try_change(user, {make_naming("proposed")}).error(), HostAnswer::OUTCOME_UNKNOWN);
+  EXPECT_EQ(try_change(user, {make_deletion()}).error(), HostAnswer::UNAVAILABLE);
+  command_nodes(followers, Operation::resume);
+  run_for(3s);
+  EXPECT_EQ(read_terminal(user).snapshots(0).state(), "inactive");
+}
+
+TEST_F(RegistryOutageTest, RepeatedKeyHasOneEffectAcrossLeaders) {
+  wire::TerminalChange creation = make_creation(west);
+  creation.set_idempotency_key(7);
+  const std::uint32_t user = change_terminal(0, {creation}).user();
+  restart_nodes(list_nodes(Role::registry));
+  EXPECT_EQ(change_terminal(0, {creation}).user(), user);
+  EXPECT_EQ(create_terminal(west), user + 1);
+}
+
+TEST_F(RegistryOutageTest, CustomersOfADeadHostAreReadAndChanged) {
+  const std::uint32_t user = admit_terminal(west);
+  command_nodes({customer_host}, Operation::kill);
+  const Time start = cluster.get_time();
+  EXPECT_TRUE(change_terminal(user, {make_naming("ferry"), make_request(50'000)}).is_host_silent());
+  EXPECT_LT(cluster.get_time() - start, 2s);
+  run_for(2s);
+  for (const HostAnswer& answer : {read_terminal(user), find_name("ferry"), list_terminals()}) {
+    EXPECT_FALSE(answer.is_stale());
+    EXPECT_EQ(answer.snapshots().at(0).terms().min_rate_bps(), 50'000);
+    EXPECT_TRUE(answer.snapshots().at(0).is_host_silent());
+  }
+  EXPECT_EQ(find_entry(get_region(west), user)->terms.min_rate_bps, 50'000);
+  EXPECT_EQ(try_change(0, {make_creation(west)}).error(), HostAnswer::UNAVAILABLE);
+}
+
+TEST_F(RegistryOutageTest, HostThatIsCutOffFollowsItsRegion) {
+  const std::uint32_t changed = admit_terminal(west);
+  const std::uint32_t released = admit_terminal(west);
+  FaultCommand command{Operation::control, customer_host};
+  wire::CutCondition& cut = *command.control.mutable_set_conditions()->add_cuts();
+  const std::vector<NodeAddress> members = list_nodes(Role::registry);
+  *cut.mutable_peers() = make_node_filter({members.begin(), members.end()});
+  cut.set_inbound(true);
+  cluster.execute_command(command);
+  change_terminal(changed, {make_request(50'000)});
+  change_terminal(released, {make_release()});
+  EXPECT_EQ(read_terminal(released).snapshots(0).state(), "released");
+  run_for(20s);
+  EXPECT_TRUE(has_units(changed));
+  EXPECT_FALSE(has_units(released));
+  EXPECT_EQ(get_node(customer_host).get_metrics().at("admitted_users"), 1);
+  EXPECT_EQ(get_node(customer_host).get_metrics().at("min_rate_users_served"), 1);
+}
+
+TEST_F(RegistryOutageTest, UserWhoseRowWasLostStaysServedAndCanBeDeleted) {
+  const auto backup = back_up_nodes(list_nodes(Role::registry));
+  const std::uint32_t user = admit_terminal(west);
+  restore_nodes(backup);
+  const auto get_replica = [this](NodeAddress member) -> auto& {
+    return dynamic_cast<registry::RegistryNode&>(get_node(member));
+  };
+  for (const auto& [member, disk] : backup)
+    cluster.call_node(member, [&, member = member] { get_replica(member).raise_term(cluster.get_time().count()); });
+  run_for(5s);
+  EXPECT_TRUE(has_units(user));
+  double listed_count = 0;
+  for (const auto& [member, disk] : backup)
+    listed_count += get_replica(member).get_metrics().at("users_without_row");
+  EXPECT_EQ(listed_count, 1);
+  EXPECT_GT(create_terminal(west), user);
+  EXPECT_THAT(list_serving_regions(user), ElementsAre(get_region(west)));
+  change_terminal(user, {make_deletion()});
+  run_for(4s);
+  EXPECT_THAT(list_serving_regions(user), testing::IsEmpty());
+  EXPECT_FALSE(has_units(user));
+}
+
+using ThrottleTest = CustomerClusterTest;
+
+TEST_F(ThrottleTest, MovesBetweenTilesHaveARateLimitAndOtherChangesDoNot) {
+  constexpr int count = 3000;
+  const std::vector<std::uint32_t> users = create_terminals(count, uncovered);
+  const auto measure_change = [&](const wire::TerminalChange& change) {
+    Commands changes;
+    for (const std::uint32_t user : users) changes.push_back(merge_commands(user, {change}));
+    const Time start = cluster.get_time();
+    const HostAnswer answer = send_changes(changes);
+    EXPECT_EQ(std::ranges::count(answer.results(), HostAnswer::NONE, &HostAnswer::error), count);
+    return cluster.get_time() - start;
+  };
+  const Duration min_duration = (count - registry::max_tile_move_burst) * registry::tile_move_interval;
+  EXPECT_GE(measure_change(make_move({-uncovered.lat_deg, 0})), min_duration);
+  EXPECT_LT(measure_change(make_move({-uncovered.lat_deg, 1e-5})), min_duration / 2);
+  EXPECT_LT(measure_change(make_deletion()), min_duration / 2);
+}
+
+TEST_F(ThrottleTest, ThrottledChangeHasNoEffect) {
+  const std::vector<std::uint32_t> users = create_terminals(12'000, uncovered);
+  wire::TerminalChange change = make_move({-uncovered.lat_deg, 0});
+  change.set_fleet("moved");
+  Commands changes;
+  for (const std::uint32_t user : users) changes.push_back(merge_commands(user, {change}));
+  const HostAnswer answer = send_changes(changes);
+  EXPECT_GT(std::ranges::count(answer.results(), HostAnswer::THROTTLED, &HostAnswer::error), 0);
+  run_for(1s);
+  for (int index = 0; index < answer.results_size(); ++index) {
+    const bool is_applied = answer.results(index).error() == HostAnswer::NONE;
+    const wire::UserSnapshot snapshot = get_terminal(users[index]);
+    ASSERT_EQ(snapshot.fleet(), is_applied ? "moved" : "");
+    ASSERT_EQ(snapshot.position().lat_deg() < 0, is_applied);
+  }
+}
+
+}  // namespace
+}  // namespace skylease
