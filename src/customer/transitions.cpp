@@ -48,6 +48,10 @@ void RowEditor::move_terminal(const wire::TerminalPosition& position, TileId til
 }
 
 void RowEditor::request_admission(const wire::TerminalTerms& terms) {
+  if (row_.requests_admission() && awaits_decision(row_) &&
+      are_terms_equal(terms, row_.desired_terms())) {
+    row_.set_repeat_count(row_.repeat_count() + 1);
+  }
   *row_.mutable_desired_terms() = terms;
   row_.set_requests_admission(true);
   row_.clear_change_refusal();

@@ -118,6 +118,10 @@ void ExternalTerminals::apply_row(Customer row) {
   if (previous) {
     apply_release(row);
     track_move(*previous, row);
+    if (row.repeat_count() != previous->repeat_count() && is_request_overdue(user)) {
+      overdue_times_.erase(user);
+      start_wait(user);
+    }
   }
   if (!previous || !world_.has_terminal(user) || has_moved(*previous, row) ||
       previous->has_moved() != row.has_moved() || get_last_terms(*previous) != get_last_terms(row)) {

@@ -13,6 +13,7 @@ class ImportTest : public CustomerClusterTest {
  protected:
   /// Stops the host, and returns its log as format version 3 has it.
   wire::TerminalLogRecord read_old_log() {
+    run_for(1s);
     wire::TerminalLogRecord log = terminal_host::read_terminal_log(
         back_up_nodes({customer_host}).at(customer_host),
         terminal::get_host_users(deployment.network, customer_host.index));
