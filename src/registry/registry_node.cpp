@@ -8,6 +8,7 @@ namespace skylease::registry {
 namespace {
 
 constexpr std::size_t max_example_count = 10;
+constexpr Duration maintenance_interval = 100ms;
 
 }  // namespace
 
@@ -16,6 +17,7 @@ RegistryNode::RegistryNode(const Network& network, NodeOptions options, NodeCont
       context_(context),
       address_(options.address),
       is_first_start_(options.first_start),
+      is_group_unused_(options.is_group_unused),
       replica_({.member_index = options.address.index,
                 .member_count = network.count_slots(network.get_registry_layout()),
                 .first_start = options.first_start,
@@ -54,6 +56,12 @@ void RegistryNode::handle_call(const rpc::Ticket& ticket, const std::string& req
 }
 
 void RegistryNode::handle_timer() {
+  if (const Time now = context_.get_time(); now >= next_maintenance_time_) {
+    next_maintenance_time_ = now + maintenance_interval;
+    replacer_.request_replacements(get_epoch(now), is_group_unused_, now);
+    if (is_draining_ && replica_.is_ready()) replica_.resign_leadership(now);
+    finish_event();
+  }
   if (context_.get_time() >= replica_.get_next_timer()) {
     replica_.handle_timer(context_.get_time());
     finish_event();
@@ -64,13 +72,24 @@ void RegistryNode::handle_timer() {
 }
 
 Time RegistryNode::get_next_timer() const {
-  return std::min({replica_.get_next_timer(), endpoint_.get_next_timer(),
+  return std::min({next_maintenance_time_, replica_.get_next_timer(), endpoint_.get_next_timer(),
                    leadership_ ? leadership_->get_next_timer() : infinite_time});
 }
 
 void RegistryNode::handle_write_result(std::uint64_t write_id, bool succeeded) {
   replica_.handle_write_result(write_id, succeeded, context_.get_time());
   finish_event();
+}
+
+void RegistryNode::set_draining(bool is_draining) {
+  is_draining_ = is_draining;
+  replica_.set_candidacy_delay(is_draining ? raft::drained_candidacy_delay : 0ms);
+}
+
+wire::LayoutAnswer RegistryNode::answer_layout_query(const wire::LayoutQuery& query) {
+  wire::LayoutAnswer answer = replacer_.answer_query(query);
+  answer.set_is_ready_leader(replica_.is_ready());
+  return answer;
 }
 
 void RegistryNode::raise_term(Term min_term) {
@@ -148,25 +167,26 @@ std::string RegistryNode::describe_status() const {
 }
 
 Metrics RegistryNode::get_metrics() const {
-  return {{"leader", replica_.is_leader()},
-          {"ready", leadership_ && leadership_->is_serving()},
-          {"voting", replica_.is_voting() && replica_.is_member()},
-          {"has_spare_voter", replica_.has_spare_voter()},
-          {"non_member", !replica_.is_member()},
-          {"has_leader", replica_.get_leader().has_value()},
-          {"disk_failing", replica_.is_disk_failing()},
-          {"disk_stalled", replica_.is_disk_stalled()},
-          {"data_lost", replica_.is_data_lost()},
-          {"term", replica_.get_term()},
-          {"last_log_term", replica_.get_last_position().first},
-          {"last_log_index", replica_.get_last_position().second},
-          {"customers", table_.get_rows().get_terminal_count()},
-          {"unsettled_customers", table_.get_unsettled_users().size()},
-          {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
-          {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
-          {"users_without_row",
-           leadership_ ? leadership_->get_auditor().list_users_without_row().size() : 0},
-          {"malformed_messages_total", malformed_message_count_}};
+  return {
+      {"leader", replica_.is_leader()},
+      {"ready", leadership_ && leadership_->is_serving()},
+      {"voting", replica_.is_voting() && replica_.is_member()},
+      {"has_spare_voter", replica_.has_spare_voter()},
+      {"non_member", !replica_.is_member()},
+      {"has_leader", replica_.get_leader().has_value()},
+      {"disk_failing", replica_.is_disk_failing()},
+      {"disk_stalled", replica_.is_disk_stalled()},
+      {"data_lost", replica_.is_data_lost()},
+      {"term", replica_.get_term()},
+      {"last_log_term", replica_.get_last_position().first},
+      {"last_log_index", replica_.get_last_position().second},
+      {"customers", table_.get_rows().get_terminal_count()},
+      {"unsettled_customers", table_.get_unsettled_users().size()},
+      {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
+      {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
+      {"users_without_row",
+       leadership_ ? leadership_->get_auditor().list_users_without_row().size() : 0},
+      {"malformed_messages_total", malformed_message_count_}};
 }
 
 }  // namespace skylease::registry
