@@ -5,6 +5,7 @@
 
 #include "core/errors.hpp"
 #include "core/timing.hpp"
+#include "core/work.hpp"
 
 namespace skylease::access_node {
 namespace {
@@ -115,6 +116,7 @@ std::vector<UserId> BeamAllocator::place_shares(
     shrink_allocation(index, balancer_.get_target(index));
   }
   if (pending_indexes_.empty()) return {};
+  charge_work(Work::placed_share, pending_indexes_.size());
   preempt_for_minimums();
   assign_quotas();
   for (const ShareIndex index : pending_indexes_) {

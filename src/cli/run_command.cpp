@@ -10,6 +10,7 @@
 #include "cli/seed_option.hpp"
 #include "runtime/system/output_lock.hpp"
 #include "scenario/customers.hpp"
+#include "scenario/fault_arguments.hpp"
 #include "scenario/selector.hpp"
 
 namespace skylease {
@@ -63,6 +64,7 @@ void reject_terminal_host_faults(const Scenario& scenario) {
 ExitStatus run_scenario(const RunArguments& arguments) {
   Scenario scenario =
       load_scenario(arguments.scenario_path, find_start_time(arguments.launch.options.host));
+  reject_cpu_faults(scenario);
   reject_terminal_host_faults(scenario);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);

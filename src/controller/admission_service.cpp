@@ -3,6 +3,7 @@
 #include "controller/answers.hpp"
 #include "controller/log_entry.hpp"
 #include "core/timing.hpp"
+#include "core/work.hpp"
 
 namespace skylease::controller {
 namespace {
@@ -76,6 +77,7 @@ void AdmissionService::process_queues(Time deadline) {
   const auto repeat_step = [this](bool (AdmissionService::*step)()) {
     int count = 0;
     while (count < users_per_deadline_check && (this->*step)()) ++count;
+    charge_work(Work::admission_step, count);
     return count > 0;
   };
   for (bool has_progress = true; has_progress && environment_.get_time() < deadline;) {

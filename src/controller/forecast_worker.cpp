@@ -3,6 +3,8 @@
 #include <atomic>
 #include <future>
 
+#include "core/work.hpp"
+
 namespace skylease::controller {
 namespace {}  // namespace
 
@@ -56,6 +58,7 @@ struct ForecastWorker::SharedState {
 
   void run_batch(Batch& batch) {
     while (!is_cancelled && !forecast.is_window_complete()) forecast.advance_epoch(epoch);
+    charge_work(Work::forecast_request, batch.commands.size());
     forecast.set_foreign_loads(batch.foreign_loads);
     for (ForecastCommand& command : batch.commands) {
       while (!is_cancelled && !try_run_command(command)) {

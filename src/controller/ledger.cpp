@@ -6,6 +6,7 @@
 
 #include "controller/ledger.pb.h"
 #include "core/prefetch.hpp"
+#include "core/work.hpp"
 #include "raft/host.hpp"
 #include "topology/tiles.hpp"
 
@@ -139,6 +140,7 @@ std::vector<LedgerEntry> decode_ledger_batch(std::string_view bytes) {
 }
 
 void Ledger::store_entry(const LedgerEntry& entry) {
+  charge_work(Work::ledger_entry);
   if (const auto index = indexes_.find_index(entry.user)) {
     entries_[*index] = entry;
     if (*index < snapshot_.encoded_count) snapshot_.pending_rows.push_back(entry);
@@ -167,6 +169,7 @@ bool Ledger::continue_snapshot() {
   }
   const std::size_t end_index =
       std::min(entries_.size(), snapshot_.encoded_count + entries_per_snapshot_step);
+  charge_work(Work::snapshot_entry, end_index - snapshot_.encoded_count);
   while (snapshot_.encoded_count < end_index) {
     append_row(*batch.mutable_entries(), entries_[snapshot_.encoded_count++]);
   }

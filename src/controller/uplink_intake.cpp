@@ -1,6 +1,7 @@
 #include "controller/uplink_intake.hpp"
 
 #include "core/timing.hpp"
+#include "core/work.hpp"
 
 namespace skylease::controller {
 namespace {
@@ -91,6 +92,7 @@ bool UplinkIntake::apply_batch(Source source, const std::string& bytes, bool has
     return false;
   }
   if (!has_receipt) downlinks_.add_receipt(source.node, source.host, batch_.batch_id());
+  charge_work(Work::uplink_row, reports->size() + requests->size());
   apply_requests(*requests, {batch_.batch_id(), source.node});
   apply_reports(*reports, batch_.batch_id(), source.node);
   return true;

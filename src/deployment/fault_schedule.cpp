@@ -91,8 +91,13 @@ wire::NodeConditions FaultSchedule::get_conditions(NodeAddress node) const {
       conditions.set_disk_full(true);
     } else if (spec.action == FaultAction::drain) {
       conditions.set_draining(true);
+    } else if (spec.action == FaultAction::slow_cpu) {
+      wire::CpuLimit& limit = *conditions.add_cpu_limits();
+      limit.set_share(spec.cpu_share);
+      limit.set_end_us(effect.scheduled_end.count());
     }
   }
+  std::ranges::stable_sort(*conditions.mutable_cpu_limits(), {}, &wire::CpuLimit::share);
   return conditions;
 }
 

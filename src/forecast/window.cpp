@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "core/work.hpp"
+
 namespace skylease::forecast {
 namespace {
 
@@ -165,6 +167,7 @@ void Sample::append_links(TileId tile, const Vec3& centre, std::vector<TileLink>
     for (const CachedFrame* candidate : constellation->find_candidates(tile)) {
       const auto& frame = candidate->frame;
       if (!frame || !is_above_mask(*frame, centre)) continue;
+      charge_work(Work::forecast_link);
       if (gso_avoidance_deg > 0 && is_near_arc(*frame, *frame, centre, gso_avoidance_deg)) continue;
       const auto [beam, snr_bin] = footprint_table->find_entry(*frame, centre);
       links.push_back({candidate->slot * beams_per_satellite + beam, snr_bin});
@@ -229,6 +232,7 @@ void ForecastWindow::add_regular_sample(Epoch epoch) {
 PassSchedule ForecastWindow::find_passes(const Vec3& centre, Epoch epoch) const {
   PassSchedule schedule;
   for (std::size_t middle = 1; middle < regular_sample_count; middle += 2) {
+    charge_work(Work::satellite_test, network_.satellites.size());
     const std::array arc = {&samples_[middle - 1], &samples_[middle], &samples_[middle + 1]};
     for (std::size_t satellite = 0; satellite < network_.satellites.size(); ++satellite) {
       std::optional<Pass> pass = find_pass(network_.get_satellite_id(satellite), arc, centre);

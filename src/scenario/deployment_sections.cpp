@@ -57,6 +57,8 @@ KeyList get_action_keys(FaultAction action) {
       return {"offset_ms"};
     case FaultAction::slow_disk:
       return {"sync_ms"};
+    case FaultAction::slow_cpu:
+      return {"cpu_share"};
     default:
       return {};
   }
@@ -102,6 +104,10 @@ void read_action_keys(const TableReader& table, FaultSpec& fault) {
     case FaultAction::slow_disk:
       fault.sync_duration = read_required_milliseconds(table, "sync_ms", {0, max_time_ms});
       break;
+    case FaultAction::slow_cpu:
+      table.require_keys({"cpu_share"});
+      assign_present(fault.cpu_share, table.read_number("cpu_share", {1e-4, 1}));
+      break;
     default:
       break;
   }
@@ -143,7 +149,8 @@ void check_selectors(const TableReader& table, std::string_view key, bool expect
     if (selects_terminal_hosts(text) && !accepts_terminal_hosts) {
       table.reject_key(key,
                        "terminal_host:INDEX can only be the target of a scenario's fault with "
-                       "action = \"kill\", disk = \"kept\" and no name");
+                       "action = \"kill\", disk = \"kept\" and no name, or with action = "
+                       "\"slow_cpu\" and no name");
     }
     if (text.starts_with("population:") != expects_population ||
         text.starts_with("host_of:population:")) {
@@ -196,11 +203,12 @@ void read_faults(const Documents& documents, SelectorChecker& checker, Scenario&
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const FaultSpec& fault = scenario.faults[index];
     // A name would let `fault:NAME` apply any other action to a terminal host.
-    const bool is_unnamed_crash =
-        fault.action == FaultAction::kill && fault.disk == RestartDisk::kept && fault.name.empty();
+    const bool is_crash = fault.action == FaultAction::kill && fault.disk == RestartDisk::kept;
+    const bool accepts_terminal_hosts =
+        fault.name.empty() && (is_crash || fault.action == FaultAction::slow_cpu);
     for (const char* key : {"target", "except", "peer"}) {
       check_selectors(tables[index], key, fault.action == FaultAction::rerequest, checker,
-                      is_unnamed_crash);
+                      accepts_terminal_hosts);
       check_fault_references(tables[index], key, scenario.faults, index);
     }
   }
@@ -253,6 +261,8 @@ FaultSpec read_scheduled_fault(toml::table keys, const Scenario& scenario, const
   const TableReader table(keys, "", ".");
   NameRegistry names;
   FaultSpec fault = read_fault(table, names);
+  if (fault.action == FaultAction::slow_cpu)
+    table.reject_key("action", "only `skylease simulate` can limit a node's CPU");
   if (!fault.name.empty() &&
       std::ranges::count(scenario.faults, fault.name, &FaultSpec::name) > 0) {
     table.reject_key("name", "an earlier fault has this name");

@@ -6,6 +6,7 @@
 
 #include "core/errors.hpp"
 #include "scenario/documents.hpp"
+#include "scenario/scenario.hpp"
 
 namespace skylease {
 namespace {
@@ -35,6 +36,15 @@ std::string format_fault_keys(const std::string& action,
     }
   }
   return (std::ostringstream() << keys).str();
+}
+
+void reject_cpu_faults(const Scenario& scenario) {
+  const auto fault = std::ranges::find(scenario.faults, FaultAction::slow_cpu, &FaultSpec::action);
+  if (fault == scenario.faults.end()) return;
+  throw InputError(
+      fmt::format("{}: the fault with at_s = {} has action = \"slow_cpu\", which needs virtual "
+                  "time; use `skylease simulate`",
+                  scenario.name, to_seconds(fault->at)));
 }
 
 }  // namespace skylease

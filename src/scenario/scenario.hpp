@@ -70,12 +70,13 @@ enum class FaultAction : std::uint8_t {
   slow_disk,
   full_disk,
   rerequest,
-  drain
+  drain,
+  slow_cpu
 };
 /// Indexed by `FaultAction`.
 inline constexpr std::string_view fault_action_names[] = {
-    "kill",       "pause",     "cut",       "hold",      "replay",
-    "clock_step", "slow_disk", "full_disk", "rerequest", "drain"};
+    "kill",      "pause",     "cut",       "hold",  "replay",  "clock_step",
+    "slow_disk", "full_disk", "rerequest", "drain", "slow_cpu"};
 
 enum class RestartDisk : std::uint8_t { kept, empty, old };
 /// Seen from the fault's target.
@@ -100,6 +101,7 @@ struct FaultSpec {
   Time window_end{};                            ///< `replay`; at most `at`.
   Duration clock_offset{};                      ///< `clock_step`
   Duration sync_duration{};                     ///< `slow_disk`
+  double cpu_share = 1;                         ///< `slow_cpu`
 
   bool operator==(const FaultSpec&) const = default;
 };

@@ -24,7 +24,7 @@ BOOST_DESCRIBE_ENUM(Activity, exponential, always, periodic)
 BOOST_DESCRIBE_ENUM(CutDirection, both, in, out)
 BOOST_DESCRIBE_ENUM(DemandDistribution, fixed, pareto)
 BOOST_DESCRIBE_ENUM(FaultAction, kill, pause, cut, hold, replay, clock_step, slow_disk, full_disk,
-                    rerequest, drain)
+                    rerequest, drain, slow_cpu)
 BOOST_DESCRIBE_ENUM(FrequencyPlan, orthogonal, eight_colours, one_colour)
 BOOST_DESCRIBE_ENUM(LayoutAction, move, split, add_host, retire_host, activate_region,
                     remove_replicas)
@@ -71,7 +71,7 @@ BOOST_DESCRIBE_STRUCT(RelaySpec, (),
 BOOST_DESCRIBE_STRUCT(FaultSpec, (),
                       (name, at, action, target, except, duration, spread, end_spread, disk,
                        disk_at, peer, direction, deliver_at, window_start, window_end, clock_offset,
-                       sync_duration))
+                       sync_duration, cpu_share))
 BOOST_DESCRIBE_STRUCT(LayoutChange, (),
                       (action, at, replicas, region, part, host, address, zone, term))
 BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))

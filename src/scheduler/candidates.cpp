@@ -1,6 +1,7 @@
 #include "scheduler/candidates.hpp"
 
 #include "core/timing.hpp"
+#include "core/work.hpp"
 #include "radio/link_budget.hpp"
 #include "topology/beams.hpp"
 
@@ -85,7 +86,9 @@ class CandidateFinder::Search {
 
 std::span<Candidate> CandidateFinder::find_candidates(const UserState& user, SearchScope scope,
                                                       Epoch epoch) {
-  return Search(*this, user, scope, epoch).collect_candidates();
+  const std::span<Candidate> candidates = Search(*this, user, scope, epoch).collect_candidates();
+  charge_work(Work::beam_candidate, candidates.size());
+  return candidates;
 }
 
 std::span<Candidate> CandidateFinder::find_faster_beams(const UserState& user, float min_rate_bps,

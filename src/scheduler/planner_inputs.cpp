@@ -3,6 +3,7 @@
 
 #include "core/errors.hpp"
 #include "core/timing.hpp"
+#include "core/work.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
 #include "topology/avoidance.hpp"
@@ -62,6 +63,7 @@ void Planner::collect_views() {
 
 void Planner::add_user(const TerminalReport& report, std::uint64_t report_version,
                        AccessNodeId uplink_node, const ServiceTerms& terms, UserPhase phase) {
+  charge_work(Work::added_user);
   if (free_indexes_.empty()) {
     free_indexes_.push_back(users_.size());
     users_.emplace_back();
@@ -186,6 +188,7 @@ const UserState* Planner::find_user(UserId id) const {
 }
 
 void Planner::connect_node(AccessNodeId id, std::span<const UserLease> leases) {
+  charge_work(Work::adopted_lease, leases.size());
   if (std::ranges::count(changed_nodes_, id) > 0) queue_users_of_changed_nodes();
   NodeLoad& node = get_node(id);
   node.connect(network_.get_beam_count(id));

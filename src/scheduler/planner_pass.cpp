@@ -1,5 +1,6 @@
 // A planning pass: turns the allocation of each queued user into lease changes.
 #include "core/timing.hpp"
+#include "core/work.hpp"
 #include "radio/link_budget.hpp"
 #include "scheduler/planner.hpp"
 
@@ -99,6 +100,7 @@ int Planner::plan_unreported_user(UserState& user) {
 }
 
 int Planner::plan_user(UserIndex index) {
+  charge_work(Work::planned_user);
   UserState& user = users_[index];
   if (user.phase == UserPhase::reserved) return 0;
   if (user.last_move_epoch < first_epoch_) {

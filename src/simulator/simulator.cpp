@@ -67,6 +67,18 @@ std::vector<RegionId> record_ledgers(const Network& network, const VirtualCluste
   return regions;
 }
 
+CpuCores sum_cpu_cores(const VirtualCluster& cluster) {
+  const auto sum_role = [&](Role role) {
+    std::chrono::duration<double> total{};
+    for (const auto& process : cluster.get_processes()) {
+      if (process->get_address().role == role) total += process->get_cpu_time();
+    }
+    return total / cluster.get_time();
+  };
+  return {sum_role(Role::controller), sum_role(Role::access_node), sum_role(Role::gateway),
+          sum_role(Role::terminal_host)};
+}
+
 }  // namespace
 
 SimulationResult simulate_deployment(const Deployment& deployment,
@@ -80,9 +92,11 @@ SimulationResult simulate_deployment(const Deployment& deployment,
         options.wrap_context ? options.wrap_context(node_options.address, context) : context;
     return make_node(deployment.network, &deployment.world, std::move(node_options), node_context);
   };
+  const bool has_slow_cpu =
+      std::ranges::count(scenario.faults, FaultAction::slow_cpu, &FaultSpec::action) > 0;
   VirtualCluster cluster(
       {deployment.network, node_factory, scenario.run.seed, options.output_directory,
-       options.get_processing_time, options.get_run_time},
+       options.charges_work || has_slow_cpu, options.get_processing_time, options.get_run_time},
       -startup_duration, options.thread_count);
   VirtualObserver observer(cluster);
   FaultSchedule schedule(deployment, observer);
@@ -104,8 +118,10 @@ SimulationResult simulate_deployment(const Deployment& deployment,
                   .policy = options.policy,
                   .invalid_reasons = schedule.list_missed_faults(),
                   .process_count = static_cast<std::uint32_t>(deployment.nodes.size()),
+                  .cpu_cores = sum_cpu_cores(cluster),
                   .faults = schedule.get_records(),
-                  .models_cpu_time = options.get_processing_time || options.get_run_time,
+                  .models_cpu_time =
+                      has_slow_cpu || options.get_processing_time || options.get_run_time,
                   .audited_regions = record_ledgers(deployment.network, cluster)},
       .files = cluster.stop_nodes()};
   std::vector<std::string> node_failures;

@@ -18,6 +18,8 @@ struct SimulationOptions {
   const OutputDirectory* output_directory = nullptr;
   /// If set, called at every whole virtual second and at the end, while no node runs.
   std::function<void(simulator::VirtualCluster&)> inspect_cluster;
+  /// Whether computation takes virtual time. A `slow_cpu` fault implies it.
+  bool charges_work = false;
   simulator::ProcessingModel get_processing_time;
   simulator::StallModel get_run_time;
   /// If set, returns the context that a starting node gets in place of the simulator's.

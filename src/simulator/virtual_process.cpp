@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <stdexcept>
-#include <tuple>
 #include <utility>
 
+#include "core/work.hpp"
 #include "deployment/nodes.hpp"
 #include "deployment/time_window.hpp"
 #include "history/timer_lag.hpp"
@@ -20,11 +20,6 @@ constexpr int max_immediate_timer_count = 100'000;
 
 thread_local const VirtualProcess* current_process = nullptr;
 
-constexpr auto arrives_later = [](const Datagram& left, const Datagram& right) {
-  return std::tie(left.arrival, left.sender, left.sequence) >
-         std::tie(right.arrival, right.sender, right.sequence);
-};
-
 }  // namespace
 
 VirtualProcess::VirtualProcess(const Environment& environment, NodeAddress address,
@@ -33,10 +28,14 @@ VirtualProcess::VirtualProcess(const Environment& environment, NodeAddress addre
       address_(address),
       random_(mix_bits(environment.seed) + to_index(address.role), address.index),
       impairments_(environment.network, address, random_.draw_bits()),
+      cpu_(impairments_.get_conditions(), environment.charges_work),
+      timer_gate_(make_timer_gate(address.role, start_time)),
       disk_(Random(random_.draw_bits())),
       history_(address, environment.output_directory),
       now_(start_time),
-      timer_(start_time) {
+      input_time_(start_time),
+      timer_(start_time),
+      inbox_(address.role) {
   impairments_.set_conditions(std::move(conditions));
 }
 
@@ -50,67 +49,100 @@ std::string VirtualProcess::get_name() const {
 template <typename Function>
 void VirtualProcess::call_node(Function&& function) {
   current_process = this;
+  cpu_.begin_call(std::max(now_, busy_end_));
   try {
     function();
+    flush_messages();
+    busy_end_ = get_true_time();
+    // A timer that was due already keeps its age, which measures the node's lag.
+    const Time earliest = environment_.charges_work ? std::min(timer_, busy_end_) : busy_end_;
     const Time timer = node_->get_next_timer();
-    timer_ = timer == infinite_time ? timer : std::max(timer, get_time()) - clock_offset_;
+    timer_ = timer == infinite_time ? timer : std::max(timer - clock_offset_, earliest);
   } catch (const std::exception& error) {
     failures_.push_back(
         fmt::format("{} failed at {:.6f} s: {}", get_name(), to_seconds(now_), error.what()));
     kill_node();
   }
+  cpu_.end_call();
   current_process = nullptr;
 }
 
 Time VirtualProcess::get_next_event_time() const {
-  const Time time = std::max(get_next_due_time(), busy_end_);
+  const Time start = get_next_start_time();
+  return paused_ || departures_.empty() ? start : std::min(start, departures_.front().time);
+}
+
+Time VirtualProcess::get_next_due_time() const {
+  const Time arrival = inbox_.get_next_arrival();
+  return paused_ ? arrival : std::min({arrival, disk_.get_next_completion(), timer_});
+}
+
+Time VirtualProcess::get_next_start_time() const {
+  const Time time = std::max({get_next_due_time(), busy_end_, now_});
   if (!environment_.get_run_time || time == infinite_time) return time;
   return environment_.get_run_time(address_, time);
 }
 
-Time VirtualProcess::get_next_due_time() const {
-  return paused_ ? get_next_arrival()
-                 : std::min({get_next_arrival(), disk_.get_next_completion(), timer_});
-}
-
 void VirtualProcess::run_until(Time end) {
-  for (Time start = get_next_event_time(); start < end; start = get_next_event_time()) {
-    const Time time = get_next_due_time();
-    const std::size_t sent_count = outbox_.size();
-    if (address_.role == Role::access_node && state_ == State::running && start > now_)
-      history::record_timer_lag(start, start - time, history_.get_sink());
-    now_ = std::max(now_, start);  // Events are overdue after a pause.
-    oldest_arrival_ = get_next_arrival();
-    if (time == oldest_arrival_) {
-      receive_datagram();
-    } else if (time == disk_.get_next_completion()) {
-      const auto result = disk_.complete_write(impairments_.get_conditions().disk_full());
-      call_node([&] { node_->handle_write_result(result.id, result.succeeded); });
-    } else if (state_ == State::starting) {
-      start_node();
-    } else {
-      fire_timer();
-    }
-    if (!environment_.get_processing_time) continue;
-    const int datagram_count =
-        static_cast<int>(outbox_.size() - sent_count) + (time == oldest_arrival_ ? 1 : 0);
-    busy_end_ = now_ + environment_.get_processing_time(address_, now_, datagram_count);
+  for (Time start = get_next_start_time(); start < end; start = get_next_start_time()) {
+    const Time due_time = get_next_due_time();
+    const bool records_lag =
+        address_.role == Role::access_node && state_ == State::running && !paused_;
+    now_ = start;
+    input_time_ = std::min(now_, inbox_.get_next_arrival());
+    event_datagram_count_ = 0;
+    handle_next_event();
+    if (records_lag && state_ == State::running)
+      history::record_timer_lag(busy_end_, busy_end_ - due_time, history_.get_sink());
+    if (!environment_.get_processing_time || state_ != State::running) continue;
+    busy_end_ = std::max(now_, busy_end_) +
+                environment_.get_processing_time(address_, now_, event_datagram_count_);
   }
-  oldest_arrival_ = infinite_time;
+  release_departures(end);
 }
 
-void VirtualProcess::enqueue_datagram(Datagram datagram) {
-  inbox_.push_back(std::move(datagram));
-  std::ranges::push_heap(inbox_, arrives_later);
+/// With charged work, a node that is behind orders its events as a real process does. Otherwise it
+/// handles them in order of time.
+void VirtualProcess::handle_next_event() {
+  const bool orders_by_time = !environment_.charges_work || paused_ || state_ != State::running;
+  const Time limit = orders_by_time ? get_next_due_time() : now_;
+  const Time arrival = inbox_.get_next_arrival();
+  if (orders_by_time && arrival == limit) return receive_datagram(limit);
+  if (disk_.get_next_completion() <= limit) {
+    const auto result = disk_.complete_write(impairments_.get_conditions().disk_full());
+    call_node([&] { node_->handle_write_result(result.id, result.succeeded); });
+  } else if (state_ == State::starting) {
+    start_node();
+  } else if (orders_by_time || timer_gate_.should_fire_timer(now_, timer_ <= now_, arrival)) {
+    fire_timer();
+  } else {
+    receive_datagram(limit);
+  }
+}
+
+/// A fault can begin during a call, so its datagrams stay in the process until their time.
+void VirtualProcess::release_departures(Time end) {
+  for (; !paused_ && !departures_.empty() && departures_.front().time < end;
+       departures_.pop_front()) {
+    auto& [time, envelope, payload] = departures_.front();
+    const Impairments::ArrivalTimes arrivals = impairments_.draw_arrival_times(envelope, time);
+    for (std::size_t index = 0; index < arrivals.size(); ++index) {
+      outbox_.push_back({arrivals[index], address_, next_sequence_++, envelope, false,
+                         index + 1 < arrivals.size() ? payload : std::move(payload)});
+    }
+  }
 }
 
 void VirtualProcess::execute_command(const FaultCommand& command, Time now) {
-  now_ = now;
+  now_ = input_time_ = now;
+  // Sets the node's clock for the calls that take no time.
+  cpu_.begin_call(std::max(now, busy_end_));
+  cpu_.end_call();
   switch (command.operation) {
     case FaultCommand::Operation::kill:
       if (auto* host = dynamic_cast<TerminalHost*>(node_.get())) {
         history_.record_crash(*host, terminal::get_host_users(environment_.network, address_.index),
-                              now);
+                              std::max(now, busy_end_));
       }
       kill_node();
       break;
@@ -141,7 +173,7 @@ void VirtualProcess::execute_command(const FaultCommand& command, Time now) {
 }
 
 std::vector<RecordFile> VirtualProcess::stop_node(Time now) {
-  now_ = now;
+  now_ = input_time_ = now;
   if (state_ == State::running && !paused_) {
     call_node([&] { node_->handle_stop(); });
   }
@@ -155,20 +187,35 @@ void VirtualProcess::send_message(const Envelope& envelope, std::string_view pay
     throw std::length_error(fmt::format("payload of {} bytes exceeds max_payload_bytes = {}",
                                         payload.size(), max_payload_bytes));
   }
-  for (const Time arrival : impairments_.draw_arrival_times(envelope, now_)) {
-    outbox_.push_back({arrival, address_, next_sequence_++, envelope, false, std::string(payload)});
-  }
+  charge_datagram(payload);
+  departures_.push_back({.envelope = envelope, .payload = std::string(payload)});
+  if (current_process != this) flush_messages();
+}
+
+void VirtualProcess::charge_datagram(std::string_view payload) {
+  charge_work(Work::datagram);
+  charge_work(Work::datagram_byte, payload.size());
+  ++event_datagram_count_;
+}
+
+void VirtualProcess::flush_messages() {
+  const Time now = get_true_time();
+  for (auto entry = departures_.rbegin();
+       entry != departures_.rend() && entry->time == infinite_time; ++entry)
+    entry->time = now;
 }
 
 void VirtualProcess::submit_write(DiskWrite write) {
   const Duration slow_sync_duration(impairments_.get_conditions().sync_us());
-  disk_.submit_write(std::move(write), now_, std::max(default_sync_duration, slow_sync_duration));
+  disk_.submit_write(std::move(write), get_true_time(),
+                     std::max(default_sync_duration, slow_sync_duration));
 }
 
 void VirtualProcess::start_node() {
   state_ = State::running;
   clock_offset_ = Duration(impairments_.get_conditions().clock_offset_us());
   history_.open_file();
+  timer_ = infinite_time;
   call_node([&] {
     node_ = environment_.make_node(
         {.address = address_, .first_start = first_start_, .disk = disk_.get_image()}, *this);
@@ -182,6 +229,9 @@ void VirtualProcess::kill_node() {
   paused_ = false;
   first_start_ = false;
   timer_ = infinite_time;
+  busy_end_ = Time::min();
+  cpu_.discard_tasks();
+  departures_.clear();
   immediate_timer_count_ = 0;
   paused_datagrams_.clear();
   disk_.discard_unsynced_writes(now_);
@@ -190,26 +240,27 @@ void VirtualProcess::kill_node() {
 
 void VirtualProcess::resume_node() {
   paused_ = false;
+  for (Departure& departure : departures_) departure.time = std::max(departure.time, now_);
   for (Datagram& datagram : std::exchange(paused_datagrams_, {})) {
     enqueue_datagram(std::move(datagram));
   }
 }
 
 void VirtualProcess::fire_timer() {
+  timer_ = infinite_time;
   call_node([&] {
     if (immediate_timer_count_ >= max_immediate_timer_count) {
       throw std::logic_error(fmt::format("get_next_timer() is still due after {} timer calls",
                                          immediate_timer_count_));
     }
+    charge_work(now_ > busy_end_ ? Work::timer_wake_up : Work::timer_call);
     node_->handle_timer();
   });
-  immediate_timer_count_ = timer_ == now_ ? immediate_timer_count_ + 1 : 0;
+  immediate_timer_count_ = timer_ <= busy_end_ ? immediate_timer_count_ + 1 : 0;
 }
 
-void VirtualProcess::receive_datagram() {
-  std::ranges::pop_heap(inbox_, arrives_later);
-  Datagram datagram = std::move(inbox_.back());
-  inbox_.pop_back();
+void VirtualProcess::receive_datagram(Time max_arrival) {
+  Datagram datagram = inbox_.pop_datagram(max_arrival);
   if (state_ != State::running ||
       (!datagram.replayed && impairments_.is_cut_on_arrival(datagram.envelope))) {
     return;
@@ -220,7 +271,10 @@ void VirtualProcess::receive_datagram() {
     }
     return;
   }
-  call_node([&] { node_->handle_message(datagram.envelope, datagram.payload); });
+  call_node([&] {
+    charge_datagram(datagram.payload);
+    node_->handle_message(datagram.envelope, datagram.payload);
+  });
   if (!datagram.replayed && impairments_.is_capturing(now_)) {
     datagram.arrival = now_;
     captured_datagrams_.push_back(std::move(datagram));

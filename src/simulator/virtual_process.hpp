@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,22 +13,14 @@
 #include "deployment/fault_command.hpp"
 #include "deployment/impairments.hpp"
 #include "simulator/node_history.hpp"
+#include "simulator/virtual_cpu.hpp"
 #include "simulator/virtual_disk.hpp"
+#include "simulator/virtual_inbox.hpp"
 
 namespace skylease::simulator {
 
 /// How many datagrams the socket buffer of a paused node holds.
 inline constexpr std::size_t max_paused_datagram_count = 1024;
-
-struct Datagram {
-  Time arrival{};
-  /// With `sequence`, orders datagrams of equal `arrival` independently of thread scheduling.
-  NodeAddress sender;
-  std::uint64_t sequence = 0;
-  Envelope envelope;
-  bool replayed = false;
-  std::string payload;
-};
 
 /// Starts a state machine. `options` has its address, disk and `first_start` set.
 using NodeFactory = std::function<std::unique_ptr<Node>(NodeOptions options, NodeContext&)>;
@@ -46,7 +39,8 @@ struct Environment {
   std::uint64_t seed = 0;
   /// Where record files go. If null, the history stays in memory.
   const OutputDirectory* output_directory = nullptr;
-  ProcessingModel get_processing_time;  ///< If empty, computing takes no virtual time.
+  bool charges_work = false;            ///< If false, computing takes no virtual time.
+  ProcessingModel get_processing_time;  ///< If set, it adds to the time of the charged work.
   StallModel get_run_time;              ///< If empty, a node never waits for a CPU.
 };
 
@@ -63,16 +57,17 @@ class VirtualProcess final : private NodeContext {
 
   NodeAddress get_address() const { return address_; }
   std::string get_name() const;
-  Time get_true_time() const { return now_; }
+  Time get_true_time() const { return cpu_.get_call_time(); }
   /// Returns the state machine, or null while the node is dead.
   Node* get_node() const { return node_.get(); }
+  std::chrono::nanoseconds get_cpu_time() const { return cpu_.get_cpu_time(); }
   /// Describes each time that the node failed by itself.
   const std::vector<std::string>& get_failures() const { return failures_; }
 
   Time get_next_event_time() const;
   /// Handles all events before `end`.
   void run_until(Time end);
-  void enqueue_datagram(Datagram datagram);
+  void enqueue_datagram(Datagram datagram) { inbox_.push_datagram(std::move(datagram)); }
   /// The datagrams sent so far. The caller moves them to their next hops and clears the vector.
   std::vector<Datagram>& get_outbox() { return outbox_; }
 
@@ -86,29 +81,46 @@ class VirtualProcess final : private NodeContext {
  private:
   enum class State : std::uint8_t { starting, running, dead };
 
-  Time get_time() override { return now_ + clock_offset_; }
-  Time get_record_time() override { return now_; }
-  Duration get_input_delay() override { return now_ - std::min(now_, oldest_arrival_); }
+  /// A datagram that the node has sent, and that leaves when its call ends or flushes it.
+  struct Departure {
+    Time time = infinite_time;
+    Envelope envelope;
+    std::string payload;
+  };
+
+  Time get_time() override { return get_true_time() + clock_offset_; }
+  Time get_record_time() override { return get_true_time(); }
+  Duration get_input_delay() override { return get_true_time() - input_time_; }
   void send_message(const Envelope& envelope, std::string_view payload) override;
+  void flush_messages() override;
+  TaskId start_task(TaskLane lane, const std::function<void()>& task) override {
+    return cpu_.start_task(lane, task);
+  }
+  bool is_task_complete(TaskId task) override { return cpu_.is_task_complete(task); }
   void submit_write(DiskWrite write) override;
   std::uint64_t draw_random() override { return random_.draw_bits(); }
   RecordSink& get_history() override { return history_.get_sink(); }
 
-  Time get_next_arrival() const { return inbox_.empty() ? infinite_time : inbox_.front().arrival; }
   Time get_next_due_time() const;
+  Time get_next_start_time() const;
+  void handle_next_event();
+  void release_departures(Time end);
   template <typename Function>
   void call_node(Function&& function);
+  void charge_datagram(std::string_view payload);
   void start_node();
   void kill_node();
   void resume_node();
   void fire_timer();
-  void receive_datagram();
+  void receive_datagram(Time max_arrival);
   void apply_control(const wire::NodeControl& control);
 
   const Environment& environment_;
   NodeAddress address_;
   Random random_;
   Impairments impairments_;
+  VirtualCpu cpu_;
+  TimerGate timer_gate_;
   VirtualDisk disk_;
   NodeHistory history_;
   std::map<std::size_t, DiskImage> disk_copies_;
@@ -116,15 +128,17 @@ class VirtualProcess final : private NodeContext {
   State state_ = State::starting;
   bool paused_ = false;
   bool first_start_ = true;
-  Time now_;
-  Time oldest_arrival_ = infinite_time;  ///< In the inbox, when the current event began.
-  Time busy_end_ = Time::min();
+  Time now_;         ///< When the current or last event or command began.
+  Time input_time_;  ///< All datagrams that arrived earlier were handled before the current call.
+  Time busy_end_ = Time::min();  ///< Of the last call.
   Duration clock_offset_{};
   Time timer_;  ///< The true time of the node's timer, or of its start.
   int immediate_timer_count_ = 0;
+  int event_datagram_count_ = 0;  ///< Received and sent in the current event.
 
   std::uint64_t next_sequence_ = 0;
-  std::vector<Datagram> inbox_;  ///< A heap with the earliest arrival in front.
+  VirtualInbox inbox_;
+  std::deque<Departure> departures_;
   std::vector<Datagram> outbox_;
   std::vector<Datagram> paused_datagrams_;
   std::vector<Datagram> captured_datagrams_;

@@ -5,6 +5,7 @@
 
 #include "core/random.hpp"
 #include "core/timing.hpp"
+#include "core/work.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -333,6 +334,7 @@ void FloorSearcher::run_searches() {
     Terminal& terminal = terminals_.get_terminal(search.rank.user);
     if (!terminal.is_admitted() || terminal.admission.terms.min_rate_bps == 0) continue;
     ++search_count_;
+    charge_work(Work::floor_search);
     continue_search(terminal, search.rank, search);
     if (const std::optional<Failure>& failure = search.failure) {
       float& loss_db =

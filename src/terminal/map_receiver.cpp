@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/timing.hpp"
+#include "core/work.hpp"
 
 namespace skylease::terminal {
 namespace {
@@ -230,6 +231,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   }
   // An access node sends no maps while it has no links, so the timeout starts with the first link.
   if (node.users.empty()) session.last_map_time = clock_.get_running_time();
+  charge_work(Work::applied_grant, part.grants.size());
   terminals_.prefetch_terminals(part.grants, &Grant::user);
   for (Grant& row : part.grants) {
     std::optional<Grant> grant = session.grants.add_row(std::move(row));

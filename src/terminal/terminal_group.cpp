@@ -5,6 +5,7 @@
 
 #include "core/errors.hpp"
 #include "core/timing.hpp"
+#include "core/work.hpp"
 #include "protocol/answers.hpp"
 #include "terminal/persistence.hpp"
 
@@ -256,6 +257,7 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
 }
 
 void TerminalGroup::review_terminal(Terminal& terminal) {
+  charge_work(Work::terminal_review);
   links_.drop_unusable_links(terminal);
   Assessment assessment;
   if (terminal.is_active()) {

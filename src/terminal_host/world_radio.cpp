@@ -5,6 +5,7 @@
 
 #include "core/prefetch.hpp"
 #include "core/random.hpp"
+#include "core/work.hpp"
 #include "topology/avoidance.hpp"
 #include "topology/tiles.hpp"
 #include "world/channel.hpp"
@@ -143,6 +144,7 @@ std::optional<double> WorldRadio::get_best_snr_db(const Vehicle& vehicle, Access
   CachedSignal& signal = signals_[hash % signals_.size()];
   if (signal.key == key) return signal.snr_db;
   signal = {key};
+  charge_work(Work::beam_signal);
   const std::optional<SatelliteFrame>& frame = get_frame(satellite, epoch);
   if (!frame) return std::nullopt;
   const Vec3 centre = predict_tile_centre(vehicle, epoch);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <boost/container/small_vector.hpp>
 
+#include "core/work.hpp"
 #include "topology/beam_grid.hpp"
 
 namespace skylease {
@@ -48,6 +49,8 @@ SkyTracks find_tracks(const Network& network, std::span<const SatelliteMotion> m
     tracks.push_back(
         {start * start_scale, end * end_scale, nadir_power * amplitude * amplitude, &motion});
   }
+  charge_work(Work::satellite_test, motions.size());
+  charge_work(Work::sky_track, tracks.size());
   std::ranges::sort(tracks, {}, [](const SkyTrack& track) {
     return std::pair(track.start.x, track.motion->satellite);
   });
@@ -92,6 +95,7 @@ BeamMask find_interval_beams(const SatelliteMotion& motion, const Vec3& point) {
 /// Returns the highest power that a satellite, with all beams transmitting, puts into the colour of
 /// `beam` at `point`. It is relative to the noise, at the terminal's peak gain.
 float compute_colour_power(const SatelliteMotion& motion, const Vec3& point, BeamIndex beam) {
+  charge_work(Work::colour_power);
   const auto get_power = [&](const SatelliteFrame& frame) {
     const FootprintPoint projection = project_point(frame, point);
     const double centre_snr_db = compute_beam_centre_snr_db(projection);
@@ -129,6 +133,7 @@ float compute_penalty_db(const SkyTrack& victim, const SkyTracks& tracks, double
     neighbours.push_back({gain, gain * other->max_power, &*other});
     max_interference += neighbours.back().max_interference;
   }
+  charge_work(Work::neighbour_track, neighbours.size());
   if (max_interference <= allowed_neighbour_interference) return 0;
 
   // Only the strongest neighbours are worth the cost of looking at their colours.

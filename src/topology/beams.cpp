@@ -1,5 +1,6 @@
 #include "topology/beams.hpp"
 
+#include "core/work.hpp"
 #include "topology/beam_grid.hpp"
 
 namespace skylease {
@@ -18,6 +19,7 @@ std::optional<SatelliteFrame> compute_satellite_frame(const Network& network,
 
 std::optional<SatelliteFrame> compute_orbit_frame(const Network& network, AccessNodeId satellite,
                                                   Time time) {
+  charge_work(Work::orbit_frame);
   const auto state =
       propagate_orbit(network.get_satellite(satellite).get_orbit(time), network.start, time);
   if (!state) {

@@ -6,6 +6,7 @@
 #include <bit>
 #include <span>
 
+#include "core/work.hpp"
 #include "topology/beam_grid.hpp"
 
 namespace skylease::topology {
@@ -200,6 +201,7 @@ bool spans_orbit_update(const Network& network, const SatelliteArc& arc) {
 
 void append_passes(const Network& network, const SatelliteArc& arc, const Vec3& point,
                    TileView& view) {
+  charge_work(Work::satellite_test);
   const auto is_near = [&](const SatelliteFrame* frame) {
     return frame != nullptr && is_near_footprint(*frame, point);
   };
@@ -207,6 +209,7 @@ void append_passes(const Network& network, const SatelliteArc& arc, const Vec3& 
   if (!is_near(first) && !is_near(middle) && !is_near(last)) {
     return;
   }
+  charge_work(Work::satellite_pass);
   const Lifetime& lifetime = network.get_satellite(arc.satellite).lifetime;
   const ExactTrack exact(network, arc.satellite, point);
   if (first == nullptr || middle == nullptr || last == nullptr ||

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/node/timer_gate.hpp"
+#include "deployment/event_order.hpp"
 
 namespace skylease::controller {
 namespace {
@@ -67,7 +67,7 @@ TEST_F(PassScheduleTest, MessagesAfterAnExtraPassLeaveTimeForThePeriodicOne) {
   constexpr Duration call_overhead = 18ms;
   const Time due_time = get_epoch_start(11) + planning_offset;
   for (Time start = due_time - 60ms; start < due_time; start += 1ms) {
-    runtime::TimerGate gate(start);
+    TimerGate gate(start);
     Time now = start + schedule.get_budget(false, start) + call_overhead;
     while (!gate.should_fire_timer(now, now >= due_time, Time::min())) now += 1ms;
     ASSERT_LT(now - due_time, 40ms) << "start " << start.count() << " us";

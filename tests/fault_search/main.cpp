@@ -9,6 +9,7 @@
 
 #include "core/errors.hpp"
 #include "fault_search/clock_generator.hpp"
+#include "fault_search/cpu_load_generator.hpp"
 #include "fault_search/layout_generator.hpp"
 #include "fault_search/lowered_limits.hpp"
 #include "fault_search/realistic_generator.hpp"
@@ -35,6 +36,8 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
                                     int max_fault_count) {
   if (class_name == "small") return generate_small_scenario(seed, max_fault_count);
   if (class_name == "clocks") return generate_clock_scenario(seed, max_fault_count);
+  if (class_name == "starved") return generate_starved_scenario(seed, max_fault_count);
+  if (class_name == "dense") return generate_dense_scenario(seed, max_fault_count);
   if (class_name == "low-limits") {
     return generate_limit_divisors(seed) + generate_small_scenario(seed, max_fault_count);
   }
@@ -92,8 +95,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
   CLI::Option* class_option =
       app.add_option("--class", arguments.class_names, "Scenario classes; each is reported apart")
           ->delimiter(',')
-          ->check(
-              CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several"}));
+          ->check(CLI::IsMember({"small", "low-limits", "clocks", "no-fault", "single", "several",
+                                 "starved", "dense"}));
   app.add_option("--seed", arguments.first_seed, "First seed");
   CLI::Option* count_option =
       app.add_option("--count", arguments.seed_count, "Number of seeds per class")

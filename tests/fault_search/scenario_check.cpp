@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "checker/checker.hpp"
 #include "core/errors.hpp"
 #include "fault_search/lowered_limits.hpp"
@@ -14,10 +16,12 @@ namespace {
 constexpr int limit_step_percent = 5;
 
 SimulationOptions parse_options(const std::string& toml) {
+  SimulationOptions options{.charges_work = toml.find(charged_work_line) != std::string::npos};
   const std::size_t line_start = toml.find(policy_prefix);
-  if (line_start == std::string::npos) return {};
+  if (line_start == std::string::npos) return options;
   const std::size_t start = line_start + policy_prefix.size();
-  return {.policy = toml.substr(start, toml.find('\n', start) - start)};
+  options.policy = toml.substr(start, toml.find('\n', start) - start);
+  return options;
 }
 
 bool has_failure(const std::string& toml, const std::string& counter, int limit_percent) {
@@ -55,7 +59,9 @@ std::string describe_first_violation(const nlohmann::json& examples) {
                      first.at("explanation").get<std::string>());
 }
 
-CheckResult check_run(const Deployment& deployment, const RunHistory& history, int limit_percent) {
+/// Ignores the counters in `waived_counters`.
+CheckResult check_promises(const Deployment& deployment, const RunHistory& history,
+                           int limit_percent, const std::set<std::string>& waived_counters = {}) {
   const Scenario& scenario = deployment.scenario;
   // A drawn fault can miss its target, for example when all replicas are dead. That is no failure.
   const Verdict verdict =
@@ -79,9 +85,41 @@ CheckResult check_run(const Deployment& deployment, const RunHistory& history, i
     result.counters["unserved_after_healing"] = verdict.unserved_user_count_at_end;
     result.first_description = "users are unserved throughout the last second";
   }
-  if (const nlohmann::json& examples = report.at("violation_examples"); !examples.empty()) {
-    result.first_description = describe_first_violation(examples);
+  std::erase_if(result.counters,
+                [&](const auto& counter) { return waived_counters.contains(counter.first); });
+  nlohmann::json examples;
+  for (const nlohmann::json& example : report.at("violation_examples")) {
+    if (!waived_counters.contains(example.at("kind"))) examples.push_back(example);
   }
+  if (!examples.empty()) result.first_description = describe_first_violation(examples);
+  return result;
+}
+
+/// docs/simulator.md states what a run with `slow_cpu` faults owes.
+CheckResult check_run(const Deployment& deployment, RunHistory& history, int limit_percent) {
+  std::set<std::string> waived_counters = {
+      "unserved_minimum", "displaced_minimum",       "slow_restore",          "unadopted_claim",
+      "leaked_lease",     "interfered_grant_epochs", "unserved_after_healing"};
+  RunSummary summary = history.summary;
+  std::optional<Time> shortage_end;
+  for (FaultRecord& fault : summary.faults) {
+    if (fault.action != "slow_cpu") continue;
+    shortage_end = std::max(shortage_end.value_or(fault.end), fault.end);
+    const Role role = fault.node.value().role;
+    if (role == Role::terminal_host) waived_counters.insert("unanswered_request");
+    if (role == Role::access_node || role == Role::gateway) fault.action = "pause";
+  }
+  if (!shortage_end) return check_promises(deployment, history, limit_percent);
+
+  std::swap(history.summary, summary);
+  CheckResult result = check_promises(deployment, history, limit_percent, waived_counters);
+  history.summary = summary;
+  if (!result.counters.empty() || *shortage_end >= summary.end - cpu_recovery_duration - 1s)
+    return result;
+  history.summary.start = *shortage_end + cpu_recovery_duration;
+  result = check_promises(deployment, history, limit_percent);
+  result.first_description.insert(0, "after the CPU shortage: ");
+  history.summary = summary;
   return result;
 }
 
@@ -92,7 +130,7 @@ CheckResult check_scenario(const ScenarioSource& source, int limit_percent) {
   scenario.run.seed = source.seed.value_or(scenario.run.seed);
   scenario.tunables.load_limits = parse_load_limits(source.toml);
   const Deployment deployment(std::move(scenario));
-  const SimulationResult simulation = simulate_deployment(deployment, parse_options(source.toml));
+  SimulationResult simulation = simulate_deployment(deployment, parse_options(source.toml));
   if (const std::vector<std::string>& failures = simulation.node_failures; !failures.empty()) {
     return {{{"node_exception", failures.size()}}, failures.front()};
   }

@@ -8,10 +8,17 @@
 #include <string>
 #include <string_view>
 
+#include "core/time.hpp"
+
 namespace skylease::fault_search {
+
+/// All promises hold again this long after the last `slow_cpu` fault has ended.
+inline constexpr Duration cpu_recovery_duration = 3s;
 
 /// The policy is not a scenario key, so a scenario of the search names it in a comment line.
 inline constexpr std::string_view policy_prefix = "# policy: ";
+/// With this comment line, computation takes virtual time also without a `slow_cpu` fault.
+inline constexpr std::string_view charged_work_line = "# charge work";
 
 struct ScenarioSource {
   std::string toml;

@@ -45,6 +45,38 @@ TEST(SimulatorTest, HistoryDependsOnTheSeedAndNotOnTheThreadCount) {
   EXPECT_FALSE(record_history(2, 1) == expected);
 }
 
+TEST(SimulatorTest, StarvedHistoryDoesNotDependOnTheThreadCount) {
+  const Deployment deployment(make_fault_scenario(R"(
+    [[faults]]
+    at_s = 1
+    action = "slow_cpu"
+    target = ["controller:*", "terminal_host:*", "satellite:*"]
+    cpu_share = 0.005
+    duration_s = 4
+    [[faults]]
+    at_s = 2
+    action = "pause"
+    target = "satellite:*"
+    duration_s = 0.2
+    [[faults]]
+    at_s = 3
+    action = "kill"
+    target = "controller:*"
+    duration_s = 0.2)"));
+  const auto record_files = [&](int thread_count) {
+    const RunHistory history =
+        simulate_deployment(deployment, {.thread_count = thread_count}).history;
+    EXPECT_THAT(history.summary.invalid_reasons, testing::IsEmpty());
+    EXPECT_GT(history.summary.cpu_cores.controllers, 0);
+    std::vector<std::string> contents(history.files.size());
+    std::ranges::transform(history.files, contents.begin(), &RecordFile::contents);
+    return contents;
+  };
+  const std::vector<std::string> expected = record_files(1);
+  EXPECT_TRUE(record_files(2) == expected);
+  EXPECT_TRUE(record_files(4) == expected);
+}
+
 Verdict check_simulation(const Deployment& deployment, const RunHistory& history) {
   return check_history(deployment.scenario, deployment.network, deployment.world, history,
                        Threading::single_thread);
@@ -76,10 +108,12 @@ TEST(SimulatorTest, TerminalHostCrashEndsItsLinksAndExcusesOnlyItsOwnDowntime) {
 }
 
 TEST(SimulatorTest, TerminalHostsAcceptNoOtherFault) {
-  for (const std::string keys : {"action = 'pause', target = 'terminal_host:0'",
-                                 "action = 'kill', target = 'terminal_host:2'",
-                                 "action = 'kill', target = 'terminal_host:*', name = 'crash'",
-                                 "action = 'kill', target = 'host_of:terminal_host:0'"}) {
+  for (const std::string keys :
+       {"action = 'pause', target = 'terminal_host:0'",
+        "action = 'kill', target = 'terminal_host:2'",
+        "action = 'kill', target = 'terminal_host:*', name = 'crash'",
+        "action = 'slow_cpu', cpu_share = 0.1, target = 'terminal_host:0', name = 'slow'",
+        "action = 'kill', target = 'host_of:terminal_host:0'"}) {
     EXPECT_THAT([&] { make_fault_scenario("faults = [{ at_s = 1, " + keys + " }]"); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr("faults.target")));
   }

@@ -16,6 +16,7 @@
 #include "runtime/node_key.hpp"
 #include "runtime/service/element_catalog.hpp"
 #include "runtime/service/scenario_edits.hpp"
+#include "scenario/fault_arguments.hpp"
 #include "scenario/utc_time.hpp"
 
 namespace skylease::runtime {
@@ -104,6 +105,7 @@ StateDirectory::StateDirectory(const fs::path& root, const fs::path& scenario_pa
       sync_path(root);
     }
     Scenario scenario = load_scenario(scenario_path, find_start_time(host));
+    reject_cpu_faults(scenario);
     record_input_digests(scenario_path);
     print_input_notices(scenario);
     scenario.run.duration = unlimited_duration;

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 
 #include "core/errors.hpp"
+#include "deployment/event_order.hpp"
 #include "deployment/time_window.hpp"
 #include "history/file_io.hpp"
 #include "runtime/directories/cluster_directory.hpp"
@@ -142,9 +143,7 @@ void Transport::receive_datagram(std::string_view bytes, Time now) {
 }
 
 DelayQueue<ReceivedMessage>& Transport::get_arrival_queue(const Envelope& envelope) {
-  const bool has_priority =
-      address_.role == Role::controller && envelope.source.role != Role::access_node;
-  return has_priority ? priority_arrivals_ : arrivals_;
+  return has_input_priority(address_.role, envelope) ? priority_arrivals_ : arrivals_;
 }
 
 void Transport::queue_arrival(const Datagram& datagram, Time arrival, bool is_replayed) {

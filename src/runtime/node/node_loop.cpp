@@ -11,8 +11,8 @@
 #include "access_node/access_node.hpp"
 #include "controller/controller.hpp"
 #include "core/errors.hpp"
+#include "deployment/event_order.hpp"
 #include "history/timer_lag.hpp"
-#include "runtime/node/timer_gate.hpp"
 #include "runtime/system/child_process.hpp"
 #include "terminal_host/terminal_host.hpp"
 
@@ -24,8 +24,6 @@ constexpr Duration delivery_slice = 500us;
 /// After an interruption of this length, the socket can no longer be assumed to be empty.
 constexpr Duration min_stall = 2ms;
 constexpr Duration late_timer_threshold = 20ms;
-/// The load generator must not wait for a burst of maps. A host corrects its timeouts for lateness.
-constexpr Duration host_timer_deferral = 4ms;
 /// Wake-ups are most of an access node's CPU time. One that waits this long for a CPU therefore
 /// reads its socket only twice per epoch, until `shortage_duration` has passed without such a wait.
 constexpr Duration shortage_wake_up_latency = 3ms;
@@ -92,9 +90,7 @@ void NodeLoop::submit_write(DiskWrite write) {
 
 void NodeLoop::run_node(Node& node) {
   Transport& transport = resources_.transport;
-  TimerGate timer_gate(get_record_time(), resources_.role == Role::terminal_host
-                                              ? host_timer_deferral
-                                              : TimerGate::max_deferral);
+  TimerGate timer_gate = make_timer_gate(resources_.role, get_record_time());
   Time due_time = infinite_time;  // Of the timer, by the node's clock.
   bool has_fired_timer = false;
   node.set_draining(is_draining_);

@@ -1,11 +1,17 @@
+// The order in which both runtimes pass datagrams and timers to a node that is behind.
 #pragma once
 
 #include <algorithm>
 #include <utility>
 
-#include "core/time.hpp"
+#include "core/node.hpp"
 
-namespace skylease::runtime {
+namespace skylease {
+
+/// Whether a node of `role` handles the message before all others. Raft must not wait for a flood.
+constexpr bool has_input_priority(Role role, const Envelope& envelope) {
+  return role == Role::controller && envelope.source.role != Role::access_node;
+}
 
 /// Decides whether a node's due timer or its waiting messages come first.
 ///
@@ -48,4 +54,11 @@ class TimerGate {
   bool is_extended_ = false;
 };
 
-}  // namespace skylease::runtime
+inline TimerGate make_timer_gate(Role role, Time now) {
+  // The load generator must not wait for a burst of maps. A host corrects its timeouts for
+  // lateness.
+  constexpr Duration host_deferral = 4ms;
+  return TimerGate(now, role == Role::terminal_host ? host_deferral : TimerGate::max_deferral);
+}
+
+}  // namespace skylease

@@ -1,8 +1,8 @@
-#include "runtime/node/timer_gate.hpp"
+#include "deployment/event_order.hpp"
 
 #include <gtest/gtest.h>
 
-namespace skylease::runtime {
+namespace skylease {
 namespace {
 
 /// Returns when a due timer fires under a backlog that never ends.
@@ -41,4 +41,4 @@ TEST(TimerGate, SlowMessageHandlersDoNotStarveATimer) {
 }
 
 }  // namespace
-}  // namespace skylease::runtime
+}  // namespace skylease
