@@ -73,11 +73,13 @@ def main() -> int:
         run_command(program, "down", state)
     run_command(program, "restore", restored, directory / "backup")
     try:
-        run_command(program, "up", restored)
+        restored_time_s = json.loads(run_command(program, "up", restored, "--json"))["time_s"] + 1
         time.sleep(SETTLING_S)
     finally:
         run_command(program, "down", restored)
-    return max(subprocess.run([program, "check", path]).returncode for path in (state, restored))
+    # The restored directory lacks the earlier history, so only its own window can pass.
+    return max(subprocess.run([program, "check", *options]).returncode
+               for options in ([state], [restored, "--at", str(restored_time_s)]))
 
 
 if __name__ == "__main__":

@@ -70,8 +70,11 @@ checker::WindowSection check_window(const history::Window& window, VerdictFormat
     const checker::RunContext context = recorded.make_context();
     const CheckedRun run = check_and_print(context, format);
     reports.push_back(run.report);
+    // The recording gaps decide whether unrecorded terminal hosts prevent a pass of all windows.
+    const bool is_only_incomplete =
+        run.digest.exit_status == ExitStatus::invalid_run && run.digest.invalid_reasons.empty();
     return {{window.start, window.end},
-            run.digest.exit_status,
+            is_only_incomplete ? ExitStatus::promises_kept : run.digest.exit_status,
             run.digest.conclusion,
             render_findings(context, run.findings, run.digest)};
   } catch (const InputError& error) {
@@ -148,10 +151,10 @@ ExitStatus check_windows(const std::vector<std::filesystem::path>& directories,
   digest.title = "Retained history: " + checker::describe_periods(windows, scenario.run.start);
   for (const history::RecordingGap& gap : history::list_recording_gaps(directories, windows)) {
     digest.recording_gaps.push_back(checker::describe_gap(gap));
-    if (!gap.has_lost_segment || digest.exit_status != ExitStatus::promises_kept) continue;
+    if (!gap.prevents_pass || digest.exit_status != ExitStatus::promises_kept) continue;
     digest.exit_status = ExitStatus::invalid_run;
     digest.conclusion =
-        "INCOMPLETE: no promise was broken in a retained window, but a segment was lost";
+        "INCOMPLETE: no promise was broken in a retained window, but " + checker::describe_gap(gap);
   }
   if (!incomplete_directories.empty() && digest.exit_status == ExitStatus::promises_kept) {
     digest.exit_status = ExitStatus::invalid_run;

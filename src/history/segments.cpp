@@ -16,45 +16,10 @@ namespace skylease::history {
 namespace {
 
 namespace fs = std::filesystem;
-using Segments = std::vector<Segment>;
 
 // The time that `explain` takes grows with both. A single segment can exceed them.
 constexpr Duration max_window_duration = 10min;
 constexpr std::uint64_t max_window_bytes = 512 << 20;
-// Running machines complete their segments one after another.
-constexpr Duration max_completion_skew = 2s;
-
-Segments read_checkable_segments(const fs::path& state_directory) {
-  if (!is_state_directory(state_directory)) {
-    throw InputError(fmt::format("{} is not a state directory", state_directory.string()));
-  }
-  Segments segments;
-  std::uint64_t first_contiguous_number = 0;
-  for (const std::uint64_t number : list_segment_numbers(state_directory)) {
-    const OutputDirectory directory = get_segment_directory(state_directory, number);
-    std::optional<RunSummary> summary = read_segment_summary(directory);
-    std::shared_ptr<const SegmentCheckpoint> checkpoint;
-    if (!summary) {
-      std::optional<SegmentCheckpoint> stored = read_checkpoint(directory);
-      if (!stored) continue;
-      summary = stored->summary;
-      checkpoint = std::make_shared<const SegmentCheckpoint>(std::move(*stored));
-    }
-    // Files cannot be joined across a missing or incomplete segment, so it ends the session.
-    if (segments.empty() || segments.back().get_following_number() != number)
-      first_contiguous_number = number;
-    summary->session = std::max(summary->session, first_contiguous_number);
-    segments.push_back({directory, std::move(*summary), number, std::move(checkpoint)});
-  }
-  return segments;
-}
-
-bool has_terminal_hosts(const Segments& segments) {
-  return !segments.empty() &&
-         std::ranges::any_of(segments.back().list_record_files(), [](const RecordFile& file) {
-           return file.node.role == Role::terminal_host;
-         });
-}
 
 /// Joins segments from the newest on, so that the latest window is not a short remainder.
 std::vector<Window> join_segments(const Segments& segments, Duration max_duration,
@@ -132,42 +97,6 @@ void remove_skew_windows(std::span<const Segments> terminal_machines,
         !is_skew_window(*window) ||
         std::ranges::any_of(terminal_machines | std::views::join, is_only_in_window);
     window = is_needed ? std::next(window) : windows.erase(window);
-  }
-}
-
-/// Returns why a machine has no complete segment from number `first` to before number `next`.
-std::string describe_gap_cause(std::uint64_t first, std::uint64_t next) {
-  if (first == next) return "the machine was stopped, or its service had not resumed";
-  return fmt::format("{} incomplete or deleted",
-                     first + 1 == next ? fmt::format("segment {} is", first)
-                                       : fmt::format("segments {} to {} are", first, next - 1));
-}
-
-void add_recording_gaps(const fs::path& directory, const Window& recorded,
-                        std::vector<RecordingGap>& gaps) {
-  const std::vector<std::uint64_t> numbers = list_segment_numbers(directory);
-  const Segments segments = read_checkable_segments(directory);
-  const Segment* previous = nullptr;
-  for (const Segment& segment : segments) {
-    const Time start = segment.summary.start;
-    if (previous && previous->summary.session != segment.summary.session) {
-      gaps.push_back({directory, previous->summary.end, start,
-                      describe_gap_cause(previous->get_following_number(), segment.number),
-                      previous->get_following_number() != segment.number});
-    } else if (!previous && segment.number != numbers.front()) {
-      gaps.push_back({directory, Time::zero(), start, describe_gap_cause(1, segment.number), true});
-    } else if (!previous && recorded.start + max_completion_skew < start) {
-      gaps.push_back({directory, recorded.start, start, describe_gap_cause(1, segment.number)});
-    }
-    previous = &segment;
-  }
-  const Time end = previous ? previous->summary.end : Time::zero();
-  if (const std::uint64_t next = previous ? previous->get_following_number() : 1;
-      !numbers.empty() && numbers.back() >= next) {
-    gaps.push_back({directory, end, infinite_time,
-                    fmt::format("segment {} is still open, or was open at a crash", next)});
-  } else if (end + max_completion_skew < recorded.end) {
-    gaps.push_back({directory, end, infinite_time, "the machine was stopped"});
   }
 }
 
@@ -327,9 +256,7 @@ void add_unrecorded_hosts(const Window& window, RunHistory& history) {
         std::ranges::count(history.files, node, &RecordFile::node) > 0) {
       continue;
     }
-    RecordFile& file = history.files.emplace_back(RecordFile{node});
-    HistoryWriter(&file.contents).close();
-    history.unrecorded_hosts.push_back(node.index);
+    add_unrecorded_host(node, history);
   }
 }
 
@@ -389,12 +316,45 @@ std::optional<RunSummary> read_segment_summary(const OutputDirectory& segment) {
   }
 }
 
+Segments read_checkable_segments(const fs::path& state_directory) {
+  if (!is_state_directory(state_directory)) {
+    throw InputError(fmt::format("{} is not a state directory", state_directory.string()));
+  }
+  Segments segments;
+  std::uint64_t first_contiguous_number = 0;
+  for (const std::uint64_t number : list_segment_numbers(state_directory)) {
+    const OutputDirectory directory = get_segment_directory(state_directory, number);
+    std::optional<RunSummary> summary = read_segment_summary(directory);
+    std::shared_ptr<const SegmentCheckpoint> checkpoint;
+    if (!summary) {
+      std::optional<SegmentCheckpoint> stored = read_checkpoint(directory);
+      if (!stored) continue;
+      summary = stored->summary;
+      checkpoint = std::make_shared<const SegmentCheckpoint>(std::move(*stored));
+    }
+    // Files cannot be joined across a missing or incomplete segment, so it ends the session.
+    if (segments.empty() || segments.back().get_following_number() != number)
+      first_contiguous_number = number;
+    summary->session = std::max(summary->session, first_contiguous_number);
+    segments.push_back({directory, std::move(*summary), number, std::move(checkpoint)});
+  }
+  return segments;
+}
+
+bool has_role(const Segments& segments, Role role) {
+  return !segments.empty() &&
+         std::ranges::any_of(segments.back().list_record_files(),
+                             [&](const RecordFile& file) { return file.node.role == role; });
+}
+
 std::vector<Window> list_windows(std::span<const fs::path> state_directories) {
   std::vector<Segments> machines;
   std::ranges::transform(state_directories, std::back_inserter(machines), read_checkable_segments);
   const std::span terminal_machines(
       machines.begin(),
-      std::stable_partition(machines.begin(), machines.end(), has_terminal_hosts));
+      std::stable_partition(machines.begin(), machines.end(), [](const Segments& segments) {
+        return has_role(segments, Role::terminal_host);
+      }));
   if (terminal_machines.empty()) return {};
 
   std::vector<std::vector<Window>> sessions;
@@ -428,19 +388,16 @@ std::vector<Window> list_windows(std::span<const fs::path> state_directories) {
   return windows;
 }
 
-std::vector<RecordingGap> list_recording_gaps(std::span<const fs::path> state_directories,
-                                              std::span<const Window> windows) {
-  std::vector<RecordingGap> gaps;
-  for (const fs::path& directory : state_directories)
-    add_recording_gaps(directory, {windows.front().start, windows.back().end}, gaps);
-  std::ranges::stable_sort(gaps, {}, &RecordingGap::start);
-  return gaps;
-}
-
 bool is_retained(const Window& window) {
   return std::ranges::all_of(window.segments, [](const Segments& segments) {
     return segments.empty() || segments.front().is_retained();
   });
+}
+
+void add_unrecorded_host(NodeAddress host, RunHistory& history) {
+  RecordFile& file = history.files.emplace_back(RecordFile{host});
+  HistoryWriter(&file.contents).close();
+  history.unrecorded_hosts.push_back(host.index);
 }
 
 RunHistory load_window(const Window& window) {

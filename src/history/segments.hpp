@@ -42,6 +42,16 @@ struct Segment {
   std::shared_ptr<const SegmentCheckpoint> checkpoint;  ///< Null for a complete segment.
 };
 
+using Segments = std::vector<Segment>;
+
+/// Running machines complete their segments one after another.
+inline constexpr Duration max_completion_skew = 2s;
+
+/// Returns them in order of time. Throws InputError unless `state_directory` is one.
+Segments read_checkable_segments(const std::filesystem::path& state_directory);
+/// Whether the last of `segments` has the file of a node with `role`.
+bool has_role(const Segments& segments, Role role);
+
 /// A period in which the same terminal hosts recorded, and that is short enough to be checked at
 /// once.
 struct Window {
@@ -57,24 +67,13 @@ struct Window {
   std::vector<std::string> machine_names;                 ///< As in `RunSummary`.
 };
 
-/// A period in which one machine has no complete segment.
-struct RecordingGap {
-  std::filesystem::path state_directory;
-  Time start{};
-  Time end = infinite_time;
-  std::string cause;
-  bool has_lost_segment = false;  ///< A complete segment follows an incomplete one.
-};
-
 /// Returns the windows of the checkable segments in order of time. `state_directories` has one
 /// entry per machine.
 std::vector<Window> list_windows(std::span<const std::filesystem::path> state_directories);
-/// Returns the gaps from the start of the first of `windows` on, or from time 0 if an incomplete
-/// segment precedes that.
-std::vector<RecordingGap> list_recording_gaps(
-    std::span<const std::filesystem::path> state_directories, std::span<const Window> windows);
 /// Returns false once a running cluster has begun to delete one of the segments.
 bool is_retained(const Window& window);
+/// Adds an empty file for the terminal host `host`, and lists it in `history.unrecorded_hosts`.
+void add_unrecorded_host(NodeAddress host, RunHistory& history);
 /// Throws InputError if a terminal host has a file in only some of its machine's segments.
 RunHistory load_window(const Window& window);
 

@@ -96,7 +96,10 @@ def test_export_explain_and_reports_cover_every_window(cluster, run_skylease):
 
     for table in ("admissions", "demand", "grants", "plans", "epochs", "coverage", "outages"):
         parts = [row for time_s in times_s for row in export_rows(table, "--at", time_s)]
-        assert sorted(map(str, export_rows(table))) == sorted(map(str, parts)), table
+        rows = export_rows(table)
+        gap_rows = [row for row in rows if row.get("cause") == "no_history"]
+        assert len(gap_rows) == (USER_COUNT // 2 if table == "outages" else 0)
+        assert sorted(map(str, rows)) == sorted(map(str, parts + gap_rows)), table
     assert len(export_rows("users")) == USER_COUNT
     faults = [(row["node"], row["end_ms"] != "") for row in export_rows("faults")]
     assert faults == [("gateway:b", True), ("gateway:c", False)]

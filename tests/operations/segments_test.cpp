@@ -6,6 +6,7 @@
 #include "history/file_io.hpp"
 #include "history/history_reader.hpp"
 #include "history/history_writer.hpp"
+#include "history/recording_gaps.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/service/retention.hpp"
 #include "support/temporary_directory.hpp"
@@ -114,7 +115,39 @@ TEST(SegmentsTest, WindowsContinueWhileAnotherTerminalMachineIsDown) {
   EXPECT_THAT(load_window(windows[1]).unrecorded_hosts, ElementsAre(0));
   EXPECT_THAT(load_window(windows[2]).unrecorded_hosts, ElementsAre());
   EXPECT_THAT(history::list_recording_gaps(roots, windows).at(0),
-              FieldsAre(first.get_root(), 10s, 20s, "segment 2 is incomplete or deleted", true));
+              FieldsAre(first.get_root(), 10s, 20s, "segment 2 is incomplete or deleted", true,
+                        testing::SizeIs(2)));
+}
+
+std::vector<std::pair<Time, Time>> list_gaps_that_prevent_a_pass(
+    const std::vector<std::filesystem::path>& roots) {
+  std::vector<std::pair<Time, Time>> spans;
+  for (const auto& gap : history::list_recording_gaps(roots, history::list_windows(roots))) {
+    if (gap.prevents_pass) spans.emplace_back(gap.start, gap.end);
+  }
+  return spans;
+}
+
+TEST(SegmentsTest, OnlyAMachineForControllersCanStartLateAndEndEarly) {
+  Machine complete(terminal_host);
+  Machine replaced({Role::terminal_host, 1});
+  Machine joined(controller);
+  complete.record_segment(0s, 30s);
+  replaced.record_segment(10s, 20s);
+  joined.record_segment(10s, 20s);
+  EXPECT_THAT(list_gaps_that_prevent_a_pass({complete.get_root(), joined.get_root()}),
+              ElementsAre());
+  EXPECT_THAT(list_gaps_that_prevent_a_pass({complete.get_root(), replaced.get_root()}),
+              ElementsAre(FieldsAre(0s, 10s), FieldsAre(20s, infinite_time)));
+}
+
+TEST(SegmentsTest, TheOnlyTerminalMachineHasAGapWhileAnotherMachineRecords) {
+  Machine terminals(terminal_host);
+  Machine controllers(controller);
+  terminals.record_segment(0s, 10s);
+  controllers.record_segment(0s, 30s);
+  EXPECT_THAT(list_gaps_that_prevent_a_pass({terminals.get_root(), controllers.get_root()}),
+              ElementsAre(FieldsAre(10s, infinite_time)));
 }
 
 TEST(SegmentsTest, TerminalsOfACrashedMachineHoldFloorsOnlyUntilSoonAfterItsLastRows) {

@@ -117,7 +117,11 @@ RecordedRun load_recorded_run(const std::vector<std::filesystem::path>& director
 RecordedRun load_recorded_window(const history::Window& window) {
   RunHistory history = history::load_window(window);
   narrow_outages(window.outages, history);
-  return make_recorded_run(load_newest_scenario(window), std::move(history));
+  RecordedRun run = make_recorded_run(load_newest_scenario(window), std::move(history));
+  const std::vector<NodeAddress> missing_hosts = list_hosts_of_missing_machines(run);
+  for (const NodeAddress host : missing_hosts) history::add_unrecorded_host(host, run.history);
+  if (!missing_hosts.empty()) run.history.unobserved_periods.emplace_back(window.start, window.end);
+  return run;
 }
 
 std::vector<history::Window> list_recorded_windows(
@@ -160,6 +164,12 @@ std::string describe_gap(const history::RecordingGap& gap) {
 std::vector<std::string> Recording::list_missing_history() const {
   std::vector<std::string> sentences = describe_missing_machines(latest);
   std::ranges::transform(gaps, std::back_inserter(sentences), describe_gap);
+  if (const std::vector<std::uint32_t>& hosts = latest.history.unrecorded_hosts; !hosts.empty()) {
+    sentences.push_back(
+        fmt::format("the users of terminal hosts {} have no history from {:.1f} to {:.1f} s",
+                    fmt::join(hosts, ", "), to_seconds(latest.history.summary.start),
+                    to_seconds(latest.history.summary.end)));
+  }
   return sentences;
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "checker/run_context.hpp"
-#include "history/segments.hpp"
+#include "history/recording_gaps.hpp"
 #include "scenario/scenario.hpp"
 
 namespace skylease::checker {
@@ -31,6 +31,7 @@ void add_external_users(const RunHistory& history, const Network& network, World
 RecordedRun load_recorded_run(const std::vector<std::filesystem::path>& directories,
                               const std::optional<std::string>& at = std::nullopt);
 
+/// The terminal hosts of a machine whose directory was not passed count as unrecorded.
 RecordedRun load_recorded_window(const history::Window& window);
 /// Returns the windows of state directories. Throws InputError if there is none.
 std::vector<history::Window> list_recorded_windows(
@@ -47,7 +48,7 @@ struct Recording {
   std::vector<history::Window> windows;
   std::vector<history::RecordingGap> gaps;  ///< Empty if `windows` is.
 
-  /// Returns one sentence for each missing machine and each of `gaps`.
+  /// Returns one sentence for each missing machine and each period without history.
   std::vector<std::string> list_missing_history() const;
   /// Calls `visit` for each window in order of time, or once for `latest`.
   void visit_contexts(const std::function<void(const RunContext&)>& visit) const;

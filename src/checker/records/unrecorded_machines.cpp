@@ -41,13 +41,14 @@ struct LinkEvidence {
   }
 };
 
-}  // namespace
-
-std::vector<std::string> describe_missing_machines(const RecordedRun& run) {
+/// Returns the indexes in `Scenario::hosts` of the machines that are absent from `run.history`.
+std::set<std::size_t> find_missing_machines(const RecordedRun& run) {
   const auto& [scenario, world, network, history] = run;
   if (history.summary.simulated || scenario.hosts.size() < 2) return {};
   std::set<NodeAddress> known_nodes;
   for (const RecordFile& file : history.files) known_nodes.insert(file.node);
+  for (const std::uint32_t index : history.unrecorded_hosts)
+    known_nodes.erase({Role::terminal_host, index});
   for (const FaultRecord& fault : history.summary.faults) {
     if (fault.node && fault.action == "kill") known_nodes.insert(*fault.node);
   }
@@ -65,17 +66,36 @@ std::vector<std::string> describe_missing_machines(const RecordedRun& run) {
         {Role::terminal_host, network.get_terminal_host_count()}}) {
     for (std::uint32_t index = 0; index < count; ++index) add_node(role, index);
   }
-  std::vector<std::string> sentences;
+  std::set<std::size_t> host_indexes;
   for (const auto& [host_index, has_history] : has_history_by_host) {
     // A passed machine can have lost the files of all nodes that it had in this window.
-    if (has_history ||
-        std::ranges::count(history.summary.machine_names, scenario.hosts[host_index].name) > 0)
-      continue;
+    if (!has_history &&
+        std::ranges::count(history.summary.machine_names, scenario.hosts[host_index].name) == 0)
+      host_indexes.insert(host_index);
+  }
+  return host_indexes;
+}
+
+}  // namespace
+
+std::vector<std::string> describe_missing_machines(const RecordedRun& run) {
+  std::vector<std::string> sentences;
+  for (const std::size_t host_index : find_missing_machines(run)) {
     sentences.push_back(
         fmt::format("the history of machine {} is missing; pass the directories of all machines",
-                    scenario.hosts[host_index].name));
+                    run.scenario.hosts[host_index].name));
   }
   return sentences;
+}
+
+std::vector<NodeAddress> list_hosts_of_missing_machines(const RecordedRun& run) {
+  const std::set<std::size_t> machines = find_missing_machines(run);
+  std::vector<NodeAddress> hosts;
+  for (NodeAddress host{Role::terminal_host, 0};
+       !machines.empty() && host.index < run.network.get_terminal_host_count(); ++host.index) {
+    if (machines.contains(find_node_host(run.scenario, run.network, host))) hosts.push_back(host);
+  }
+  return hosts;
 }
 
 void narrow_outages(std::span<const FaultRecord> outages, RunHistory& history) {

@@ -300,6 +300,12 @@ Json explain_user(const Recording& recording, UserId id, const std::optional<std
     if (window.end < recording.latest.history.summary.end) close_events(window.end, window_events);
     append_window_events(std::move(window_events), events);
   });
+  if (explanation.is_null() &&
+      std::ranges::count(recording.latest.history.unrecorded_hosts, host_index) > 0) {
+    throw InputError(fmt::format("--user {}: its terminal host {} has no history of it; {}",
+                                 to_index(id), host_index,
+                                 fmt::join(recording.list_missing_history(), "; ")));
+  }
   if (explanation.is_null()) {
     throw InputError(
         fmt::format("--user {}: no such terminal existed in the history, which covers {}",

@@ -280,20 +280,23 @@ ReportDigest make_digest(const Report& report) {
   }
   std::erase_if(digest.figures, [](const auto& figure) { return figure.second.empty(); });
 
+  const auto hosts = report.value("unrecorded_terminal_hosts", std::vector<std::uint32_t>());
   if (const auto broken_count = std::ranges::count(digest.promises, false, &PromiseVerdict::kept)) {
     digest.exit_status = ExitStatus::promise_broken;
     digest.conclusion = fmt::format("FAILED: {} of the 5 promises broken", broken_count);
   } else if (!digest.invalid_reasons.empty()) {
     digest.exit_status = ExitStatus::invalid_run;
     digest.conclusion = "INVALID: no promise was broken, but the run did not follow its scenario";
+  } else if (!hosts.empty()) {
+    digest.exit_status = ExitStatus::invalid_run;
+    digest.conclusion = "INCOMPLETE: no promise was broken for a recorded user";
   } else {
     digest.conclusion = "PASSED: all 5 promises kept";
   }
   if (const std::string gap = format_dominant_coverage_gap(report); !gap.empty()) {
     digest.conclusion += "; " + gap;
   }
-  if (const auto hosts = report.value("unrecorded_terminal_hosts", std::vector<std::uint32_t>());
-      !hosts.empty()) {
+  if (!hosts.empty()) {
     digest.conclusion +=
         fmt::format("; not checked: the users of terminal hosts {}, which have no history",
                     fmt::join(hosts, ", "));

@@ -8,6 +8,7 @@
 
 #include "checker/measures/outages.hpp"
 #include "checker/parallel.hpp"
+#include "checker/records/unknown_outages.hpp"
 #include "checker/reports/csv_buffer.hpp"
 #include "history/enum_names.hpp"
 #include "history/history_reader.hpp"
@@ -205,7 +206,8 @@ void require_host_files(const Recording& recording) {
     if (std::ranges::count_if(history.files, is_host) == latest.network.get_terminal_host_count()) {
       find_host_files(history, latest.network);
     } else {
-      find_host_files(history, load_recorded_window(window).network);
+      const RecordedRun run = load_recorded_window(window);
+      find_host_files(run.history, run.network);
     }
   }
 }
@@ -346,8 +348,16 @@ void write_timelines(const ExportJob& job, const RunContext& context, bool selec
   });
 }
 
-void export_outages(const ExportJob& job, const RunContext& context) {
+void export_recorded_outages(const ExportJob& job, const RunContext& context) {
   write_timelines(job, context, /*selects_minimums=*/true, format_outages);
+}
+
+void export_outages(const ExportJob& job) {
+  export_windows<export_recorded_outages>(job);
+  CsvBuffer csv;
+  for (const auto& [user, times] : list_unknown_outages(job.recording, job.users))
+    csv.add_row(user, times.start, times.end, "no_history");
+  job.write_text(csv.get_text());
 }
 
 void export_interference(const ExportJob& job, const RunContext& context) {
@@ -393,7 +403,7 @@ constexpr Table tables[] = {
     {"interference", "user,access_node,beam,first_unit,version,start_epoch,end_epoch",
      export_windows<export_interference>},
     {"tiles", "user,tile,region,start_ms,end_ms", export_windows<export_tiles>},
-    {"outages", "user,start_ms,end_ms,cause", export_windows<export_outages>},
+    {"outages", "user,start_ms,end_ms,cause", export_outages},
 };
 
 std::optional<std::uint32_t> parse_index(std::string_view text) {

@@ -1,0 +1,61 @@
+#include "checker/records/unknown_outages.hpp"
+
+#include <map>
+#include <set>
+
+#include "checker/records/admission_history.hpp"
+#include "checker/records/unrecorded_machines.hpp"
+
+namespace skylease::checker {
+namespace {
+
+TimeSpan extend_to_epochs(Time start, Time end) {
+  return {get_epoch_start(get_epoch(start)),
+          end == infinite_time ? end : get_epoch_start(round_up_to_epoch(end))};
+}
+
+/// Returns those of `users` that had a minimum at the start or the end of `gap`.
+std::set<UserId> find_minimums(const history::RecordingGap& gap, UserSpan users) {
+  std::set<UserId> minimums;
+  for (const RecordFile& file : gap.adjacent_host_files) {
+    std::map<UserId, std::vector<AdmissionRecord>> rows_by_user;
+    HistoryReader(file).visit_rows<AdmissionRecord>([&](const AdmissionRecord& row) {
+      if (users.contains(to_index(row.user))) rows_by_user[row.user].push_back(row);
+    });
+    for (const auto& [user, rows] : rows_by_user) {
+      const AdmissionHistory admissions = replay_admissions(rows);
+      if (admissions.terms.highest_min_rate_bps > 0 &&
+          !(admissions.admitted_times & TimeSpan{gap.start, gap.end}).is_empty())
+        minimums.insert(user);
+    }
+  }
+  return minimums;
+}
+
+}  // namespace
+
+std::vector<UnknownOutage> list_unknown_outages(const Recording& recording, UserSpan users) {
+  std::vector<UnknownOutage> outages;
+  for (const history::RecordingGap& gap : recording.gaps) {
+    for (const UserId user : find_minimums(gap, users))
+      outages.push_back({user, extend_to_epochs(gap.start, gap.end)});
+  }
+  const RecordedRun& latest = recording.latest;
+  const auto has_selected_user = [&](std::uint32_t host_index) {
+    return !get_host_users(latest.network, host_index).clip_to(users).is_empty();
+  };
+  // A single window has no gaps that would list the users of its unrecorded hosts.
+  const bool is_single_window = recording.windows.empty();
+  if (is_single_window ? std::ranges::any_of(latest.history.unrecorded_hosts, has_selected_user)
+                       : std::ranges::any_of(list_hosts_of_missing_machines(latest),
+                                             has_selected_user, &NodeAddress::index)) {
+    const RunSummary& summary = latest.history.summary;
+    outages.push_back(
+        {std::nullopt,
+         extend_to_epochs(is_single_window ? summary.start : recording.windows.front().start,
+                          summary.end)});
+  }
+  return outages;
+}
+
+}  // namespace skylease::checker
