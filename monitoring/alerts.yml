@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "The launcher at {{ $labels.instance }} does not answer"
 
+      - alert: SkyleaseNotServing
+        expr: max by (job) (skylease_cluster_serving) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster does not serve"
+
       - alert: SkyleaseRegionWithoutLeader
         expr: >-
           count by (job, region) (skylease_node_up{role="controller"})
@@ -61,12 +68,12 @@ groups:
 
       - alert: SkyleaseMinimumsUnserved
         expr: >-
-          sum by (job) (skylease_terminal_host_min_rate_users_served)
-          < 0.999 * sum by (job) (skylease_terminal_host_min_rate_users)
+          max by (job) (skylease_cluster_min_rate_users_served)
+          < 0.999 * max by (job) (skylease_cluster_min_rate_users)
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Over 0.1% of the minimums are unserved, including those without coverage"
+          summary: "Over 0.1% of the minimums are unserved, unknown or without coverage"
 
       - alert: SkyleaseSlowRestores
         expr: >-

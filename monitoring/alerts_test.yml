@@ -110,9 +110,9 @@ tests:
 
   - interval: 5s
     input_series:
-      - series: 'skylease_terminal_host_min_rate_users_served{job="skylease"}'
+      - series: 'skylease_cluster_min_rate_users_served{job="skylease"}'
         values: 9991x11 9989x60
-      - series: 'skylease_terminal_host_min_rate_users{job="skylease"}'
+      - series: 'skylease_cluster_min_rate_users{job="skylease"}'
         values: 10000x72
     alert_rule_test:
       - {alertname: SkyleaseMinimumsUnserved, eval_time: 115s, exp_alerts: []}
@@ -121,7 +121,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: skylease, severity: warning}
             exp_annotations:
-              summary: "Over 0.1% of the minimums are unserved, including those without coverage"
+              summary: "Over 0.1% of the minimums are unserved, unknown or without coverage"
+
+  - interval: 5s
+    input_series:
+      - series: 'skylease_cluster_serving{job="skylease", instance="a"}'
+        values: 1x11 0x60
+      - series: 'skylease_cluster_serving{job="skylease", instance="b"}'
+        values: 1x23 0x48
+    alert_rule_test:
+      - {alertname: SkyleaseNotServing, eval_time: 115s, exp_alerts: []}
+      - alertname: SkyleaseNotServing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: critical}
+            exp_annotations: {summary: "The cluster does not serve"}
 
   - interval: 5s
     input_series:

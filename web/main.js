@@ -39,7 +39,6 @@ class Dashboard {
     this.clock = new ClusterClock();
     this.connection = new ConnectionMonitor(error => this.handleError(error));
     this.hasBeenDisconnected = false;
-    this.isPartial = false;
     /** @type {BeamPanel} */
     this.beam = new BeamPanel(api, network, user => this.user.selectUser(user));
     this.user = new UserPanel(api, network, this.clock, this.beam);
@@ -76,7 +75,8 @@ class Dashboard {
     const hasNewVersion = status.network_version !== this.network.version;
     if (this.hasBeenDisconnected || hasNewVersion) await this.reloadIfNetworkChanged();
     this.clock.addSample(status.time_s);
-    this.isPartial = status.is_partial;
+    this.user.hasOtherMachines = status.is_partial;
+    setText("faults-title", status.is_partial ? "Local faults" : "Faults");
     this.map.downNodes = status.down_nodes;
     showSummary(status, this.map.nodes.access_nodes, timeline.seconds);
     showHealth(status, this.map.nodes.access_nodes, faults);
@@ -101,7 +101,7 @@ class Dashboard {
   async loadWorstTiles() {
     const list = await this.api.getJson("worst-tiles");
     this.map.worstTiles = list.tiles;
-    showWorstTiles(list, this.isPartial, user => this.user.followUser(user));
+    showWorstTiles(list, user => this.user.followUser(user));
   }
 
   drawFrames() {

@@ -7,6 +7,7 @@ import {formatAvailability, formatCount, getTypedElement, setText} from "./dom.j
 /** @typedef {import("./api.js").Timeline} Timeline */
 /** @typedef {import("./api.js").Fault} Fault */
 
+const EPOCHS_PER_SECOND = 10;
 const MIN_SPAN_S = 20;
 const RESTORE_DEADLINE_MS = 2000;
 
@@ -19,9 +20,23 @@ function sumValues(values) {
  * Returns NaN if no minimum was admitted.
  * @param {Second[]} seconds
  */
-export function computeAvailability(seconds) {
+function computeAvailability(seconds) {
   return 1 - sumValues(seconds.map(second => second.unserved_user_epochs)) /
     sumValues(seconds.map(second => second.min_rate_user_epochs));
+}
+
+/**
+ * Counts the minimums that an incomplete second lacks as unserved.
+ * @param {Second[]} seconds @param {number} minimumCount
+ */
+export function computeAvailabilityBound(seconds, minimumCount) {
+  const fullCount = Math.max(minimumCount * EPOCHS_PER_SECOND,
+    ...seconds.map(second => second.min_rate_user_epochs));
+  return computeAvailability(seconds.map(second => second.complete ? second : {
+    ...second,
+    min_rate_user_epochs: fullCount,
+    unserved_user_epochs: second.unserved_user_epochs + fullCount - second.min_rate_user_epochs,
+  }));
 }
 
 /**
@@ -62,8 +77,11 @@ export function drawAvailability({seconds}, faults) {
     const value = 1 - span * fraction;
     plot.drawGridLine(value, `${Number((100 * value).toFixed(2))}%`);
   }
+  for (const {end_s: endS} of seconds.filter(second => !second.complete))
+    plot.fillRectangle([endS - 1, endS], [1 - span, 1], `${COLORS.warning}40`);
   drawLine(plot.context, points.map(([x, y]) => plot.toPixel(x, y)), COLORS.good, 2);
-  const summary = points.length === 0 ? "No minimum is admitted" :
+  const emptySummary = describeMissingSeconds(seconds) ? "Unknown" : "No minimum is admitted";
+  const summary = points.length === 0 ? emptySummary :
     `Worst second ${formatAvailability(lowest)} · faults are shaded`;
   setText("availability-summary", summary + describeMissingSeconds(seconds));
 }

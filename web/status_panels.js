@@ -4,7 +4,7 @@ import {getCategoryColor} from "./canvas.js";
 import {
   createElement, createRow, formatAvailability, formatCount, getElement, setText,
 } from "./dom.js";
-import {computeAvailability, describeMissingSeconds} from "./service_plots.js";
+import {computeAvailabilityBound, describeMissingSeconds} from "./service_plots.js";
 
 /** @typedef {import("./api.js").Status} Status */
 /** @typedef {import("./api.js").AccessNode} AccessNode */
@@ -25,6 +25,27 @@ function createFraction(label, count, total) {
   return createFigure(label, formatCount(count), ` of ${formatCount(total)}`, className);
 }
 
+/** @param {?number} count */
+function formatKnownCount(count) {
+  return count === null ? "unknown" : formatCount(count);
+}
+
+/** @param {Status} status */
+function createUserFigures(status) {
+  const bound = status.has_complete_counts ? "" : "≥ ";
+  /** @param {number} count */
+  const describeUnknown = count => count > 0 ? ` · ${formatCount(count)} unknown` : "";
+  const hasSilentHost = countDownNodes(status, "terminal_host") > 0;
+  const isServed = status.has_complete_counts &&
+    status.min_rate_users_served >= status.min_rate_users;
+  return [
+    createFigure("Admitted users", bound + formatCount(status.admitted_users),
+      hasSilentHost ? " · refusals unknown" : ` and ${formatCount(status.refused_users)} refused`),
+    createFigure("Minimums served", formatCount(status.min_rate_users_served),
+      ` of ${bound}${formatCount(status.min_rate_users)}` +
+      describeUnknown(status.min_rate_users_unknown), isServed ? "" : "degraded")];
+}
+
 /** @param {Status} status @param {string} role */
 function countDownNodes(status, role) {
   return status.down_nodes.filter(name => name.startsWith(`${role}:`)).length;
@@ -37,9 +58,10 @@ export function showHealth(status, nodes, faults) {
   const [gatewayCount, controllerCount] =
     ["gateway", "controller"].map(role => countDownNodes(status, role));
   const hostCount = status.down_nodes.length - gatewayCount - controllerCount;
-  const leaderlessCount = status.regions.filter(region => region.has_leader === false).length;
-  const unservedCount = status.min_rate_users - status.min_rate_users_served;
-  const unservedShare = unservedCount / Math.max(status.min_rate_users, 1);
+  const leaderlessCount = status.regions.filter(region => !region.has_leader).length;
+  const unknownCount = status.min_rate_users_unknown;
+  const unservedCount = status.min_rate_users - status.min_rate_users_served - unknownCount;
+  const unservedShare = (unservedCount + unknownCount) / Math.max(status.min_rate_users, 1);
   const problems = Object.entries({
     "regions without a leader": leaderlessCount,
     "leaders that reach no gateway":
@@ -49,16 +71,16 @@ export function showHealth(status, nodes, faults) {
     "terminal hosts down": hostCount,
     "access nodes down": nodes.filter(node => node.state === "down").length,
     "minimums unserved": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unservedCount : 0,
+    "minimums unknown": unservedShare > MAX_HEALTHY_UNSERVED_SHARE ? unknownCount : 0,
     "regions without a spare voter":
       status.regions.filter(region => region.has_spare_voter === false).length,
     "active faults": faults.filter(fault => fault.end_s === null).length,
   }).filter(([, count]) => count > 0).map(([label, count]) => `${label} ${formatCount(count)}`);
-  const hasOutage = unservedShare > MAX_DEGRADED_UNSERVED_SHARE ||
-    (gatewayCount > 0 && gatewayCount === status.gateway_count && !status.is_partial);
+  if (status.reason) problems.unshift(`not serving (${status.reason})`);
+  const hasOutage = !status.serving || unservedShare > MAX_DEGRADED_UNSERVED_SHARE;
   const state = hasOutage ? "Outage" : problems.length > 0 ? "Degraded" : "Healthy";
   getElement("health").className = state.toLowerCase();
-  const label = status.is_partial ? `${state} on this machine` : state;
-  setText("health", problems.length > 0 ? `${label}: ${problems.join(", ")}` : label);
+  setText("health", problems.length > 0 ? `${state}: ${problems.join(", ")}` : state);
 }
 
 /**
@@ -67,25 +89,20 @@ export function showHealth(status, nodes, faults) {
 export function showSummary(status, nodes, seconds) {
   const [upCount, downCount] =
     ["up", "down"].map(state => nodes.filter(node => node.state === state).length);
-  const regions = status.regions.filter(region => region.has_leader !== null);
+  const {regions} = status;
+  const availability = computeAvailabilityBound(seconds, status.min_rate_users);
+  const missingSeconds = describeMissingSeconds(seconds);
   const leaderCount = regions.filter(region => region.has_leader).length;
   getElement("summary").replaceChildren(
-    createFigure("Admitted users", formatCount(status.admitted_users),
-      ` and ${formatCount(status.refused_users)} refused`),
-    createFraction("Minimums served", status.min_rate_users_served, status.min_rate_users),
+    ...createUserFigures(status),
     createFigure(`Availability, last ${seconds.length} s`,
-      formatAvailability(computeAvailability(seconds)), describeMissingSeconds(seconds)),
+      (missingSeconds && "≥ ") + formatAvailability(availability), missingSeconds,
+      missingSeconds && "degraded"),
     createFigure("Links", formatCount(nodes.reduce((sum, node) => sum + node.link_count, 0))),
     createFraction("Access nodes up", upCount, upCount + downCount),
     createFraction("Gateways up", status.gateway_count - countDownNodes(status, "gateway"),
       status.gateway_count),
     createFraction("Regions with a leader", leaderCount, regions.length));
-}
-
-/** @param {import("./api.js").RegionStatus} region */
-function describeAbsentLeader({has_leader: hasLeader}) {
-  if (hasLeader === null) return "unknown";
-  return hasLeader ? "not seen here" : createElement("span", "error", "none");
 }
 
 /** @param {import("./api.js").RegionStatus} region */
@@ -95,9 +112,10 @@ function createRegionRow(region) {
   const leader = region.replicas.find(replica => replica.name === region.leader);
   const replicas = region.replicas.map(({name, site, state}) =>
     Object.assign(createElement("i", `replica ${state}`), {title: `${name} at ${site}: ${state}`}));
+  const absentLeader = region.has_leader ? "unknown" : createElement("span", "error", "none");
   return createRow([[swatch, String(region.region)],
-    leader ? `${leader.name} ${leader.site}` : describeAbsentLeader(region),
-    String(region.term), formatCount(region.user_count), replicas]);
+    leader ? `${leader.name} ${leader.site}` : absentLeader,
+    String(region.term ?? "unknown"), formatKnownCount(region.user_count), replicas]);
 }
 
 /** @param {import("./api.js").RegionStatus[]} regions */

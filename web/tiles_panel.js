@@ -31,15 +31,14 @@ function createTileRow(tile, selectUser) {
 
 /**
  * @param {{complete: boolean, tiles: TileProblem[]}} list
- * @param {boolean} isPartial The cluster has other machines.
  * @param {(user: number) => void} selectUser
  */
-export function showWorstTiles({complete, tiles}, isPartial, selectUser) {
+export function showWorstTiles({complete, tiles}, selectUser) {
   const table = getElement("tiles");
   // Replacing a pressed button would discard its click.
   if (table.matches(":active")) return;
   table.replaceChildren(...tiles.map(tile => createTileRow(tile, selectUser)));
   const summary = tiles.length > 0 ? "Click a position to follow one of its users" :
-    `Every request is admitted and every minimum is served${isPartial ? " on this machine" : ""}`;
+    "Every request is admitted and every minimum is served";
   setText("tiles-summary", complete ? summary : "Incomplete: a terminal host did not answer");
 }

@@ -24,6 +24,17 @@ wire::NodeQuery make_load_query() {
   return query;
 }
 
+bool is_read_only(const wire::HostQuery& query) {
+  return query.has_watch_after_us() ||
+         (query.has_change_terminals() &&
+          std::ranges::all_of(query.change_terminals().changes(),
+                              [](const auto& change) { return change.commands().empty(); }));
+}
+
+double count_served_links(const NodeSample& sample) {
+  return sample.get_metric("serving") > 0 ? sample.get_metric("links") : -1;
+}
+
 }  // namespace
 
 ClusterView::ClusterView(std::shared_ptr<runtime::ClusterControl> control,
@@ -35,13 +46,29 @@ ClusterView::ClusterView(std::shared_ptr<runtime::ClusterControl> control,
       access_node_metrics_(max_access_node_sample_age,
                            [this] { return read_access_node_metrics(); }),
       loads_(max_access_node_sample_age,
-             [this] { return sample_nodes(get_nodes(Role::access_node), make_load_query()); }),
-      timeline_(max_sample_age, [this] { return read_timeline(); }) {
+             [this] {
+               return sample_nodes(list_cluster_nodes(Role::access_node), make_load_query());
+             }),
+      timeline_(max_sample_age,
+                [this] {
+                  return read_timeline(list_cluster_nodes(Role::terminal_host),
+                                       statistics_.cluster_service);
+                }),
+      local_timeline_(max_sample_age, [this] {
+        return read_timeline(get_nodes(Role::terminal_host), statistics_.local_service);
+      }) {
   for (const Role role :
        {Role::controller, Role::access_node, Role::gateway, Role::terminal_host}) {
     std::ranges::copy_if(snapshot_->local_nodes, std::back_inserter(nodes_[role]),
                          [&](NodeAddress node) { return node.role == role; });
   }
+}
+
+std::vector<NodeAddress> ClusterView::list_cluster_nodes(Role role) const {
+  std::vector<NodeAddress> nodes;
+  std::ranges::copy_if(get_deployment().nodes, std::back_inserter(nodes),
+                       [&](NodeAddress node) { return node.role == role; });
+  return nodes;
 }
 
 std::vector<NodeAddress> ClusterView::list_local_hosts(std::size_t population_index) const {
@@ -74,13 +101,17 @@ std::vector<NodeSample> ClusterView::sample_nodes(const std::vector<NodeAddress>
 
 StatusSamples ClusterView::read_status_samples() {
   StatusSamples samples;
-  std::vector<NodeAddress> nodes;
+  std::vector<NodeAddress> nodes = serving_nodes_;
   for (const Role role : {Role::controller, Role::gateway, Role::terminal_host}) {
     samples.try_emplace(role);
-    std::ranges::copy(get_nodes(role), std::back_inserter(nodes));
+    std::ranges::copy(list_cluster_nodes(role), std::back_inserter(nodes));
   }
   const Time start = control_->get_time();
   std::vector<NodeSample> first_samples = sample_nodes(nodes);
+  // One access node that serves a link saves the query of all others.
+  std::optional<std::vector<NodeSample>> serving_samples;
+  if (serving_nodes_.empty() || count_served_links(first_samples.front()) <= 0)
+    serving_samples = sample_serving_node();
   // The wait for a slow or silent node has outdated the answers of the others.
   std::vector<NodeSample> second_samples(nodes.size());
   if (control_->get_time() - start > max_sample_age - refresh_timeout)
@@ -89,7 +120,17 @@ StatusSamples ClusterView::read_status_samples() {
     NodeSample& sample = (second_samples[index].is_up() ? second_samples : first_samples)[index];
     samples[nodes[index].role].push_back(std::move(sample));
   }
+  if (serving_samples) samples[Role::access_node] = std::move(*serving_samples);
   return samples;
+}
+
+std::vector<NodeSample> ClusterView::sample_serving_node() {
+  const std::vector<NodeSample> samples = sample_nodes(list_cluster_nodes(Role::access_node));
+  const auto best = std::ranges::max_element(samples, {}, count_served_links);
+  serving_nodes_.clear();
+  if (best == samples.end() || count_served_links(*best) < 0) return {};
+  serving_nodes_ = {best->node};
+  return {*best};
 }
 
 AccessNodeMetrics ClusterView::read_access_node_metrics() {
@@ -99,19 +140,25 @@ AccessNodeMetrics ClusterView::read_access_node_metrics() {
   return metrics;
 }
 
-ServiceTimeline ClusterView::read_timeline() {
+ServiceTimeline ClusterView::read_timeline(const std::vector<NodeAddress>& nodes,
+                                           ServiceAccumulator& service) {
   wire::NodeQuery query;
   query.mutable_host()->set_get_service_samples(terminal_host::max_service_sample_count);
   std::vector<HostSamples> hosts;
-  for (NodeSample& sample : sample_nodes(get_nodes(Role::terminal_host), query))
+  for (NodeSample& sample : sample_nodes(nodes, query))
     hosts.push_back({sample.node, std::move(*sample.answer.mutable_host())});
-  return statistics_.service.add_samples(hosts, control_->get_time());
+  return service.add_samples(hosts, control_->get_time());
 }
 
 wire::HostAnswer ClusterView::query_host(const wire::HostQuery& query) {
   wire::NodeQuery node_query;
   *node_query.mutable_host() = query;
   const TerminalHostId host = get_network().get_terminal_host(to_id<UserId>(query.user()));
+  if (!is_local(to_address(host)) && !is_read_only(query)) {
+    throw runtime::UnavailableError(
+        get_node_name(get_network(), to_address(host)) +
+        " does not run on this machine; send the change to its machine");
+  }
   // The wait for copies follows a change, which was paced.
   const Duration interval = query.has_wait_for_copies() ? Duration::zero() : host_query_interval;
   wire::HostAnswer answer = query_node(to_address(host), node_query, interval).host();
@@ -140,8 +187,7 @@ wire::NodeAnswer ClusterView::query_node(NodeAddress node, const wire::NodeQuery
   wire::NodeAnswer answer =
       std::move(control_->query_nodes({&node, 1}, query, query_timeout).front());
   if (answer.ByteSizeLong() == 0) {
-    throw runtime::UnavailableError(get_node_name(get_network(), node) +
-                                    " does not run on this machine or did not answer");
+    throw runtime::UnavailableError(get_node_name(get_network(), node) + " did not answer");
   }
   return answer;
 }

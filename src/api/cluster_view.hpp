@@ -15,9 +15,10 @@ inline constexpr int max_terminals_per_query = 250;
 
 /// What outlives each version of the deployment, so that no counter decreases at a change.
 struct LauncherStatistics {
-  explicit LauncherStatistics(Time start) : service(start) {}
+  explicit LauncherStatistics(Time start) : local_service(start), cluster_service(start) {}
 
-  ServiceAccumulator service;
+  ServiceAccumulator local_service;
+  ServiceAccumulator cluster_service;
   std::mutex access_node_mutex;  ///< Held from the query until its samples are added.
   AccessNodeAggregator access_nodes;
 };
@@ -27,7 +28,8 @@ struct AccessNodeMetrics {
   std::map<std::string, double> aggregates;
 };
 
-/// The samples of a machine's controllers, gateways and terminal hosts, each in ascending order.
+/// The samples of the cluster's controllers, gateways and terminal hosts, each in ascending order,
+/// and of at most one access node: one that serves, with links if any does.
 using StatusSamples = std::map<Role, std::vector<NodeSample>>;
 
 /// The API's only access to the nodes. It queries them on demand, and caches or paces the queries
@@ -45,6 +47,11 @@ class ClusterView {
 
   /// Returns this machine's nodes with `role`, in ascending order.
   const std::vector<NodeAddress>& get_nodes(Role role) const { return nodes_.at(role); }
+  /// Returns the nodes of all machines with `role`, in ascending order.
+  std::vector<NodeAddress> list_cluster_nodes(Role role) const;
+  bool is_local(NodeAddress node) const {
+    return std::ranges::binary_search(snapshot_->local_nodes, node);
+  }
   /// Returns those of this machine's terminal hosts that have identifiers of the population.
   std::vector<NodeAddress> list_local_hosts(std::size_t population_index) const;
   /// Returns the first user of each of this machine's hosts that can have external terminals.
@@ -54,11 +61,15 @@ class ClusterView {
   std::shared_ptr<const AccessNodeMetrics> get_access_node_metrics() {
     return access_node_metrics_.get_value();
   }
-  /// Returns the loads of this machine's access nodes, which cost far less than their metrics.
+  /// Returns the loads of the cluster's access nodes, which cost far less than their metrics.
   std::shared_ptr<const std::vector<NodeSample>> get_loads() { return loads_.get_value(); }
   std::shared_ptr<const ServiceTimeline> get_timeline() { return timeline_.get_value(); }
+  std::shared_ptr<const ServiceTimeline> get_local_timeline() {
+    return local_timeline_.get_value();
+  }
 
   // These throw runtime::UnavailableError if the node does not answer, or cannot save its state.
+  // A terminal host of another machine can only be read.
   wire::HostAnswer query_host(const wire::HostQuery& query);
   wire::NodeAnswer query_beam(AccessNodeId node, BeamIndex beam);
 
@@ -67,7 +78,9 @@ class ClusterView {
                                        const wire::NodeQuery& query = {}, Duration timeout = 1s);
   StatusSamples read_status_samples();
   AccessNodeMetrics read_access_node_metrics();
-  ServiceTimeline read_timeline();
+  /// Returns the sample of the serving access node with the most links, if any serves.
+  std::vector<NodeSample> sample_serving_node();
+  ServiceTimeline read_timeline(const std::vector<NodeAddress>& nodes, ServiceAccumulator& service);
   /// Waits until the `interval`s of the earlier queries of `node` have passed.
   wire::NodeAnswer query_node(NodeAddress node, const wire::NodeQuery& query, Duration interval);
 
@@ -79,6 +92,9 @@ class ClusterView {
   CachedValue<AccessNodeMetrics> access_node_metrics_;
   CachedValue<std::vector<NodeSample>> loads_;
   CachedValue<ServiceTimeline> timeline_;
+  CachedValue<ServiceTimeline> local_timeline_;
+  /// The result of the last `sample_serving_node`. Only `read_status_samples` uses it.
+  std::vector<NodeAddress> serving_nodes_;
   std::mutex pacing_mutex_;
   std::map<NodeAddress, Time> next_query_times_;
 };

@@ -1,9 +1,11 @@
 // Maps the nodes' metrics to Prometheus metric families. See docs/monitoring.md.
 #include <limits>
 
+#include "api/cluster_status.hpp"
 #include "api/http_module.hpp"
 #include "api/routes.hpp"
 #include "deployment/nodes.hpp"
+#include "operations/status.hpp"
 
 namespace skylease::api {
 namespace {
@@ -95,11 +97,31 @@ void add_service_metrics(const terminal::ServiceTotals& totals, FamilySet& famil
   }
 }
 
+/// Unlike all other metrics, these cover every machine.
+void add_cluster_metrics(const operations::ClusterState& cluster, FamilySet& families) {
+  families.add_value("cluster_serving", "1 if skylease status reports that the cluster serves",
+                     !operations::find_service_blocker(cluster));
+  const operations::UserCounts users = operations::count_users(cluster);
+  families.add_value("cluster_min_rate_users_served",
+                     "Minimums that their terminals report as served", users.minimums_served);
+  if (!users.are_complete) return;
+  families.add_value("cluster_admitted_users", "Committed admissions", users.admitted);
+  families.add_value("cluster_min_rate_users", "Committed admissions with a minimum",
+                     users.minimums);
+  families.add_value("cluster_min_rate_users_unknown", "Minimums that no terminal host reports",
+                     users.minimums_unknown);
+}
+
 HttpResponse collect_metrics(ClusterView& view) {
   FamilySet families;
   families.add_value("run_time_seconds", "Time since run.start", view.get_time_s());
-  for (const auto status = view.get_status_samples(); const auto& [role, samples] : *status) {
-    for (const NodeSample& sample : samples) add_node_metrics(view.get_network(), sample, families);
+  const auto status = view.get_status_samples();
+  add_cluster_metrics(make_cluster_state(view.get_network(), *status), families);
+  for (const auto& [role, samples] : *status) {
+    for (const NodeSample& sample : samples) {
+      if (role != Role::access_node && view.is_local(sample.node))
+        add_node_metrics(view.get_network(), sample, families);
+    }
   }
   const auto access_nodes = view.get_access_node_metrics();
   for (const NodeSample& sample : access_nodes->samples)
@@ -107,7 +129,7 @@ HttpResponse collect_metrics(ClusterView& view) {
   for (const auto& [name, value] : access_nodes->aggregates)
     families.add_value("access_node_" + name, "The aggregate of the node metric " + name, value);
   if (!view.get_nodes(Role::terminal_host).empty())
-    add_service_metrics(view.get_timeline()->totals, families);
+    add_service_metrics(view.get_local_timeline()->totals, families);
   return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
           .body = get_http_module().serialize_metrics(families.take_families())};
 }

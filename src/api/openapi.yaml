@@ -636,16 +636,22 @@ components:
     Status:
       type: object
       required: [time_s, admitted_users, refused_users, min_rate_users, min_rate_users_served,
-                 gateway_count, down_nodes, regions, network_version, is_partial]
+                 gateway_count, down_nodes, regions, network_version, is_partial, serving, reason,
+                 unknown_users, min_rate_users_unknown, has_complete_counts]
       properties:
         time_s: {type: number}
         network_version: {type: string, description: The `version` of the current Network}
-        is_partial: {type: boolean, description: "The cluster has other machines, whose nodes and users are omitted"}
-        admitted_users: {type: integer}
-        refused_users: {type: integer}
+        is_partial: {type: boolean, description: "The cluster has other machines, whose terminals and faults this server does not list"}
+        serving: {type: boolean, description: As in `skylease status`}
+        reason: {type: string, nullable: true, description: Why `serving` is false}
+        admitted_users: {type: integer, description: The committed admissions of all machines}
+        unknown_users: {type: integer, description: Those of them that no terminal host reports}
+        refused_users: {type: integer, description: Those of the terminal hosts that answered}
         min_rate_users: {type: integer}
         min_rate_users_served: {type: integer}
-        gateway_count: {type: integer, description: The gateways of this machine}
+        min_rate_users_unknown: {type: integer}
+        has_complete_counts: {type: boolean, description: "False if the counts are lower bounds, for lack of both a leader and a terminal host"}
+        gateway_count: {type: integer}
         down_nodes:
           description: The controllers, gateways and terminal hosts that did not answer
           type: array
@@ -657,11 +663,8 @@ components:
       required: [region, leader, has_leader, has_spare_voter, has_gateway_contact, term, user_count, replicas]
       properties:
         region: {type: integer}
-        leader: {type: string, nullable: true, description: Null unless it runs on this machine}
-        has_leader:
-          description: Whether a replica on this machine knows a leader. Null with `is_partial` if none answers
-          type: boolean
-          nullable: true
+        leader: {type: string, nullable: true, description: Null unless it answered}
+        has_leader: {type: boolean, description: Whether a replica that answered knows a leader}
         has_spare_voter:
           description: Whether a quorum remains after any one failure. Null if `leader` is
           type: boolean
@@ -670,8 +673,8 @@ components:
           description: Whether a gateway has answered the leader within 3 s. Null if `leader` is
           type: boolean
           nullable: true
-        term: {type: integer, format: int64}
-        user_count: {type: integer}
+        term: {type: integer, format: int64, nullable: true, description: Null if no replica answered}
+        user_count: {type: integer, nullable: true, description: Null if `leader` is}
         replicas:
           type: array
           items:
@@ -681,7 +684,7 @@ components:
               name: {type: string}
               site: {type: string}
               state: {type: string, enum: [leader, follower, recovering, down]}
-              term: {type: integer, format: int64}
+              term: {type: integer, format: int64, nullable: true, description: Null if it is down}
 
     Timeline:
       type: object

@@ -33,7 +33,7 @@ class ServiceAccumulator {
   /// The timeline has no second that begins before `start`.
   explicit ServiceAccumulator(Time start);
 
-  /// `hosts` has every terminal host of the machine. Samples that were added before are ignored.
+  /// `hosts` has every terminal host, in each call. Samples that were added before are ignored.
   ServiceTimeline add_samples(std::span<const HostSamples> hosts, Time now);
 
  private:

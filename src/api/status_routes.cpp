@@ -1,6 +1,8 @@
+#include "api/cluster_status.hpp"
 #include "api/routes.hpp"
 #include "deployment/nodes.hpp"
 #include "history/enum_names.hpp"
+#include "operations/status.hpp"
 #include "terminal_host/tile_problems.hpp"
 
 namespace skylease::api {
@@ -20,17 +22,16 @@ const char* get_replica_state(const NodeSample& sample) {
   return sample.get_metric("voting") > 0 ? "follower" : "recovering";
 }
 
-Json describe_regions(const Network& network, const std::vector<NodeSample>& samples,
-                      bool is_partial) {
+Json describe_regions(const Network& network, const std::vector<NodeSample>& samples) {
   Json regions = Json::array();
   for (std::size_t index = 0; index < network.regions.size(); ++index) {
     regions.push_back({{"region", index},
                        {"leader", nullptr},
-                       {"has_leader", nullptr},
+                       {"has_leader", false},
                        {"has_spare_voter", nullptr},
                        {"has_gateway_contact", nullptr},
-                       {"term", 0},
-                       {"user_count", 0},
+                       {"term", nullptr},
+                       {"user_count", nullptr},
                        {"replicas", Json::array()}});
   }
   for (const NodeSample& sample : samples) {
@@ -40,16 +41,16 @@ Json describe_regions(const Network& network, const std::vector<NodeSample>& sam
     region["replicas"].push_back({{"name", replica.name},
                                   {"site", network.get_gateway(replica.site).name},
                                   {"state", get_replica_state(sample)},
-                                  {"term", term}});
-    if (sample.is_up() || !is_partial)
-      region["has_leader"] = region["has_leader"] == true || sample.get_metric("has_leader") > 0;
+                                  {"term", sample.is_up() ? Json(term) : Json()}});
+    if (!sample.is_up()) continue;
+    if (sample.get_metric("has_leader") > 0) region["has_leader"] = true;
     // A deposed leader that is cut off claims to lead in a lower term.
-    if (term > region["term"])
+    if (region["term"].is_null() || term > region["term"])
       region.update({{"leader", nullptr},
                      {"has_spare_voter", nullptr},
                      {"has_gateway_contact", nullptr},
                      {"term", term},
-                     {"user_count", 0}});
+                     {"user_count", nullptr}});
     if (term == region["term"] && sample.get_metric("leader") > 0) {
       region.update({{"leader", replica.name},
                      {"has_spare_voter", sample.get_metric("has_spare_voter") > 0},
@@ -62,17 +63,22 @@ Json describe_regions(const Network& network, const std::vector<NodeSample>& sam
 
 Json describe_status(ClusterView& view) {
   const auto samples = view.get_status_samples();
-  const bool is_partial = view.get_deployment().scenario.hosts.size() > 1;
+  const operations::ClusterState cluster = make_cluster_state(view.get_network(), *samples);
+  const std::optional<std::string> blocker = operations::find_service_blocker(cluster);
+  const operations::UserCounts users = operations::count_users(cluster);
   Json status = {
       {"time_s", view.get_time_s()},
       {"network_version", get_network_version(view.get_network(), view.get_control().get_time())},
-      {"is_partial", is_partial}};
-  for (const char* name :
-       {"admitted_users", "refused_users", "min_rate_users", "min_rate_users_served"}) {
-    std::uint64_t sum = 0;
-    for (const NodeSample& host : samples->at(Role::terminal_host)) sum += get_count(host, name);
-    status[name] = sum;
-  }
+      {"is_partial", view.get_deployment().scenario.hosts.size() > 1},
+      {"serving", !blocker},
+      {"reason", blocker ? Json(*blocker) : Json()},
+      {"admitted_users", users.admitted},
+      {"unknown_users", users.unknown},
+      {"refused_users", users.refused},
+      {"min_rate_users", users.minimums},
+      {"min_rate_users_served", users.minimums_served},
+      {"min_rate_users_unknown", users.minimums_unknown},
+      {"has_complete_counts", users.are_complete}};
   Json down_nodes = Json::array();
   status["gateway_count"] = samples->at(Role::gateway).size();
   for (const auto& [role, role_samples] : *samples) {
@@ -81,8 +87,7 @@ Json describe_status(ClusterView& view) {
     }
   }
   status["down_nodes"] = std::move(down_nodes);
-  status["regions"] =
-      describe_regions(view.get_network(), samples->at(Role::controller), is_partial);
+  status["regions"] = describe_regions(view.get_network(), samples->at(Role::controller));
   return status;
 }
 
@@ -110,7 +115,7 @@ Json describe_worst_tiles(ClusterView& view) {
   wire::TileProblems problems;
   bool is_complete = true;
   for (const wire::NodeAnswer& answer :
-       view.get_control().query_nodes(view.get_nodes(Role::terminal_host), query)) {
+       view.get_control().query_nodes(view.list_cluster_nodes(Role::terminal_host), query)) {
     problems.MergeFrom(answer.host().problems());
     is_complete &= answer.host().has_problems();
   }

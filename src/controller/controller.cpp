@@ -146,6 +146,8 @@ class Controller final : public Node, private raft::Host {
             {"last_log_index", replica_.get_last_position().second},
             {"last_leader_term", last_leader_term_},
             {"ledger_entries", ledger_.get_entries().size()},
+            {"committed_users", ledger_.get_admitted_count()},
+            {"committed_minimums", ledger_.get_minimum_count()},
             {"served_users", leadership_ ? leadership_->get_user_count() : 0},
             {"preloaded_users", warm_planner_.get_user_count()},
             {"load_handovers_total", counters.load_handovers},

@@ -142,12 +142,20 @@ std::vector<LedgerEntry> decode_ledger_batch(std::string_view bytes) {
 void Ledger::store_entry(const LedgerEntry& entry) {
   charge_work(Work::ledger_entry);
   if (const auto index = indexes_.find_index(entry.user)) {
+    count_entry(entries_[*index], -1);
     entries_[*index] = entry;
     if (*index < snapshot_.encoded_count) snapshot_.pending_rows.push_back(entry);
   } else {
     indexes_.set_index(entry.user, entries_.size());
     entries_.push_back(entry);
   }
+  count_entry(entry, 1);
+}
+
+void Ledger::count_entry(const LedgerEntry& entry, int weight) {
+  if (entry.state != LedgerState::admitted) return;
+  admitted_count_ += weight;
+  if (entry.terms.min_rate_bps > 0) minimum_count_ += weight;
 }
 
 const LedgerEntry* Ledger::find_entry(UserId user) const {

@@ -64,6 +64,9 @@ class Ledger {
   const LedgerEntry* find_entry(UserId user) const;
   void prefetch_index(UserId user) const { indexes_.prefetch_index(user); }
   const BlockDeque<LedgerEntry>& get_entries() const { return entries_; }
+  /// These omit the users in transfer, whom two regions can have.
+  std::size_t get_admitted_count() const { return admitted_count_; }
+  std::size_t get_minimum_count() const { return minimum_count_; }
   void prefetch_entry(UserId user) const;
   std::vector<UserId> list_users() const { return indexes_.list_users(); }
 
@@ -80,6 +83,11 @@ class Ledger {
     std::vector<LedgerEntry> pending_rows;  ///< Later changes of the encoded entries.
   };
 
+  /// `weight` is 1 to add `entry` to the counts, and -1 to remove it.
+  void count_entry(const LedgerEntry& entry, int weight);
+
+  std::size_t admitted_count_ = 0;
+  std::size_t minimum_count_ = 0;
   UserIndexMap indexes_;
   BlockDeque<LedgerEntry> entries_;
   PartialSnapshot snapshot_;

@@ -43,6 +43,8 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "admitted_users",
                           "clock_synchronized",
                           "clock_unconfirmed",
+                          "committed_minimums",
+                          "committed_users",
                           "data_lost",
                           "disk_failing",
                           "disk_stalled",

@@ -27,13 +27,17 @@ Json summarize_region(RegionId region, const Group& group) {
                         {"voting", replica.has_flag("voting")},
                         {"status", replica.has_answered ? replica.status : "down"}});
   }
-  return {{"region", region},
-          {"leader", leader ? Json(leader->name) : Json()},
-          {"term", term},
-          {"voting_count", sum_metric(group.replicas, "voting")},
-          {"user_count", leader ? sum_metric({*leader}, "served_users") : 0},
-          {"waiting_for", leader ? Json() : Json(group.describe_wait())},
-          {"replicas", std::move(replicas)}};
+  Json user_count;
+  if (leader || !group.replicas.front().is_region_active)
+    user_count = leader ? sum_metric({*leader}, "served_users") : 0;
+  return {
+      {"region", region},
+      {"leader", leader ? Json(leader->name) : Json()},
+      {"term", std::ranges::any_of(group.replicas, &NodeState::has_answered) ? Json(term) : Json()},
+      {"voting_count", sum_metric(group.replicas, "voting")},
+      {"user_count", user_count},
+      {"waiting_for", leader ? Json() : Json(group.describe_wait())},
+      {"replicas", std::move(replicas)}};
 }
 
 std::string render_list(std::string_view label, const std::vector<std::string>& items) {
@@ -43,6 +47,19 @@ std::string render_list(std::string_view label, const std::vector<std::string>& 
                      shown.size() < items.size() ? ", ..." : "");
 }
 
+std::string render_count(const Json& count) { return count.is_null() ? "unknown" : count.dump(); }
+
+std::string render_users(const Json& users) {
+  const auto render_unknown = [&](const char* key) {
+    return users[key] == 0 ? "" : fmt::format(" ({} unknown)", users[key].dump());
+  };
+  const char* const bound = users["complete"] ? "" : "at least ";
+  return fmt::format("Users: {}{} admitted{}, {} refused; {} of {}{} minimums served{}\n", bound,
+                     users["admitted"].dump(), render_unknown("unknown"), users["refused"].dump(),
+                     users["minimums_served"].dump(), bound, users["minimums"].dump(),
+                     render_unknown("minimums_unknown"));
+}
+
 std::string render_regions(const Json& regions) {
   constexpr std::string_view row = "{:>6}  {:<18}  {:>14}  {:>6}  {:>9}\n";
   std::string text = fmt::format(row, "Region", "Leader", "Term", "Voting", "Users");
@@ -50,9 +67,9 @@ std::string render_regions(const Json& regions) {
     const bool has_leader = !region["leader"].is_null();
     text += fmt::format(
         row, region["region"].dump(), has_leader ? region["leader"].get<std::string>() : "none",
-        region["term"].dump(),
+        render_count(region["term"]),
         fmt::format("{}/{}", region["voting_count"].dump(), region["replicas"].size()),
-        region["user_count"].dump());
+        render_count(region["user_count"]));
     if (!has_leader) text += fmt::format("        {}\n", region["waiting_for"].get<std::string>());
   }
   return text;
@@ -93,6 +110,37 @@ std::optional<std::string> find_service_blocker(const ClusterState& cluster) {
   return std::nullopt;
 }
 
+UserCounts count_users(const ClusterState& cluster) {
+  UserCounts counts{.refused = sum_metric(cluster.nodes, "refused_users"),
+                    .minimums_served = sum_metric(cluster.nodes, "min_rate_users_served")};
+  bool has_all_leaders = true;
+  for (const auto& [region, group] : group_by_region(cluster.nodes)) {
+    if (!group.replicas.front().is_region_active) continue;
+    const NodeState* source = group.find_leader();
+    has_all_leaders &= source != nullptr;
+    if (!source) {
+      source = &*std::ranges::max_element(group.replicas, {}, [](const NodeState& replica) {
+        return replica.get_metric("committed_users");
+      });
+    }
+    counts.admitted += sum_metric({*source}, "committed_users");
+    counts.minimums += sum_metric({*source}, "committed_minimums");
+  }
+  // No ledger counts a user while it is transferred.
+  const auto merge_reported = [&](const char* metric, std::uint64_t& count) {
+    const std::uint64_t reported_count = sum_metric(cluster.nodes, metric);
+    count = std::max(count, reported_count);
+    return count - reported_count;
+  };
+  counts.unknown = merge_reported("admitted_users", counts.admitted);
+  counts.minimums_unknown = merge_reported("min_rate_users", counts.minimums);
+  counts.are_complete =
+      has_all_leaders ||
+      (!cluster.is_resuming && std::ranges::all_of(filter_nodes(cluster.nodes, Role::terminal_host),
+                                                   &NodeState::has_answered));
+  return counts;
+}
+
 Json summarize_status(const ClusterState& cluster) {
   const Nodes& nodes = cluster.nodes;
   Json regions = Json::array();
@@ -113,6 +161,7 @@ Json summarize_status(const ClusterState& cluster) {
     }
   }
   const std::optional<std::string> blocker = find_service_blocker(cluster);
+  const UserCounts users = count_users(cluster);
   return {{"scenario", cluster.scenario},
           {"serving", !blocker},
           {"reason", blocker ? Json(*blocker) : Json()},
@@ -121,10 +170,13 @@ Json summarize_status(const ClusterState& cluster) {
           {"epoch", get_epoch(from_seconds(cluster.time_s))},
           {"launcher_pid", cluster.launcher_pid},
           {"users",
-           {{"admitted", sum_metric(nodes, "admitted_users")},
-            {"refused", sum_metric(nodes, "refused_users")},
-            {"minimums", sum_metric(nodes, "min_rate_users")},
-            {"minimums_served", sum_metric(nodes, "min_rate_users_served")}}},
+           {{"admitted", users.admitted},
+            {"unknown", users.unknown},
+            {"refused", users.refused},
+            {"minimums", users.minimums},
+            {"minimums_served", users.minimums_served},
+            {"minimums_unknown", users.minimums_unknown},
+            {"complete", users.are_complete}}},
           {"node_count", nodes.size()},
           {"nodes_down", std::move(down)},
           {"nodes_draining", std::move(draining)},
@@ -137,7 +189,6 @@ Json summarize_status(const ClusterState& cluster) {
 }
 
 std::string render_status(const Json& status) {
-  const Json& users = status["users"];
   const std::size_t node_count = status["node_count"];
   std::vector<std::string> faults;
   for (const Json& fault : status["faults"]) {
@@ -145,14 +196,13 @@ std::string render_status(const Json& status) {
   }
   return fmt::format(
              "{} is {} at {:.1f} s (epoch {}, {}){}\n"
-             "Users: {} admitted, {} refused; {} of {} minimums served\n"
+             "{}"
              "Nodes: {} of {} running\n",
              status["scenario"].get<std::string>(), status["serving"] ? "serving" : "NOT serving",
              status["time_s"].get<double>(), status["epoch"].dump(),
              status["time"].get<std::string>(),
              status["serving"] ? "" : ": " + status["reason"].get<std::string>(),
-             users["admitted"].dump(), users["refused"].dump(), users["minimums_served"].dump(),
-             users["minimums"].dump(), node_count - status["nodes_down"].size(), node_count) +
+             render_users(status["users"]), node_count - status["nodes_down"].size(), node_count) +
          render_list("Down", status["nodes_down"]) +
          render_list("Clock not confirmed", status["nodes_with_unconfirmed_clock"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +

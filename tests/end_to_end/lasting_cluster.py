@@ -1,6 +1,7 @@
 """A small cluster for the tests of `up` and the commands that operate it."""
 
 import concurrent.futures
+import contextlib
 import fcntl
 import json
 import os
@@ -9,7 +10,9 @@ import signal
 import subprocess
 
 import skylease
-from process_cluster import SAFETY_COUNTERS, TIMEOUT_S, find_node_processes, wait_until
+from process_cluster import (
+    SAFETY_COUNTERS, TIMEOUT_S, find_node_processes, format_time, wait_until,
+)
 
 USER_COUNT = 120
 SATELLITE_COUNT = 48
@@ -116,6 +119,11 @@ class Cluster:
     def get_status(self):
         return self.run_command("status", expected_statuses=(0, 1))
 
+    def count_acknowledged_users(self):
+        """Returns the number of admitted users whose terminals have the answer."""
+        users = self.get_status()["users"]
+        return users["admitted"] - users["unknown"]
+
     def get_region(self):
         return self.get_status()["regions"][0]
 
@@ -125,7 +133,7 @@ class Cluster:
             users, region = status["users"], status["regions"][0]
             return (
                 status["serving"] and not status["nodes_down"] and region["voting_count"] == 3
-                and users["admitted"] == user_count
+                and users["admitted"] == user_count and users["unknown"] == 0
                 and sum(each["user_count"] for each in status["regions"]) == user_count
                 and users["minimums_served"] == users["minimums"]
             )
@@ -159,6 +167,18 @@ class Cluster:
                         if example["kind"] == "lost_admission"
                         and re.search("was (acknowledged|voided)", example["explanation"])]
         return reports
+
+
+@contextlib.contextmanager
+def open_machines(program, directory, scenario, names, start_time_s):
+    """Yields the cluster of each host in `names`, by name, without starting it."""
+    key_file = directory / "key"
+    key_file.touch(mode=0o600)
+    key_file.write_bytes(os.urandom(32))
+    with contextlib.ExitStack() as stack:
+        yield {name: stack.enter_context(Cluster(
+            program, directory / name, scenario, "--host", name, "--key-file", key_file,
+            "--start-time", format_time(start_time_s))) for name in names}
 
 
 def make_joining_host(host_a, name="d", zone="a"):

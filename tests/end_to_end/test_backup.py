@@ -60,7 +60,7 @@ def test_restore_keeps_admissions_and_exceeds_all_lost_terms(cluster, run_skylea
         client = restored.connect_client()
         assert {client.get_terminal(user).get_state().admission for user in users} == {"admitted"}
         wait_until(lambda: restored.get_region()["user_count"]
-                   == restored.get_status()["users"]["admitted"] >= USER_COUNT + len(users))
+                   == restored.count_acknowledged_users() >= USER_COUNT + len(users))
         restored.wait_until_time(restored.get_status()["time_s"] + 1)
         restored.run_command("down")
         assert restored.check_safety()[0]["valid"]

@@ -51,7 +51,7 @@ def wait_for_customer_counts(cluster, expected_counts):
             ancestors.append(ancestors[json.loads(change)["region"]])
         counts = 2 * [-USER_COUNT]
         for ancestor, status in zip(ancestors, statuses):
-            counts[ancestor] += status.user_count
+            counts[ancestor] += status.user_count or 0
         return counts
 
     client = cluster.connect_client()

@@ -301,6 +301,6 @@ def test_killed_access_node_shows_in_the_beam_panel_and_as_a_restore(page, clust
         node_select.select_by_index(1)
         node_select.select_by_visible_text(name)
         cluster.client.inject_fault("kill", name, None)
-        wait_for_text(page, "beam-summary", f"{name} does not run")
+        wait_for_text(page, "beam-summary", f"{name} did not answer")
         wait_for_text(page, "restores-summary", r"\d+ restores")
         wait_for_drawing(page, "restores")

@@ -7,7 +7,7 @@ import time
 import pytest
 from lasting_cluster import SATELLITE_COUNT, start_hosts
 from process_cluster import wait_until
-from ring_cluster import create_users, list_users, move_users, start_ring
+from ring_cluster import create_users, list_users, move_users, read_samples, start_ring
 from selenium.common.exceptions import WebDriverException
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -70,7 +70,7 @@ def test_availability_names_the_seconds_that_a_restarted_host_lost(dashboard):
     page, cluster, _ = dashboard
     cluster.wait_until_time(15)
     cluster.crash_node("terminal-host-1")
-    wait_for_text(page, "summary", r"last (1[4-9]|[2-9]\d) s\s+[\d.]+% · \d+ s incomplete")
+    wait_for_text(page, "summary", r"last (1[4-9]|[2-9]\d) s\s+≥ [\d.]+% · \d+ s incomplete")
 
 
 def test_open_page_follows_a_split(dashboard):
@@ -128,14 +128,33 @@ def test_token_that_is_not_ascii_is_wrong(dashboard):
     wait_for_text(page, "login-error", "The token is wrong")
 
 
-def test_each_of_several_machines_shows_what_it_knows(browser, make_hosts):  # noqa: F811
+def test_each_of_several_machines_shows_the_whole_cluster(browser, make_hosts):  # noqa: F811
     hosts = make_hosts(time.time() + 6)
     start_hosts(hosts)
-    for name, cluster in hosts.items():
+    ferry = hosts["edge"].connect_client().create_terminal(0, 10, name="ferry")
+    ferry.request_admission(128_000)
+    for cluster in hosts.values():
         open_dashboard(browser, cluster)
-        wait_for_text(browser, "health", "^Healthy on this machine$")
-        wait_for_text(browser, "regions", "unknown" if name == "edge" else r"not seen here|0\.\d")
+        wait_for_text(browser, "health", "^Healthy$")
+        wait_for_text(browser, "regions", r"0\.\d [abc]\s+[1-9]\d*\s+121")
+        wait_for_text(browser, "summary", r"(?s)121 and 0 refused.*61 of 61.*49 of 49")
+    select_user(browser, ferry.user)
+    wait_for_text(browser, "user-summary", "ferry · customers · admitted.* · min 128")
+    select_user(browser, "ferry")
+    wait_for_text(browser, "user-summary", "^Unknown: .* can be a terminal of another machine")
+
+    hosts["edge"].run_command("down")
+    reason = "no access node reaches a gateway"
+    wait_until(lambda: hosts["c"].get_status()["reason"] == reason)
+    wait_for_text(browser, "health", rf"^Outage: not serving \({reason}\).*minimums unknown 61")
+    wait_for_text(browser, "summary", r"(?s)121 · .*0 of 61 · 61 unknown.*≥ \d\d?\.\d+%")
+    wait_for_text(browser, "tiles-summary", "^Incomplete")
+    client = hosts["c"].connect_client()
+    wait_until(lambda: read_samples(client, "skylease_cluster_serving ") == [0])
+    assert not read_samples(client, 'skylease_node_up{node="gateway:a"')
+
     hosts["a"].run_command("down")
     hosts["b"].run_command("down")
-    wait_for_text(browser, "health", "^Degraded on this machine: regions without a leader 1")
+    wait_for_text(browser, "health", "regions without a leader 1")
+    wait_for_text(browser, "regions", r"none\s+[1-9]\d*\s+unknown")
     browser.get("about:blank")

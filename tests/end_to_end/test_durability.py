@@ -66,12 +66,12 @@ def send_admission_request(client, terminal):
 
 
 def get_region_user_counts(cluster):
-    return [region["user_count"] for region in cluster.get_status()["regions"]]
+    return [region["user_count"] or 0 for region in cluster.get_status()["regions"]]
 
 
 def wait_for_ledgers(cluster, external_count):
     wait_until(lambda: sum(get_region_user_counts(cluster))
-               == cluster.get_status()["users"]["admitted"]
+               == cluster.count_acknowledged_users()
                == GENERATED_USER_COUNT + external_count)
 
 

@@ -26,7 +26,7 @@ def write_crowd_scenario(directory):
 
 
 def list_user_counts(cluster):
-    return [region["user_count"] for region in cluster.get_status()["regions"]]
+    return [region["user_count"] or 0 for region in cluster.get_status()["regions"]]
 
 
 def wait_for_regions(cluster, region_count, user_count):
@@ -36,6 +36,7 @@ def wait_for_regions(cluster, region_count, user_count):
         regions = status["regions"]
         return (
             status["serving"] and status["users"]["admitted"] == user_count
+            and status["users"]["unknown"] == 0
             and [len(region["replicas"]) for region in regions] == [3] * region_count
             and all(region["voting_count"] == 3 and region["user_count"] for region in regions)
             and sum(region["user_count"] for region in regions) == user_count

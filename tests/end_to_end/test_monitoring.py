@@ -21,7 +21,8 @@ MONITORING = Path(__file__).resolve().parents[2] / "monitoring"
 @pytest.fixture(scope="module")
 def cluster(program, tmp_path_factory):
     with start_cluster(program, tmp_path_factory.mktemp("monitoring")) as started:
-        wait_until(lambda: started.client.get_status().admitted_users == 290)
+        wait_until(lambda: (status := started.client.get_status()).admitted_users == 290
+                   and status.unknown_users == 0)
         yield started
 
 

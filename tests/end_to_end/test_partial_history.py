@@ -1,7 +1,6 @@
 """`check`, `export` and `explain` on state directories that lack a machine or a period."""
 
 import concurrent.futures
-import contextlib
 import csv
 import io
 import json
@@ -10,8 +9,8 @@ import signal
 import time
 
 import pytest
-from lasting_cluster import SUBNET, USER_COUNT, Cluster, start_hosts, write_scenario
-from process_cluster import export_table, find_node_processes, format_time, wait_until
+from lasting_cluster import SUBNET, USER_COUNT, Cluster, open_machines, start_hosts, write_scenario
+from process_cluster import export_table, find_node_processes, wait_until
 
 
 def wait_for_duration(cluster, duration_s):
@@ -26,17 +25,10 @@ def machines(program, tmp_path):
     entries = [f'{{ name = "{name}", address = "{SUBNET}.{index}", roles = {roles[name]} }}'
                for index, name in enumerate(roles, start=21)]
     scenario = write_scenario(tmp_path, f"hosts = [{', '.join(entries)}]")
-    key_file = tmp_path / "key"
-    key_file.touch(mode=0o600)
-    key_file.write_bytes(os.urandom(32))
-    start_time = format_time(time.time() + 3)
-    with contextlib.ExitStack() as stack:
-        clusters = {name: stack.enter_context(Cluster(
-            program, tmp_path / name, scenario, "--host", name, "--key-file", key_file,
-            "--start-time", start_time)) for name in roles}
+    with open_machines(program, tmp_path, scenario, roles, time.time() + 3) as clusters:
         with concurrent.futures.ThreadPoolExecutor() as executor:
             list(executor.map(Cluster.start_cluster, clusters.values()))
-        wait_until(lambda: clusters["first"].get_status()["users"]["admitted"] == USER_COUNT)
+        wait_until(lambda: clusters["first"].count_acknowledged_users() == USER_COUNT)
         yield clusters
 
 

@@ -76,17 +76,20 @@ class TerminalState:
 class RegionStatus:
     region: int
     leader: str | None
-    term: int
-    user_count: int
+    term: int | None
+    user_count: int | None
 
 
 @dataclass(frozen=True)
 class Status:
     time_s: float
     admitted_users: int
+    unknown_users: int
     refused_users: int
     min_rate_users: int
     min_rate_users_served: int
+    min_rate_users_unknown: int
+    serving: bool
     down_nodes: tuple[str, ...]
     regions: tuple[RegionStatus, ...]
 

@@ -81,8 +81,12 @@ std::vector<wire::NodeAnswer> ClusterControl::query_nodes(std::span<const NodeAd
   for (std::size_t index = 0; index < nodes.size();) {
     run_task([&, end = std::min(index + query_batch_size, nodes.size())] {
       for (; index < end; ++index) {
-        supervisor_.query_node(nodes[index], query,
-                               std::bind_front(&AnswerCollector::store_answer, collector, index));
+        const auto handler = std::bind_front(&AnswerCollector::store_answer, collector, index);
+        if (observer_.has_remote_hosts() && !supervisor_.is_local(nodes[index])) {
+          observer_.send_query(nodes[index], query, handler);
+          continue;
+        }
+        supervisor_.query_node(nodes[index], query, handler);
         if (query_observer_) query_observer_(nodes[index], query);
       }
     });

@@ -22,6 +22,7 @@ class io_context;
 namespace skylease::runtime {
 
 class FaultExecutor;
+class ProcessObserver;
 class Supervisor;
 
 /// The launcher has stopped, or a node that the caller depends on did not answer.
@@ -43,8 +44,8 @@ class ClusterControl {
   using QueryObserver = std::function<void(NodeAddress, const wire::NodeQuery&)>;
 
   ClusterControl(asio::io_context& io, const RunClock& clock, Supervisor& supervisor,
-                 FaultExecutor& executor)
-      : io_(io), clock_(clock), supervisor_(supervisor), executor_(executor) {}
+                 ProcessObserver& observer, FaultExecutor& executor)
+      : io_(io), clock_(clock), supervisor_(supervisor), observer_(observer), executor_(executor) {}
 
   Time get_time() const { return clock_.get_time(); }
   std::shared_ptr<const DeploymentSnapshot> get_snapshot() const;
@@ -55,8 +56,8 @@ class ClusterControl {
 
   /// Runs `task` on the launcher's thread, outside of any Asio handler, and rethrows its exception.
   void run_task(std::function<void()> task);
-  /// Returns one answer per node. It is empty if the node is dead, paused, on another machine, or
-  /// silent for `timeout`.
+  /// Returns one answer per node. It is empty if the node is dead, paused, or silent for `timeout`.
+  /// A node of another machine has at most 1 s, and can get `query` repeatedly.
   std::vector<wire::NodeAnswer> query_nodes(std::span<const NodeAddress> nodes,
                                             const wire::NodeQuery& query, Duration timeout = 1s);
   /// See `FaultSchedule::inject_fault`; `parse_fault` makes `fault`.
@@ -79,6 +80,7 @@ class ClusterControl {
   asio::io_context& io_;
   const RunClock clock_;
   Supervisor& supervisor_;
+  ProcessObserver& observer_;
   FaultExecutor& executor_;
   QueryObserver query_observer_;
   mutable std::mutex mutex_;

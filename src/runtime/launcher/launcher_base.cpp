@@ -112,7 +112,7 @@ void LauncherBase::wait_for_start_time() {
 }
 
 void LauncherBase::open_control(const NodeSet& unavailable_hosts) {
-  control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, executor_);
+  control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, observer_, executor_);
   control_->set_unavailable_hosts(unavailable_hosts);
   control_->publish_deployment(deployment_);
   if (start_handler_ && !should_abort()) start_handler_(control_);
