@@ -17,9 +17,7 @@ variants ran alternately, three times each.
 Over 1,450 processes, linking would cost about 860 MiB. The price of the module is a second file to
 install. A separate server process was not built: it would need a second protocol to the launcher.
 
-cpp-httplib 0.11 has settings for neither the total size of the headers, nor the duration of a
-request, nor the number of connections. The module therefore gives the library's parser its own
-stream with a byte budget and a deadline, and starts one thread per connection.
+http-server.md describes the server that replaced cpp-httplib.
 
 ## External terminals
 

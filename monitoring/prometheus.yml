@@ -1,4 +1,5 @@
-# Scrapes a cluster that was started with --http-port 8470 --read-token-file monitoring/api.token.
+# Scrapes skylease.service, or any cluster with --http-port 8470. api.token, beside this file, is a
+# copy of its --read-token-file.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

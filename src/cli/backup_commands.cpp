@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
 #include "operations/backup.hpp"
+#include "runtime/system/file_owner.hpp"
 
 namespace skylease {
 namespace {
@@ -56,6 +57,11 @@ void add_backup_commands(CLI::App& app) {
       ->excludes("--replace-host");
   restore.footer("Example:\n  skylease restore backups/monday --state state");
   restore.callback([arguments] {
+    // The restored files are private, so only their owner can start the cluster.
+    std::error_code error;
+    runtime::create_files_as_owner_of(std::filesystem::exists(arguments->state_directory, error)
+                                          ? arguments->state_directory
+                                          : arguments->backup_directory);
     arguments->print_summary(
         "restored", operations::restore_backup(
                         arguments->backup_directory, arguments->state_directory,

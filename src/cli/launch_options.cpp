@@ -4,6 +4,7 @@
 
 #include "cli/api_options.hpp"
 #include "cli/time_option.hpp"
+#include "runtime/system/daemon.hpp"
 #include "scenario/customers.hpp"
 #include "scheduler/policy.hpp"
 
@@ -57,6 +58,7 @@ void add_launch_options(CLI::App& command, LaunchArguments& arguments) {
   add_api_options(command, arguments.api);
   const CLI::Option* host = add_host_options(command, arguments.host);
   command.parse_complete_callback([host, &arguments] {
+    runtime::ignore_hangup_signals();
     if (host->count() > 0) arguments.options.host = arguments.host;
   });
 }

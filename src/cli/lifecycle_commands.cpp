@@ -18,6 +18,7 @@
 #include "runtime/service/pending_start.hpp"
 #include "runtime/service/restored_logs.hpp"
 #include "runtime/system/daemon.hpp"
+#include "runtime/system/file_owner.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/host_placement.hpp"
 
@@ -30,6 +31,9 @@ struct UpArguments : OperatorOptions {
   std::filesystem::path scenario_path;
   LaunchArguments launch;
   bool stays_in_foreground = false;
+  bool keeps_scenario = false;
+  /// With `keeps_scenario`, the `scenario_path` of a cluster that already exists.
+  std::filesystem::path compared_scenario_path;
   std::string join_address;
   std::string join_zone;
 };
@@ -52,7 +56,7 @@ void add_customer_hosts(const runtime::StateDirectory& state,
 void adopt_element_catalog(const runtime::ClusterDirectory& directory, std::string_view text) try {
   runtime::extend_element_catalog(directory, text);
 } catch (const InputError& error) {
-  fmt::print(stderr, "warning: {}\n", error.what());  // The local catalogue is damaged.
+  runtime::print_line(fmt::format("warning: {}", error.what()));  // The local catalogue is damaged.
 }
 
 void update_from_other_hosts(const runtime::LaunchOptions& options,
@@ -78,7 +82,8 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
     if (!find_named_host(scenario, options.host->name) || options.state->has_scenario_difference())
       throw;
     // The launcher learns the changes again, and retries.
-    return fmt::print(stderr, "warning: cannot store the other hosts' changes: {}\n", error.what());
+    return runtime::print_line(
+        fmt::format("warning: cannot store the other hosts' changes: {}", error.what()));
   }
   runtime::copy_changeable_parts(updated, scenario);
   scenario.populations = std::move(updated.populations);
@@ -86,6 +91,12 @@ void update_from_other_hosts(const runtime::LaunchOptions& options,
 
 void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& state,
                        const std::function<void()>& start_handler) {
+  try {
+    if (!arguments.compared_scenario_path.empty())
+      state.check_scenario_file(arguments.compared_scenario_path);
+  } catch (const InputError& error) {
+    runtime::print_line(fmt::format("warning: ignoring the scenario file: {}", error.what()));
+  }
   Scenario scenario = state.read_scenario();
   LaunchArguments launch = arguments.launch;
   launch.options.output_directory = arguments.state_directory;
@@ -97,8 +108,8 @@ void launch_from_state(const UpArguments& arguments, runtime::StateDirectory& st
   }
   add_customer_hosts(state, launch.customer_host_count, scenario);
   if (!state.is_first_start(launch.options.host)) {
-    fmt::print(stderr, "restarting with the scenario in {}, without its [[faults]]\n",
-               arguments.state_directory.string());
+    runtime::print_line(fmt::format("restarting with the scenario in {}, without its [[faults]]",
+                                    arguments.state_directory.string()));
     remove_faults(scenario);
   }
   std::optional<HostSpec> joining_host;
@@ -136,6 +147,11 @@ void open_and_launch(const UpArguments& arguments, const std::function<void()>& 
 /// Repeats the start while the disk is full, and after the launcher has found lost layout changes.
 void run_launcher(UpArguments arguments) {
   const runtime::ClusterDirectory directory(arguments.state_directory);
+  if (std::error_code error;
+      arguments.keeps_scenario &&
+      std::filesystem::exists(runtime::get_state_path(arguments.state_directory), error)) {
+    arguments.compared_scenario_path = std::exchange(arguments.scenario_path, {});
+  }
   runtime::FileDescriptor pending_lock;
   const auto detach = [&] {
     if (!arguments.stays_in_foreground) runtime::detach_daemon(directory.get_launcher_log_path());
@@ -174,6 +190,7 @@ void wait_for_pending_start(const operations::ClusterClient& client, int signal)
 }
 
 ExitStatus run_up(const UpArguments& arguments) {
+  runtime::check_directory_owner(arguments.state_directory);
   const runtime::DaemonStart start = arguments.stays_in_foreground
                                          ? runtime::DaemonStart{.is_daemon = true}
                                          : runtime::fork_daemon();
@@ -210,6 +227,8 @@ void add_up_command(CLI::App& app, ExitStatus& exit_status) {
       app, "up", "Start or resume a cluster that keeps running; return once it serves", *arguments);
   command.add_option("scenario", arguments->scenario_path,
                      "Scenario file. After the first start it is optional, and must be unchanged");
+  command.add_flag("--keep-scenario", arguments->keeps_scenario,
+                   "If the scenario file has changed, warn and resume the stored scenario");
   command.add_flag("--foreground", arguments->stays_in_foreground,
                    "Run until SIGTERM or `down`, as under systemd");
   add_timeout_option(command, *arguments);

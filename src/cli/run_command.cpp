@@ -8,6 +8,7 @@
 #include "cli/launch_options.hpp"
 #include "cli/run_defaults.hpp"
 #include "cli/seed_option.hpp"
+#include "runtime/launcher/progress_printer.hpp"
 #include "runtime/system/output_lock.hpp"
 #include "scenario/customers.hpp"
 #include "scenario/fault_arguments.hpp"
@@ -40,7 +41,7 @@ ExitStatus report_run(const RunArguments& arguments, const runtime::LaunchResult
     return report_without_check(result.summary);
   }
   try {
-    fmt::print(stderr, "checking the history\n");
+    runtime::print_line("checking the history");
     return check_directories({directory},
                              arguments.json ? VerdictFormat::json : VerdictFormat::text);
   } catch (const InputError& error) {

@@ -41,8 +41,10 @@ def test_package_has_the_program_version_and_dependencies(package, prefix):
     names = {entry.split()[0] for entry in re.split("[,|]", depends)}
     assert "libtimezonemap-data" in names
     headers = run_command("objdump", "--private-headers", prefix / "bin/skylease")
+    assert "libboost_url" not in headers  # Each node would pay for it.
+    headers += run_command("objdump", "--private-headers", *prefix.glob("lib/skylease/*.so"))
     libraries = re.findall(r"NEEDED\s+(\S+)", headers)
-    assert libraries
+    assert any("libboost_url" in library for library in libraries)
     for library in libraries:
         owners = run_command("dpkg-query", "--search", f"*/{library}").splitlines()
         # A dependency can name a virtual package, which extends the name of its provider.

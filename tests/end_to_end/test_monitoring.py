@@ -26,14 +26,14 @@ def cluster(program, tmp_path_factory):
         yield started
 
 
-@pytest.fixture
-def query_prometheus(cluster, tmp_path):
+@contextlib.contextmanager
+def run_prometheus(directory, port, token_path):
     """Starts Prometheus with the shipped configuration, the cluster's port and short intervals."""
     text = (MONITORING / "prometheus.yml").read_text()
-    configuration = tmp_path / "prometheus.yml"
-    configuration.write_text(text.replace("8470", str(cluster.address[1])).replace(": 5s", ": 2s"))
-    shutil.copy(MONITORING / "alerts.yml", tmp_path)
-    shutil.copy(cluster.token_path.with_name("api.read-token"), tmp_path / "api.token")
+    configuration = directory / "prometheus.yml"
+    configuration.write_text(text.replace("8470", str(port)).replace(": 5s", ": 2s"))
+    shutil.copy(MONITORING / "alerts.yml", directory)
+    shutil.copy(token_path, directory / "api.token")
     run_promtool("check", "config", configuration)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
@@ -48,10 +48,19 @@ def query_prometheus(cluster, tmp_path):
             results = json.load(response)["data"]["result"] if response.status == 200 else []
             return [float(result["value"][1]) for result in results]
 
-    options = [f"--config.file={configuration}", f"--storage.tsdb.path={tmp_path}/data"]
+    options = [f"--config.file={configuration}", f"--storage.tsdb.path={directory}/data"]
     with subprocess.Popen(["prometheus", f"--web.listen-address={address}", *options]) as process:
+        try:
+            yield query_values
+        finally:
+            process.kill()
+
+
+@pytest.fixture
+def query_prometheus(cluster, tmp_path):
+    token_path = cluster.token_path.with_name("api.read-token")
+    with run_prometheus(tmp_path, cluster.address[1], token_path) as query_values:
         yield query_values
-        process.kill()
 
 
 def run_promtool(*arguments, text=None):

@@ -30,6 +30,10 @@ FileDescriptor open_log_file(const std::filesystem::path& path) try {
 
 }  // namespace
 
+void ignore_hangup_signals() {
+  for (const int signal : {SIGHUP, SIGPIPE}) std::signal(signal, SIG_IGN);
+}
+
 DaemonStart fork_daemon() {
   std::array<int, 2> ends{};
   check_system_call(::pipe2(ends.data(), O_CLOEXEC), "pipe2");
@@ -38,7 +42,6 @@ DaemonStart fork_daemon() {
   const pid_t pid = check_system_call(::fork(), "fork");
   if (pid == 0) {
     ::setsid();
-    std::signal(SIGPIPE, SIG_IGN);  // The caller can be interrupted before the daemon detaches.
     check_system_call(::dup2(open_file("/dev/null", O_RDONLY).get(), STDIN_FILENO), "dup2");
     redirect_output(output);
     return {.is_daemon = true};

@@ -14,6 +14,10 @@ struct DaemonStart {
   std::optional<int> exit_status;
 };
 
+/// Lets this process and its later children outlive their terminal and the readers of their output.
+/// Writes to those then fail instead.
+void ignore_hangup_signals();
+
 /// Forks, so no other thread may exist. The child returns at once, in a new session. The caller
 /// copies the child's output to its own standard error, and returns when the child has detached.
 DaemonStart fork_daemon();
