@@ -112,7 +112,7 @@ void LauncherBase::wait_for_start_time() {
 }
 
 void LauncherBase::open_control() {
-  control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, executor_);
+  control_ = std::make_shared<ClusterControl>(io_, clock_, supervisor_, observer_, executor_);
   control_->publish_deployment(deployment_);
   if (start_handler_ && !should_abort()) start_handler_(control_);
 }
