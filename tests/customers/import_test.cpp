@@ -78,6 +78,7 @@ TEST_F(ImportTest, ServesAndKeepsOldTerminalsWhileARegionBlocksTheImport) {
   command_replicas(get_region(east), Operation::kill);
   run_for(1s);
   upgrade_cluster(log);
+  run_for(2s);
   EXPECT_EQ(try_change(user, {make_deletion()}).error(), wire::HostAnswer::UNAVAILABLE);
   restore_host({}, 2s);
   EXPECT_TRUE(read_terminal(user).is_stale());
