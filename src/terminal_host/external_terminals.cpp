@@ -93,8 +93,8 @@ void ExternalTerminals::start_terminals() {
   visit_rows([&](const Customer& row) {
     const auto user = to_id<UserId>(row.user());
     terminals_.get_change_tracker().mark_changed(user);
-    if (row.is_deleted()) deleted_users_.push_back(user);
     if (!is_recorded(row)) return;
+    if (row.is_deleted()) deleted_users_.push_back(user);
     users.push_back(user);
     terminals_.manage_admission(user);
     record_terminal(row);
@@ -112,8 +112,8 @@ void ExternalTerminals::apply_row(Customer row) {
   const auto user = to_id<UserId>(row.user());
   extend_users(row.user());
   const std::optional<Customer> previous = cache_.get_rows().find_row(user);
-  if (row.is_deleted()) deleted_users_.push_back(user);
   if (row.is_deleted() && !world_.has_terminal(user)) return store_row(row);
+  if (row.is_deleted()) deleted_users_.push_back(user);
   terminals_.manage_admission(user);
   if (previous) {
     apply_release(row);

@@ -223,7 +223,10 @@ void TerminalHost::restore_state(const DiskImage& disk) {
   }
   for (const wire::StoredAdmission& row : log.admissions()) {
     const auto user = to_id<UserId>(row.user());
-    if (rows.contains(user) || !host.world.is_external(user)) host.terminals.restore_admission(row);
+    // A terminal that was freed after its deletion has no further row in the log.
+    const std::optional<wire::Customer> customer = rows.find_row(user);
+    if (customer ? !customer->is_deleted() : !host.world.is_external(user))
+      host.terminals.restore_admission(row);
   }
   host.catch_up_start = host.context.get_time();
   resume_if_due();
