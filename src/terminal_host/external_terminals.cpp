@@ -93,7 +93,7 @@ void ExternalTerminals::start_terminals() {
   visit_rows([&](const Customer& row) {
     const auto user = to_id<UserId>(row.user());
     terminals_.get_change_tracker().mark_changed(user);
-    if (!is_recorded(row)) return;
+    if (!is_recorded(row)) return remove_vehicle(user);
     if (row.is_deleted()) deleted_users_.push_back(user);
     users.push_back(user);
     terminals_.manage_admission(user);
@@ -112,7 +112,10 @@ void ExternalTerminals::apply_row(Customer row) {
   const auto user = to_id<UserId>(row.user());
   extend_users(row.user());
   const std::optional<Customer> previous = cache_.get_rows().find_row(user);
-  if (row.is_deleted() && !world_.has_terminal(user)) return store_row(row);
+  if (row.is_deleted() && !world_.has_terminal(user)) {
+    remove_vehicle(user);
+    return store_row(row);
+  }
   if (row.is_deleted()) deleted_users_.push_back(user);
   terminals_.manage_admission(user);
   if (previous) {
@@ -262,6 +265,10 @@ std::vector<std::pair<UserId, std::uint32_t>> ExternalTerminals::list_used_seque
   return sequences;
 }
 
+void ExternalTerminals::remove_vehicle(UserId user) {
+  if (world_.is_customer(user)) radio_.remove_vehicle(user);
+}
+
 void ExternalTerminals::free_deleted_terminals() {
   const customer::CustomerRows& rows = cache_.get_rows();
   const auto is_deleted = [&](UserId user) {
@@ -281,10 +288,8 @@ void ExternalTerminals::free_deleted_terminals() {
       deleted_users_.push_back(user);
       continue;
     }
-    if (world_.has_terminal(user)) {
-      radio_.remove_vehicle(user);
-      world_.get_external_users().remove_records(user);
-    }
+    remove_vehicle(user);
+    if (world_.has_terminal(user)) world_.get_external_users().remove_records(user);
     terminals_.free_terminal(user);
     ++freed_count_;
   }

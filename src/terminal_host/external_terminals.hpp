@@ -64,6 +64,7 @@ class ExternalTerminals {
   void apply_admission(const wire::Customer& row);
   Epoch get_first_request_epoch(UserId user) const;
   bool has_decision(UserId user) const;
+  void remove_vehicle(UserId user);
   void start_wait(UserId user);
   std::optional<std::uint32_t> find_used_sequence(const wire::Customer& row) const;
 
