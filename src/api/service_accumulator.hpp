@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "core/identifiers.hpp"
-#include "terminal/service_meter.hpp"
 #include "customer/host_queries.pb.h"
+#include "terminal/service_meter.hpp"
 
 namespace skylease::api {
 

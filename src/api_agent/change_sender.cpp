@@ -28,9 +28,10 @@ void ChangeSender::send_changes(const wire::TerminalBatch& batch, AnswerHandler 
   const auto request =
       std::make_shared<Request>(Request{{}, batch.changes_size(), std::move(handler)});
   for (const wire::TerminalChange& change : batch.changes()) {
-    Change& pending = due_changes_.emplace_back(
-        Change{request, request->answer.add_results(), change, context_.get_time() + retry_timeout});
-    if (change.idempotency_key() == 0) pending.change.set_idempotency_key(context_.draw_random() | 1);
+    Change& pending = due_changes_.emplace_back(Change{
+        request, request->answer.add_results(), change, context_.get_time() + retry_timeout});
+    if (change.idempotency_key() == 0)
+      pending.change.set_idempotency_key(context_.draw_random() | 1);
   }
 }
 
@@ -43,12 +44,14 @@ void ChangeSender::start_call(Time now) {
   Call& call = calls_[++call_count_] = {.deadline = now + commit_timeout};
   for (; !due_changes_.empty() && call.changes.size() < max_changes_per_call;
        due_changes_.pop_front()) {
-    *request.mutable_query()->mutable_change_terminals()->add_changes() = due_changes_.front().change;
+    *request.mutable_query()->mutable_change_terminals()->add_changes() =
+        due_changes_.front().change;
     call.changes.push_back(std::move(due_changes_.front()));
   }
-  registry_.start_call(request.SerializeAsString(), [this, number = call_count_](const auto& reply) {
-    handle_reply(number, rpc::parse_reply<HostAnswer>(reply));
-  });
+  registry_.start_call(request.SerializeAsString(),
+                       [this, number = call_count_](const auto& reply) {
+                         handle_reply(number, rpc::parse_reply<HostAnswer>(reply));
+                       });
 }
 
 void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAnswer> answer) {
@@ -67,19 +70,22 @@ void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAns
   std::vector<wire::UserSnapshot*> snapshots;
   for (std::size_t index = 0; index < changes.size(); ++index) {
     Change& change = changes[index];
-    HostAnswer& result = *change.result = std::move(*answer->mutable_results(static_cast<int>(index)));
+    HostAnswer& result = *change.result =
+        std::move(*answer->mutable_results(static_cast<int>(index)));
     if (result.error() == HostAnswer::THROTTLED || result.error() == HostAnswer::UNAVAILABLE) {
       retry_change(std::move(change), now + retry_interval);
     } else if (result.snapshots().empty() ||
-               (change.change.has_creation() && result.snapshots(0).state() != customer::admitted_state)) {
+               (change.change.has_creation() &&
+                result.snapshots(0).state() != customer::admitted_state)) {
       finish_change(change);
     } else {
       snapshots.push_back(result.mutable_snapshots(0));
       updates.push_back(std::move(change));
     }
   }
-  add_live_states(network_, hosts_, snapshots,
-                  [updates = std::move(updates)] { std::ranges::for_each(updates, finish_change); });
+  add_live_states(network_, hosts_, snapshots, [updates = std::move(updates)] {
+    std::ranges::for_each(updates, finish_change);
+  });
 }
 
 void ChangeSender::retry_change(Change change, Time time) {
@@ -91,12 +97,13 @@ void ChangeSender::retry_change(Change change, Time time) {
 
 void ChangeSender::fail_change(const Change& change) {
   if (change.may_be_committed) {
-    *change.result = customer::make_error(
-        HostAnswer::OUTCOME_UNKNOWN, "the registry has not confirmed the change in time");
+    *change.result = customer::make_error(HostAnswer::OUTCOME_UNKNOWN,
+                                          "the registry has not confirmed the change in time");
   } else if (change.result->error() == HostAnswer::NONE) {
     *change.result = customer::make_error(
         HostAnswer::UNAVAILABLE,
-        fmt::format("no leader of the registry has taken the change within {} s", retry_timeout / 1s));
+        fmt::format("no leader of the registry has taken the change within {} s",
+                    retry_timeout / 1s));
   }
   finish_change(change);
 }
@@ -126,9 +133,10 @@ void ChangeSender::handle_timer() {
 }
 
 Time ChangeSender::get_next_timer() const {
-  return std::min({calls_.empty() ? infinite_time : calls_.begin()->second.deadline,
-                   delayed_changes_.empty() ? infinite_time : delayed_changes_.front().retry_time,
-                   due_changes_.empty() ? infinite_time : std::max(next_call_time_, context_.get_time())});
+  return std::min(
+      {calls_.empty() ? infinite_time : calls_.begin()->second.deadline,
+       delayed_changes_.empty() ? infinite_time : delayed_changes_.front().retry_time,
+       due_changes_.empty() ? infinite_time : std::max(next_call_time_, context_.get_time())});
 }
 
 }  // namespace skylease::api_agent

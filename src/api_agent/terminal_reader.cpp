@@ -36,8 +36,9 @@ HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged)
   if (merged.is_host_silent() && !(query.has_find_name() && is_found)) {
     return customer::make_error(
         HostAnswer::UNAVAILABLE,
-        query.has_find_name() ? "a terminal host does not answer, and neither does the registry"
-                              : fmt::format("the terminal host of user {} does not answer", query.user()));
+        query.has_find_name()
+            ? "a terminal host does not answer, and neither does the registry"
+            : fmt::format("the terminal host of user {} does not answer", query.user()));
   }
   if (merged.is_stale() && shows_absence) {
     return customer::make_error(HostAnswer::UNAVAILABLE,
@@ -45,7 +46,8 @@ HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged)
                                 "not answer");
   }
   if (has_ambiguous_name(query, merged)) {
-    wire::UserSnapshot latest = std::ranges::max(merged.snapshots(), {}, &wire::UserSnapshot::revision);
+    wire::UserSnapshot latest =
+        std::ranges::max(merged.snapshots(), {}, &wire::UserSnapshot::revision);
     latest.set_is_stale(true);
     merged.clear_snapshots();
     *merged.add_snapshots() = std::move(latest);
@@ -101,16 +103,15 @@ void TerminalReader::handle_host_answers(const wire::HostQuery& query, HostAnswe
     return handler(make_fallback_answer(query, std::move(merged)));
   wire::RegistryCall call;
   *call.mutable_query() = query;
-  registry_.start_call(
-      call.SerializeAsString(),
-      [this, query, merged = std::move(merged), handler = std::move(handler)](const auto& reply) {
-        std::optional<HostAnswer> answer = rpc::parse_reply<HostAnswer>(reply);
-        if (!answer || answer->error() != HostAnswer::NONE)
-          return handler(make_fallback_answer(query, merged));
-        // Only a host knows which minimums are suspended, and which terminals change later.
-        answer->set_is_host_silent(query.has_list_terminals());
-        handle_registry_answer(std::move(*answer), handler);
-      });
+  registry_.start_call(call.SerializeAsString(), [this, query, merged = std::move(merged),
+                                                  handler = std::move(handler)](const auto& reply) {
+    std::optional<HostAnswer> answer = rpc::parse_reply<HostAnswer>(reply);
+    if (!answer || answer->error() != HostAnswer::NONE)
+      return handler(make_fallback_answer(query, merged));
+    // Only a host knows which minimums are suspended, and which terminals change later.
+    answer->set_is_host_silent(query.has_list_terminals());
+    handle_registry_answer(std::move(*answer), handler);
+  });
 }
 
 void TerminalReader::handle_registry_answer(HostAnswer answer, AnswerHandler handler) {

@@ -8,8 +8,6 @@
 
 namespace skylease::controller {
 
-
-
 /// The user keeps its leases throughout. An increase reserves units under the user's reservation
 /// identifier, as a new admission does under the user's own.
 class ChangeService {

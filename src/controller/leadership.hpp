@@ -12,8 +12,8 @@
 #include "controller/terminal_copy_table.hpp"
 #include "controller/transfer_service.hpp"
 #include "controller/uplink_intake.hpp"
-#include "protocol/ledger_queries.pb.h"
 #include "protocol/epoch_clock.hpp"
+#include "protocol/ledger_queries.pb.h"
 
 namespace skylease::controller {
 

@@ -18,8 +18,8 @@ class RegistryService {
                   AdmissionService& admissions, DownlinkQueue& downlinks);
 
   /// Returns false if `payload` is malformed.
-  bool handle_message(NodeAddress source, std::string_view payload,
-                      const TerminalCopyTable& copies, bool is_ready);
+  bool handle_message(NodeAddress source, std::string_view payload, const TerminalCopyTable& copies,
+                      bool is_ready);
   /// Call after the answers of a timer call were queued.
   void handle_timer();
 

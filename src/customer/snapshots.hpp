@@ -12,7 +12,8 @@ wire::UserSnapshot describe_row(const wire::Customer& row, Time now);
 wire::UserSnapshot describe_absent_user(std::uint32_t user, Time now);
 /// Whether a terminal host can add to `snapshot`.
 bool can_have_live_state(const wire::UserSnapshot& snapshot);
-/// Adds to `snapshot` what still applies of the host's `live` one, which can be of another revision.
+/// Adds to `snapshot` what still applies of the host's `live` one, which can be of another
+/// revision.
 void add_live_state(const wire::UserSnapshot& live, wire::UserSnapshot& snapshot);
 /// Tests the fleet and the state. Whether deleted terminals count is for the caller.
 bool matches_filters(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing);

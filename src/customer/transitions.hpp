@@ -37,8 +37,8 @@ class RowEditor {
   void release_admission();
   /// Applies the answer of `row.region` to `row.generation`.
   void apply_decision(const wire::Decision& decision);
-  /// Asks for the desired state under a new generation. `holder` is a region that can hold the user,
-  /// and replaces `row.region`.
+  /// Asks for the desired state under a new generation. `holder` is a region that can hold the
+  /// user, and replaces `row.region`.
   void restate_request(std::optional<RegionId> holder = std::nullopt);
 
  private:

@@ -18,9 +18,9 @@ Message decode_message(std::string_view bytes) {
   Message message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       message.format_version() != log_format_version) {
-    throw std::runtime_error(
-        fmt::format("the registry's log has a record of {} bytes with format version {}, expected {}",
-                    bytes.size(), message.format_version(), log_format_version));
+    throw std::runtime_error(fmt::format(
+        "the registry's log has a record of {} bytes with format version {}, expected {}",
+        bytes.size(), message.format_version(), log_format_version));
   }
   return message;
 }
@@ -31,8 +31,9 @@ void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& o
   const auto entry = decode_message<wire::RegistryEntry>(bytes);
   if (entry.term() != cursor_.term()) begin_term(entry.term());
   if (entry.visible_revision() > 0) {
-    std::erase_if(released_names_,
-                  [&](const auto& released) { return released.second <= entry.visible_revision(); });
+    std::erase_if(released_names_, [&](const auto& released) {
+      return released.second <= entry.visible_revision();
+    });
   }
   for (const wire::RegistryOperation& operation : entry.operations())
     observer(apply_operation(operation, Time(entry.time_us())));

@@ -45,7 +45,8 @@ void Importer::start_import(TerminalHostId host, std::vector<wire::IdentifierRan
 }
 
 std::size_t Importer::count_unfinished_imports() const {
-  return std::ranges::count_if(imports_, [](const auto& entry) { return !entry.second.is_finished; });
+  return std::ranges::count_if(imports_,
+                               [](const auto& entry) { return !entry.second.is_finished; });
 }
 
 wire::IdentifierRange* Importer::Import::find_range(std::uint32_t user) {

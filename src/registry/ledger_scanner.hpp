@@ -24,7 +24,8 @@ class LedgerScanner {
     regions_.start_call(region_, call, [this, handler = std::move(handler)](const auto& reply) {
       is_reading_ = false;
       if (!reply) return;
-      const bool is_same_pass = std::exchange(term_, reply->term()) == reply->term() || next_index_ == 0;
+      const bool is_same_pass =
+          std::exchange(term_, reply->term()) == reply->term() || next_index_ == 0;
       next_index_ = is_same_pass ? reply->continuation() : 0;
       handler(*reply, is_same_pass && !reply->has_continuation());
     });

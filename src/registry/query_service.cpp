@@ -74,12 +74,13 @@ void QueryService::commit_changes(const rpc::Ticket& ticket, const wire::Termina
                               : nullptr;
     if (creation_count) ++*creation_count;
     ++call->pending_count;
-    proposals_.propose_operation(
-        std::move(operation), [=, this, name = change.name()](Outcome outcome) {
-          if (creation_count) --*creation_count;
-          *result = describe_outcome(name, outcome);
-          if (--call->pending_count == 0) send_when_visible(ticket, call->answer);
-        });
+    proposals_.propose_operation(std::move(operation),
+                                 [=, this, name = change.name()](Outcome outcome) {
+                                   if (creation_count) --*creation_count;
+                                   *result = describe_outcome(name, outcome);
+                                   if (--call->pending_count == 0)
+                                     send_when_visible(ticket, call->answer);
+                                 });
   }
   if (call->pending_count == 0)
     environment_.endpoint.send_reply(ticket, call->answer.SerializeAsString());
@@ -97,8 +98,8 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
     return operation;
   }
   if (proposals_.size() >= max_pending_operation_count) {
-    return make_error(HostAnswer::THROTTLED, fmt::format("the registry has {} uncommitted changes",
-                                                         proposals_.size()));
+    return make_error(HostAnswer::THROTTLED,
+                      fmt::format("the registry has {} uncommitted changes", proposals_.size()));
   }
   if (change.has_position()) {
     const TileId tile = customer::get_position_tile(change.position());
@@ -211,15 +212,16 @@ wire::UserSnapshot QueryService::describe_user(UserId user) const {
 HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {
   const CustomerTable& table = environment_.table;
   const auto is_open = [&](std::uint32_t host_index) {
-    const auto range = table.get_ranges().lower_bound(environment_.network.get_first_user(host_index));
+    const auto range =
+        table.get_ranges().lower_bound(environment_.network.get_first_user(host_index));
     return range != table.get_ranges().end() &&
            range->first < environment_.network.get_first_user(host_index + 1);
   };
   const auto user = to_id<UserId>(query.user());
-  const bool is_known = query.has_find_name() ? std::ranges::all_of(query.find_name().hosts(), is_open)
-                        : query.has_get_user()
-                            ? table.find_range(query.user()) != nullptr
-                            : is_open(to_index(environment_.network.get_terminal_host(user)));
+  const bool is_known =
+      query.has_find_name()  ? std::ranges::all_of(query.find_name().hosts(), is_open)
+      : query.has_get_user() ? table.find_range(query.user()) != nullptr
+                             : is_open(to_index(environment_.network.get_terminal_host(user)));
   if (!is_known) return make_error(HostAnswer::UNAVAILABLE, "the registry lacks these users");
   HostAnswer answer;
   if (query.has_get_user()) *answer.add_snapshots() = describe_user(user);

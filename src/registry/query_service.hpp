@@ -28,7 +28,8 @@ class QueryService {
   void commit_changes(const rpc::Ticket& ticket, const wire::TerminalBatch& batch);
   OperationOrError prepare_change(const wire::TerminalChange& change);
   /// Returns the first user of the range.
-  std::variant<std::uint32_t, wire::HostAnswer> choose_range(const wire::TerminalCreation& creation);
+  std::variant<std::uint32_t, wire::HostAnswer> choose_range(
+      const wire::TerminalCreation& creation);
   /// Returns false if the change would start the clock of a promise that its host cannot work on.
   bool try_take_tokens(const wire::ChangeOperation& operation);
   wire::HostAnswer describe_outcome(const std::string& name, Outcome outcome) const;

@@ -28,8 +28,9 @@ constexpr int max_tasks_per_timer = 4096;
 /// The forecast needs the losses that only the terminal can measure.
 bool needs_measurement(const Customer& row) {
   return row.phase() == Customer::REQUESTING ||
-         (row.phase() == Customer::CHANGING && is_increase(to_service_terms(row.decision().terms()),
-                                                           to_service_terms(row.requested_terms())));
+         (row.phase() == Customer::CHANGING &&
+          is_increase(to_service_terms(row.decision().terms()),
+                      to_service_terms(row.requested_terms())));
 }
 
 wire::MeasuredRequest encode_request(const AdmissionRequest& request) {
@@ -147,7 +148,8 @@ void RequestDriver::advance_task(UserId user, Task& task, Time now) {
     if (age >= unmeasured_request_timeout && row.has_queued_request()) return restate_request(row);
     if (needs_measurement(row) && !task.is_inherited)
       return schedule_task(user, task, now + unmeasured_request_timeout);
-    if (age < measurement_wait && !task.is_inherited) return schedule_task(user, task, task.start_time + measurement_wait);
+    if (age < measurement_wait && !task.is_inherited)
+      return schedule_task(user, task, task.start_time + measurement_wait);
   }
   task.state = Task::State::queued;
   queues_[task.region].users.push_back(user);
@@ -161,7 +163,8 @@ wire::MeasuredRequest RequestDriver::make_request(UserId user, const Task& task)
                              .lat_deg = static_cast<float>(row.position().lat_deg()),
                              .lon_deg = static_cast<float>(row.position().lon_deg()),
                              .moving = row.has_moved()}});
-  AdmissionRequest request{measurement.report, row.generation(), row.phase() == Customer::RELEASING};
+  AdmissionRequest request{measurement.report, row.generation(),
+                           row.phase() == Customer::RELEASING};
   if (!request.release) {
     request.terms = to_service_terms(row.phase() == Customer::ADMITTED ? row.decision().terms()
                                                                        : row.requested_terms());

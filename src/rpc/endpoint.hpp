@@ -28,7 +28,8 @@ class Endpoint {
  public:
   /// Must lead to one call of `send_reply` or `reject_call`, at any time.
   using RequestHandler = std::function<void(const Ticket&, const std::string& request)>;
-  /// Gets nothing if the callee was silent or rejected the call, which can still have had an effect.
+  /// Gets nothing if the callee was silent or rejected the call, which can still have had an
+  /// effect.
   using ReplyHandler = std::function<void(const std::optional<std::string>& reply)>;
 
   Endpoint(NodeContext& context, NodeAddress address, RequestHandler request_handler = {});

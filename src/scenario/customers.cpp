@@ -31,8 +31,7 @@ std::uint32_t get_default_customer_host_count(const Scenario& scenario) {
 }
 
 std::uint32_t get_api_agent_count(const Scenario& scenario) {
-  if (std::ranges::none_of(scenario.populations, &PopulationSpec::external))
-    return 0;
+  if (std::ranges::none_of(scenario.populations, &PopulationSpec::external)) return 0;
   return std::max<std::uint32_t>(1, scenario.hosts.size());
 }
 

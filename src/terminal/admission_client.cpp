@@ -185,8 +185,8 @@ void AdmissionClient::start_request(Terminal& terminal) {
 void AdmissionClient::change_terms(Terminal& terminal, const ServiceTerms& terms) {
   AdmissionState& admission = terminal.admission;
   admission.change_refusal = AdmissionReason::none;
-  const bool awaits_outdated_answer =
-      (admission.is_changing || !terminal.is_admitted()) && admission.awaits_answer && admission.has_moved_since_request;
+  const bool awaits_outdated_answer = (admission.is_changing || !terminal.is_admitted()) &&
+                                      admission.awaits_answer && admission.has_moved_since_request;
   if (terms != admission.get_requested_terms() || terminal.is_refused() || admission.is_postponed ||
       awaits_outdated_answer)
     start_change(terminal, terms);

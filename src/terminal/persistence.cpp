@@ -41,8 +41,7 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
 AdmissionState decode_admission(const wire::StoredAdmission& row) {
   const auto tokens = decode_rows<AdmissionToken>(row.token());
   const std::vector<ServiceTerms> terms = decode_terms(row);
-  if (!tokens || terms.empty() ||
-      row.phase() > to_index(Phase::released) ||
+  if (!tokens || terms.empty() || row.phase() > to_index(Phase::released) ||
       std::max(row.reason(), row.change_refusal()) > to_index(AdmissionReason::commit_timeout)) {
     throw InputError(fmt::format("the stored admission of user {} is invalid", row.user()));
   }

@@ -23,7 +23,8 @@ namespace skylease::terminal {
 class UplinkSender {
  public:
   UplinkSender(const HostClock& clock, Radio& radio, TerminalTable& terminals, ReviewQueue& reviews,
-               const CongestionMonitor& congestion, AdmissionClient& admissions, ManagedAdmissions& managed_admissions, Reporter& reporter,
+               const CongestionMonitor& congestion, AdmissionClient& admissions,
+               ManagedAdmissions& managed_admissions, Reporter& reporter,
                const MessageSender& sender, UplinkRouter router)
       : clock_(clock),
         radio_(radio),

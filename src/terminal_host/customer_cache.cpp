@@ -67,7 +67,8 @@ wire::LegacyPage CustomerCache::list_legacy_terminals(std::uint32_t first_user) 
 }
 
 void CustomerCache::encode_user(UserId user, wire::TerminalLogRecord& record) const {
-  if (const auto legacy = legacy_terminals_.find(to_index(user)); legacy != legacy_terminals_.end()) {
+  if (const auto legacy = legacy_terminals_.find(to_index(user));
+      legacy != legacy_terminals_.end()) {
     *record.add_legacy_terminals() = legacy->second;
   } else if (rows_.contains(user)) {
     record.add_customers()->assign(rows_.get_encoded_row(user));
@@ -80,7 +81,8 @@ void CustomerCache::convert_old_rows(const wire::TerminalLogRecord& log) {
   for (const wire::StoredAdmission& admission : log.admissions())
     admissions[admission.user()] = &admission;
   for (const wire::ExternalTerminal& settings : log.external_terminals())
-    legacy_terminals_[settings.user()] = make_legacy_terminal(settings, admissions[settings.user()]);
+    legacy_terminals_[settings.user()] =
+        make_legacy_terminal(settings, admissions[settings.user()]);
 }
 
 void CustomerCache::load_log(const wire::TerminalLogRecord& log) {

@@ -127,7 +127,8 @@ void ExternalTerminals::apply_row(Customer row) {
     }
   }
   if (!previous || !world_.has_terminal(user) || has_moved(*previous, row) ||
-      previous->has_moved() != row.has_moved() || get_last_terms(*previous) != get_last_terms(row)) {
+      previous->has_moved() != row.has_moved() ||
+      get_last_terms(*previous) != get_last_terms(row)) {
     record_terminal(row);
   }
   if (row.name() != (previous ? previous->name() : ""))
@@ -151,9 +152,8 @@ void ExternalTerminals::track_move(const Customer& previous, Customer& row) {
   const terminal::Terminal& state = terminals_.get_terminal(user);
   // No region keeps the position of such a terminal, and its next request has the new one.
   const bool is_stationary =
-      !has_started_request(state) ||
-      (!state.is_admitted() && row.phase() == Customer::REQUESTING &&
-       row.generation() > state.admission.sequence);
+      !has_started_request(state) || (!state.is_admitted() && row.phase() == Customer::REQUESTING &&
+                                      row.generation() > state.admission.sequence);
   copy_motion(previous, row);
   if (is_stationary) row.clear_has_moved();
   if (!has_moved(previous, row) || !world_.has_terminal(user)) return;
@@ -180,7 +180,8 @@ void ExternalTerminals::apply_admission(const Customer& row) {
     terminals_.assign_decision(region, customer::decode_decision(user, row.decision()));
   if (customer::has_request_in_flight(row)) {
     terminals_.assign_request(user, row.generation(), region,
-                              to_service_terms(row.requested_terms()), get_first_request_epoch(user));
+                              to_service_terms(row.requested_terms()),
+                              get_first_request_epoch(user));
   }
   if (find_used_sequence(row)) users_ahead_.insert(user);
   // As with generated load, a user offers nothing after a release.
@@ -212,7 +213,8 @@ void ExternalTerminals::start_wait(UserId user) {
 
 void ExternalTerminals::note_request(UserId user) {
   if (overdue_times_.contains(user)) return;
-  if (const auto row = cache_.get_rows().find_row(user); row && customer::has_request_in_flight(*row))
+  if (const auto row = cache_.get_rows().find_row(user);
+      row && customer::has_request_in_flight(*row))
     start_wait(user);
 }
 
@@ -227,7 +229,8 @@ std::vector<UserId> ExternalTerminals::take_overdue_users() {
        overdue_queue_.pop_front()) {
     const auto [time, user] = overdue_queue_.front();
     const auto found = overdue_times_.find(user);
-    if (found == overdue_times_.end() || (time - found->second) % terminal::managed_request_timeout != 0us)
+    if (found == overdue_times_.end() ||
+        (time - found->second) % terminal::managed_request_timeout != 0us)
       continue;
     users.push_back(user);
     overdue_queue_.emplace_back(time + terminal::managed_request_timeout, user);

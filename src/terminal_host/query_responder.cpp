@@ -76,11 +76,13 @@ wire::HostAnswer QueryResponder::read_state(const wire::HostQuery& query) {
   const Time now = context_.get_time();
   if (query.has_get_service_samples())
     return service_history_.get_samples(query.get_service_samples());
-  if (query.has_watch_after_us()) return watcher_.watch_user(user, Time(query.watch_after_us()), now);
+  if (query.has_watch_after_us())
+    return watcher_.watch_user(user, Time(query.watch_after_us()), now);
   if (query.has_list_terminals()) return lister_.list_terminals(user, query.list_terminals());
   if (query.has_find_name()) return lister_.find_name(query.find_name().name());
   wire::HostAnswer answer;
-  if (query.has_list_problems()) *answer.mutable_problems() = find_tile_problems(terminals_, radio_);
+  if (query.has_list_problems())
+    *answer.mutable_problems() = find_tile_problems(terminals_, radio_);
   if (query.has_get_user()) *answer.add_snapshots() = watcher_.make_snapshot(user, now);
   for (const std::uint32_t index : query.get_live_states().users())
     *answer.add_snapshots() = watcher_.make_snapshot(to_id<UserId>(index), now);

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "terminal/service_meter.hpp"
 #include "customer/host_queries.pb.h"
+#include "terminal/service_meter.hpp"
 
 namespace skylease::terminal_host {
 

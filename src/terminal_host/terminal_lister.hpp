@@ -11,12 +11,9 @@ namespace skylease::terminal_host {
 /// a final state. A number is at least the time in microseconds, so it rises across restarts.
 class TerminalLister {
  public:
-  TerminalLister(terminal::UserRange users, const CustomerCache& cache,
-                 const UserWatcher& watcher, NodeContext& context)
-      : users_(users),
-        cache_(cache),
-        watcher_(watcher),
-        context_(context) {}
+  TerminalLister(terminal::UserRange users, const CustomerCache& cache, const UserWatcher& watcher,
+                 NodeContext& context)
+      : users_(users), cache_(cache), watcher_(watcher), context_(context) {}
 
   /// Call after a row was restored or changed.
   void mark_changed(UserId user, bool may_have_left_fleet);
@@ -35,7 +32,8 @@ class TerminalLister {
   };
 
   std::int64_t take_change_number();
-  bool matches_listing(const wire::UserSnapshot& snapshot, const wire::TerminalListing& listing) const;
+  bool matches_listing(const wire::UserSnapshot& snapshot,
+                       const wire::TerminalListing& listing) const;
 
   terminal::UserRange users_;
   const CustomerCache& cache_;

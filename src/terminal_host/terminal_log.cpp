@@ -224,8 +224,9 @@ wire::TerminalLogRecord read_terminal_log(const DiskImage& disk, terminal::UserR
     const bool is_backup_newer =
         !disk.contains(primary_name) || may_have_newer_tail(backup, primary) ||
         (backup.last_revision > primary.last_revision && !may_have_newer_tail(primary, backup));
-    throw DamagedLogError(fmt::format("{} is damaged, and its other copy is missing, older or damaged",
-                                 is_backup_newer ? backup_name : primary_name));
+    throw DamagedLogError(
+        fmt::format("{} is damaged, and its other copy is missing, older or damaged",
+                    is_backup_newer ? backup_name : primary_name));
   }
   return std::move(*contents);
 }

@@ -1,8 +1,8 @@
 // Where users lack service now, for the dashboard's list of the worst tiles.
 #pragma once
 
-#include "terminal/terminal_group.hpp"
 #include "customer/host_queries.pb.h"
+#include "terminal/terminal_group.hpp"
 
 namespace skylease::terminal_host {
 

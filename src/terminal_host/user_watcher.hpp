@@ -4,9 +4,9 @@
 #include <map>
 #include <string>
 
+#include "customer/host_queries.pb.h"
 #include "terminal/terminal_group.hpp"
 #include "terminal_host/external_terminals.hpp"
-#include "customer/host_queries.pb.h"
 #include "world/world.hpp"
 
 namespace skylease::terminal_host {
@@ -24,7 +24,10 @@ class UserWatcher {
  public:
   UserWatcher(const World& world, const terminal::TerminalGroup& terminals,
               const CustomerCache& cache, const ExternalTerminals& external_terminals)
-      : world_(world), terminals_(terminals), cache_(cache), external_terminals_(external_terminals) {}
+      : world_(world),
+        terminals_(terminals),
+        cache_(cache),
+        external_terminals_(external_terminals) {}
 
   SnapshotHashes hash_snapshot(UserId user) const;
   wire::UserSnapshot make_snapshot(UserId user, Time now) const;

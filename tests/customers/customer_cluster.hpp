@@ -189,7 +189,8 @@ run = { duration_s = 100 }
   /// Creates them in one batch.
   std::vector<std::uint32_t> create_terminals(std::size_t count, const LatLon& position,
                                               const Commands& commands = {}) {
-    const wire::HostAnswer answer = send_changes(Commands(count, make_creation(position, commands)));
+    const wire::HostAnswer answer =
+        send_changes(Commands(count, make_creation(position, commands)));
     std::vector<std::uint32_t> users;
     for (const wire::HostAnswer& result : answer.results())
       users.push_back(result.snapshots().at(0).user());

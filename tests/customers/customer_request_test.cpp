@@ -25,7 +25,8 @@ TEST_F(CustomerRequestTest, MovesInEveryEpochDoNotStarveAFirstRequest) {
       run_for(get_epoch_start(get_epoch(cluster.get_time()) + 1) - 1ms - cluster.get_time());
       // Requests that follow another one wait for the next uplink instant.
       cluster.call_node(customer_host, [this] {
- dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2); });
+        dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2);
+      });
       run_for(1ms + offset);
       change_terminal(user, {make_move({0, step * 1e-5})});
     }

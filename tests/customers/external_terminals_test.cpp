@@ -93,10 +93,13 @@ TEST_P(PositionJumpTest, KeepsAllPromises) {
     for (std::uint32_t index = 0; index < terminal_count; ++index) {
       const bool moves = second >= 3 && second <= 25 && random.draw_bernoulli(0.3);
       if (second != 1 && !moves) continue;
-      wire::TerminalChange& change = moves ? *batch.add_changes() : add_creation(deployment, index, batch);
+      wire::TerminalChange& change =
+          moves ? *batch.add_changes() : add_creation(deployment, index, batch);
       change.set_user(first_external_user + index);
-      change.mutable_position()->set_lat_deg(41 + (moves ? GetParam() * random.draw_uniform(-0.4, 0.4) : 0));
-      change.mutable_position()->set_lon_deg(-8 + (moves ? GetParam() * random.draw_uniform(-1, 1) : 0));
+      change.mutable_position()->set_lat_deg(
+          41 + (moves ? GetParam() * random.draw_uniform(-0.4, 0.4) : 0));
+      change.mutable_position()->set_lon_deg(-8 +
+                                             (moves ? GetParam() * random.draw_uniform(-1, 1) : 0));
     }
     nodes.send_changes(batch);
   });
@@ -174,9 +177,10 @@ TEST(UserSnapshotTest, ListsUnitsOnlyUntilTheirExpiry) {
     query.set_get_user(true);
     for (std::uint32_t user = 0; user < first_external_user; ++user) {
       query.set_user(user);
-      nodes.host.handle_query(query, [&granted_link_counts, second](const wire::HostAnswer& answer) {
-        granted_link_counts[second] += count_granted_links(answer.snapshots(0));
-      });
+      nodes.host.handle_query(
+          query, [&granted_link_counts, second](const wire::HostAnswer& answer) {
+            granted_link_counts[second] += count_granted_links(answer.snapshots(0));
+          });
     }
   });
   EXPECT_GE(granted_link_counts[9], first_external_user);
@@ -207,7 +211,8 @@ std::pair<Verdict, wire::ServiceSample> measure_service(const Deployment& deploy
   Verdict verdict = simulate_and_check(deployment, [&](const Nodes& nodes, int /*second*/) {
     wire::HostQuery query;
     query.set_get_service_samples(1);
-    nodes.host.handle_query(query, [&](const wire::HostAnswer& answer) { totals = answer.samples(0); });
+    nodes.host.handle_query(query,
+                            [&](const wire::HostAnswer& answer) { totals = answer.samples(0); });
   });
   return {std::move(verdict), std::move(totals)};
 }

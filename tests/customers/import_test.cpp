@@ -104,7 +104,8 @@ TEST_F(ImportTest, CompletesTheRequestsAndReleasesThatNoLedgerHas) {
 TEST_F(ImportTest, TwoTerminalsKeepOneName) {
   const std::vector<std::uint32_t> users = create_terminals(2, west);
   wire::TerminalLogRecord log = read_old_log();
-  for (wire::ExternalTerminal& settings : *log.mutable_external_terminals()) settings.set_name("ferry");
+  for (wire::ExternalTerminal& settings : *log.mutable_external_terminals())
+    settings.set_name("ferry");
   upgrade_cluster(log);
   for (const std::uint32_t user : users)
     EXPECT_EQ(change_terminal(user, {make_naming("ferry"), make_move(east)}).name(), "ferry");

@@ -116,7 +116,8 @@ TEST_P(RevertedTermsTest, RepeatedRequestKeepsTermsThatTheLedgerLost) {
     run_for(1ms);
   } else {
     cluster.call_node(customer_host, [this] {
- dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2); });
+      dynamic_cast<TerminalHost&>(get_node(customer_host)).repeat_requests(2);
+    });
   }
   for (const Time end = cluster.get_time() + 8s; cluster.get_time() < end; run_for(20ms))
     ASSERT_EQ(get_terminal(user).terms().min_rate_bps(), 300'000);

@@ -9,7 +9,9 @@ using wire::HostAnswer;
 
 class RegistryOutageTest : public CustomerClusterTest {
  protected:
-  void command_registry(Operation operation) { command_nodes(list_nodes(Role::registry), operation); }
+  void command_registry(Operation operation) {
+    command_nodes(list_nodes(Role::registry), operation);
+  }
 
   bool has_units(std::uint32_t user) {
     const wire::UserSnapshot snapshot = get_terminal(user);
@@ -120,7 +122,9 @@ TEST_F(RegistryOutageTest, UserWhoseRowWasLostStaysServedAndCanBeDeleted) {
     return dynamic_cast<registry::RegistryNode&>(get_node(member));
   };
   for (const auto& [member, disk] : backup)
-    cluster.call_node(member, [&, member = member] { get_replica(member).raise_term(cluster.get_time().count()); });
+    cluster.call_node(member, [&, member = member] {
+      get_replica(member).raise_term(cluster.get_time().count());
+    });
   run_for(5s);
   EXPECT_TRUE(has_units(user));
   double listed_count = 0;
@@ -148,7 +152,8 @@ TEST_F(ThrottleTest, MovesBetweenTilesHaveARateLimitAndOtherChangesDoNot) {
     EXPECT_EQ(std::ranges::count(answer.results(), HostAnswer::NONE, &HostAnswer::error), count);
     return cluster.get_time() - start;
   };
-  const Duration min_duration = (count - registry::max_tile_move_burst) * registry::tile_move_interval;
+  const Duration min_duration =
+      (count - registry::max_tile_move_burst) * registry::tile_move_interval;
   EXPECT_GE(measure_change(make_move({-uncovered.lat_deg, 0})), min_duration);
   EXPECT_LT(measure_change(make_move({-uncovered.lat_deg, 1e-5})), min_duration / 2);
   EXPECT_LT(measure_change(make_deletion()), min_duration / 2);

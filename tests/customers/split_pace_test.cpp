@@ -1,5 +1,5 @@
-#include "customers/customer_cluster.hpp"
 #include "core/timing.hpp"
+#include "customers/customer_cluster.hpp"
 
 namespace skylease {
 namespace {

@@ -30,7 +30,8 @@ ApiWorkload::ApiWorkload(SearchCluster& cluster, Random& random)
 }
 
 std::string ApiWorkload::draw_name(std::size_t group_index) {
-  return random_.draw_bernoulli(0.3) ? "" : make_name(group_index, random_.draw_index(names_per_group));
+  return random_.draw_bernoulli(0.3) ? ""
+                                     : make_name(group_index, random_.draw_index(names_per_group));
 }
 
 wire::TerminalPosition ApiWorkload::draw_position() {
@@ -67,7 +68,7 @@ wire::TerminalChange ApiWorkload::draw_update(std::size_t group_index, std::uint
   if (random_.draw_bernoulli(0.35)) {
     const double choice = random_.draw_uniform(0, 1);
     change.mutable_requested_terms()->set_min_rate_bps(
-        choice < 0.1 ? unavailable_rate_bps
+        choice < 0.1   ? unavailable_rate_bps
         : choice < 0.3 ? 0
                        : 50'000 + random_.draw_index(400) * 1000);
   }
@@ -89,7 +90,8 @@ void ApiWorkload::add_call(std::size_t group_index, wire::HostQuery query) {
 void ApiWorkload::start_random_call() {
   const std::size_t group_index = random_.draw_bernoulli(0.5) ? 0 : random_.draw_index(group_count);
   Group& group = groups_[group_index];
-  if (std::ranges::count(open_calls_, group_index, &OpenCall::group_index) >= max_open_calls_per_group)
+  if (std::ranges::count(open_calls_, group_index, &OpenCall::group_index) >=
+      max_open_calls_per_group)
     return;
   const int terminal_count =
       static_cast<int>(group.users.size() - group.deleted_users.size()) + group.creation_count;
@@ -101,14 +103,16 @@ void ApiWorkload::start_random_call() {
     const std::size_t age = random_.draw_index(std::min<std::size_t>(group.users.size(), 4));
     query.set_user(group.users[group.users.size() - 1 - age]);
     if (random_.draw_bernoulli(0.15))
-      return add_call(group_index, make_lookup(make_name(group_index, random_.draw_index(names_per_group))));
+      return add_call(group_index,
+                      make_lookup(make_name(group_index, random_.draw_index(names_per_group))));
     query.set_get_user(true);
     if (random_.draw_bernoulli(0.45)) return add_call(group_index, std::move(query));
   }
   wire::TerminalChange change =
       is_creation ? draw_creation(group_index) : draw_update(group_index, query.user());
   change.set_idempotency_key(random_.draw_bits() | 1);
-  if (change.has_requested_terms()) change.mutable_requested_terms()->set_max_links(max_links_per_user);
+  if (change.has_requested_terms())
+    change.mutable_requested_terms()->set_max_links(max_links_per_user);
   *query.mutable_change_terminals()->add_changes() = change;
   group.creation_count += is_creation;
   add_call(group_index, std::move(query));

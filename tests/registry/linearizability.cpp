@@ -79,12 +79,12 @@ bool explains_snapshot(const Model& model, const wire::UserSnapshot& snapshot) {
   if (found == model.end()) return snapshot.state() == "absent";
   const TerminalModel& terminal = found->second;
   const std::string& state = snapshot.state();
-  const bool has_expected_state =
-      terminal.requests_admission
-          ? state == "requesting" || state == "refused" || state == "admitted" || state == "suspended"
-          : state == (terminal.is_deleted     ? "deleted"
-                      : terminal.min_rate_bps ? "released"
-                                              : "inactive");
+  const bool has_expected_state = terminal.requests_admission
+                                      ? state == "requesting" || state == "refused" ||
+                                            state == "admitted" || state == "suspended"
+                                      : state == (terminal.is_deleted     ? "deleted"
+                                                  : terminal.min_rate_bps ? "released"
+                                                                          : "inactive");
   const std::uint32_t min_rate_bps = snapshot.terms().min_rate_bps();
   const bool may_have_earlier_terms =
       !terminal.requests_admission || snapshot.is_changing() || snapshot.change_refusal() != 0;
@@ -107,7 +107,8 @@ std::string describe_call(const ApiCall& call) {
   if (call.query.has_change_terminals()) {
     const wire::TerminalChange& change = call.query.change_terminals().changes(0);
     text += fmt::format(
-        "{} {}: name = {}, fleet = {}, lon_deg = {}, demand_bps = {}, release = {}, min_rate_bps = {}",
+        "{} {}: name = {}, fleet = {}, lon_deg = {}, demand_bps = {}, release = {}, min_rate_bps = "
+        "{}",
         change.has_creation()       ? "create"
         : change.deletes_terminal() ? "delete"
                                     : "change",
@@ -199,8 +200,9 @@ std::string find_linearizability_violation(const std::vector<ApiCall>& calls) {
   Search search(calls);
   if (search.try_complete({})) return "";
   const Time end = search.get_latest_end();
-  std::string text = fmt::format("after {} states, no order explains the call that ends at {:.3f} s:\n",
-                                 search.get_state_count(), to_seconds(end));
+  std::string text =
+      fmt::format("after {} states, no order explains the call that ends at {:.3f} s:\n",
+                  search.get_state_count(), to_seconds(end));
   for (const ApiCall& call : calls) {
     if (call.start <= end && call.end >= end - 3s) text += describe_call(call);
   }

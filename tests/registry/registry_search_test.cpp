@@ -77,14 +77,16 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     spec.action = FaultAction::kill;
     cluster->inject_fault(spec, targets);
     cluster->run_until(cluster->get_time() + 2ms);
-    cluster->execute_command(random.draw_bernoulli(0.5) ? Operation::erase_disk : Operation::revert_disk,
-                             {targets.begin(), targets.end()}, backup_copy_id);
+    cluster->execute_command(
+        random.draw_bernoulli(0.5) ? Operation::erase_disk : Operation::revert_disk,
+        {targets.begin(), targets.end()}, backup_copy_id);
   }
 
   void inject_overlapping_fault() {
     FaultSpec spec = draw_outage(4);
     if (!std::exchange(has_backup, true) || random.draw_bernoulli(0.3))
-      cluster->execute_command(Operation::copy_disk, cluster->get_deployment().nodes, backup_copy_id);
+      cluster->execute_command(Operation::copy_disk, cluster->get_deployment().nodes,
+                               backup_copy_id);
     NodeSet targets;
     const std::uint64_t choice = random.draw_index(10);
     if (choice < 3) {
@@ -106,7 +108,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
       for (const NodeAddress node : cluster->list_nodes(draw_element(roles))) {
         if (random.draw_bernoulli(0.5)) targets.insert(node);
       }
-      constexpr std::array actions{FaultAction::slow_disk, FaultAction::full_disk, FaultAction::hold};
+      constexpr std::array actions{FaultAction::slow_disk, FaultAction::full_disk,
+                                   FaultAction::hold};
       if (random.draw_bernoulli(0.5)) spec.action = draw_element(actions);
       spec.deliver_at = *spec.duration + draw_duration(0, 5);
       spec.sync_duration = draw_duration(0, 1.5);
@@ -163,16 +166,21 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
   }
 
   /// Returns the entries that serve each user. Expects that each leader plans and charges those.
-  std::multimap<UserId, controller::LedgerEntry> list_served_entries(const customer::CustomerRows& rows) const {
+  std::multimap<UserId, controller::LedgerEntry> list_served_entries(
+      const customer::CustomerRows& rows) const {
     std::multimap<UserId, controller::LedgerEntry> entries;
     for (std::size_t index = 0; index < get_network().regions.size(); ++index) {
-      const Node& leader = *cluster->find_node(cluster->find_leader(to_id<RegionId>(index)).value());
+      const Node& leader =
+          *cluster->find_node(cluster->find_leader(to_id<RegionId>(index)).value());
       const LeaderAudit audit = audit_leader(leader).value();
       for (const LedgerRecord& row : audit.rows) {
         if (!cluster->get_deployment().world.is_external(row.user)) continue;
-        if (row.in_ledger) entries.emplace(row.user, *get_replica_ledger(leader).find_entry(row.user));
-        EXPECT_TRUE((row.in_ledger && row.in_planner && row.in_forecast) || !rows.contains(row.user))
-            << "user " << to_index(row.user) << " in region " << index << ": " << row.in_ledger << row.in_planner << row.in_forecast;
+        if (row.in_ledger)
+          entries.emplace(row.user, *get_replica_ledger(leader).find_entry(row.user));
+        EXPECT_TRUE((row.in_ledger && row.in_planner && row.in_forecast) ||
+                    !rows.contains(row.user))
+            << "user " << to_index(row.user) << " in region " << index << ": " << row.in_ledger
+            << row.in_planner << row.in_forecast;
       }
     }
     return entries;
@@ -180,8 +188,12 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
 
   void check_customer(const wire::Customer& row,
                       const std::multimap<UserId, controller::LedgerEntry>& entries) const {
-    SCOPED_TRACE(testing::Message() << "user " << row.user() << " in phase " << row.phase()
-                                    << " of generation " << row.generation() << ", region " << row.region() << ", at " << row.position().lat_deg() << ", " << row.position().lon_deg() << ", minimum " << row.desired_terms().min_rate_bps() << ", requested " << row.requested_terms().min_rate_bps());
+    SCOPED_TRACE(testing::Message()
+                 << "user " << row.user() << " in phase " << row.phase() << " of generation "
+                 << row.generation() << ", region " << row.region() << ", at "
+                 << row.position().lat_deg() << ", " << row.position().lon_deg() << ", minimum "
+                 << row.desired_terms().min_rate_bps() << ", requested "
+                 << row.requested_terms().min_rate_bps());
     const auto user = to_id<UserId>(row.user());
     const bool is_covered = row.position().lat_deg() < 10;
     const std::uint32_t min_rate_bps = row.desired_terms().min_rate_bps();

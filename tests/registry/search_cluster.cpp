@@ -17,7 +17,8 @@ std::string draw_layout_changes(Random& random) {
   const double at_s = random.draw_uniform(4, 15);
   const std::uint64_t region = random.draw_index(2);
   if (random.draw_bernoulli(0.5))
-    return fmt::format("changes = [{{ at_s = {:.1f}, action = 'split', region = {} }}]\n", at_s, region);
+    return fmt::format("changes = [{{ at_s = {:.1f}, action = 'split', region = {} }}]\n", at_s,
+                       region);
   return fmt::format("changes = [{{ at_s = {:.1f}, action = 'move', replica = '{}.{}' }}]\n", at_s,
                      region, random.draw_index(3));
 }
@@ -32,10 +33,13 @@ Deployment draw_deployment(Random& random, bool has_lossy_relay) {
     hosts += fmt::format("{{ name = 'machine{0}', address = '127.0.0.{0}' }},", index + 1);
   }
   const std::string relay = fmt::format(
-      "relay = [{{ end_s = {}, loss = {:.3f}, duplicate = 0.05, reorder = 0.05, reorder_ms = {} }}]\n",
-      to_seconds(SearchCluster::fault_end), random.draw_uniform(0, 0.06), 1 + random.draw_index(1000));
-  Scenario scenario = parse_scenario(fmt::format("gateways = [{}]\nhosts = [{}]\n", gateways, hosts) +
-                                     (has_lossy_relay ? relay : "") + draw_layout_changes(random) + R"(
+      "relay = [{{ end_s = {}, loss = {:.3f}, duplicate = 0.05, reorder = 0.05, reorder_ms = {} "
+      "}}]\n",
+      to_seconds(SearchCluster::fault_end), random.draw_uniform(0, 0.06),
+      1 + random.draw_index(1000));
+  Scenario scenario =
+      parse_scenario(fmt::format("gateways = [{}]\nhosts = [{}]\n", gateways, hosts) +
+                     (has_lossy_relay ? relay : "") + draw_layout_changes(random) + R"(
 shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
 populations = [
   { count = 60, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 20], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
@@ -57,7 +61,8 @@ SearchCluster::SearchCluster(Random& random, bool has_lossy_relay)
                 [this](NodeOptions options, NodeContext& context) {
                   options.tunables = deployment_.scenario.tunables;
                   options.run_end = deployment_.scenario.run.duration;
-                  return make_node(deployment_.network, &deployment_.world, std::move(options), context);
+                  return make_node(deployment_.network, &deployment_.world, std::move(options),
+                                   context);
                 },
                 deployment_.scenario.run.seed},
                -startup_duration, 1) {

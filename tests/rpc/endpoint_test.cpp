@@ -15,14 +15,16 @@ class EndpointTest : public testing::Test {
   EndpointTest() { start_callee(); }
 
   void start_callee() {
-    callee.emplace(context, callee_address, [this](const Ticket& ticket, const std::string& request) {
-      tickets.push_back(ticket);
-      requests.push_back(request);
-    });
+    callee.emplace(context, callee_address,
+                   [this](const Ticket& ticket, const std::string& request) {
+                     tickets.push_back(ticket);
+                     requests.push_back(request);
+                   });
   }
 
   void start_call(const std::string& request) {
-    caller.start_call(callee_address, request, [this](const auto& reply) { replies.push_back(reply); });
+    caller.start_call(callee_address, request,
+                      [this](const auto& reply) { replies.push_back(reply); });
   }
 
   /// Delivers each datagram up to twice, after 10 ms and in reverse order.
@@ -55,7 +57,8 @@ class EndpointTest : public testing::Test {
 };
 
 TEST_F(EndpointTest, MessagesOfAnySizeArriveOnceDespiteLossDuplicationAndReordering) {
-  for (const std::size_t byte_count : {0UL, fragment_bytes, fragment_bytes + 1, max_message_bytes}) {
+  for (const std::size_t byte_count :
+       {0UL, fragment_bytes, fragment_bytes + 1, max_message_bytes}) {
     start_call(make_text(byte_count, 'a'));
     run_for(2s, 0.1);
     callee->send_reply(tickets.back(), make_text(byte_count, 'A'));

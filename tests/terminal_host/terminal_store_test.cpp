@@ -1,10 +1,11 @@
+#include "terminal_host/terminal_store.hpp"
+
 #include <gmock/gmock.h>
 
 #include "storage/checksummed_records.hpp"
 #include "support/test_network.hpp"
 #include "terminal/scripted_messages.hpp"
 #include "terminal_host/terminal_log.hpp"
-#include "terminal_host/terminal_store.hpp"
 #include "terminal_host/world_radio.hpp"
 
 namespace skylease::terminal_host {
@@ -21,7 +22,8 @@ class TerminalStoreTest : public testing::Test {
   void start_host() {
     context.writes.clear();
     const wire::TerminalLogRecord log = read_terminal_log(disk, {0, user_count});
-    terminals.emplace(network, radio, NodeOptions{.address = to_address(TerminalHostId{0})}, context);
+    terminals.emplace(network, radio, NodeOptions{.address = to_address(TerminalHostId{0})},
+                      context);
     cache = {};
     cache.load_log(log);
     store.emplace(terminal::UserRange{0, user_count}, *terminals, cache, disk, context);
