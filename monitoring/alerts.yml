@@ -75,6 +75,14 @@ groups:
         annotations:
           summary: "Over 0.1% of the minimums are unserved, unknown or without coverage"
 
+      - alert: SkyleaseMinimumsWillNotFit
+        expr: max by (job, lat_deg, lon_deg) (skylease_shortfall_timestamp_seconds) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Minimums near latitude {{ $labels.lat_deg }}, longitude {{ $labels.lon_deg }} will not fit
+            at {{ $value | humanizeTimestamp }}
+
       - alert: SkyleaseSlowRestores
         expr: >-
           sum by (job) (increase((skylease_restore_duration_seconds_count

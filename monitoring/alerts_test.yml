@@ -179,6 +179,21 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: 'skylease_shortfall_timestamp_seconds{job="skylease", region="3"}'
+        values: 0x11 stale
+      - series: 'skylease_shortfall_timestamp_seconds{job="skylease", region="3", lat_deg="1.19", lon_deg="103.71"}'
+        values: _x12 1794119400x60
+    alert_rule_test:
+      - {alertname: SkyleaseMinimumsWillNotFit, eval_time: 55s, exp_alerts: []}
+      - alertname: SkyleaseMinimumsWillNotFit
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: warning, lat_deg: "1.19", lon_deg: "103.71"}
+            exp_annotations:
+              summary: "Minimums near latitude 1.19, longitude 103.71 will not fit at 2026-11-08 06:30:00 +0000 UTC"
+
+  - interval: 5s
+    input_series:
       - series: 'skylease_access_node_history_failing{job="skylease"}'
         values: 0x11 3x60
       - series: 'skylease_gateway_history_failing{job="skylease", node="a"}'

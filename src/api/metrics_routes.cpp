@@ -1,4 +1,6 @@
 // Maps the nodes' metrics to Prometheus metric families. See docs/monitoring.md.
+#include <fmt/core.h>
+
 #include <limits>
 
 #include "api/cluster_status.hpp"
@@ -58,6 +60,27 @@ Labels make_node_labels(const Network& network, NodeAddress node) {
   return labels;
 }
 
+/// A leader without shortfalls has one series of each family, with the value 0.
+void add_shortfall_metrics(const Network& network, const NodeSample& leader, FamilySet& families) {
+  const auto add_series = [&](double count, double timestamp_s, const Labels& labels) {
+    families.add_value("shortfall_minimums", "Admitted minimums of one area that will not fit",
+                       count, labels);
+    families.add_value("shortfall_timestamp_seconds", "When they fit worst, from 1970", timestamp_s,
+                       labels);
+  };
+  const Labels node_labels = make_node_labels(network, leader.node);
+  if (leader.answer.shortfalls().empty()) add_series(0, 0, node_labels);
+  for (const wire::Shortfall& shortfall : leader.answer.shortfalls()) {
+    const LatLon centre = to_lat_lon(get_tile_centre(to_id<TileId>(shortfall.tile())));
+    Labels labels = node_labels;
+    labels.push_back({"lat_deg", fmt::format("{:.2f}", centre.lat_deg)});
+    labels.push_back({"lon_deg", fmt::format("{:.2f}", centre.lon_deg)});
+    add_series(shortfall.excess_count(),
+               to_seconds(network.start.time_since_epoch() + get_epoch_start(shortfall.epoch())),
+               labels);
+  }
+}
+
 void add_node_metrics(const Network& network, const NodeSample& sample, FamilySet& families) {
   const std::string role = role_names[to_index(sample.node.role)];
   const std::string prefix = role + "_";
@@ -67,6 +90,7 @@ void add_node_metrics(const Network& network, const NodeSample& sample, FamilySe
       families.add_value(prefix + name, "The node metric " + name, value, labels);
     }
   }
+  if (sample.get_metric("leader") > 0) add_shortfall_metrics(network, sample, families);
   labels.push_back({"role", role});
   families.add_value("node_up", "1 if the node answered its launcher within 1 s", sample.is_up(),
                      std::move(labels));

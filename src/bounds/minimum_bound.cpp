@@ -1,20 +1,25 @@
 #include "bounds/minimum_bound.hpp"
 
+#include <tbb/parallel_for.h>
+
 #include <set>
 
 #include "bounds/channel_snapshot.hpp"
 #include "bounds/linear_program.hpp"
+#include "core/tbb_sanitizer_limit.hpp"
 #include "radio/link_budget.hpp"
 
 namespace skylease::bounds {
 namespace {
 
 constexpr Epoch grid_epochs = 20;
-constexpr double max_horizon_s = 3 * 3600;
+constexpr double max_orbit_s = 3 * 3600;
 /// Of the instants with the least total capacity, these many are solved without a failure. So is a
 /// coarse grid, because the bottleneck of a wide area need not show in its total.
 constexpr std::size_t screened_instant_count = 40;
 constexpr Epoch coarse_grid_epochs = 20 * grid_epochs;
+/// A longer horizon has both for each of its orbits, up to this many.
+constexpr Epoch max_orbit_factor = 4;
 /// Of those, these many are solved for every failure.
 constexpr std::size_t tightest_instant_count = 5;
 constexpr double unconstrained = std::numeric_limits<double>::infinity();
@@ -95,21 +100,26 @@ double count_users(const Links& links, std::span<const MinimumClass> classes, Ra
                              : count_users_at_same_ratio(links, classes);
 }
 
-std::vector<Links> screen_instants(const Network& network, std::span<const MinimumClass> classes) {
-  double horizon_s = 0;
-  for (const Satellite& satellite : network.satellites) {
-    horizon_s = std::clamp(get_period_s(satellite.get_orbit(0s)), horizon_s, max_horizon_s);
-  }
-  std::vector<std::pair<double, Epoch>> ranking;
-  for (Epoch epoch = 0; epoch <= get_epoch(from_seconds(horizon_s)); epoch += grid_epochs) {
-    ranking.emplace_back(count_users(find_links(network, classes, epoch), classes, Ratio::any),
-                         epoch);
-  }
+std::vector<Links> screen_instants(const Network& network, std::span<const MinimumClass> classes,
+                                   Duration horizon) {
+  double orbit_s = 0;
+  for (const Satellite& satellite : network.satellites)
+    orbit_s = std::clamp(get_period_s(satellite.get_orbit(0s)), orbit_s, max_orbit_s);
+  const Epoch orbit_epochs = get_epoch(from_seconds(orbit_s));
+  const Epoch end_epoch = orbit_epochs > 0 ? std::max(orbit_epochs, get_epoch(horizon)) : 0;
+  const Epoch orbit_count = orbit_epochs > 0 ? end_epoch / orbit_epochs : 1;
+  const Epoch orbit_factor = std::min(orbit_count, max_orbit_factor);
+  std::vector<std::pair<double, Epoch>> ranking(end_epoch / grid_epochs + 1);
+  tbb::parallel_for(std::size_t{0}, ranking.size(), [&](std::size_t index) {
+    const Epoch epoch = static_cast<Epoch>(index) * grid_epochs;
+    ranking[index] = {count_users(find_links(network, classes, epoch), classes, Ratio::any), epoch};
+  });
   std::ranges::sort(ranking);
   std::vector<Links> instants;
   for (std::size_t rank = 0; rank < ranking.size(); ++rank) {
     const Epoch epoch = ranking[rank].second;
-    if (rank < screened_instant_count || epoch % coarse_grid_epochs == 0) {
+    if (rank < screened_instant_count * orbit_factor ||
+        epoch % (coarse_grid_epochs * (orbit_count / orbit_factor)) == 0) {
       instants.push_back(find_links(network, classes, epoch));
     }
   }
@@ -139,8 +149,9 @@ double count_users_in_worst_case(const std::vector<Links>& instants,
 
 }  // namespace
 
-MinimumBound compute_minimum_bound(const Network& network, std::span<const MinimumClass> classes) {
-  const std::vector<Links> instants = screen_instants(network, classes);
+MinimumBound compute_minimum_bound(const Network& network, std::span<const MinimumClass> classes,
+                                   Duration horizon) {
+  const std::vector<Links> instants = screen_instants(network, classes, horizon);
   const double any_ratio_count = count_users_in_worst_case(instants, classes, Ratio::any);
   // The two searches try failures at different instants, and the relaxation bounds both counts.
   return {std::min(any_ratio_count, count_users_in_worst_case(instants, classes, Ratio::same)),

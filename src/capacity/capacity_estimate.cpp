@@ -120,8 +120,8 @@ void remove_irrelevant_reductions(const World& world, std::size_t population_ind
 /// Returns the users that ever request a minimum, in order of arrival. Best effort never displaces
 /// a minimum.
 std::vector<Request> list_requests(const World& world, const Network& network,
-                                   std::size_t population_index) {
-  forecast::CellLocator cells(network);
+                                   std::size_t population_index, const ForecastHorizon& horizon) {
+  forecast::CellLocator cells(network, horizon);
   std::vector<Request> requests;
   for (std::uint32_t index = 0; index < world.get_user_count(); ++index) {
     const auto user = to_id<UserId>(index);
@@ -253,8 +253,8 @@ std::vector<Request> truncate_requests(std::vector<Request> requests, Time end) 
 
 class AdmissionReplay {
  public:
-  AdmissionReplay(const Network& network, const Tunables& tunables)
-      : forecast_(network, tunables, RegionId{}) {
+  AdmissionReplay(const Network& network, const Tunables& tunables, const ForecastHorizon& horizon)
+      : forecast_(network, tunables, RegionId{}, horizon) {
     while (!forecast_.is_window_complete()) forecast_.advance_epoch(epoch_);
   }
 
@@ -444,23 +444,25 @@ CapacityEstimate evaluate_requests(const World& world, std::size_t population_in
 
 }  // namespace
 
-CapacityStudy::CapacityStudy(Scenario scenario, std::string_view population_name)
+CapacityStudy::CapacityStudy(Scenario scenario, std::string_view population_name, Duration horizon)
     : scenario_(merge_regions(std::move(scenario))),
       world_(make_world(scenario_)),
       population_index_(find_population(world_, population_name)),
-      network_(make_network(scenario_, world_)) {}
+      network_(make_network(scenario_, world_)),
+      horizon_(horizon) {}
 
 double CapacityStudy::compute_uncovered_share() const {
   const auto population = std::span(world_.get_populations()).subspan(population_index_, 1);
   return survey_populations(network_, world_, population).front().uncovered_share;
 }
 
-CapacityEstimate CapacityStudy::estimate_capacity() const {
-  std::vector<Request> requests = list_requests(world_, network_, population_index_);
+CapacityEstimate CapacityStudy::estimate_capacity(double ignored_time_share) const {
+  const ForecastHorizon horizon{horizon_, horizon_, ignored_time_share};
+  std::vector<Request> requests = list_requests(world_, network_, population_index_, horizon);
   remove_distant_requests(world_.get_populations()[population_index_], requests);
   std::set<UserId> refused_users;
   const auto evaluate_until = [&](Time end) {
-    AdmissionReplay replay(network_, scenario_.tunables);
+    AdmissionReplay replay(network_, scenario_.tunables, horizon);
     return evaluate_requests(world_, population_index_, replay, truncate_requests(requests, end),
                              refused_users);
   };
@@ -486,14 +488,14 @@ CapacityEstimate CapacityStudy::estimate_capacity() const {
 bounds::MinimumBound CapacityStudy::compute_optimum() const {
   std::vector<bounds::MinimumClass> classes;
   // Arrival is independent of position, so the first requests are a random sample.
-  for (const Request& request : list_requests(world_, network_, population_index_)) {
+  for (const Request& request : list_requests(world_, network_, population_index_, {})) {
     if (world_.get_population_index(request.user) != population_index_) continue;
     classes.push_back({world_.get_position(request.user, get_epoch(request.arrival)),
                        request.load.loss_db + scenario_.tunables.fade_margin_db,
                        request.peak_rate_bps});
     if (classes.size() == max_class_count) break;
   }
-  return bounds::compute_minimum_bound(network_, classes);
+  return bounds::compute_minimum_bound(network_, classes, horizon_);
 }
 
 }  // namespace skylease::capacity

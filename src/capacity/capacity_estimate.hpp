@@ -16,6 +16,8 @@ struct Bottleneck {
 };
 
 struct CapacityEstimate {
+  std::uint64_t get_capacity() const { return admitted_count + headroom_count; }
+
   std::uint64_t requested_count = 0;
   std::uint64_t requested_rate_bps = 0;  ///< The sum of the requested minimums.
   bool has_equal_minimums = true;
@@ -31,13 +33,14 @@ struct CapacityEstimate {
 class CapacityStudy {
  public:
   /// Throws InputError if no population has `population_name`, or if it has no minimums.
-  CapacityStudy(Scenario scenario, std::string_view population_name);
+  /// Minimums must fit for `horizon` from `run.start`, and for at least one orbit.
+  CapacityStudy(Scenario scenario, std::string_view population_name, Duration horizon);
 
   const PopulationSpec& get_population() const { return scenario_.populations[population_index_]; }
   /// Returns the share of the time in which a user of the population has no access node in view.
   double compute_uncovered_share() const;
-  /// Counts the minimums of all populations nearby.
-  CapacityEstimate estimate_capacity() const;
+  /// Counts the minimums of all populations nearby. See `ForecastHorizon::ignored_time_share`.
+  CapacityEstimate estimate_capacity(double ignored_time_share = 0) const;
   /// Counts this population alone.
   bounds::MinimumBound compute_optimum() const;
 
@@ -46,6 +49,7 @@ class CapacityStudy {
   World world_;
   std::size_t population_index_;
   Network network_;
+  Duration horizon_;
 };
 
 }  // namespace skylease::capacity

@@ -2,21 +2,31 @@
 
 #include "cli/commands.hpp"
 #include "cli/operator_options.hpp"
+#include "deployment/deployment.hpp"
+#include "operations/change_check.hpp"
+#include "operations/shortfalls.hpp"
 #include "runtime/directories/cluster_directory.hpp"
 #include "runtime/service/element_catalog.hpp"
 #include "scenario/network_update.hpp"
 #include "scenario/utc_time.hpp"
+#include "topology/avoidance.hpp"
 
 namespace skylease {
 namespace {
 
 constexpr Duration default_lead = 30s;
 constexpr std::size_t skipped_example_count = 3;
+constexpr std::size_t max_printed_loss_count = 20;
+/// This long after the first epoch of an update, all of its retirements are in force.
+constexpr Epoch settling_epochs = avoidance_interval_epochs + 2 * replacement_overlap_epochs;
+
+using Json = nlohmann::ordered_json;
 
 struct ApplyArguments : OperatorOptions {
   NetworkUpdate update;
   std::optional<Epoch> epoch;
   std::optional<std::string> at;
+  bool is_forced = false;
 };
 
 Epoch choose_epoch(const ApplyArguments& arguments, UtcTime start, Time now) {
@@ -26,16 +36,96 @@ Epoch choose_epoch(const ApplyArguments& arguments, UtcTime start, Time now) {
   throw InputError(fmt::format("--at {}: expected an RFC 3339 time or seconds", *arguments.at));
 }
 
-void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkChanges& changes) {
+/// Returns one object per area and kind of loss.
+Json describe_losses(const forecast::ChangeImpact& impact, UtcTime start) {
+  Json losses = Json::array();
+  for (const auto& [kind, shortfalls] : {std::pair("capacity", &impact.capacity_losses),
+                                         std::pair("protection", &impact.protection_losses),
+                                         std::pair("coverage", &impact.coverage_losses)}) {
+    for (const Shortfall& shortfall : *shortfalls) {
+      losses.push_back(operations::describe_shortfall(shortfall, start));
+      losses.back()["kind"] = kind;
+    }
+  }
+  return losses;
+}
+
+std::string render_losses(const Json& losses) {
+  std::string text;
+  for (std::size_t index = 0; index < std::min(losses.size(), max_printed_loss_count); ++index) {
+    const std::string kind = losses[index]["kind"];
+    text += "  " +
+            operations::render_shortfall(losses[index],
+                                         kind == "capacity" ? "do not fit" : "lose their " + kind) +
+            "\n";
+  }
+  if (losses.size() > max_printed_loss_count)
+    text += fmt::format("  and {} more areas\n", losses.size() - max_printed_loss_count);
+  return text;
+}
+
+/// Returns `network` with only the new orbits of `update`.
+Network apply_elements(Scenario scenario, const Network& network, const NetworkUpdate& update,
+                       Time now) {
+  if (update.element_files.empty()) return network;
+  update_scenario(scenario, network,
+                  {update.first_epoch, update.element_files, update.max_age_days}, now);
+  return Deployment(std::move(scenario)).network;
+}
+
+/// Returns what the admitted minimums lose by `update`. Throws InputError if anything but new
+/// orbital elements causes a loss, unless the update is forced.
+Json check_update(const ApplyArguments& arguments, const operations::ClusterClient& client,
+                  const Scenario& scenario, const Network& network) {
+  const Time now = client.get_time();
+  NetworkUpdate update = arguments.update;
+  update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
+  Scenario updated = scenario;
+  const NetworkChanges changes = update_scenario(updated, network, update, now);
+  const Network next = Deployment(std::move(updated)).network;
+  // The first machine has decided, and the others must follow it.
+  if ((next.satellites == network.satellites && next.cells == network.cells) ||
+      operations::is_behind_other_machine(client))
+    return Json::array();
+
+  const auto [minimums, unread_regions] = operations::read_minimums(client, network);
+  for (const RegionId region : unread_regions) {
+    const std::string problem =
+        fmt::format("region {} has no leader, so its minimums cannot be tested", to_index(region));
+    if (!arguments.is_forced && !update.retired_nodes.empty())
+      throw InputError(problem + "; repeat the command, or use --force");
+    fmt::print(stderr, "warning: {}\n", problem);
+  }
+  const auto find_losses = [&, &admitted = minimums](const Network& previous) {
+    return describe_losses(
+        forecast::assess_network_change(previous, next, scenario.tunables, admitted,
+                                        update.first_epoch + settling_epochs),
+        network.start);
+  };
+  Json losses = find_losses(network);
+  if (losses.empty() || arguments.is_forced) return losses;
+  const Json planned_losses = changes.updated_satellites.empty()
+                                  ? losses
+                                  : find_losses(apply_elements(scenario, network, update, now));
+  if (planned_losses.empty()) return losses;
+  throw InputError(fmt::format(
+      "after this change,\n{}Nothing was changed. --force applies it anyway{}",
+      render_losses(planned_losses),
+      update.element_files.empty() ? "" : ", and --elements without other options always applies"));
+}
+
+void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkChanges& changes,
+                   const Json& losses) {
+  if (!losses.empty()) fmt::print(stderr, "warning: after this change,\n{}", render_losses(losses));
   for (const std::string& warning : changes.warnings) fmt::print(stderr, "warning: {}\n", warning);
-  nlohmann::ordered_json skipped = nlohmann::ordered_json::array();
+  Json skipped = Json::array();
   for (const auto& [location, name, reason, detail] : changes.skipped_records) {
     skipped.push_back(
         {{"location", location}, {"name", name}, {"reason", reason}, {"detail", detail}});
   }
-  nlohmann::ordered_json result = {{"epoch", epoch},
-                                   {"updated_satellites", changes.updated_satellites},
-                                   {"max_displacement_km", changes.max_displacement_km}};
+  Json result = {{"epoch", epoch},
+                 {"updated_satellites", changes.updated_satellites},
+                 {"max_displacement_km", changes.max_displacement_km}};
   std::string text =
       fmt::format("From epoch {}: {} element sets updated (largest displacement {:.1f} km)", epoch,
                   changes.updated_satellites.size(), changes.max_displacement_km);
@@ -51,6 +141,7 @@ void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkCh
   add_names("added", "cells", changes.added_cells);
   add_names("retired", "cells", changes.retired_cells);
   result["skipped_records"] = std::move(skipped);
+  result["losses"] = losses;
   arguments.print_result(
       result,
       fmt::format("{}\nSkipped records: {}\n{}", text, changes.skipped_records.size(),
@@ -68,9 +159,11 @@ void run_apply(const ApplyArguments& arguments) {
   client.await_rollout();
   const runtime::ClusterDirectory directory(arguments.state_directory);
   Scenario scenario = client.read_scenario();
+  const Network network = client.read_network();
+  const Json losses = check_update(arguments, client, scenario, network);
+  // The check can take seconds, so the default epoch is chosen again.
   const Time now = client.get_time();
   update.first_epoch = choose_epoch(arguments, scenario.run.start, now);
-  const Network network = client.read_network();
   const NetworkChanges changes = update_scenario(scenario, network, update, now);
   const std::string element_files = runtime::encode_element_files(changes.element_files);
   const bool changes_network = scenario.revision != network.revision;
@@ -88,7 +181,7 @@ void run_apply(const ApplyArguments& arguments) {
         changes_network ? "" : ", and repeat this command", error));
   }
   if (has_deadline) runtime::extend_element_catalog(directory, element_files);
-  print_changes(arguments, update.first_epoch, changes);
+  print_changes(arguments, update.first_epoch, changes, losses);
 }
 
 }  // namespace
@@ -129,6 +222,8 @@ void add_apply_command(CLI::App& app) {
       .add_option("--at", arguments->at, "The same as a time: RFC 3339, or seconds from run.start")
       ->type_name("TIME")
       ->excludes(epoch);
+  command.add_flag("--force", arguments->is_forced,
+                   "Proceed even if admitted minimums stop fitting or lose their protection");
   command.footer("Example:\n  skylease apply --state state --elements oneweb.tle --epoch 36000");
   command.callback([arguments] { run_apply(*arguments); });
 }

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <future>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -17,11 +18,15 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int output_version = 1;
+/// Memory and time grow with the horizon, and orbital elements are good for days.
+constexpr double max_horizon_h = 7 * 24;
+constexpr double ignored_time_share = 0.001;
 
 struct CapacityArguments {
   std::filesystem::path scenario_path;
   std::string population_name;
   std::optional<std::uint64_t> seed;
+  double horizon_h = default_horizon_length / 1h;
   bool computes_optimum = false;
   bool json = false;
 };
@@ -43,8 +48,11 @@ Json study_capacity(const CapacityArguments& arguments) {
   Scenario scenario = load_scenario(arguments.scenario_path);
   print_input_notices(scenario);
   scenario.run.seed = arguments.seed.value_or(scenario.run.seed);
-  const capacity::CapacityStudy study(scenario, arguments.population_name);
-  fmt::print(stderr, "forecasting one orbit\n");
+  const capacity::CapacityStudy study(scenario, arguments.population_name,
+                                      from_seconds(3600 * arguments.horizon_h));
+  fmt::print(stderr, "forecasting {} h, and at least one orbit\n", arguments.horizon_h);
+  auto relaxed_estimate =
+      std::async(std::launch::async, [&] { return study.estimate_capacity(ignored_time_share); });
   const capacity::CapacityEstimate estimate = study.estimate_capacity();
   Json refusals = Json::object();
   for (const auto& [reason, count] : estimate.refused_counts)
@@ -60,7 +68,9 @@ Json study_capacity(const CapacityArguments& arguments) {
       {"unprotected", estimate.unprotected_count},
       {"refused_by_reason", refusals},
       {"headroom", estimate.headroom_count},
-      {"capacity", estimate.admitted_count + estimate.headroom_count},
+      {"capacity", estimate.get_capacity()},
+      {"capacity_999", std::max(estimate.get_capacity(), relaxed_estimate.get().get_capacity())},
+      {"horizon_h", arguments.horizon_h},
       {"tightest", estimate.bottleneck
                        ? describe_bottleneck(*estimate.bottleneck, scenario.run.start)
                        : Json()},
@@ -83,6 +93,7 @@ void print_result(const Json& result) {
              result["requested"].dump(), result["min_rate_kbps"].get<double>(),
              result["has_equal_minimums"].get<bool>() ? "" : " on average", condition);
   fmt::print("  Capacity        {} minimums{}\n", result["capacity"].dump(), condition);
+  fmt::print("  99.9% of time   {} minimums\n", result["capacity_999"].dump());
   fmt::print("  Headroom        {} more\n", result["headroom"].dump());
   if (result["unprotected"] != 0)
     fmt::print("  Unprotected     {}\n", result["unprotected"].dump());
@@ -118,6 +129,18 @@ void add_capacity_command(CLI::App& app) {
   command->add_option("--population", arguments->population_name, "Name of a [[populations]] entry")
       ->required();
   add_seed_option(*command, arguments->seed);
+  const auto validate_horizon = [](const std::string& text) {
+    double hours = 0;
+    // CLI::Range accepts NaN.
+    return CLI::detail::lexical_cast(text, hours) && hours >= 0 && hours <= max_horizon_h
+               ? std::string()
+               : fmt::format("{} is not a number from 0 to {}", text, max_horizon_h);
+  };
+  command
+      ->add_option("--horizon-h", arguments->horizon_h,
+                   "Minimums must fit for this many hours from run.start, and at least one orbit")
+      ->check(validate_horizon)
+      ->capture_default_str();
   command->add_flag("--optimum", arguments->computes_optimum,
                     "Also compute what a linear program fits under the same one-failure rule");
   command->add_flag("--json", arguments->json, "Print JSON");

@@ -115,6 +115,10 @@ class Controller final : public Node, private raft::Host {
     return leadership_ ? leadership_->audit_users() : std::nullopt;
   }
 
+  std::optional<std::vector<Shortfall>> list_shortfalls() const {
+    return leadership_ ? leadership_->get_forecast().get_shortfalls() : std::nullopt;
+  }
+
   wire::LayoutAnswer answer_layout_query(const wire::LayoutQuery& query) {
     return layout_.answer_query(query, leadership_ ? &leadership_->get_sweeper() : nullptr);
   }
@@ -407,6 +411,10 @@ void raise_replica_term(Node& node, Term min_term) {
 
 const controller::Ledger& get_replica_ledger(const Node& node) {
   return dynamic_cast<const controller::Controller&>(node).get_ledger();
+}
+
+std::optional<std::vector<Shortfall>> list_shortfalls(const Node& node) {
+  return dynamic_cast<const controller::Controller&>(node).list_shortfalls();
 }
 
 std::optional<LeaderAudit> audit_leader(const Node& node) {

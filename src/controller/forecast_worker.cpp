@@ -6,7 +6,12 @@
 #include "core/work.hpp"
 
 namespace skylease::controller {
-namespace {}  // namespace
+namespace {
+
+/// A shorter run ends within the orbit for which its minimums were admitted.
+constexpr Duration min_monitored_run_duration = 1h;
+
+}  // namespace
 
 struct ForecastWorker::Batch {
   std::vector<TileLoad> foreign_loads;
@@ -17,6 +22,7 @@ struct ForecastWorker::Batch {
   PublicationRequests publication_requests;
   std::optional<BorderLockGrant> lock_grant;  ///< Never in a periodic batch.
   std::vector<RegionMessage> messages;
+  std::optional<std::vector<Shortfall>> shortfalls;
   TaskId task_id;
   std::future<void> completion;
   std::size_t taken_count = 0;  ///< Of `commands`.
@@ -25,8 +31,10 @@ struct ForecastWorker::Batch {
 /// The leader's thread accesses only the atomic members.
 struct ForecastWorker::SharedState {
   SharedState(const Environment& environment, Epoch first_epoch)
-      : forecast(environment.network, environment.options.tunables, environment.region),
+      : forecast(environment.network, environment.options.tunables, environment.region,
+                 {environment.options.run_end}),
         borders(environment.network, environment.region, environment.replica.get_term(), forecast),
+        monitors_shortfalls(environment.options.run_end >= min_monitored_run_duration),
         epoch(first_epoch) {}
 
   /// Returns false if the command needs another call.
@@ -68,12 +76,14 @@ struct ForecastWorker::SharedState {
     if (batch.lock_grant) batch.messages = borders.make_grant_messages(*batch.lock_grant);
     if (!batch.is_periodic) return;
     forecast.advance_epoch(epoch);
-    if (batch.publishes_loads)
-      batch.messages = borders.make_messages(epoch, batch.publication_requests);
+    if (!batch.publishes_loads) return;
+    batch.messages = borders.make_messages(epoch, batch.publication_requests);
+    if (monitors_shortfalls) batch.shortfalls = forecast.monitor_shortfalls();
   }
 
   CapacityForecast forecast;
   BorderPublisher borders;
+  const bool monitors_shortfalls;
   std::atomic<Epoch> epoch;
   std::atomic<bool> is_cancelled = false;
 };
@@ -143,6 +153,7 @@ bool ForecastWorker::finish_batches() {
       if (!environment_.context.is_task_complete(batch.task_id)) return false;
       batch.completion.get();
       for (const auto& [region, message] : batch.messages) router_.send_message(region, message);
+      if (batch.shortfalls) shortfalls_ = std::move(batch.shortfalls);
       has_periodic_batch_ &= !batch.is_periodic;
     }
     for (; batch.has_verdicts && batch.taken_count < batch.commands.size(); ++batch.taken_count) {

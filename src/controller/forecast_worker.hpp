@@ -59,6 +59,8 @@ class ForecastWorker {
   /// Returns the user of the command `distance` positions after the next, if its batch has one.
   std::optional<UserId> find_later_user(std::size_t distance) const;
 
+  /// Returns where the region's minimums will not fit, once this term has forecast that.
+  const std::optional<std::vector<Shortfall>>& get_shortfalls() const { return shortfalls_; }
   std::size_t get_pending_verdict_count() const { return pending_verdict_count_; }
   /// True if further commands would delay the periodic work, and should wait.
   bool is_full() const;
@@ -75,6 +77,7 @@ class ForecastWorker {
   std::shared_ptr<Batch> open_batch_;
   std::deque<std::shared_ptr<Batch>> started_batches_;
   PublicationRequests publication_requests_;
+  std::optional<std::vector<Shortfall>> shortfalls_;
   std::size_t pending_verdict_count_ = 0;
   bool has_periodic_batch_ = false;  ///< One has been started, and is not finished.
 };

@@ -60,6 +60,7 @@ class Leadership {
   /// True if a call of some tens of milliseconds would not delay the periodic pass.
   bool has_time_before_pass() const;
   std::optional<LeaderAudit> audit_users() const;
+  const ForecastWorker& get_forecast() const { return forecast_; }
   const SplitSweeper& get_sweeper() const { return sweeper_; }
 
  private:

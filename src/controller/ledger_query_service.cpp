@@ -35,6 +35,20 @@ void scan_users(const Ledger& ledger, const TerminalCopyTable& table, const wire
   answer.set_next_user(user);
 }
 
+void list_minimums(const Ledger& ledger, std::uint32_t user, std::uint32_t end_user,
+                   wire::LedgerAnswer& answer) {
+  // About 1 ms of the leader's time.
+  constexpr std::uint64_t max_user_count = 50'000;
+  end_user = std::min<std::uint64_t>(end_user, user + max_user_count);
+  for (std::size_t byte_count = 0; user < end_user && byte_count < ledger_query_budget_bytes;
+       ++user) {
+    const LedgerEntry* const entry = ledger.find_entry(to_id<UserId>(user));
+    if (entry && entry->is_served() && entry->terms.min_rate_bps > 0)
+      byte_count += append_row(*answer.mutable_minimums(), *entry);
+  }
+  answer.set_next_user(user);
+}
+
 void propose_copies(const Environment& environment, const TerminalCopyTable& table,
                     const wire::LedgerQuery& query, wire::LedgerAnswer& answer) {
   wire::TerminalCopyBatch batch;
@@ -59,6 +73,9 @@ wire::LedgerAnswer LedgerQueryService::answer_query(const wire::LedgerQuery& que
   answer.set_region(to_index(environment.region));
   if (query.scan().first_user() < query.scan().end_user())
     scan_users(environment.ledger, copies, query.scan(), answer);
+  if (query.has_first_minimum_user())
+    list_minimums(environment.ledger, query.first_minimum_user(),
+                  environment.network.get_end_user(), answer);
   for (const wire::LedgerRelease& release : query.releases()) {
     if (release.user() >= environment.network.get_end_user()) continue;
     const auto user = to_id<UserId>(release.user());

@@ -15,7 +15,7 @@ TerminalReport make_location_report(const scheduler::UserState& user) {
 }
 
 LoadRegistry::LoadRegistry(const Environment& environment, ForecastWorker& forecast)
-    : forecast_(forecast), cells_(environment.network) {
+    : forecast_(forecast), cells_(environment.network, {environment.options.run_end}) {
   for (const TileSubscribers& entry : environment.network.subscribers) {
     if (environment.network.get_tile_region(entry.tile) == environment.region)
       mark_populated(entry.tile);

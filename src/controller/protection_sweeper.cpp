@@ -11,13 +11,13 @@ constexpr std::size_t max_retries_per_epoch = 256;
 constexpr Epoch sweep_delay_epochs = reservation_timeout_epochs + 5;
 
 /// Returns the epochs in which an added, retired or updated access node can change the protection.
-std::set<Epoch> list_change_epochs(const Network& network) {
+std::set<Epoch> list_change_epochs(const Network& network, const ForecastHorizon& horizon) {
   std::set<Epoch> epochs;
   const auto add_lifetime = [&](const Lifetime& lifetime) {
     const auto [first_epoch, end_epoch] = lifetime;
     if (first_epoch != -Lifetime::unbounded) epochs.insert(first_epoch);
     if (end_epoch != Lifetime::unbounded)
-      epochs.insert({end_epoch - forecast::cell_horizon_epochs, end_epoch});
+      epochs.insert({forecast::get_cell_expiry_epoch(end_epoch, horizon), end_epoch});
   };
   for (const GroundCell& cell : network.cells) add_lifetime(cell.lifetime);
   for (const Satellite& satellite : network.satellites) {
@@ -32,7 +32,7 @@ std::set<Epoch> list_change_epochs(const Network& network) {
 bool ProtectionSweeper::take_network_change(Epoch epoch) {
   const Network& network = environment_.network;
   const bool is_updated = std::exchange(network_revision_, network.revision) != network.revision;
-  if (is_updated) change_epochs_ = list_change_epochs(network);
+  if (is_updated) change_epochs_ = list_change_epochs(network, {environment_.options.run_end});
   const auto next_change = change_epochs_.upper_bound(epoch);
   const bool has_change =
       next_change != change_epochs_.begin() || (is_updated && network.revision > 0);

@@ -1,5 +1,7 @@
 #include "forecast/account.hpp"
 
+#include <utility>
+
 namespace skylease::forecast {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr double infinity = std::numeric_limits<double>::infinity();
 /// or that sees at most this many satellites at a sample.
 constexpr double heavy_load_fraction = 0.02;
 constexpr std::size_t sparse_satellite_count = 4;
-/// For other tiles, the assumed capacity of the tightest instant over that of the tightest sample.
+/// For other tiles, the assumed capacity of the orbit's tightest instant over that of the tightest
+/// sample. The centre of their tile group stands for them in the later orbits.
 constexpr double default_derating = 0.9;
 /// A search costs about as much as this many links per satellite of the network.
 constexpr std::size_t search_work_factor = 6;
@@ -172,9 +175,14 @@ std::size_t TileSurveyor::survey_tile(TileAccount& account, Epoch epoch) {
   account.is_covered = link_count > 0;
   std::size_t work = sample_links_.size() + link_count + survey_floors(account, epoch);
   if (needs_minimums) {
-    work += survey_minimums(account, epoch);
+    work += survey_minimums(account, epoch, /*needs_own_search=*/false);
   }
   return work;
+}
+
+void TileSurveyor::survey_tightest_instant(TileAccount& account, Epoch epoch) {
+  find_links(account, window_.get_samples().size());
+  survey_minimums(account, epoch, /*needs_own_search=*/true);
 }
 
 std::size_t TileSurveyor::survey_floors(TileAccount& account, Epoch epoch) {
@@ -200,42 +208,63 @@ std::size_t TileSurveyor::survey_floors(TileAccount& account, Epoch epoch) {
   return work;
 }
 
-std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
+std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch,
+                                          bool needs_own_search) {
   Quota& quota = account.quotas[to_index(Constraint::minimums)];
   quota.survey_epoch = epoch;
   Outlook& outlook = account.outlook;
   if (!account.is_covered) {
-    outlook = {};
+    outlook = {.sparsest_epoch = epoch};
     quota.limit = 0;
     return 0;
   }
   outlook.min_satellite_count = std::numeric_limits<std::size_t>::max();
+  outlook.sparsest_epoch = epoch;
   outlook.link_snrs_db.fill(std::numeric_limits<float>::max());
   merge_into_outlook(sample_links_.first(regular_sample_count), outlook);
 
   const UnitProfile& profile = account.demand.get_profiles().minimum;
   const Efficiency efficiency = get_efficiency(profile);
-  const double sampled = find_tightest_capacity(sample_links_, efficiency, Constraint::minimums);
+  double sampled = infinity;
+  for (std::size_t index = 0; index < sample_links_.size(); ++index) {
+    const TileLinks links = sample_links_[index];
+    const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+    if (links.empty() || capacity >= sampled) continue;
+    sampled = capacity;
+    outlook.tightest = {window_.get_samples()[index].epoch, links.size()};
+  }
   double surviving = sampled;
   double intact = find_tightest_capacity(sample_links_, efficiency, Constraint::floors);
-  std::size_t work = 0;
-  if (outlook.min_satellite_count <= sparse_satellite_count ||
-      profile[reference_bin] >= heavy_load_fraction * sampled ||
-      (is_derating_ && outlook.is_contended)) {
-    work = refresh_tight_instants(account, epoch);
-    const auto& [has_gap, instants, instant_epochs, frame_count] = account.tight_instants;
-    merge_into_outlook(instants, outlook);
-    outlook.min_satellite_count = has_gap ? 0 : outlook.min_satellite_count;
-    for (const TileLinks links : instants) {
+  const auto merge_instants = [&](const TightInstants& instants, bool is_own_search) {
+    if (instants.links.empty() && !instants.gap_epoch) return;
+    if (instants.get_min_satellite_count() <= outlook.min_satellite_count) {
+      outlook.min_satellite_count = instants.get_min_satellite_count();
+      outlook.sparsest_epoch = instants.find_sparsest_epoch();
+    }
+    merge_into_outlook(instants.links, outlook);
+    for (std::size_t index = 0; index < instants.links.size(); ++index) {
+      const TileLinks links = instants.links[index];
       const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
       if (capacity >= surviving) continue;
       surviving = capacity;
-      add_surviving_links(links, account.limiting_links.emplace());
+      outlook.tightest = {instants.epochs[index], links.size()};
+      if (is_own_search) add_surviving_links(links, account.limiting_links.emplace());
     }
-    intact = std::min(intact, find_tightest_capacity(instants, efficiency, Constraint::floors));
+    intact =
+        std::min(intact, find_tightest_capacity(instants.links, efficiency, Constraint::floors));
+  };
+  std::size_t work = 0;
+  if (needs_own_search || outlook.min_satellite_count <= sparse_satellite_count ||
+      profile[reference_bin] >= heavy_load_fraction * sampled ||
+      (is_derating_ && outlook.is_contended) ||
+      find_group_instants(account.tile, work).get_min_satellite_count() <= sparse_satellite_count) {
+    work += refresh_tight_instants(account, epoch) + refresh_later_instants(account);
+    merge_instants(account.later_instants, /*is_own_search=*/true);
+    merge_instants(account.tight_instants, /*is_own_search=*/true);
   } else {
     surviving *= default_derating;
     intact *= default_derating;
+    merge_instants(find_group_instants(account.tile, work), /*is_own_search=*/false);
   }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
@@ -247,7 +276,10 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch) {
   const double used_capacity = sampled < infinity ? sampled - free_capacity : quota.reserved;
   outlook.is_contended =
       used_capacity + std::max(0.0, required - quota.reserved) > contended_fraction * surviving;
-  quota.update_limit(surviving, free_capacity);
+  // Only a scan can rank instants by capacity, and so tell which ones to ignore.
+  const bool trusts_samples = window_.get_horizon().ignored_time_share > 0 && !is_derating_ &&
+                              outlook.is_contended && sampled < infinity;
+  quota.update_limit(trusts_samples ? sampled : surviving, free_capacity);
   return work;
 }
 
@@ -257,8 +289,31 @@ std::size_t TileSurveyor::refresh_tight_instants(TileAccount& account, Epoch epo
   }
   account.tight_instants = window_.find_tight_instants(account.centre, epoch);
   account.tight_instants_epoch = epoch;
-  return search_work_factor * window_.get_satellite_count() +
-         frame_work * account.tight_instants.frame_count;
+  return get_search_work(account.tight_instants);
+}
+
+std::size_t TileSurveyor::refresh_later_instants(TileAccount& account) {
+  const LaterOrbits& orbits = window_.get_later_orbits();
+  if (std::exchange(account.later_revision, orbits.get_revision()) == orbits.get_revision())
+    return 0;
+  account.later_instants = window_.find_later_tight_instants(account.centre);
+  return orbits.is_empty() ? 0 : get_search_work(account.later_instants);
+}
+
+const TightInstants& TileSurveyor::find_group_instants(TileId tile, std::size_t& work) {
+  const LaterOrbits& orbits = window_.get_later_orbits();
+  if (std::exchange(group_revision_, orbits.get_revision()) != orbits.get_revision())
+    instants_by_group_.clear();
+  const auto [entry, inserted] = instants_by_group_.try_emplace(get_tile_group(tile));
+  if (inserted && !orbits.is_empty()) {
+    entry->second = window_.find_later_tight_instants(get_tile_group_centre(entry->first));
+    work += get_search_work(entry->second);
+  }
+  return entry->second;
+}
+
+std::size_t TileSurveyor::get_search_work(const TightInstants& instants) const {
+  return search_work_factor * window_.get_satellite_count() + frame_work * instants.frame_count;
 }
 
 double TileSurveyor::find_free_capacity(Constraint constraint, const Quota& quota) const {

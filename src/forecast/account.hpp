@@ -37,9 +37,11 @@ struct Quota {
   bool may_have_room = false;
 };
 
-/// The worst geometry of a tile over the window.
+/// The worst geometry of a tile over the horizon.
 struct Outlook {
   std::size_t min_satellite_count = 0;
+  Epoch sparsest_epoch = 0;  ///< It has that count, if the tile's tight instants were searched.
+  TightestInstant tightest;  ///< The instant of `surviving_capacity`.
   /// The tightest capacity after the loss of one satellite, in reference units.
   double surviving_capacity = 0;
   /// The tightest capacity after the loss of one satellite, over the tightest without a loss.
@@ -48,6 +50,12 @@ struct Outlook {
   bool is_contended = false;
   /// The lowest clear-sky SNR of the best, second and third link that remain after that loss.
   std::array<float, max_links_per_user> link_snrs_db{};
+};
+
+/// The region's own minimums in one tile.
+struct MinimumCounts {
+  std::uint32_t total = 0;
+  std::uint32_t with_cell = 0;
 };
 
 struct TileAccount {
@@ -77,6 +85,7 @@ struct TileAccount {
   Outlook outlook;  ///< Valid once the tile has been surveyed with a minimum.
   PerConstraint<Quota> quotas;
   TileDemand demand;
+  MinimumCounts minimum_counts;
   /// Until then, minimums that need a survey get no decision.
   Epoch scan_deferral_end_epoch = std::numeric_limits<Epoch>::min();
   /// The forecast's count of unreserved loads when the tile's quota was last compared with them.
@@ -85,6 +94,8 @@ struct TileAccount {
   /// The surviving links at the one of these instants that limited the minimums in the last survey.
   std::optional<SnrHistogram> limiting_links;
   Epoch tight_instants_epoch = std::numeric_limits<Epoch>::min();
+  TightInstants later_instants;
+  std::uint32_t later_revision = 0;  ///< Of the `LaterOrbits` in which those were searched.
 };
 
 /// The slow path of admission. It keeps the links of the tile that it surveyed last.
@@ -98,6 +109,8 @@ class TileSurveyor {
   /// Updates the outlook, and the limit of each constraint under which the tile has demand.
   /// Returns the work done, in links.
   std::size_t survey_tile(TileAccount& account, Epoch epoch);
+  /// The same, but it finds `outlook.tightest` exactly, however small the tile's minimums are.
+  void survey_tightest_instant(TileAccount& account, Epoch epoch);
   /// Raises the quotas of the surveyed tile to its demand, whether or not that fits. A verified
   /// quota also gets a chunk of the remaining capacity for later requests.
   void grow_quotas(TileAccount& account);
@@ -108,9 +121,13 @@ class TileSurveyor {
   using SampleLinks = std::vector<std::vector<TileLink>>;
 
   void find_links(const TileAccount& account, std::size_t sample_count);
-  std::size_t survey_minimums(TileAccount& account, Epoch epoch);
+  std::size_t survey_minimums(TileAccount& account, Epoch epoch, bool needs_own_search);
   std::size_t survey_floors(TileAccount& account, Epoch epoch);
   std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch);
+  std::size_t refresh_later_instants(TileAccount& account);
+  /// Returns the tight instants of the later orbits at the centre of the group of `tile`.
+  const TightInstants& find_group_instants(TileId tile, std::size_t& work);
+  std::size_t get_search_work(const TightInstants& instants) const;
   double find_free_capacity(Constraint constraint, const Quota& quota) const;
 
   ForecastWindow& window_;
@@ -119,6 +136,8 @@ class TileSurveyor {
   SampleLinks uncached_links_;
   /// Contended tiles are surveyed often, and at many local samples.
   std::map<TileId, SampleLinks> link_cache_;
+  std::map<std::uint32_t, TightInstants> instants_by_group_;
+  std::uint32_t group_revision_ = 0;  ///< Of the `LaterOrbits` in which those were searched.
 };
 
 }  // namespace skylease::forecast

@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "forecast/backlog.hpp"
+#include "forecast/cell_budgets.hpp"
 #include "forecast/foreign_blocks.hpp"
 #include "forecast/local_sampler.hpp"
 #include "forecast/rebuild_cycle.hpp"
+#include "forecast/shortfall_monitor.hpp"
 
 namespace skylease {
 namespace {
@@ -48,12 +50,13 @@ bool has_protection(const TileAccount& account, int cell_count) {
 
 class CapacityForecast::Implementation {
  public:
-  Implementation(const Network& network, const Tunables& tunables, RegionId region)
+  Implementation(const Network& network, const Tunables& tunables, RegionId region,
+                 const ForecastHorizon& horizon)
       : network_(network),
         region_(region),
         unit_costs_(tunables),
         beam_reach_(network),
-        window_(network),
+        window_(network, horizon),
         has_dense_sky_(beam_reach_.get_mean_satellites_in_view() >
                        tunables.load_limits.dense_sky_satellite_count),
         surveyor_(window_, has_dense_sky_) {}
@@ -113,18 +116,14 @@ class CapacityForecast::Implementation {
     for (const TileAccount* account : border_accounts) {
       loads.push_back(account->get_own_load(get_typical_links(*account)));
     }
-    for (const auto& [cell, budget] : cell_budgets_) {
-      if (budget.is_shared &&
-          beam_reach_.is_near_region(get_tile(network_.get_cell(cell).position), neighbour))
-        std::ranges::copy(budget.make_rows(cell), std::back_inserter(loads));
-    }
+    cell_budgets_.append_rows(beam_reach_, neighbour, loads);
     return loads;
   }
 
   void set_foreign_load(const TileLoad& load) {
-    // This region need not know the cell yet.
+    shortfall_monitor_.handle_change();
     if (to_index(load.tile) >= first_cell_row_key && to_index(load.tile) < end_row_key)
-      return cell_budgets_[forecast::get_row_cell(load)].set_foreign_row(load);
+      return cell_budgets_.set_foreign_row(load);
     if (to_index(load.tile) >= tile_count) return;
     const auto set_total = [&](const TileLoad& total) {
       const std::uint32_t index = find_account(total.tile);
@@ -142,14 +141,35 @@ class CapacityForecast::Implementation {
   }
 
   std::optional<TightestInstant> find_tightest_instant(TileId tile) {
-    const TileAccount& account = accounts_[find_account(tile)];
-    const forecast::TightInstants instants = window_.find_tight_instants(account.centre, epoch_);
-    if (instants.links.empty()) return std::nullopt;
-    const Quota& quota = account.quotas[to_index(Constraint::minimums)];
-    const auto tightest = std::ranges::min_element(instants.links, {}, [&](const auto& links) {
-      return get_empty_capacity(links, quota.efficiency, Constraint::minimums);
-    });
-    return {{instants.epochs[tightest - instants.links.begin()], tightest->size()}};
+    TileAccount& account = accounts_[find_account(tile)];
+    surveyor_.survey_tightest_instant(account, epoch_);
+    return account.is_covered ? std::optional(account.outlook.tightest) : std::nullopt;
+  }
+
+  LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count) {
+    const TileAccount& account = accounts_[find_account(load.tile)];
+    const std::size_t satellite_count = account.outlook.min_satellite_count;
+    const bool needs_satellites = account.is_covered && (!load.cell || satellite_count > 0);
+    return {.is_covered = satellite_count + cell_count > 0,
+            .is_protected = has_protection(account, cell_count) &&
+                            (needs_satellites || cell_budgets_.fits_cell_failure(load)),
+            .fits_link_limit = !needs_satellites || fits_link_limit(account, load),
+            .epoch = account.outlook.sparsest_epoch};
+  }
+
+  std::vector<Shortfall> find_shortfalls(Epoch epoch) {
+    while (!advance_window(epoch)) {
+    }
+    while (!backlog_.is_empty()) reserve_unconditionally(backlog_.get_next_account());
+    forecast::ShortfallSearch search = make_shortfall_search(/*tolerates_error=*/false);
+    while (search.run_step(epoch_)) {
+    }
+    return search.list_shortfalls();
+  }
+
+  const std::optional<std::vector<Shortfall>>& monitor_shortfalls() {
+    if (is_window_complete_) shortfall_monitor_.advance_epoch(epoch_);
+    return shortfall_monitor_.get_shortfalls();
   }
 
   double compute_spare_rate_kbps(TileId tile) {
@@ -166,6 +186,13 @@ class CapacityForecast::Implementation {
     std::vector<const TileAccount*> accounts;
     std::size_t examined_count = 0;  ///< Of `own_accounts_`.
   };
+
+  forecast::ShortfallSearch make_shortfall_search(bool tolerates_error) {
+    return {
+        network_,        window_,
+        accounts_,       has_dense_sky_,
+        tolerates_error, [this](std::uint32_t index) { return reserve_unconditionally(index); }};
+  }
 
   std::uint32_t find_account(TileId tile) {
     const auto [entry, inserted] = account_indexes_.try_emplace(tile, account_indexes_.size());
@@ -188,54 +215,16 @@ class CapacityForecast::Implementation {
     return network_.descends_from(network_.get_tile_region(tile), region_);
   }
 
-  forecast::CellBudget& get_cell_budget(AccessNodeId cell) {
-    forecast::CellBudget& budget = cell_budgets_[cell];
-    if (!budget.is_divided) forecast::divide_cell(network_, cell, region_, budget);
-    return budget;
-  }
-
-  void divide_cells() {
-    bool has_change = false;
-    for (auto& [cell, budget] : cell_budgets_) {
-      const double capacity = budget.capacity;
-      if (budget.is_divided) forecast::divide_cell(network_, cell, region_, budget);
-      has_change |= budget.capacity != capacity;
-    }
-    for (std::uint32_t index = 0; has_change && index < accounts_.size(); ++index) {
-      accounts_[index].demand.refill_cells();
-      handle_demand_change(index);
-    }
-  }
-
-  /// Requires that `load` has a cell.
-  void update_cell_demand(const AdmissionLoad& load, int sign) {
-    const auto update_cell = [&](AccessNodeId cell, float snr_db, auto select_units) {
-      AdmissionLoad located = load;
-      located.cell_snr_db = snr_db;
-      const double units = sign * unit_costs_.get_user_cost(located).cell_units;
-      forecast::CellBudget& budget = get_cell_budget(cell);
-      *select_units(budget.demand) += units;
-      if (publishes_tile(load.tile)) *select_units(budget.published_demand) += units;
-    };
-    update_cell(*load.cell, load.cell_snr_db, [&](forecast::CellDemand& demand) {
-      return &demand.units.select_class(load.terms);
-    });
-    if (!load.backup_cell || load.terms.min_rate_bps == 0) return;
-    update_cell(*load.backup_cell, load.backup_cell_snr_db,
-                [&](forecast::CellDemand& demand) { return &demand.backup_units[*load.cell]; });
-  }
-
   /// Returns true if `load` is stationary, and its cell carries all such users of its tile.
   bool update_demand(TileAccount& account, const AdmissionLoad& load, int sign) {
-    if (load.cell) update_cell_demand(load, sign);
+    if (load.cell) cell_budgets_.update_demand(load, sign, publishes_tile(load.tile), unit_costs_);
+    if (load.terms.min_rate_bps > 0) {
+      account.minimum_counts.total += sign;
+      if (load.cell) account.minimum_counts.with_cell += sign;
+    }
     forecast::CellBudget* const cell =
-        load.cell && !load.is_moving ? &get_cell_budget(*load.cell) : nullptr;
+        load.cell && !load.is_moving ? &cell_budgets_.get_budget(*load.cell) : nullptr;
     return account.demand.update_user(load.terms, unit_costs_.get_user_cost(load), cell, sign);
-  }
-
-  /// True if the cell of `load` carries its users of all regions without satellites.
-  bool fits_cell_alone(const AdmissionLoad& load) {
-    return load.cell && get_cell_budget(*load.cell).fits_demand(load.terms);
   }
 
   void update_user_count(int sign) {
@@ -251,6 +240,7 @@ class CapacityForecast::Implementation {
 
   void handle_own_demand_change(std::uint32_t index, int sign) {
     update_user_count(sign);
+    shortfall_monitor_.handle_change();
     TileAccount& account = accounts_[index];
     if (!std::exchange(account.had_own_load, true) && publishes_tile(account.tile))
       own_accounts_.push_back(&account);
@@ -281,8 +271,9 @@ class CapacityForecast::Implementation {
     // Where satellites can be absent or down to one, a cell's user depends on the cell alone.
     const bool needs_cell = load.cell && satellite_count < 2;
     const bool needs_satellites = !load.cell || satellite_count > 0;
-    if ((needs_cell && !fits_cell_alone(load)) ||
-        !(needs_satellites ? fits_link_limit(account, load) : fits_cell_failure(load))) {
+    if ((needs_cell && !cell_budgets_.fits_cell_alone(load)) ||
+        !(needs_satellites ? fits_link_limit(account, load)
+                           : cell_budgets_.fits_cell_failure(load))) {
       return {false, AdmissionReason::no_capacity};
     }
     if (needs_satellites && !fits_satellites) {
@@ -292,15 +283,9 @@ class CapacityForecast::Implementation {
     return {true, is_protected ? AdmissionReason::none : AdmissionReason::unprotected};
   }
 
-  bool fits_cell_failure(const AdmissionLoad& load) {
-    return std::ranges::all_of(std::array{load.cell, load.backup_cell}, [&](const auto& cell) {
-      return !cell || get_cell_budget(*cell).fits_backups();
-    });
-  }
-
   AdmissionVerdict evaluate_best_effort(std::uint32_t index, const AdmissionLoad& load,
                                         bool fits_cell) {
-    const bool has_cell_room = fits_cell_alone(load);
+    const bool has_cell_room = cell_budgets_.fits_cell_alone(load);
     if (fits_cell && has_cell_room) return {true, AdmissionReason::none};
     const bool fits_satellites = try_reserve(index, Constraint::floors);
     if (accounts_[index].is_covered ? fits_cell || fits_satellites : has_cell_room)
@@ -436,8 +421,12 @@ class CapacityForecast::Implementation {
 
   /// Returns false while the window is incomplete.
   bool advance_window(Epoch epoch) {
-    if (std::exchange(region_count_, network_.regions.size()) != network_.regions.size())
-      divide_cells();
+    if (cell_budgets_.update_division()) {
+      for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
+        accounts_[index].demand.refill_cells();
+        handle_demand_change(index);
+      }
+    }
     if (window_.is_outdated()) {
       is_window_complete_ = false;
       beam_reach_.handle_network_change();
@@ -459,7 +448,9 @@ class CapacityForecast::Implementation {
   void handle_window_change(forecast::ForecastWindow::Change change) {
     local_sampler_.clear();
     handle_sample_change();
+    shortfall_monitor_.handle_change();
     if (change == forecast::ForecastWindow::Change::restarted) {
+      shortfall_monitor_.handle_restart();
       rebuilds_.cancel_cycle();
       links_by_tile_group_.clear();
       for (std::uint32_t index = 0; index < accounts_.size(); ++index) {
@@ -490,13 +481,14 @@ class CapacityForecast::Implementation {
   std::vector<const TileAccount*> own_accounts_;
   std::map<RegionId, Border> borders_;
   boost::unordered_flat_map<std::uint32_t, forecast::SnrHistogram> links_by_tile_group_;
-  std::map<AccessNodeId, forecast::CellBudget> cell_budgets_;
-  std::size_t region_count_ = 0;  ///< For which `cell_budgets_` were divided.
+  forecast::CellBudgets cell_budgets_{network_, region_};
   forecast::Backlog backlog_;
   std::uint64_t backlog_revision_ = 0;  ///< Counts the minimums that have exceeded their quota.
   forecast::LocalSampler local_sampler_{network_, window_, accounts_};
 
   forecast::RebuildCycle rebuilds_{window_, accounts_};
+  forecast::ShortfallMonitor shortfall_monitor_{
+      [this] { return make_shortfall_search(/*tolerates_error=*/true); }};
   int user_count_ = 0;
   int peak_user_count_ = 0;  ///< Since the last mass release.
   Epoch overload_end_epoch_ = std::numeric_limits<Epoch>::min();
@@ -508,8 +500,8 @@ class CapacityForecast::Implementation {
 };
 
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
-                                   RegionId region)
-    : implementation_(std::make_unique<Implementation>(network, tunables, region)) {}
+                                   RegionId region, const ForecastHorizon& horizon)
+    : implementation_(std::make_unique<Implementation>(network, tunables, region, horizon)) {}
 CapacityForecast::CapacityForecast(CapacityForecast&&) noexcept = default;
 CapacityForecast& CapacityForecast::operator=(CapacityForecast&&) noexcept = default;
 CapacityForecast::~CapacityForecast() = default;
@@ -550,6 +542,18 @@ bool CapacityForecast::is_admissible(const AdmissionLoad& load, Epoch epoch) {
 
 bool CapacityForecast::is_protected(TileId tile, int cell_count) {
   return implementation_->is_protected(tile, cell_count);
+}
+
+LinkOutlook CapacityForecast::get_link_outlook(const AdmissionLoad& load, int cell_count) {
+  return implementation_->get_link_outlook(load, cell_count);
+}
+
+std::vector<Shortfall> CapacityForecast::find_shortfalls(Epoch epoch) {
+  return implementation_->find_shortfalls(epoch);
+}
+
+const std::optional<std::vector<Shortfall>>& CapacityForecast::monitor_shortfalls() {
+  return implementation_->monitor_shortfalls();
 }
 
 bool CapacityForecast::is_window_complete() const { return implementation_->is_window_complete(); }

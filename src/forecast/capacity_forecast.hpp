@@ -1,4 +1,4 @@
-// Admission control: whether a request still fits over the coming orbit. docs/admission-control.md
+// Admission control: whether a request still fits over the horizon. docs/admission-control.md
 // states the rules, and journal/admission-control.md explains the method.
 #pragma once
 
@@ -10,6 +10,8 @@
 #include "core/service.hpp"
 #include "core/time.hpp"
 #include "core/tunables.hpp"
+#include "forecast/horizon.hpp"
+#include "forecast/shortfall.hpp"
 #include "radio/link_budget.hpp"
 #include "topology/network.hpp"
 
@@ -57,10 +59,20 @@ struct TightestInstant {
   std::size_t satellite_count = 0;
 };
 
+/// What holds for one minimum at every instant of the horizon, whatever other loads satellites
+/// have.
+struct LinkOutlook {
+  bool is_covered = false;
+  bool is_protected = false;
+  bool fits_link_limit = false;
+  Epoch epoch = 0;  ///< An instant with the fewest satellites in view.
+};
+
 /// The forecast of one region. Deterministic and not thread-safe; `network` must outlive it.
 class CapacityForecast {
  public:
-  CapacityForecast(const Network& network, const Tunables& tunables, RegionId region);
+  CapacityForecast(const Network& network, const Tunables& tunables, RegionId region,
+                   const ForecastHorizon& horizon = {});
   CapacityForecast(CapacityForecast&&) noexcept;
   CapacityForecast& operator=(CapacityForecast&&) noexcept;
   ~CapacityForecast();
@@ -84,6 +96,15 @@ class CapacityForecast {
   /// Returns whether two access nodes always cover a user in `tile` that has `cell_count` cells.
   /// Requires an earlier verdict for a minimum in `tile`.
   bool is_protected(TileId tile, int cell_count);
+  /// For a minimum that was added, and that `cell_count` cells cover. Requires `find_shortfalls`.
+  LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
+
+  /// Returns the areas in which the added minimums do not fit at some instant of the horizon from
+  /// `epoch`, in order of time. An area that is exactly full can be listed. The work is unbounded.
+  std::vector<Shortfall> find_shortfalls(Epoch epoch);
+  /// The same in the background, without areas whose excess is within the error of the forecast.
+  /// Call it once per epoch, after `advance_epoch`. Returns the result of the last finished search.
+  const std::optional<std::vector<Shortfall>>& monitor_shortfalls();
 
   /// Call once per epoch. Rolls the window and reclaims released capacity, with bounded work.
   void advance_epoch(Epoch epoch);
@@ -97,7 +118,7 @@ class CapacityForecast {
   void set_foreign_loads(std::span<const TileLoad> loads);
 
   /// Returns the covered instant at which the satellites over `tile` have the least capacity after
-  /// one failure, if there is any. Requires an earlier request or `advance_epoch`.
+  /// one failure, if there is any. Requires an earlier request for a minimum in `tile`.
   std::optional<TightestInstant> find_tightest_instant(TileId tile);
   /// Returns the further minimums that fit in `tile`, as a rate in clear sky. Requires an admitted
   /// minimum there. It first reserves for all added loads, with unbounded work.

@@ -30,6 +30,11 @@ bool CellBudget::fits_demand(const ServiceTerms& terms) const {
   return demand.units.minimum + foreign_units.minimum + best_effort <= max_units;
 }
 
+double CellBudget::get_excess_share() const {
+  const double units = demand.units.minimum + foreign_units.minimum;
+  return units <= max_units ? 0 : 1 - units_per_beam / units;
+}
+
 bool CellBudget::fits_backups() const {
   return demand.units.minimum + demand.get_max_backup_units() + foreign_units.minimum +
              foreign_backup_units <=

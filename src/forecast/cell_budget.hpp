@@ -30,6 +30,8 @@ struct CellDemand {
 struct CellBudget {
   /// True if the cell can carry all its minimums and, for best-effort `terms`, all other users.
   bool fits_demand(const ServiceTerms& terms) const;
+  /// Returns the share of its minimums that the cell cannot carry.
+  double get_excess_share() const;
   /// True if the cell can carry its own minimums and those of any one failed cell.
   bool fits_backups() const;
   /// Returns `published_demand` as rows for other regions.

@@ -1,7 +1,5 @@
 #include "forecast/cells.hpp"
 
-#include <map>
-
 namespace skylease::forecast {
 namespace {
 
@@ -12,26 +10,37 @@ std::optional<double> find_snr_db(const GroundCell& cell, const Vec3& point) {
 }
 
 /// Maps each cell that ends within the forecast from `epoch` to the cell that continues it.
-auto find_successors(const Network& network, Epoch epoch) {
-  std::multimap<std::string_view, std::size_t> pending_indexes;
+auto find_successors(const Network& network, Epoch epoch, const ForecastHorizon& horizon) {
+  std::vector<std::size_t> pending_indexes;
+  std::vector<std::size_t> ending_indexes;
   for (std::size_t index = 0; index < network.cells.size(); ++index) {
-    const GroundCell& cell = network.cells[index];
-    if (cell.lifetime.first_epoch > epoch) pending_indexes.emplace(cell.name, index);
+    const auto [first_epoch, end_epoch] = network.cells[index].lifetime;
+    if (first_epoch > epoch) pending_indexes.push_back(index);
+    if (end_epoch > std::max(epoch, first_epoch) &&
+        get_cell_expiry_epoch(end_epoch, horizon) <= epoch)
+      ending_indexes.push_back(index);
   }
   boost::unordered_flat_map<AccessNodeId, AccessNodeId> successors;
-  for (std::size_t index = 0; index < network.cells.size() && !pending_indexes.empty(); ++index) {
-    const GroundCell& cell = network.cells[index];
-    const Epoch end_epoch = cell.lifetime.end_epoch;
-    if (end_epoch <= std::max(epoch, cell.lifetime.first_epoch) ||
-        end_epoch > epoch + cell_horizon_epochs)
-      continue;
-    const auto [first, last] = pending_indexes.equal_range(cell.name);
-    const auto successor = std::find_if(first, last, [&](const auto& entry) {
-      return network.cells[entry.second].lifetime.contains(end_epoch);
-    });
-    if (successor == last) continue;
-    successors[network.get_cell_id(index)] = network.get_cell_id(successor->second);
-    pending_indexes.erase(successor);
+  for (const bool needs_same_name : {true, false}) {
+    for (const std::size_t index : ending_indexes) {
+      if (successors.contains(network.get_cell_id(index))) continue;
+      const GroundCell& cell = network.cells[index];
+      auto successor = pending_indexes.end();
+      double nearest_km = std::numeric_limits<double>::infinity();
+      for (auto pending = pending_indexes.begin(); pending != pending_indexes.end(); ++pending) {
+        const GroundCell& other = network.cells[*pending];
+        const double distance_km = get_length(other.position - cell.position);
+        if (distance_km >= nearest_km || !other.lifetime.contains(cell.lifetime.end_epoch) ||
+            (needs_same_name ? other.name != cell.name
+                             : distance_km >= cell.radius_km + other.radius_km))
+          continue;
+        successor = pending;
+        nearest_km = distance_km;
+      }
+      if (successor == pending_indexes.end()) continue;
+      successors[network.get_cell_id(index)] = network.get_cell_id(*successor);
+      pending_indexes.erase(successor);
+    }
   }
   return successors;
 }
@@ -40,14 +49,14 @@ auto find_successors(const Network& network, Epoch epoch) {
 
 bool CellLocator::set_epoch(Epoch epoch) {
   epoch_ = epoch;
-  auto successors = find_successors(network_, epoch);
+  auto successors = find_successors(network_, epoch, horizon_);
   std::vector<AccessNodeId> cells;
   for (std::size_t index = 0; index < network_.cells.size(); ++index) {
     if (!network_.cells[index].lifetime.contains(epoch)) continue;
     const AccessNodeId cell = network_.get_cell_id(index);
     AccessNodeId last = cell;
     while (successors.contains(last)) last = successors.at(last);
-    if (network_.get_cell(last).lifetime.contains(epoch + cell_horizon_epochs))
+    if (epoch < get_cell_expiry_epoch(network_.get_cell(last).lifetime.end_epoch, horizon_))
       cells.push_back(cell);
   }
   if (cells == usable_cells_ && successors == successors_) return false;
@@ -108,7 +117,7 @@ int CellLocator::count_covering_cells(TileId tile, const LatLon& position) {
   };
   int count = count_cells(epoch_);
   for (const auto& [first_epoch, end_epoch] : lifetimes) {
-    if (end_epoch > epoch_ && end_epoch <= epoch_ + cell_horizon_epochs)
+    if (end_epoch > epoch_ && get_cell_expiry_epoch(end_epoch, horizon_) <= epoch_)
       count = std::min(count, count_cells(end_epoch));
   }
   return count;

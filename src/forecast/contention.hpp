@@ -19,10 +19,12 @@ inline bool competes_with_area(const Vec3& centre, const Vec3& position) {
   return get_length(position - centre) <= competitor_radius_km;
 }
 
-/// A resumable search of the orbit for the instants at which an area's minimums fit worst.
+/// A resumable search of the horizon for the instants at which an area's minimums fit worst. It
+/// screens the later orbits with few clusters, evaluates the tightest of those instants and a grid
+/// over the first orbit with all clusters, and then refines the result.
 class ContentionScan {
  public:
-  ContentionScan(const Network& network, const ForecastWindow& window,
+  ContentionScan(const Network& network, ForecastWindow& window,
                  const std::deque<TileAccount>& accounts, const Vec3& centre, Epoch epoch);
 
   const Vec3& get_centre() const { return centre_; }
@@ -43,21 +45,32 @@ class ContentionScan {
     float weight = 0;
   };
 
-  static std::vector<Cluster> make_clusters(const std::deque<TileAccount>& accounts,
-                                            const Vec3& centre, std::size_t max_count);
+  enum class Round : std::uint8_t { screening, grid, refinement };
+
+  std::vector<Cluster> make_clusters(std::size_t max_count) const;
+  ScreeningCache::Key make_screening_key() const;
+  void start_screening();
+  void start_grid(std::vector<Epoch> screened_epochs);
   void share_beams(std::size_t satellite_count);
-  std::vector<Epoch> select_tightest_epochs();
+  /// Removes the tightest instants that the horizon ignores.
+  void remove_ignored_instants();
+  std::vector<Epoch> select_tightest_epochs(std::size_t max_count);
   void finish_round();
 
   const Network& network_;
-  const ForecastWindow& window_;
+  ForecastWindow& window_;
+  const std::deque<TileAccount>& accounts_;
   Vec3 centre_;
   Epoch start_epoch_;
+  Epoch grid_end_epoch_;
+  Epoch end_epoch_;
+  std::size_t median_satellite_count_ = 0;
   std::size_t max_sample_count_ = 0;
   std::vector<Cluster> clusters_;
-  std::vector<Pass> passes_;  ///< Over any cluster; those of one satellite are disjoint.
+  PassTable passes_;  ///< Over any cluster.
   std::vector<Epoch> pending_epochs_;
-  bool is_refining_ = false;
+  ScreeningCache::Key screening_key_;
+  Round round_ = Round::screening;
   std::vector<Epoch> selected_epochs_;
 };
 

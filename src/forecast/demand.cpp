@@ -70,6 +70,15 @@ SatelliteLoad TileDemand::get_satellite_load() const {
   return {drop_residue(minimum), drop_residue(best_effort), dedicated_units_, cell_backup};
 }
 
+double TileDemand::get_cell_excess_share() const {
+  double excess_share = 0;
+  for (const CellShare& share : cell_shares_) {
+    if (drop_residue(share.requested_units.minimum) > 0)
+      excess_share = std::max(excess_share, share.cell->get_excess_share());
+  }
+  return excess_share;
+}
+
 double TileDemand::compute_capacity_ratio(const SnrHistogram& links) const {
   const UnitProfile& units_per_kbps = get_units_per_kbps();
   const auto get_own_units = [&](int bin) {

@@ -28,6 +28,8 @@ class TileDemand {
   /// Includes the foreign load.
   SatelliteLoad get_satellite_load() const;
   SatelliteLoad get_own_satellite_load() const;
+  /// Returns the greatest share of the minimums of one of the tile's cells that it cannot carry.
+  double get_cell_excess_share() const;
   const PerClass<UnitProfile>& get_profiles() const { return profiles_; }
   /// Returns the reference units of clear-sky load that `links` carry, over those of own minimums.
   double compute_capacity_ratio(const SnrHistogram& links) const;

@@ -5,6 +5,13 @@ namespace skylease::forecast {
 LocalSky::LocalSky(const Network& network, Epoch epoch, std::span<const AccessNodeId> satellites)
     : interval_(network, epoch, satellites) {
   frames_.reserve(satellites.size());
+  if (epoch == get_interval_start(epoch)) {
+    for (const auto& [satellite, start, end] : interval_.get_motions()) {
+      if (network.get_satellite(satellite).lifetime.contains(epoch))
+        frames_.emplace_back(satellite, *start);
+    }
+    return;
+  }
   for (const AccessNodeId satellite : satellites) {
     if (const auto frame = compute_satellite_frame(network, satellite, get_epoch_start(epoch)))
       frames_.emplace_back(satellite, *frame);

@@ -12,8 +12,8 @@ constexpr std::size_t account_work = 2;
 
 }  // namespace
 
-LedgerRebuilder::LedgerRebuilder(Sample& sample)
-    : sample_(sample), ledgers_(make_empty_ledgers()) {}
+LedgerRebuilder::LedgerRebuilder(Sample& sample, Load load)
+    : sample_(sample), load_(load), ledgers_(make_empty_ledgers()) {}
 
 std::size_t LedgerRebuilder::continue_rebuild(const std::deque<TileAccount>& accounts,
                                               std::size_t max_work) {
@@ -28,7 +28,7 @@ std::size_t LedgerRebuilder::continue_rebuild(const std::deque<TileAccount>& acc
       repair_index_ = 0;
       pass_found_full_beam_ = false;
     } else {
-      sample_.ledgers.swap(ledgers_);
+      if (load_ == Load::quotas) sample_.ledgers.swap(ledgers_);
       is_finished_ = true;
     }
   }
@@ -44,11 +44,28 @@ void LedgerRebuilder::update_account(const std::deque<TileAccount>& accounts,
   }
 }
 
+double LedgerRebuilder::get_excess_share(const TileAccount& account,
+                                         std::size_t account_index) const {
+  const TileLinks links = get_links(account_index);
+  const Efficiency& efficiency = account.get_quota(Constraint::minimums).efficiency;
+  const double overdraft =
+      -ledgers_[to_index(Constraint::minimums)].get_free_capacity(links, efficiency);
+  if (overdraft <= 0) return 0;
+  return overdraft / (overdraft + get_empty_capacity(links, efficiency, Constraint::minimums));
+}
+
+double LedgerRebuilder::get_load(const TileAccount& account, Constraint constraint) const {
+  if (load_ == Load::quotas) return account.get_quota(constraint).reserved;
+  // A tile that has not been surveyed has no efficiency.
+  return constraint == Constraint::minimums && account.outlook.surviving_capacity > 0
+             ? account.get_required(constraint)
+             : 0;
+}
+
 std::size_t LedgerRebuilder::add_account(const TileAccount& account) {
   const std::size_t account_index = get_account_count();
   const auto has_quota = [&](Constraint constraint) {
-    return sample_.checks_constraint(constraint) &&
-           account.quotas[to_index(constraint)].reserved > 0;
+    return sample_.checks_constraint(constraint) && get_load(account, constraint) > 0;
   };
   if (std::ranges::any_of(all_constraints, has_quota)) {
     sample_.append_links(account.tile, account.centre, links_);
@@ -88,7 +105,7 @@ void LedgerRebuilder::place_quota(const TileAccount& account, std::size_t accoun
   BeamLedger& ledger = ledgers_[to_index(constraint)];
   ledger.release_units(links, units);
   std::ranges::fill(units, 0.0F);
-  ledger.reserve_load(links, quota.efficiency, quota.reserved, units, slack_units);
+  ledger.reserve_load(links, quota.efficiency, get_load(account, constraint), units, slack_units);
 }
 
 TileLinks LedgerRebuilder::get_links(std::size_t account_index) const {

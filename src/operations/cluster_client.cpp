@@ -12,15 +12,20 @@
 #include "runtime/node_key.hpp"
 #include "runtime/service/operator_socket.hpp"
 
+namespace skylease {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Shortfall, tile, epoch, excess_count, minimum_count)
+}
+
 namespace skylease::operations {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, key, name, is_local, is_running,
                                                 has_answered, faults, metrics, region, status,
-                                                member_index, slot, is_region_active, is_scheduled)
+                                                member_index, slot, is_region_active, is_scheduled,
+                                                shortfalls)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterState, scenario, time_s, time, is_resuming,
                                                 is_rotating_keys, hosts_without_new_key,
                                                 host_differences, write_error, launcher_pid, nodes,
-                                                recovering_regions)
+                                                recovering_regions, start_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InjectedFault, time_s, targets)
 
 namespace {
@@ -61,6 +66,7 @@ ClusterState describe_cluster(const std::filesystem::path& directory, json selec
                           "refused_users",
                           "served_users",
                           "serving",
+                          "shortfalls_known",
                           "term",
                           "voting"};
   return send_operator_request(directory, std::move(selection));

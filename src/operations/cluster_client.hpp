@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/node.hpp"
+#include "forecast/shortfall.hpp"
 #include "runtime/system/posix.hpp"
 #include "scenario/scenario.hpp"
 
@@ -24,6 +25,7 @@ struct NodeState {
   Metrics metrics;
   RegionId region{};   ///< Of a controller.
   std::string status;  ///< Of a controller, like the rest.
+  std::vector<Shortfall> shortfalls;
   std::size_t member_index = 0;
   std::size_t slot = 0;
   bool is_region_active = true;
@@ -40,7 +42,8 @@ using Nodes = std::vector<NodeState>;
 struct ClusterState {
   std::string scenario;
   double time_s = 0;
-  std::string time;          ///< `run.start` plus `time_s`, in RFC 3339.
+  std::string time;           ///< `run.start` plus `time_s`, in RFC 3339.
+  std::int64_t start_us = 0;  ///< `run.start`, from 1970.
   bool is_resuming = false;  ///< Terminal hosts have restarted, and their users are not served yet.
   bool is_rotating_keys = false;
   std::vector<std::string> hosts_without_new_key;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "operations/replicas.hpp"
+#include "operations/shortfalls.hpp"
 
 namespace skylease::operations {
 namespace {
@@ -185,6 +186,7 @@ Json summarize_status(const ClusterState& cluster) {
           {"rotating_keys", cluster.is_rotating_keys},
           {"hosts_without_new_key", cluster.hosts_without_new_key},
           {"host_differences", cluster.host_differences},
+          {"shortfalls", summarize_shortfalls(cluster)},
           {"regions", std::move(regions)}};
 }
 
@@ -207,8 +209,8 @@ std::string render_status(const Json& status) {
          render_list("Clock not confirmed", status["nodes_with_unconfirmed_clock"]) +
          render_list("Draining", status["nodes_draining"]) + render_list("Faults", faults) +
          render_list("Hosts without the new key", status["hosts_without_new_key"]) +
-         render_list("Differences", status["host_differences"]) + "\n" +
-         render_regions(status["regions"]);
+         render_list("Differences", status["host_differences"]) +
+         render_shortfalls(status["shortfalls"]) + "\n" + render_regions(status["regions"]);
 }
 
 }  // namespace skylease::operations

@@ -6,6 +6,8 @@ import pytest
 
 # The estimate includes repeated requests. A terminal repeats one at most 20 s after a refusal.
 RETRY_HORIZON_S = 26
+# A run of under one orbit admits what fits for that orbit.
+ONE_ORBIT = ("--horizon-h", "0")
 
 SCENARIO = """
 run = {{ duration_s = {duration_s}, warmup_s = 6 }}
@@ -78,7 +80,7 @@ def count_admitted_ferries(run_skylease, scenario):
 
 
 def test_run_admits_the_predicted_headroom(run_skylease, write_scenario, estimate_capacity):
-    estimate = estimate_capacity(write_scenario(), "ferries", "--optimum")
+    estimate = estimate_capacity(write_scenario(), "ferries", "--optimum", *ONE_ORBIT)
     assert estimate["requested"] == estimate["admitted"] == 300
     assert 300 < estimate["capacity"] <= estimate["optimum"]["same_distribution"]
 
@@ -91,7 +93,8 @@ def test_headroom_of_many_tiles_ends_at_the_first_refusal(write_scenario, estima
     """This route has more tiles than `capacity` evaluates copies in."""
 
     def estimate_long_route(ferry_count):
-        return estimate_capacity(write_scenario(ferry_count=round(ferry_count), end_lon_deg=100))
+        scenario = write_scenario(ferry_count=round(ferry_count), end_lon_deg=100)
+        return estimate_capacity(scenario, "ferries", *ONE_ORBIT)
 
     capacity = estimate_long_route(10000)["capacity"]
     assert estimate_long_route(0.95 * capacity)["headroom"] > 0
@@ -100,7 +103,7 @@ def test_headroom_of_many_tiles_ends_at_the_first_refusal(write_scenario, estima
 
 def test_overloaded_run_admits_the_predicted_count(run_skylease, write_scenario, estimate_capacity):
     scenario = write_scenario(ferry_count=5000, duration_s=RETRY_HORIZON_S)
-    estimate = estimate_capacity(scenario)
+    estimate = estimate_capacity(scenario, "ferries", *ONE_ORBIT)
     assert estimate["headroom"] == 0
     assert estimate["refused_by_reason"] == {"no_capacity": 5000 - estimate["admitted"]}
     admitted_count = count_admitted_ferries(run_skylease, scenario)
@@ -108,8 +111,8 @@ def test_overloaded_run_admits_the_predicted_count(run_skylease, write_scenario,
 
 
 def test_other_populations_reduce_the_headroom(write_scenario, estimate_capacity):
-    alone = estimate_capacity(write_scenario())
-    shared = estimate_capacity(write_scenario(port_count=120))
+    alone = estimate_capacity(write_scenario(), "ferries", *ONE_ORBIT)
+    shared = estimate_capacity(write_scenario(port_count=120), "ferries", *ONE_ORBIT)
     assert shared["headroom"] < alone["headroom"] - 300
     assert shared["tightest"]["lon_deg"] < 5.7
     assert 0 <= shared["tightest"]["time_s"] < 7000

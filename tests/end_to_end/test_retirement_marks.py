@@ -23,7 +23,7 @@ def test_retirement_marks_minimums_as_unprotected(program, tmp_path, lat_deg, se
             return [(state.admission, state.reason) for state in client.list_terminals()]
 
         assert ("admitted", None) in list_answers()
-        cluster.run_command("apply", "--retire", *selectors)
+        cluster.run_command("apply", "--force", "--retire", *selectors)
         wait_until(lambda: all(reason == "unprotected" for _, reason in list_answers()))
 
 
@@ -55,7 +55,7 @@ def test_cell_that_starts_later_does_not_hide_a_retirement(program, tmp_path):
         path.write_text("name,lat_deg,lon_deg\ncell2,80.005,10\n")
         cluster.run_command("apply", "--cells", path, "--epoch", 36_000)
         assert any(state.reason is None for state in client.list_terminals())
-        cluster.run_command("apply", "--retire", "cell:cell1")
+        cluster.run_command("apply", "--force", "--retire", "cell:cell1")
         wait_until(lambda: all(state.reason == "unprotected" for state in client.list_terminals()))
 
 
@@ -69,5 +69,5 @@ def test_retirement_without_a_leader_marks_minimums(program, tmp_path):
 
         wait_until(lambda: list_answers() == [("admitted", None)])
         client.inject_fault("kill", "controller:0.*", 5)
-        cluster.run_command("apply", "--retire", "cell:cell1")
+        cluster.run_command("apply", "--force", "--retire", "cell:cell1")
         wait_until(lambda: list_answers() == [("admitted", "unprotected")])

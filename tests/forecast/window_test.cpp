@@ -18,7 +18,7 @@ TEST_F(DenseSkyTest, PassSearchFindsAllSatellitesInViewFromFewFrames) {
   ForecastWindow window(network);
   while (window.get_samples().size() < regular_sample_count) window.advance_to(0);
   const Vec3 centre = to_position({45, 10});
-  const auto passes = window.find_passes(centre, 0).passes;
+  const auto passes = window.find_passes(centre, 0).passes.get_passes();
   for (const Sample& sample : window.get_samples()) {
     const ConstellationSnapshot& snapshot = sample.constellation.value();
     EXPECT_LT(snapshot.get_stored_frame_count(), network.satellites.size() / 8);

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <ranges>
 
 #include "access_node/access_node.hpp"
 #include "controller/controller.hpp"
@@ -56,6 +57,20 @@ wire::BeamRanges read_beam_ranges(const BeamInspector& inspector, BeamIndex beam
 }
 
 /// A query can come from another machine.
+void add_shortfalls(const Node& controller, wire::NodeAnswer& answer) {
+  constexpr int max_shortfall_count = 32;
+  const std::optional<std::vector<Shortfall>> shortfalls = list_shortfalls(controller);
+  (*answer.mutable_metrics())["shortfalls_known"] = shortfalls.has_value();
+  if (!shortfalls) return;
+  for (const Shortfall& shortfall : *shortfalls | std::views::take(max_shortfall_count)) {
+    wire::Shortfall& row = *answer.add_shortfalls();
+    row.set_tile(to_index(shortfall.tile));
+    row.set_epoch(shortfall.epoch);
+    row.set_excess_count(shortfall.round_excess_count());
+    row.set_minimum_count(shortfall.minimum_count);
+  }
+}
+
 bool can_answer_query(Role role, const wire::NodeQuery& query) {
   return (role == Role::controller || !(query.has_layout() || query.has_ledger())) &&
          (role == Role::terminal_host || !(query.has_host() || query.has_population_index()));
@@ -337,7 +352,10 @@ wire::NodeAnswer NodeLoop::answer_query(Node& node, const wire::NodeQuery& query
     }
     return answer;
   }
-  if (resources_.role == Role::controller) answer.set_status(describe_replica_status(node));
+  if (resources_.role == Role::controller) {
+    answer.set_status(describe_replica_status(node));
+    add_shortfalls(node, answer);
+  }
   Metrics metrics = node.get_metrics();
   metrics.merge(resources_.transport.get_counters().to_metrics());
   metrics["cpu_seconds_total"] = to_seconds(read_cpu_time(::getpid()));

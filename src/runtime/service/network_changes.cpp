@@ -172,6 +172,14 @@ void Service::check_remote_revisions() {
   }
 }
 
+nlohmann::json Service::find_newer_network(const Json& /*request*/) {
+  return has_other_hosts() &&
+         std::ranges::any_of(observer_.query_nodes(deployment_.nodes),
+                             [&](const wire::NodeAnswer& answer) {
+                               return answer.network_revision() > deployment_.network.revision;
+                             });
+}
+
 /// After a restore or recovery, a running group can have elected a leader with a replica that
 /// another machine's layout has removed.
 bool Service::may_be_member(NodeAddress node) const {

@@ -168,6 +168,8 @@ class Service : private LauncherBase {
   void store_deployed_scenario();
   void publish_element_catalog();
   void check_remote_revisions();
+  /// Returns whether a node of another machine has a higher network revision.
+  Json find_newer_network(const Json& request);
   bool may_be_member(NodeAddress node) const;
   /// Adds the removed replicas whose successor votes to `replaced_replicas_`.
   void confirm_replacements();

@@ -6,6 +6,7 @@
 #include "core/errors.hpp"
 #include "deployment/nodes.hpp"
 #include "runtime/directories/data_directory.hpp"
+#include "runtime/service/minimum_reader.hpp"
 #include "runtime/service/service.hpp"
 #include "scenario/selector_checker.hpp"
 #include "scenario/utc_time.hpp"
@@ -43,6 +44,8 @@ void Service::accept_request(const Json& request, const Responder& respond) {
       "inject_fault",          "recover",  "retire", "stop"};
   if (diskless_commands.contains(request.at("command").get<std::string>()))
     return dispatch_request(request, respond);
+  if (request["command"] == "read_minimums")
+    return read_minimums(deployment_.network, observer_, request, respond);
   if (request["command"] == "restart") return accept_restart(request, respond);
   disk_requests_.emplace_back([=, this] {
     try {
@@ -74,6 +77,7 @@ Json Service::handle_request(const Json& request) {
       {"delete_replaced_disks", &Service::delete_replaced_disks},
       {"rotate_keys", &Service::rotate_keys},
       {"rotate_token", &Service::rotate_token},
+      {"find_newer_network", &Service::find_newer_network},
       {"describe_scenario", &Service::describe_scenario},
       {"prepare_layout_change", &Service::prepare_layout_change},
       {"propose_layout_change", &Service::propose_layout_change},
@@ -130,12 +134,19 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
       const auto metric = answer.metrics().find(name.get<std::string>());
       if (metric != answer.metrics().end()) entry["metrics"][metric->first] = metric->second;
     }
+    for (const wire::Shortfall& row : answer.shortfalls()) {
+      entry["shortfalls"].push_back({{"tile", row.tile()},
+                                     {"epoch", row.epoch()},
+                                     {"excess_count", row.excess_count()},
+                                     {"minimum_count", row.minimum_count()}});
+    }
     entry.update(describe_membership(network, node, clock_.get_time()));
   }
   const Time now = clock_.get_time();
   return {{"scenario", deployment_.scenario.name},
           {"time_s", to_seconds(now)},
           {"time", format_utc_time(network.start + std::chrono::floor<std::chrono::seconds>(now))},
+          {"start_us", network.start.time_since_epoch().count()},
           {"is_resuming", is_resuming},
           {"is_rotating_keys", setup_.keys.is_rotating() || !are_keys_published_},
           {"hosts_without_new_key", list_lagging_hosts()},

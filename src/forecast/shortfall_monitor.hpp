@@ -1,0 +1,31 @@
+// Repeats the search for shortfalls in the background, as loads change and the horizon rolls.
+#pragma once
+
+#include "forecast/shortfall_search.hpp"
+
+namespace skylease::forecast {
+
+class ShortfallMonitor {
+ public:
+  explicit ShortfallMonitor(std::function<ShortfallSearch()> make_search)
+      : make_search_(std::move(make_search)) {}
+
+  /// Call when a load or the window has changed.
+  void handle_change() { is_outdated_ = true; }
+  /// Abandons the current search, and starts the next without a pause.
+  void handle_restart();
+  /// Call once per epoch. Does bounded work on average.
+  void advance_epoch(Epoch epoch);
+  /// Returns the result of the last finished search, if there is any.
+  const std::optional<std::vector<Shortfall>>& get_shortfalls() const { return shortfalls_; }
+
+ private:
+  std::function<ShortfallSearch()> make_search_;
+  std::optional<ShortfallSearch> search_;
+  std::optional<std::vector<Shortfall>> shortfalls_;
+  bool is_outdated_ = true;
+  Epoch start_epoch_ = std::numeric_limits<Epoch>::min();  ///< Of `search_`, or else the next one.
+  std::size_t work_ = 0;  ///< What the budgets of the past epochs have not paid for.
+};
+
+}  // namespace skylease::forecast

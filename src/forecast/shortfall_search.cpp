@@ -1,0 +1,138 @@
+#include "forecast/shortfall_search.hpp"
+
+#include "forecast/rebuilder.hpp"
+
+namespace skylease::forecast {
+namespace {
+
+/// Admission and this search sample other instants and pack beams in another order, so an area that
+/// is exactly full can appear overdrawn: the more tiles it has, the more. Its margin to the optimum
+/// grows likewise. See journal/forecast-horizon.md.
+constexpr double min_tolerance = 0.03;
+constexpr double tolerance_per_tile = 0.002;
+constexpr double max_tolerance = 0.16;
+
+/// Returns the next epoch in which a cell that reaches `centre` retires, or else `epoch`.
+Epoch find_cell_retirement(const Network& network, const Vec3& centre, Epoch epoch) {
+  Epoch end_epoch = Lifetime::unbounded;
+  for (const GroundCell& cell : network.cells) {
+    if (cell.lifetime.end_epoch > epoch &&
+        get_length(cell.position - centre) <= cell.radius_km + max_tile_radius_km)
+      end_epoch = std::min(end_epoch, cell.lifetime.end_epoch);
+  }
+  return end_epoch == Lifetime::unbounded ? epoch : end_epoch;
+}
+
+}  // namespace
+
+std::optional<std::size_t> ShortfallSearch::run_step(Epoch epoch) {
+  if (surveyed_count_ < accounts_.size()) return check_account(surveyed_count_++, epoch);
+  if (has_dense_sky_) {
+    if (contended_accounts_.empty() || checked_sample_count_ == regular_sample_count)
+      return std::nullopt;
+    return check_sample(window_.get_samples()[checked_sample_count_++], epoch);
+  }
+  if (scan_ && !scan_->is_finished()) return scan_->scan_next_instant();
+  if (const std::optional<Epoch> instant = scan_ ? scan_->take_instant() : std::nullopt) {
+    Sample sample = make_local_sample(network_, *instant, scan_->get_centre());
+    return network_.satellites.size() + check_sample(sample, epoch);
+  }
+  if (contended_accounts_.empty()) return std::nullopt;
+  const Vec3 centre = std::ranges::max(contended_accounts_, {}, [](const TileAccount* account) {
+                        return account->get_required(Constraint::minimums);
+                      })->centre;
+  std::erase_if(contended_accounts_,
+                [&](const TileAccount* account) { return is_in_area(centre, account->centre); });
+  scan_.emplace(network_, window_, accounts_, centre, epoch);
+  return accounts_.size();
+}
+
+std::size_t ShortfallSearch::check_account(std::uint32_t index, Epoch epoch) {
+  const TileAccount& account = accounts_[index];
+  const MinimumCounts& counts = account.minimum_counts;
+  const SatelliteLoad load = account.demand.get_satellite_load();
+  if (counts.total == 0 && load.minimum == 0) return 1;
+  const std::size_t work = survey_account_(index);
+  if (counts.total == 0) return work;
+  const Outlook& outlook = account.outlook;
+  if (outlook.min_satellite_count < 2) {
+    const double excess_count = account.demand.get_cell_excess_share() * counts.with_cell +
+                                (account.is_covered ? 0 : counts.total - counts.with_cell);
+    record_excess(account, excess_count / counts.total,
+                  find_cell_retirement(network_, account.centre, epoch));
+  }
+  if (!account.is_covered) return work;
+  const double required = account.get_required(Constraint::minimums, load);
+  if ((1 - get_tolerance(0)) * required > outlook.surviving_capacity)
+    record_excess(account, 1 - outlook.surviving_capacity / required, outlook.tightest.epoch);
+  if (outlook.is_contended) contended_accounts_.push_back(&account);
+  return work;
+}
+
+std::size_t ShortfallSearch::check_sample(Sample& sample, Epoch epoch) {
+  LedgerRebuilder rebuilder(sample, LedgerRebuilder::Load::required_minimums);
+  const std::size_t work =
+      rebuilder.continue_rebuild(accounts_, std::numeric_limits<std::size_t>::max());
+  const double tolerance =
+      get_tolerance(std::ranges::count_if(accounts_, [&](const TileAccount& account) {
+        return sample.anchor && account.outlook.is_contended &&
+               competes_with_area(*sample.anchor, account.centre);
+      }));
+  for (std::size_t index = 0; index < accounts_.size(); ++index) {
+    const TileAccount& account = accounts_[index];
+    // A local sample lacks some competitors of distant tiles, and is not their tightest anyway.
+    if (account.minimum_counts.total == 0 ||
+        (sample.anchor && !is_in_area(*sample.anchor, account.centre)))
+      continue;
+    // In a dense sky, the tile's tightest sample stands for its tightest instant.
+    if (const double share = rebuilder.get_excess_share(account, index); share > tolerance)
+      record_excess(account, share,
+                    std::max(epoch, sample.anchor ? sample.epoch : account.outlook.tightest.epoch));
+  }
+  return work;
+}
+
+double ShortfallSearch::get_tolerance(std::size_t competing_tile_count) const {
+  return tolerates_error_
+             ? std::min(max_tolerance, min_tolerance + tolerance_per_tile * competing_tile_count)
+             : 0;
+}
+
+void ShortfallSearch::record_excess(const TileAccount& account, double excess_share, Epoch epoch) {
+  const std::uint32_t minimum_count = account.minimum_counts.total;
+  if (excess_share <= 0) return;
+  Excess& excess = excesses_[account.tile];
+  if (excess_share * minimum_count > excess.count)
+    excess = {excess_share * minimum_count, epoch, minimum_count};
+}
+
+std::vector<Shortfall> ShortfallSearch::list_shortfalls() const {
+  std::vector<Shortfall> shortfalls;
+  shortfalls.reserve(excesses_.size());
+  for (const auto& [tile, excess] : excesses_)
+    shortfalls.push_back({tile, excess.epoch, excess.count, excess.minimum_count});
+  return merge_shortfalls(std::move(shortfalls));
+}
+
+std::vector<Shortfall> merge_shortfalls(std::vector<Shortfall> shortfalls) {
+  std::ranges::stable_sort(shortfalls, std::greater(), &Shortfall::excess_count);
+  std::vector<Shortfall> areas;
+  std::vector<Vec3> centres;
+  for (const Shortfall& shortfall : shortfalls) {
+    const Vec3 position = get_tile_centre(shortfall.tile);
+    const auto centre = std::ranges::find_if(
+        centres, [&](const Vec3& other) { return is_in_area(other, position); });
+    if (centre == centres.end()) {
+      centres.push_back(position);
+      areas.push_back(shortfall);
+      continue;
+    }
+    Shortfall& area = areas[centre - centres.begin()];
+    area.excess_count += shortfall.excess_count;
+    area.minimum_count += shortfall.minimum_count;
+  }
+  std::ranges::stable_sort(areas, {}, &Shortfall::epoch);
+  return areas;
+}
+
+}  // namespace skylease::forecast

@@ -1,0 +1,60 @@
+// Finds the places and times at which the admitted minimums do not fit.
+#pragma once
+
+#include <functional>
+
+#include "forecast/contention.hpp"
+
+namespace skylease::forecast {
+
+/// One resumable pass over all tiles. It reserves nothing.
+class ShortfallSearch {
+ public:
+  /// `survey_account` surveys the account at an index, and returns the work done.
+  ShortfallSearch(const Network& network, ForecastWindow& window,
+                  const std::deque<TileAccount>& accounts, bool has_dense_sky, bool tolerates_error,
+                  std::function<std::size_t(std::uint32_t)> survey_account)
+      : network_(network),
+        window_(window),
+        accounts_(accounts),
+        has_dense_sky_(has_dense_sky),
+        tolerates_error_(tolerates_error),
+        survey_account_(std::move(survey_account)) {}
+
+  /// Does one step, and returns its work in links. Returns nothing once the search is finished.
+  std::optional<std::size_t> run_step(Epoch epoch);
+  std::vector<Shortfall> list_shortfalls() const;
+
+ private:
+  std::size_t check_account(std::uint32_t index, Epoch epoch);
+  /// Places all minimums on the empty beams of `sample`, and records the tiles that overdraw them.
+  std::size_t check_sample(Sample& sample, Epoch epoch);
+  /// Returns the share of a tile's minimums by which it can appear overdrawn, if that many tiles
+  /// compete.
+  double get_tolerance(std::size_t competing_tile_count) const;
+  void record_excess(const TileAccount& account, double excess_share, Epoch epoch);
+
+  struct Excess {
+    double count = 0;
+    Epoch epoch = 0;
+    std::uint32_t minimum_count = 0;
+  };
+
+  const Network& network_;
+  ForecastWindow& window_;
+  const std::deque<TileAccount>& accounts_;
+  bool has_dense_sky_;
+  bool tolerates_error_;
+  std::function<std::size_t(std::uint32_t)> survey_account_;
+  std::uint32_t surveyed_count_ = 0;
+  std::vector<const TileAccount*> contended_accounts_;  ///< Outside all scanned areas.
+  std::optional<ContentionScan> scan_;
+  std::size_t checked_sample_count_ = 0;  ///< Only a dense sky checks the regular samples.
+  std::map<TileId, Excess> excesses_;     ///< The greatest of each tile.
+};
+
+/// Merges the shortfalls of single tiles into one per area. Each has the tile and the epoch of its
+/// greatest part. The result is in order of time.
+std::vector<Shortfall> merge_shortfalls(std::vector<Shortfall> shortfalls);
+
+}  // namespace skylease::forecast
