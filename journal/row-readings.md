@@ -34,3 +34,12 @@ instead of its value. Now a value in its own column always passes, and the recor
 A heading is a stem with a unit, and the value is converted when it is read. A stem without a unit is refused: OpenCelliD's `range` is in metres, and 300 is
 a plausible number of kilometres too. Recognising that one export by its header was rejected as another guess. An unused heading that states a rate is
 refused even beside `min_rate_kbps`, since it can be the maximum. `Mb/s` and `MBps` are refused, because names match without regard to case.
+
+## Checks
+
+481 generated variants of 12 small files (tables, JSON, GeoJSON and four element formats) showed no silent misread. Each changed result followed from a
+value that was changed or removed on purpose. A unit inside a cell, as in `1800 m`, is still refused.
+
+Reading 300,000 rows takes 1.5 to 2.5 s of CPU before and after, in three alternating runs on a loaded machine; converted rates added 7 to 47%.
+For 30,000 GeoJSON features with differing properties, checking each unused name of each feature took 2.1 to 2.5 s instead of 1.1 to 1.4 s.
+Checking each name once per file gives 0.9 to 1.4 s, as before.

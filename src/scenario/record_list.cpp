@@ -64,9 +64,14 @@ void RecordList::resolve_units(const std::string& location, std::span<const Colu
         conversions_.emplace(column.key,
                              UnitConversion{unit.symbol, unit.size / column.unit->size});
     }
-    for (std::size_t index = 0; index < names.size(); ++index) {
-      if (std::ranges::count(indexes, std::optional(index)) == 0)
-        check_unused_heading(column, names[index], location);
+  }
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (std::ranges::count(indexes, std::optional(index)) > 0 ||
+        !checked_unused_names_.insert(names[index]).second) {
+      continue;
+    }
+    for (const Column& column : columns) {
+      if (column.unit != nullptr) check_unused_heading(column, names[index], location);
     }
   }
 }

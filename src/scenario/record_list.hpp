@@ -67,6 +67,7 @@ class RecordList {
   std::vector<std::string> resolved_names_;
   std::vector<std::optional<std::size_t>> resolved_indexes_;
   decltype(Record::conversions) conversions_;
+  std::set<std::string> checked_unused_names_;  ///< JSON objects can differ in every record.
 };
 
 }  // namespace skylease::input
