@@ -117,7 +117,6 @@ Json check_update(const ApplyArguments& arguments, const operations::ClusterClie
 void print_changes(const ApplyArguments& arguments, Epoch epoch, const NetworkChanges& changes,
                    const Json& losses) {
   if (!losses.empty()) fmt::print(stderr, "warning: after this change,\n{}", render_losses(losses));
-  for (const std::string& warning : changes.warnings) fmt::print(stderr, "warning: {}\n", warning);
   Json skipped = Json::array();
   for (const auto& [location, name, reason, detail] : changes.skipped_records) {
     skipped.push_back(

@@ -311,9 +311,8 @@ class ScenarioUpdater {
     return sites;
   }
 
-  void add_messages(const Scenario& sites) {
+  void add_skipped_records(const Scenario& sites) {
     std::ranges::copy(sites.skipped_records, std::back_inserter(changes_.skipped_records));
-    std::ranges::copy(sites.warnings, std::back_inserter(changes_.warnings));
   }
 
   void add_cells() {
@@ -321,7 +320,7 @@ class ScenarioUpdater {
                    get_epoch(now_), revision_);
     const Scenario sites = read_site_file("--cells", "ground_cells", update_.cell_file, "cell",
                                           input::read_ground_cells);
-    add_messages(sites);
+    add_skipped_records(sites);
     for (const GroundCell& listed : sites.ground_cells) add_cell(cells, listed);
   }
 
@@ -361,7 +360,7 @@ class ScenarioUpdater {
                             input::read_gateways);
     };
     Scenario sites = read_gateways("gateway");
-    add_messages(sites);
+    add_skipped_records(sites);
     // A generated name depends on the prefix. It must not move the gateway that has the same one.
     const Scenario renamed_sites = read_gateways("unnamed");
     for (auto renamed = renamed_sites.gateways.begin(); GatewayInput & listed : sites.gateways) {
@@ -461,7 +460,6 @@ NetworkChanges update_scenario(Scenario& scenario, const Network& network,
   NetworkChanges changes = ScenarioUpdater(scenario, network, update, now).apply_update();
   if (scenario == original) {
     return {.skipped_records = std::move(changes.skipped_records),
-            .warnings = std::move(changes.warnings),
             .element_files = std::move(changes.element_files)};
   }
   ++scenario.revision;

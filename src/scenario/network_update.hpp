@@ -44,8 +44,7 @@ struct NetworkChanges {
   std::vector<std::string> retired_satellites;
   std::vector<std::string> retired_cells;
   std::vector<SkippedRecord> skipped_records;
-  std::vector<std::string> warnings;  ///< About ambiguous input.
-  ElementFiles element_files;         ///< Including skipped records.
+  ElementFiles element_files;  ///< Including skipped records.
 };
 
 /// Discards the orbits that were superseded more than an hour before `now`.
