@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "api_agent/live_states.hpp"
 #include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
@@ -60,7 +62,8 @@ void ChangeSender::handle_reply(std::uint64_t call_number, std::optional<HostAns
   std::vector<Change>& changes = call.mapped().changes;
   const Time now = context_.get_time();
   if (!answer || answer->results_size() != std::ssize(changes)) {
-    for (Change& change : changes) {
+    // Each goes to the front of the queue, so they keep their order.
+    for (Change& change : std::views::reverse(changes)) {
       change.may_be_committed = true;
       retry_change(std::move(change), now);
     }

@@ -28,7 +28,7 @@ bool has_ambiguous_name(const wire::HostQuery& query, const HostAnswer& answer) 
   return query.has_find_name() && answer.snapshots_size() > 1;
 }
 
-/// Returns what the hosts' `merged` answer is worth without the registry.
+/// Returns the hosts' `merged` answer, or an error if it could wrongly deny a terminal's existence.
 HostAnswer make_fallback_answer(const wire::HostQuery& query, HostAnswer merged) {
   const bool is_found =
       !merged.snapshots().empty() && merged.snapshots(0).state() != customer::absent_state;

@@ -102,7 +102,7 @@ class Leadership {
   SplitSweeper sweeper_{environment_, planner_, transfers_};
   UplinkIntake uplinks_;
   AdvanceFencer fencer_;
-  RegistryService registry_{environment_, planner_, admissions_, downlinks_};
+  RegistryService registry_{environment_, planner_, transfers_, admissions_, downlinks_};
   PassSchedule schedule_{environment_.get_limits()};
 
   /// The ledger's users when the term began. Their order keeps those of a tile together in memory.

@@ -19,9 +19,10 @@ constexpr int max_rows_per_page = 1000;
 }  // namespace
 
 RegistryService::RegistryService(const Environment& environment, const scheduler::Planner& planner,
-                                 AdmissionService& admissions, DownlinkQueue& downlinks)
+                                 const TransferService& transfers, AdmissionService& admissions, DownlinkQueue& downlinks)
     : environment_(environment),
       planner_(planner),
+      transfers_(transfers),
       admissions_(admissions),
       endpoint_(environment.context, environment.options.address,
                 std::bind_front(&RegistryService::handle_call, this)) {
@@ -67,6 +68,13 @@ bool RegistryService::handle_request(const wire::MeasuredRequest& measured) {
     return true;
   }
   if (measured.is_inquiry() && (!entry || entry->sequence < request.sequence)) return true;
+  // Only a terminal can measure the losses at which a new minimum is charged.
+  const LedgerEntry* const current = transfers_.find_current_entry(user);
+  const bool is_first_decision =
+      !current || (current->sequence < request.sequence && !current->is_served() &&
+                   current->state != LedgerState::transferred);
+  if (measured.report_version() == 0 && request.terms.min_rate_bps > 0 && is_first_decision)
+    return true;
   // The planner reserves nothing for version 0, which stands for a stored report.
   RequestOrigin origin{std::max<std::uint64_t>(measured.report_version(), 1),
                        to_id<AccessNodeId>(measured.access_node())};

@@ -15,7 +15,7 @@ namespace skylease::controller {
 class RegistryService {
  public:
   RegistryService(const Environment& environment, const scheduler::Planner& planner,
-                  AdmissionService& admissions, DownlinkQueue& downlinks);
+                  const TransferService& transfers, AdmissionService& admissions, DownlinkQueue& downlinks);
 
   /// Returns false if `payload` is malformed.
   bool handle_message(NodeAddress source, std::string_view payload, const TerminalCopyTable& copies,
@@ -39,6 +39,7 @@ class RegistryService {
 
   const Environment& environment_;
   const scheduler::Planner& planner_;
+  const TransferService& transfers_;
   AdmissionService& admissions_;
   rpc::Endpoint endpoint_;
   const TerminalCopyTable* copies_ = nullptr;  ///< Null while the leader is not ready.

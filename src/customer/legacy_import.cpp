@@ -32,27 +32,28 @@ wire::Customer convert_legacy_terminal(const wire::LegacyTerminal& terminal) {
 }
 
 wire::Customer make_imported_row(const wire::LegacyTerminal& terminal,
-                                 const std::optional<LedgerFinding>& finding,
+                                 const std::optional<NewestLedgerEntry>& entry,
                                  RegionId tile_region) {
   wire::Customer row = convert_legacy_terminal(terminal);
   row.set_tile_region(to_index(tile_region));
-  const std::uint32_t ledger_sequence = finding ? finding->decision.sequence() : 0;
-  const bool is_in_ledger = finding && get_kind(finding->decision) == AnswerKind::admitted;
+  const std::uint32_t ledger_sequence = entry ? entry->decision.sequence() : 0;
+  const bool is_in_ledger = entry && get_kind(entry->decision) == AnswerKind::admitted;
   row.set_generation(std::max(row.generation(), ledger_sequence));
   if (is_in_ledger) {
     row.set_phase(wire::Customer::ADMITTED);
-    row.set_region(to_index(finding->region));
-    *row.mutable_decision() = finding->decision;
-    if (!row.has_desired_terms()) *row.mutable_desired_terms() = finding->decision.terms();
+    row.set_region(to_index(entry->region));
+    *row.mutable_decision() = entry->decision;
+    if (!row.has_desired_terms()) *row.mutable_desired_terms() = entry->decision.terms();
   } else if (is_admitted(row) && ledger_sequence > row.decision().sequence()) {
     row.set_phase(wire::Customer::RELEASED);
+    row.set_release_generation(row.generation());
     row.clear_decision();
   }
 
   const bool requests_admission = row.requests_admission();
   const std::uint32_t change_refusal = row.change_refusal();
   RowEditor editor(row, 0);
-  if (!requests_admission || (finding && ledger_sequence < terminal.settings().release_sequence()))
+  if (!requests_admission || (entry && ledger_sequence < terminal.settings().release_sequence()))
     editor.release_admission();
   if (!requests_admission) return row;
   editor.request_admission(wire::TerminalTerms(row.desired_terms()));

@@ -12,14 +12,14 @@ namespace skylease::customer {
 wire::Customer convert_legacy_terminal(const wire::LegacyTerminal& terminal);
 
 /// The newest entry that any ledger has of a user.
-struct LedgerFinding {
+struct NewestLedgerEntry {
   RegionId region{};
   wire::Decision decision;
 };
 
-/// Returns the row to import. It has a request or release in flight if `finding` differs from what
+/// Returns the row to import. It has a request or release in flight if `entry` differs from what
 /// the terminal's settings ask for.
 wire::Customer make_imported_row(const wire::LegacyTerminal& terminal,
-                                 const std::optional<LedgerFinding>& finding, RegionId tile_region);
+                                 const std::optional<NewestLedgerEntry>& entry, RegionId tile_region);
 
 }  // namespace skylease::customer

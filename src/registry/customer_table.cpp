@@ -85,7 +85,7 @@ Outcome CustomerTable::apply_operation(const wire::RegistryOperation& operation,
       apply_restatement(operation.restate());
       break;
     case wire::RegistryOperation::kRange:
-      open_range(operation.range());
+      register_range(operation.range());
       break;
     case wire::RegistryOperation::kImportedRow:
       if (wire::Customer row = operation.imported_row(); !rows_.contains(to_id<UserId>(row.user())))
@@ -176,7 +176,7 @@ void CustomerTable::apply_restatement(const wire::RestateOperation& operation) {
   commit_row(*row);
 }
 
-void CustomerTable::open_range(const wire::IdentifierRange& range) {
+void CustomerTable::register_range(const wire::IdentifierRange& range) {
   wire::IdentifierRange& stored = ranges_.try_emplace(range.first_user(), range).first->second;
   stored.set_next_user(std::max(stored.next_user(), range.next_user()));
 }
@@ -197,9 +197,9 @@ void CustomerTable::store_row(const wire::Customer& row, std::uint64_t previous_
   feed.erase(previous_revision);
   feed.emplace_hint(feed.end(), row.revision(), user);
   if (customer::awaits_decision(row) || row.phase() == wire::Customer::REFUSED) {
-    unsettled_users_.insert(user);
+    pending_users_.insert(user);
   } else {
-    unsettled_users_.erase(user);
+    pending_users_.erase(user);
   }
 }
 
@@ -256,7 +256,7 @@ void CustomerTable::load_snapshot(std::string_view bytes) {
     const std::optional<wire::Customer> previous = rows_.find_row(to_id<UserId>(row.user()));
     store_row(row, previous ? previous->revision() : 0);
   }
-  for (const wire::IdentifierRange& range : snapshot.ranges()) open_range(range);
+  for (const wire::IdentifierRange& range : snapshot.ranges()) register_range(range);
   for (const wire::FeedCursor& end : snapshot.term_ends()) {
     last_revisions_[end.term()] = end.revision();
     cursor_ = end;

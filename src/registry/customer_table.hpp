@@ -38,7 +38,7 @@ class CustomerTable {
   /// Returns null unless `user` is in an open range.
   const wire::IdentifierRange* find_range(std::uint32_t user) const;
   /// Returns the users that are refused, or await a decision.
-  const boost::unordered_flat_set<UserId>& get_unsettled_users() const { return unsettled_users_; }
+  const boost::unordered_flat_set<UserId>& get_pending_users() const { return pending_users_; }
   bool contains_key(std::uint64_t key) const { return outcomes_.find_outcome(key).has_value(); }
   bool is_new_cluster() const { return is_new_cluster_; }
 
@@ -55,7 +55,7 @@ class CustomerTable {
   Outcome find_target(const wire::ChangeOperation& operation, wire::Customer& row) const;
   void apply_decision(const wire::DecisionOperation& operation);
   void apply_restatement(const wire::RestateOperation& operation);
-  void open_range(const wire::IdentifierRange& range);
+  void register_range(const wire::IdentifierRange& range);
   std::uint32_t get_min_generation() const;
   /// Gives `row` the next revision and stores it, unless it is unchanged.
   void commit_row(wire::Customer& row);
@@ -66,7 +66,7 @@ class CustomerTable {
   customer::CustomerRows rows_;
   std::map<TerminalHostId, Feed> feeds_;
   RangeMap ranges_;
-  boost::unordered_flat_set<UserId> unsettled_users_;
+  boost::unordered_flat_set<UserId> pending_users_;
   OutcomeCache outcomes_;
   /// With the revision of their release, until that is visible. Another terminal can take one only
   /// afterwards, or two hosts could show it at once.

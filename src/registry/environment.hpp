@@ -3,7 +3,7 @@
 
 #include "raft/replica.hpp"
 #include "registry/customer_table.hpp"
-#include "registry/unseen_changes.hpp"
+#include "registry/unacknowledged_changes.hpp"
 #include "rpc/endpoint.hpp"
 
 namespace skylease::registry {
@@ -14,7 +14,7 @@ struct Environment {
   raft::Replica& replica;
   rpc::Endpoint& endpoint;
   const CustomerTable& table;
-  UnseenChanges& unseen_changes;
+  UnacknowledgedChanges& unacknowledged_changes;
 
   Time get_time() const { return context.get_time(); }
   std::optional<wire::Customer> find_row(UserId user) const {

@@ -33,33 +33,45 @@ bool HostFeed::handle_poll(const rpc::Ticket& ticket, const wire::FeedPoll& poll
   host.ticket = ticket;
   host.poll_time = environment_.get_time();
   host.is_overloaded = poll.is_overloaded();
+  host.is_cache_damaged = poll.is_cache_damaged();
   host.cursor =
       environment_.table.contains_cursor(poll.cursor()) ? poll.cursor() : wire::FeedCursor();
-  environment_.unseen_changes.acknowledge_changes(id, host.cursor.revision());
-  open_ranges(id, poll);
+  environment_.unacknowledged_changes.acknowledge_changes(id, host.cursor.revision());
+  register_ranges(id, poll);
   return true;
 }
 
-void HostFeed::open_ranges(TerminalHostId id, const wire::FeedPoll& poll) {
+void HostFeed::register_ranges(TerminalHostId id, const wire::FeedPoll& poll) {
   const CustomerTable& table = environment_.table;
   Host& host = hosts_.at(id);
-  host.is_open = std::ranges::all_of(poll.ranges(), [&](const wire::IdentifierRange& range) {
+  host.has_ranges = std::ranges::all_of(poll.ranges(), [&](const wire::IdentifierRange& range) {
     return table.find_range(range.first_user()) != nullptr;
   });
-  if (!host.is_open && !table.is_new_cluster() && poll.is_cache_damaged()) return;
+  if (!host.has_ranges && !table.is_new_cluster() && poll.is_cache_damaged()) return;
   // A host with a cursor was imported by a history that `recover` has discarded.
-  if (!host.is_open && !table.is_new_cluster() && poll.cursor().term() == 0)
+  if (!host.has_ranges && !table.is_new_cluster() && poll.cursor().term() == 0)
     return importer_.start_import(id, {poll.ranges().begin(), poll.ranges().end()});
-  if (host.is_opening_range) return;
+  if (host.is_registering_range) return;
   for (const wire::IdentifierRange& range : poll.ranges()) {
     const wire::IdentifierRange* const stored = table.find_range(range.first_user());
     if (stored && stored->next_user() >= range.next_user()) continue;
     wire::RegistryOperation operation;
     *operation.mutable_range() = range;
-    host.is_opening_range = true;
+    host.is_registering_range = true;
     proposals_.propose_operation(std::move(operation),
-                                 [&host](Outcome) { host.is_opening_range = false; });
+                                 [&host](Outcome) { host.is_registering_range = false; });
   }
+}
+
+bool HostFeed::has_unimported_host() const {
+  const Network& network = environment_.network;
+  const CustomerTable& table = environment_.table;
+  if (table.is_new_cluster()) return false;
+  for (std::uint32_t index = network.get_first_customer_host();
+       index < network.get_terminal_host_count(); ++index) {
+    if (!table.find_range(network.get_first_user(index))) return true;
+  }
+  return std::ranges::any_of(hosts_, [](const auto& entry) { return !entry.second.has_ranges; });
 }
 
 bool HostFeed::is_responsive(TerminalHostId host) const {
@@ -90,11 +102,11 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   const CustomerTable::Feed& feed = table.get_feed(id);
   auto next = feed.upper_bound(host.cursor.revision());
   const bool is_confirmed = confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
-  const bool is_urgent = next != feed.end() || (is_confirmed && host.lease_end <= now);
-  if (now < host.poll_time + customer::max_poll_wait && !(host.is_open && is_urgent)) return;
+  const bool needs_immediate_reply = next != feed.end() || (is_confirmed && host.lease_end <= now);
+  if (now < host.poll_time + customer::max_poll_wait && !(host.has_ranges && needs_immediate_reply)) return;
 
   wire::FeedPage page;
-  if (host.is_open) {
+  if (host.has_ranges) {
     *page.mutable_cursor() = table.get_cursor();
     for (; next != feed.end() && page.rows_size() < max_rows_per_page; ++next)
       page.add_rows()->assign(table.get_rows().get_encoded_row(next->second));
@@ -119,7 +131,7 @@ void HostFeed::update_hosts() {
   };
   // A host that gets a new lease also gets every row, so the result never needs to fall.
   visible_revision_ = std::max(
-      visible_revision_, environment_.unseen_changes.find_visible_revision(
+      visible_revision_, environment_.unacknowledged_changes.find_visible_revision(
                              environment_.table.get_cursor().revision(), now, may_have_lease));
   run_due_actions(visibility_actions_, visible_revision_);
 }

@@ -26,8 +26,13 @@ class HostFeed {
   void update_hosts();
 
   std::uint64_t get_visible_revision() const { return visible_revision_; }
-  /// True if the host has polled lately, and so has stated the identifiers that it knows.
+  /// True if the host has polled within the last second, and so has stated the identifiers that it knows.
   bool is_responsive(TerminalHostId host) const;
+  /// True while a host can have terminals, and so names, that the table lacks.
+  bool has_unimported_host() const;
+  bool is_cache_damaged(TerminalHostId host) const {
+    return hosts_.contains(host) && hosts_.at(host).is_cache_damaged;
+  }
   bool is_overloaded(TerminalHostId host) const {
     return is_responsive(host) && hosts_.at(host).is_overloaded;
   }
@@ -38,15 +43,16 @@ class HostFeed {
     wire::FeedCursor cursor;
     Time poll_time{};
     Time lease_end = Time::min();
-    bool is_open = false;
+    bool has_ranges = false;
     bool is_overloaded = false;
-    bool is_opening_range = false;
+    bool is_cache_damaged = false;
+    bool is_registering_range = false;
   };
 
   template <typename Key>
   using Actions = std::deque<std::pair<Key, std::function<void()>>>;
 
-  void open_ranges(TerminalHostId id, const wire::FeedPoll& poll);
+  void register_ranges(TerminalHostId id, const wire::FeedPoll& poll);
   void update_confirmation(Time now);
   void answer_poll(TerminalHostId id, Host& host, Time now);
 

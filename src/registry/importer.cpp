@@ -59,7 +59,7 @@ wire::IdentifierRange* Importer::Import::find_range(std::uint32_t user) {
 void Importer::Import::add_terminal(const wire::LegacyTerminal& terminal, bool is_from_host) {
   if (!find_range(terminal.settings().user())) return;
   std::optional<wire::LegacyTerminal>& merged =
-      findings[to_id<UserId>(terminal.settings().user())].terminal;
+      sources[to_id<UserId>(terminal.settings().user())].terminal;
   if (!merged) {
     merged = terminal;
     return;
@@ -72,11 +72,11 @@ void Importer::Import::add_terminal(const wire::LegacyTerminal& terminal, bool i
 
 void Importer::Import::add_entry(RegionId region, const wire::ScannedEntry& entry) {
   if (!find_range(entry.user())) return;
-  Findings& found = findings[to_id<UserId>(entry.user())];
-  if (found.entry && get_entry_order(found.entry->decision) >= get_entry_order(entry.decision()))
+  Sources& user_sources = sources[to_id<UserId>(entry.user())];
+  if (user_sources.entry && get_entry_order(user_sources.entry->decision) >= get_entry_order(entry.decision()))
     return;
-  found.entry = {region, entry.decision()};
-  found.entry_position = entry.position();
+  user_sources.entry = {region, entry.decision()};
+  user_sources.entry_position = entry.position();
 }
 
 void Importer::read_host(TerminalHostId host, Import& import) {
@@ -128,8 +128,8 @@ bool Importer::read_region(RegionId region, Import& import) {
 }
 
 void Importer::propose_rows(Import& import) {
-  while (!import.findings.empty() && proposals_.size() < max_pending_row_count) {
-    const auto node = import.findings.extract(import.findings.begin());
+  while (!import.sources.empty() && proposals_.size() < max_pending_row_count) {
+    const auto node = import.sources.extract(import.sources.begin());
     const auto& [stored, entry, entry_position] = node.mapped();
     const wire::LegacyTerminal terminal =
         stored ? *stored : rebuild_terminal(node.key(), entry->decision, entry_position);
@@ -141,7 +141,7 @@ void Importer::propose_rows(Import& import) {
         environment_.get_tile_region(customer::get_position_tile(terminal.settings().position())));
     proposals_.propose_operation(std::move(operation));
   }
-  if (!import.findings.empty()) return;
+  if (!import.sources.empty()) return;
   import.is_finished = true;
   for (const wire::IdentifierRange& range : import.ranges) {
     spdlog::info("imported the users from {} to {}", range.first_user(), range.next_user());

@@ -25,9 +25,9 @@ class Importer {
   std::size_t count_unfinished_imports() const;
 
  private:
-  struct Findings {
+  struct Sources {
     std::optional<wire::LegacyTerminal> terminal;
-    std::optional<customer::LedgerFinding> entry;
+    std::optional<customer::NewestLedgerEntry> entry;
     wire::TerminalPosition entry_position;
   };
 
@@ -43,7 +43,7 @@ class Importer {
     std::optional<std::uint32_t> next_user = 0;  ///< Of the host's terminals, as for a region.
     std::optional<std::uint64_t> call_id;
     std::map<RegionId, RegionProgress> regions;
-    std::map<UserId, Findings> findings;
+    std::map<UserId, Sources> sources;
     bool is_finished = false;
 
     wire::IdentifierRange* find_range(std::uint32_t user);

@@ -29,12 +29,15 @@ void LedgerAuditor::continue_sweep() {
   if (environment_.get_time() < next_sweep_time_) return;
   next_sweep_time_ = environment_.get_time() + page_interval;
   // The first pass that ends in a round can have begun before it.
-  if (!swept_round_ && std::ranges::all_of(regions_.list_regions(), [this](RegionId region) {
-        return audits_.at(region).pass_count >= 2;
+  const bool has_pass = std::ranges::any_of(audits_, [](const auto& entry) { return entry.second.pass_count >= 2; });
+  if (!swept_round_ && has_pass && std::ranges::all_of(regions_.list_regions(), [this](RegionId region) {
+        return audits_.at(region).pass_count >= 2 || !regions_.has_leader(region);
       })) {
     swept_round_ = std::exchange(round_, {environment_.table.get_cursor().revision()});
     next_swept_user_ = 0;
-    for (auto& [region, audit] : audits_) audit.pass_count = 0;
+    for (auto& [region, audit] : audits_) {
+ if (std::exchange(audit.pass_count, 0) >= 2) swept_round_->read_regions.insert(region);
+}
   }
   const customer::CustomerRows& rows = environment_.table.get_rows();
   for (int count = 0; swept_round_ && count < rows_per_sweep_step; ++count) {
@@ -43,7 +46,7 @@ void LedgerAuditor::continue_sweep() {
     next_swept_user_ = to_index(*user) + 1;
     if (swept_round_->served_users.contains(*user)) continue;
     const wire::Customer row = *rows.find_row(*user);
-    if (row.phase() == wire::Customer::ADMITTED && row.revision() <= swept_round_->start_revision)
+    if (row.phase() == wire::Customer::ADMITTED && row.revision() <= swept_round_->start_revision && swept_round_->read_regions.contains(to_id<RegionId>(row.region())))
       driver_.verify_admission(row);
   }
 }
@@ -72,10 +75,20 @@ void LedgerAuditor::handle_page(RegionId region, RegionAudit& audit, const wire:
   audit.next_page_time = environment_.get_time() + pass_interval;
 }
 
-std::set<UserId> LedgerAuditor::list_users_without_row() const {
-  std::set<UserId> users;
-  for (const auto& [region, audit] : audits_)
-    users.insert(audit.users_without_row.begin(), audit.users_without_row.end());
+std::size_t LedgerAuditor::count_users_without_row() const {
+  std::size_t count = 0;
+  for (const auto& [region, audit] : audits_) count += audit.users_without_row.size();
+  return count;
+}
+
+std::vector<UserId> LedgerAuditor::list_users_without_row(std::size_t max_count) const {
+  std::vector<UserId> users;
+  for (const auto& [region, audit] : audits_) {
+    for (auto next = audit.users_without_row.begin();
+         next != audit.users_without_row.end() && users.size() < max_count; ++next) {
+      users.push_back(*next);
+    }
+  }
   return users;
 }
 

@@ -18,8 +18,9 @@ class LedgerAuditor {
       : environment_(environment), proposals_(proposals), regions_(regions), driver_(driver) {}
 
   void handle_timer();
-  /// Returns the users that a ledger served in its last pass, and that have no row.
-  std::set<UserId> list_users_without_row() const;
+  /// Counts the users that a ledger served in its last pass, and that have no row.
+  std::size_t count_users_without_row() const;
+  std::vector<UserId> list_users_without_row(std::size_t max_count) const;
 
  private:
   struct RegionAudit {
@@ -30,10 +31,11 @@ class LedgerAuditor {
     std::set<UserId> next_users_without_row;  ///< Of the pass in progress.
   };
 
-  /// Lasts until each ledger was read completely.
+  /// Lasts until the ledger of each region with a leader was read completely.
   struct Round {
     std::uint64_t start_revision = 0;
     boost::unordered_flat_set<UserId> served_users;
+    std::set<RegionId> read_regions;
   };
 
   void continue_sweep();

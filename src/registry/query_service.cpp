@@ -101,6 +101,11 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
     return make_error(HostAnswer::THROTTLED,
                       fmt::format("the registry has {} uncommitted changes", proposals_.size()));
   }
+  if (!change.name().empty() && feed_.has_unimported_host()) {
+    return make_error(HostAnswer::UNAVAILABLE,
+                      "the name can belong to a terminal that the registry has not imported yet, "
+                      "which needs every terminal host and a leader in every region");
+  }
   if (change.has_position()) {
     const TileId tile = customer::get_position_tile(change.position());
     operation.set_tile(to_index(tile));
@@ -111,6 +116,13 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
     if (auto* const error = std::get_if<HostAnswer>(&range)) return std::move(*error);
     operation.set_range_first_user(std::get<std::uint32_t>(range));
   } else if (!environment_.table.find_range(change.user())) {
+    const TerminalHostId host = environment_.network.get_terminal_host(to_id<UserId>(change.user()));
+    if (feed_.is_cache_damaged(host)) {
+      return make_error(HostAnswer::UNAVAILABLE,
+                        fmt::format("terminals.log of terminal host {} is damaged and not imported; "
+                                    "restore it, or remove both copies to import from the regions",
+                                    to_index(host)));
+    }
     return make_error(HostAnswer::UNAVAILABLE,
                       fmt::format("the registry has not imported the terminal host of user {} yet, "
                                   "which needs that host and a leader in every region",
@@ -211,7 +223,7 @@ wire::UserSnapshot QueryService::describe_user(UserId user) const {
 
 HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {
   const CustomerTable& table = environment_.table;
-  const auto is_open = [&](std::uint32_t host_index) {
+  const auto has_ranges = [&](std::uint32_t host_index) {
     const auto range =
         table.get_ranges().lower_bound(environment_.network.get_first_user(host_index));
     return range != table.get_ranges().end() &&
@@ -219,9 +231,9 @@ HostAnswer QueryService::read_rows(const wire::HostQuery& query) const {
   };
   const auto user = to_id<UserId>(query.user());
   const bool is_known =
-      query.has_find_name()  ? std::ranges::all_of(query.find_name().hosts(), is_open)
+      query.has_find_name()  ? std::ranges::all_of(query.find_name().hosts(), has_ranges)
       : query.has_get_user() ? table.find_range(query.user()) != nullptr
-                             : is_open(to_index(environment_.network.get_terminal_host(user)));
+                             : has_ranges(to_index(environment_.network.get_terminal_host(user)));
   if (!is_known) return make_error(HostAnswer::UNAVAILABLE, "the registry lacks these users");
   HostAnswer answer;
   if (query.has_get_user()) *answer.add_snapshots() = describe_user(user);

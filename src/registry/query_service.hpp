@@ -30,7 +30,7 @@ class QueryService {
   /// Returns the first user of the range.
   std::variant<std::uint32_t, wire::HostAnswer> choose_range(
       const wire::TerminalCreation& creation);
-  /// Returns false if the change would start the clock of a promise that its host cannot work on.
+  /// Returns false if the change would start a 2 s or 5 s deadline that its host cannot meet.
   bool try_take_tokens(const wire::ChangeOperation& operation);
   wire::HostAnswer describe_outcome(const std::string& name, Outcome outcome) const;
   wire::HostAnswer read_rows(const wire::HostQuery& query) const;

@@ -133,7 +133,7 @@ void RegistryNode::apply_entry(std::string_view entry) {
 }
 
 void RegistryNode::handle_row(const wire::Customer& row) {
-  unseen_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(row.user())), row.revision(),
+  unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(row.user())), row.revision(),
                               row.revision(), context_.get_time());
   if (leadership_) leadership_->handle_row(row);
 }
@@ -141,10 +141,10 @@ void RegistryNode::handle_row(const wire::Customer& row) {
 void RegistryNode::load_snapshot(std::string_view snapshot) {
   end_outdated_leadership();
   table_ = make_table();
-  unseen_changes_ = {};
+  unacknowledged_changes_ = {};
   if (!snapshot.empty()) table_.load_snapshot(snapshot);
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
-    unseen_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
+    unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
                                 table_.get_cursor().revision(), context_.get_time());
   }
 }
@@ -152,11 +152,9 @@ void RegistryNode::load_snapshot(std::string_view snapshot) {
 std::string RegistryNode::describe_status() const {
   std::string status = replica_.describe_status();
   if (!leadership_) return status;
-  if (const auto users = leadership_->get_auditor().list_users_without_row(); !users.empty()) {
-    const auto examples = std::views::take(users, max_example_count) |
-                          std::views::transform([](UserId user) { return to_index(user); });
+  if (const auto users = leadership_->get_auditor().list_users_without_row(max_example_count); !users.empty()) {
     status += "; served users without a row:";
-    for (const std::uint32_t user : examples) status += fmt::format(" {}", user);
+    for (const UserId user : users) status += fmt::format(" {}", to_index(user));
   }
   if (const auto& names = table_.get_rows().get_duplicate_names(); !names.empty()) {
     status += "; duplicate names:";
@@ -181,11 +179,11 @@ Metrics RegistryNode::get_metrics() const {
       {"last_log_term", replica_.get_last_position().first},
       {"last_log_index", replica_.get_last_position().second},
       {"customers", table_.get_rows().get_terminal_count()},
-      {"unsettled_customers", table_.get_unsettled_users().size()},
+      {"pending_customers", table_.get_pending_users().size()},
       {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
       {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
       {"users_without_row",
-       leadership_ ? leadership_->get_auditor().list_users_without_row().size() : 0},
+       leadership_ ? leadership_->get_auditor().count_users_without_row() : 0},
       {"malformed_messages_total", malformed_message_count_}};
 }
 

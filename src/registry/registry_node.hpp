@@ -49,13 +49,13 @@ class RegistryNode final : public Node, private raft::Host {
   bool is_first_start_;
   bool is_group_unused_;
   bool is_draining_ = false;
-  UnseenChanges unseen_changes_;
+  UnacknowledgedChanges unacknowledged_changes_;
   CustomerTable table_ = make_table();
   raft::Replica replica_;
   MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
   Time next_maintenance_time_ = context_.get_time();
   rpc::Endpoint endpoint_;
-  Environment environment_{network_, context_, replica_, endpoint_, table_, unseen_changes_};
+  Environment environment_{network_, context_, replica_, endpoint_, table_, unacknowledged_changes_};
   std::unique_ptr<Leadership> leadership_;
   std::uint64_t malformed_message_count_ = 0;
 };

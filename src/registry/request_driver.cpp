@@ -17,7 +17,7 @@ constexpr Duration visibility_poll_interval = 10ms;
 /// A request that needs no measurement waits this long for one, because its access node also gives
 /// the terminal the answer.
 constexpr Duration measurement_wait = 400ms;
-/// A request that its terminal has not measured for this long gives way to a queued one.
+/// A request that its terminal has not measured for this long is replaced by a queued one.
 constexpr Duration unmeasured_request_timeout = 1s;
 /// A region that this node does not know for this long was lost by a `recover` of region 0.
 constexpr Duration unknown_region_timeout = 10s;
@@ -43,10 +43,8 @@ wire::MeasuredRequest encode_request(const AdmissionRequest& request) {
 
 RequestDriver::RequestDriver(const Environment& environment, ProposalQueue& proposals,
                              const HostFeed& feed, RegionClients& regions)
-    : environment_(environment), proposals_(proposals), feed_(feed), regions_(regions) {
-  for (const UserId user : environment.table.get_unsettled_users())
-    start_task(*environment.find_row(user)).is_inherited = true;
-}
+    : environment_(environment), proposals_(proposals), feed_(feed), regions_(regions),
+ inherited_users_(environment.table.get_pending_users().begin(), environment.table.get_pending_users().end()) {}
 
 RequestDriver::Task& RequestDriver::start_task(const Customer& row) {
   const auto user = to_id<UserId>(row.user());
@@ -74,7 +72,10 @@ void RequestDriver::handle_row(const Customer& row) {
                             found->second.generation == row.generation() &&
                             found->second.state != Task::State::committing;
   if (customer::awaits_decision(row) || row.phase() == Customer::REFUSED || is_verifying) {
-    start_task(row);
+    Task& task = start_task(row);
+    // The retry delay counts from the refusal.
+    if (row.phase() == Customer::REFUSED && task.state == Task::State::committing)
+      task.start_time = environment_.get_time();
   } else if (found != tasks_.end()) {
     tasks_.erase(found);
   }
@@ -123,7 +124,7 @@ void RequestDriver::compare_entry(RegionId region, UserId user, std::uint32_t se
                                                     .kind = AnswerKind::redirected,
                                                     .region = region}));
   } else {
-    start_task(row).suspect = {region, sequence};
+    start_task(row).conflict = {region, sequence};
   }
 }
 
@@ -205,7 +206,12 @@ void RequestDriver::send_requests(RegionId region, RegionQueue& queue, Time now)
 
 void RequestDriver::handle_timer() {
   const Time now = environment_.get_time();
-  for (int count = 0; count < max_tasks_per_timer && get_next_timer() <= now; ++count) {
+  for (int count = 0; count < max_tasks_per_timer && !inherited_users_.empty();
+       ++count, inherited_users_.pop_back()) {
+    if (environment_.table.get_pending_users().contains(inherited_users_.back()))
+      start_task(*environment_.find_row(inherited_users_.back())).is_inherited = true;
+  }
+  for (int count = 0; count < max_tasks_per_timer && !schedule_.empty() && schedule_.top().first <= now; ++count) {
     const auto [time, user] = schedule_.top();
     schedule_.pop();
     const auto found = tasks_.find(user);
@@ -223,6 +229,11 @@ void RequestDriver::handle_timer() {
   }
 }
 
+Time RequestDriver::get_next_timer() const {
+  if (!inherited_users_.empty()) return environment_.get_time();
+  return schedule_.empty() ? infinite_time : schedule_.top().first;
+}
+
 void RequestDriver::handle_answer(RegionId region, const wire::UserDecision& answer) {
   const auto found = tasks_.find(to_id<UserId>(answer.user()));
   if (found == tasks_.end() || found->second.region != region ||
@@ -235,9 +246,9 @@ void RequestDriver::handle_answer(RegionId region, const wire::UserDecision& ans
   if (decision.sequence() > row.generation()) return restate_request(row, decision.sequence());
   if (row.phase() == Customer::ADMITTED && customer::get_kind(decision) == AnswerKind::admitted &&
       customer::are_terms_equal(decision.terms(), row.decision().terms())) {
-    const std::optional<SuspectEntry> suspect = found->second.suspect;
+    const std::optional<ConflictingEntry> conflict = found->second.conflict;
     tasks_.erase(found);
-    return handle_confirmation(row, suspect);
+    return handle_confirmation(row, conflict);
   }
   commit_decision(row, decision);
 }
@@ -250,11 +261,11 @@ void RequestDriver::commit_decision(const Customer& row, const wire::Decision& d
   commit_operation(row, std::move(operation));
 }
 
-void RequestDriver::handle_confirmation(const Customer& row, std::optional<SuspectEntry> suspect) {
-  if (!suspect || to_index(suspect->region) == row.region()) return;
+void RequestDriver::handle_confirmation(const Customer& row, std::optional<ConflictingEntry> conflict) {
+  if (!conflict || to_index(conflict->region) == row.region()) return;
   // Two regions have the same generation. The next one makes the other's entry outdated.
-  if (suspect->sequence == row.generation()) return restate_request(row);
-  queue_repair_release(suspect->region, to_id<UserId>(row.user()), suspect->sequence + 1);
+  if (conflict->sequence == row.generation()) return restate_request(row);
+  queue_repair_release(conflict->region, to_id<UserId>(row.user()), conflict->sequence + 1);
 }
 
 void RequestDriver::restate_request(const Customer& row, std::uint32_t used_sequence,

@@ -25,7 +25,7 @@ class RequestDriver {
   /// Asks the region of the admitted `row` to confirm its admission, or else to decide it again.
   void verify_admission(const wire::Customer& row) { start_task(row); }
   void handle_timer();
-  Time get_next_timer() const { return schedule_.empty() ? infinite_time : schedule_.top().first; }
+  Time get_next_timer() const;
 
  private:
   struct Measurement {
@@ -35,7 +35,7 @@ class RequestDriver {
   };
 
   /// An entry that is outdated if the row's own region confirms that it serves the user.
-  struct SuspectEntry {
+  struct ConflictingEntry {
     RegionId region{};
     std::uint32_t sequence = 0;
   };
@@ -54,7 +54,7 @@ class RequestDriver {
     /// An earlier leader can have sent it, and its terminal can have the answer already.
     bool is_inherited = false;
     std::optional<Measurement> measurement;
-    std::optional<SuspectEntry> suspect;
+    std::optional<ConflictingEntry> conflict;
   };
 
   struct RegionQueue {
@@ -73,7 +73,7 @@ class RequestDriver {
   wire::MeasuredRequest make_request(UserId user, const Task& task) const;
   void handle_answer(RegionId region, const wire::UserDecision& answer);
   void commit_decision(const wire::Customer& row, const wire::Decision& decision);
-  void handle_confirmation(const wire::Customer& row, std::optional<SuspectEntry> suspect);
+  void handle_confirmation(const wire::Customer& row, std::optional<ConflictingEntry> conflict);
   void queue_repair_release(RegionId region, UserId user, std::uint32_t sequence);
   void restate_request(const wire::Customer& row, std::uint32_t used_sequence = 0,
                        std::optional<RegionId> holder = std::nullopt);
@@ -83,6 +83,7 @@ class RequestDriver {
   ProposalQueue& proposals_;
   const HostFeed& feed_;
   RegionClients& regions_;
+  std::vector<UserId> inherited_users_;  ///< Their tasks are still to be started.
   boost::unordered_flat_map<UserId, Task> tasks_;
   /// An entry counts only if its time is the `due_time` of a scheduled task.
   std::priority_queue<ScheduleEntry, std::vector<ScheduleEntry>, std::greater<>> schedule_;

@@ -155,7 +155,7 @@ void Endpoint::finish_call(std::uint64_t call_id, const std::optional<std::strin
 
 void Endpoint::handle_timer() {
   const Time now = get_time();
-  // Datagrams that wait in the socket are no silence.
+  // Timeouts exclude the time for which datagrams have waited in the socket.
   const Time input_time = now - context_.get_input_delay();
   if (now >= next_expiry_time_) {
     std::erase_if(incoming_calls_, [&](const auto& entry) {

@@ -123,7 +123,7 @@ void ExternalTerminals::apply_row(Customer row) {
     track_move(*previous, row);
     if (row.repeat_count() != previous->repeat_count() && is_request_overdue(user)) {
       overdue_times_.erase(user);
-      start_wait(user);
+      start_request_timeout(user);
     }
   }
   if (!previous || !world_.has_terminal(user) || has_moved(*previous, row) ||
@@ -183,13 +183,13 @@ void ExternalTerminals::apply_admission(const Customer& row) {
                               to_service_terms(row.requested_terms()),
                               get_first_request_epoch(user));
   }
-  if (find_used_sequence(row)) users_ahead_.insert(user);
+  if (find_used_sequence(row)) users_with_later_sequence_.insert(user);
   // As with generated load, a user offers nothing after a release.
   terminals_.set_demand(user, terminals_.get_terminal(user).is_active() ? row.demand_bps() : 0);
   if (!row.requests_admission() || !customer::awaits_decision(row)) {
     overdue_times_.erase(user);
   } else if (row.phase() == Customer::RELEASING || has_decision(user)) {
-    start_wait(user);
+    start_request_timeout(user);
   }
 }
 
@@ -206,16 +206,16 @@ bool ExternalTerminals::has_decision(UserId user) const {
   return state.is_admitted() && !state.admission.is_changing;
 }
 
-void ExternalTerminals::start_wait(UserId user) {
+void ExternalTerminals::start_request_timeout(UserId user) {
   const Time time = context_.get_time() + terminal::managed_request_timeout;
   if (overdue_times_.try_emplace(user, time).second) overdue_queue_.emplace_back(time, user);
 }
 
-void ExternalTerminals::note_request(UserId user) {
+void ExternalTerminals::handle_forwarded_request(UserId user) {
   if (overdue_times_.contains(user)) return;
   if (const auto row = cache_.get_rows().find_row(user);
       row && customer::has_request_in_flight(*row))
-    start_wait(user);
+    start_request_timeout(user);
 }
 
 bool ExternalTerminals::is_request_overdue(UserId user) const {
@@ -254,12 +254,12 @@ std::optional<std::uint32_t> ExternalTerminals::find_used_sequence(const Custome
 
 void ExternalTerminals::handle_review(const terminal::Terminal& state) {
   // A region can have told it of a release that its row lacks.
-  if (state.admission.is_managed && !state.is_active()) users_ahead_.insert(state.user);
+  if (state.admission.is_managed && !state.is_active()) users_with_later_sequence_.insert(state.user);
 }
 
 std::vector<std::pair<UserId, std::uint32_t>> ExternalTerminals::list_used_sequences() {
   std::vector<std::pair<UserId, std::uint32_t>> sequences;
-  std::erase_if(users_ahead_, [&](UserId user) {
+  std::erase_if(users_with_later_sequence_, [&](UserId user) {
     const std::optional<Customer> row = cache_.get_rows().find_row(user);
     const std::optional<std::uint32_t> sequence = row ? find_used_sequence(*row) : std::nullopt;
     if (sequence) sequences.emplace_back(user, *sequence);

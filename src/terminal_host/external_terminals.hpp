@@ -33,7 +33,7 @@ class ExternalTerminals {
   /// Stores a changed row, and makes its terminal follow it.
   void apply_row(wire::Customer row);
   /// Call for each request that a terminal forwards.
-  void note_request(UserId user);
+  void handle_forwarded_request(UserId user);
   /// Whether the customer has awaited a decision for so long that the API shows `commit_timeout`.
   bool is_request_overdue(UserId user) const;
   /// Returns the users whose requests have become overdue, or still are, since the last call.
@@ -65,7 +65,7 @@ class ExternalTerminals {
   Epoch get_first_request_epoch(UserId user) const;
   bool has_decision(UserId user) const;
   void remove_vehicle(UserId user);
-  void start_wait(UserId user);
+  void start_request_timeout(UserId user);
   std::optional<std::uint32_t> find_used_sequence(const wire::Customer& row) const;
 
   World& world_;
@@ -76,7 +76,7 @@ class ExternalTerminals {
   NodeContext& context_;
   boost::unordered_flat_map<UserId, Time> overdue_times_;  ///< Of those that await a decision.
   std::deque<std::pair<Time, UserId>> overdue_queue_;
-  std::set<UserId> users_ahead_;
+  std::set<UserId> users_with_later_sequence_;
   std::deque<UserId> deleted_users_;  ///< Those that are still to be freed. It can have duplicates.
   std::size_t freed_count_ = 0;       ///< Since the last trim of the heap.
 };

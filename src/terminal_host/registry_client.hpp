@@ -25,7 +25,7 @@ class RegistryClient {
   /// True once the cache has had every committed row.
   bool has_caught_up() const { return has_caught_up_; }
   /// True while the registry sends rows, or is about to.
-  bool is_fed() const { return registry_.has_leader() && !awaits_import_; }
+  bool is_receiving_rows() const { return registry_.has_leader() && !awaits_import_; }
   /// Stops an import, which would lose the terminals of the damaged log.
   void report_damaged_cache() { is_cache_damaged_ = true; }
   void send_request(const terminal::ForwardedRequest& request);
@@ -45,7 +45,8 @@ class RegistryClient {
   const terminal::TerminalGroup& terminals_;
   RowHandler row_handler_;
   std::deque<wire::MeasuredRequest> unsent_requests_;
-  Time lease_end_ = endpoint_.get_time();
+  Time start_time_ = endpoint_.get_time();
+  Time lease_end_ = start_time_;
   int request_call_count_ = 0;
   bool is_polling_ = false;
   bool has_caught_up_ = false;

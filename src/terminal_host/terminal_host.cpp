@@ -56,7 +56,7 @@ struct TerminalHost::Components {
       external_terminals.handle_review(terminal);
     });
     terminals.set_request_forwarder([this](const terminal::ForwardedRequest& forwarded) {
-      external_terminals.note_request(forwarded.request.report.user);
+      external_terminals.handle_forwarded_request(forwarded.request.report.user);
       registry->send_request(forwarded);
     });
   }
@@ -139,7 +139,7 @@ void TerminalHost::resume_if_due() {
   if (host.registry && !host.registry->has_caught_up() &&
       host.context.get_time() <
           *host.catch_up_start +
-              (host.registry->is_fed() ? max_catch_up_time : registry_contact_timeout)) {
+              (host.registry->is_receiving_rows() ? max_catch_up_time : registry_contact_timeout)) {
     return;
   }
   host.catch_up_start.reset();

@@ -41,9 +41,12 @@ class ImportTest : public CustomerClusterTest {
   }
 
   /// Starts the host from `log`, beside a registry without a log.
-  void upgrade_cluster(const std::optional<wire::TerminalLogRecord>& log) {
-    std::map<NodeAddress, DiskImage> disks{{customer_host, {}}};
-    if (log) disks[customer_host]["terminals.log"] = terminal_host::encode_log_record(*log);
+  void upgrade_cluster(const wire::TerminalLogRecord& log) {
+    upgrade_cluster(DiskImage{{"terminals.log", terminal_host::encode_log_record(log)}});
+  }
+
+  void upgrade_cluster(const DiskImage& host_disk) {
+    std::map<NodeAddress, DiskImage> disks{{customer_host, host_disk}};
     for (const NodeAddress member : list_nodes(Role::registry)) disks[member] = {};
     creates_registry = true;
     restore_nodes(disks);
@@ -101,6 +104,24 @@ TEST_F(ImportTest, CompletesTheRequestsAndReleasesThatNoLedgerHas) {
   EXPECT_EQ(find_entry(get_region(west), changed)->terms.min_rate_bps, 300'000);
 }
 
+TEST_F(ImportTest, NoNameIsGivenOutWhileAHostIsNotImported) {
+  wire::TerminalLogRecord log = read_old_log();
+  upgrade_cluster(log);
+  command_nodes({customer_host}, Operation::kill);
+  run_for(3s);
+  EXPECT_THAT(try_change(0, {make_creation(west, {make_naming("ferry")})}).error_message(),
+              testing::HasSubstr("the name can belong"));
+}
+
+TEST_F(ImportTest, DamagedLogIsNamedAndNotImported) {
+  const std::uint32_t user = admit_terminal(west);
+  std::string data = terminal_host::encode_log_record(read_old_log());
+  data[data.size() / 2] ^= 1;
+  upgrade_cluster(DiskImage{{"terminals.log", data}});
+  run_for(3s);
+  EXPECT_THAT(try_change(user, {make_deletion()}).error_message(), testing::HasSubstr("damaged"));
+}
+
 TEST_F(ImportTest, TwoTerminalsKeepOneName) {
   const std::vector<std::uint32_t> users = create_terminals(2, west);
   wire::TerminalLogRecord log = read_old_log();
@@ -114,7 +135,7 @@ TEST_F(ImportTest, TwoTerminalsKeepOneName) {
 
 TEST_F(ImportTest, TerminalWithoutALogIsRebuiltFromItsEntry) {
   const std::uint32_t user = admit_terminal(east);
-  upgrade_cluster(std::nullopt);
+  upgrade_cluster(DiskImage());
   run_for(5s);
   EXPECT_EQ(get_terminal(user).state(), "admitted");
   EXPECT_NEAR(get_terminal(user).position().lon_deg(), east.lon_deg, 1e-3);

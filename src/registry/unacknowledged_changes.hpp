@@ -9,9 +9,9 @@
 
 namespace skylease::registry {
 
-/// The committed changes that a terminal host can still hide, because it has a read lease and has
+/// The committed changes that a terminal host can still omit from a read, because it has a read lease and has
 /// not acknowledged them. Every replica keeps them, so that a new leader knows which hosts matter.
-class UnseenChanges {
+class UnacknowledgedChanges {
  public:
   /// The host can lack any of the revisions from `first_revision` to `last_revision`.
   void add_changes(TerminalHostId host, std::uint64_t first_revision, std::uint64_t last_revision,
@@ -26,7 +26,7 @@ class UnseenChanges {
     while (!intervals.empty() && intervals.front().last_revision <= revision) intervals.pop_front();
   }
 
-  /// Returns the highest revision, at most `last_revision`, up to which no host can hide a change.
+  /// Returns the highest revision, at most `last_revision`, up to which no host can omit a change.
   /// `may_have_lease(host)` excludes further hosts.
   template <typename Predicate>
   std::uint64_t find_visible_revision(std::uint64_t last_revision, Time now,
