@@ -28,7 +28,7 @@ std::optional<Rank> ClaimService::authorize_claim(const Claim& claim,
       is_minimum ? get_required_units(token->min_rate_bps, claim.floor.cqi) : 1;
   if (claim.floor.unit_count > max_units) return std::nullopt;
   return Rank{is_minimum ? FloorKind::confirmed : FloorKind::first_unit, token->priority,
-              std::max(token->admission_epoch, claim.arrival_epoch), claim.user};
+              std::max(token->admission_epoch, claim.entry_epoch), claim.user};
 }
 
 bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest& request,

@@ -6,6 +6,7 @@
 #include "api/cached_value.hpp"
 #include "api/service_accumulator.hpp"
 #include "deployment/deployment.hpp"
+#include "forecast/protection.hpp"
 #include "runtime/launcher/cluster_control.hpp"
 
 namespace skylease::api {
@@ -41,6 +42,7 @@ class ClusterView {
 
   const Deployment& get_deployment() const { return snapshot_->deployment; }
   const Network& get_network() const { return get_deployment().network; }
+  forecast::ProtectionCache& get_protection() { return protection_; }
   bool is_outdated() const { return snapshot_ != control_->get_snapshot(); }
   runtime::ClusterControl& get_control() const { return *control_; }
   double get_time_s() const { return to_seconds(control_->get_time()); }
@@ -95,6 +97,7 @@ class ClusterView {
   CachedValue<ServiceTimeline> local_timeline_;
   /// The result of the last `sample_serving_node`. Only `read_status_samples` uses it.
   std::vector<NodeAddress> serving_nodes_;
+  forecast::ProtectionCache protection_{get_network(), {get_deployment().scenario.run.duration}};
   std::mutex pacing_mutex_;
   std::map<NodeAddress, Time> next_query_times_;
 };

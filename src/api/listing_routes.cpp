@@ -60,7 +60,7 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
   }
   Json terminals = Json::array();
   for (const wire::UserSnapshot& snapshot : snapshots)
-    terminals.push_back(describe_terminal(view.get_deployment(), snapshot));
+    terminals.push_back(describe_terminal(view, snapshot));
   return make_json_response(
       {{"terminals", std::move(terminals)}, {"next_user", next_user ? Json(*next_user) : Json()}});
 }

@@ -544,7 +544,7 @@ components:
           type: string
           enum: [inactive, requesting, refused, admitted, suspended, released, deleted]
         reason:
-          description: Of the last acknowledgement or refusal, such as no_capacity or unprotected
+          description: Of the last refusal, such as no_capacity; or unprotected for a minimum that lacks a second access node where it is now
           type: string
           nullable: true
         min_rate_bps: {$ref: "#/components/schemas/Rate"}

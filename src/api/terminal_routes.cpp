@@ -183,8 +183,8 @@ struct TerminalHandlers {
   HttpResponse send_change(const wire::TerminalChange& change, HttpStatus status) const {
     const ChangeResult result = apply_changes(view, registry, {change}).front();
     if (const auto* const error = std::get_if<HttpError>(&result)) throw *error;
-    return make_json_response(
-        describe_terminal(view.get_deployment(), std::get<wire::UserSnapshot>(result)), status);
+    return make_json_response(describe_terminal(view, std::get<wire::UserSnapshot>(result)),
+                              status);
   }
 
   HttpResponse create_terminal(const RouteRequest& request) const {
@@ -222,9 +222,8 @@ struct TerminalHandlers {
     Json results = Json::array();
     for (const ChangeResult& result : apply_changes(view, registry, changes)) {
       const auto* const error = std::get_if<HttpError>(&result);
-      results.push_back(
-          error ? describe_error(error->get_status(), error->what())
-                : describe_terminal(view.get_deployment(), std::get<wire::UserSnapshot>(result)));
+      results.push_back(error ? describe_error(error->get_status(), error->what())
+                              : describe_terminal(view, std::get<wire::UserSnapshot>(result)));
     }
     return make_json_response({{"results", std::move(results)}});
   }

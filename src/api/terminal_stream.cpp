@@ -44,33 +44,46 @@ double round_to_microdegree(double angle_deg) { return std::round(angle_deg * 1e
 
 }  // namespace
 
-Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& snapshot) {
+AdmissionReason get_current_reason(forecast::ProtectionCache& protection,
+                                   const wire::UserSnapshot& snapshot) {
+  if (snapshot.state() != "admitted" && snapshot.state() != "suspended")
+    return to_id<AdmissionReason>(snapshot.reason());
+  const bool is_unprotected =
+      snapshot.terms().min_rate_bps() > 0 &&
+      !protection.is_protected({snapshot.position().lat_deg(), snapshot.position().lon_deg()},
+                               get_epoch(Time(snapshot.time_us())));
+  return is_unprotected ? AdmissionReason::unprotected : AdmissionReason::none;
+}
+
+Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot) {
+  const Deployment& deployment = view.get_deployment();
   const std::size_t population_index =
       deployment.world.get_population_index(to_id<UserId>(snapshot.user()));
   const wire::TerminalTerms& terms = snapshot.terms();
   Json links = Json::array();
   for (const wire::LinkSnapshot& link : snapshot.links())
     links.push_back(describe_link(deployment.network, link));
-  return {{"time_s", to_seconds(Time(snapshot.time_us()))},
-          {"user", snapshot.user()},
-          {"name", encode_optional(snapshot.name())},
-          {"fleet", encode_optional(snapshot.fleet())},
-          {"population", deployment.scenario.populations[population_index].name},
-          {"admission", snapshot.state()},
-          {"reason", describe_reason(snapshot.reason())},
-          {"min_rate_bps", terms.min_rate_bps()},
-          {"max_rate_bps", terms.max_rate_bps()},
-          {"priority", terms.priority()},
-          {"weight", terms.weight()},
-          {"max_links", terms.max_links()},
-          {"protection", protection_names[terms.dedicated_protection()]},
-          {"require_protection", terms.require_protection()},
-          {"change_pending", snapshot.is_changing()},
-          {"change_refusal", describe_reason(snapshot.change_refusal())},
-          {"demand_bps", snapshot.demand_bps()},
-          {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
-          {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
-          {"links", std::move(links)}};
+  return {
+      {"time_s", to_seconds(Time(snapshot.time_us()))},
+      {"user", snapshot.user()},
+      {"name", encode_optional(snapshot.name())},
+      {"fleet", encode_optional(snapshot.fleet())},
+      {"population", deployment.scenario.populations[population_index].name},
+      {"admission", snapshot.state()},
+      {"reason", describe_reason(to_index(get_current_reason(view.get_protection(), snapshot)))},
+      {"min_rate_bps", terms.min_rate_bps()},
+      {"max_rate_bps", terms.max_rate_bps()},
+      {"priority", terms.priority()},
+      {"weight", terms.weight()},
+      {"max_links", terms.max_links()},
+      {"protection", protection_names[terms.dedicated_protection()]},
+      {"require_protection", terms.require_protection()},
+      {"change_pending", snapshot.is_changing()},
+      {"change_refusal", describe_reason(snapshot.change_refusal())},
+      {"demand_bps", snapshot.demand_bps()},
+      {"lat_deg", round_to_microdegree(snapshot.position().lat_deg())},
+      {"lon_deg", round_to_microdegree(snapshot.position().lon_deg())},
+      {"links", std::move(links)}};
 }
 
 std::optional<HttpError> find_missing_terminal_error(const wire::UserSnapshot& snapshot) {
@@ -120,7 +133,7 @@ void TerminalStream::poll_snapshots() {
     throw runtime::UnavailableError("the network has changed; open a new stream");
   next_poll_delay_ = result.next_poll_delay;
   for (const wire::UserSnapshot& snapshot : result.snapshots) {
-    unread_lines_ += serialize_json(describe_terminal(view_.get_deployment(), snapshot));
+    unread_lines_ += serialize_json(describe_terminal(view_, snapshot));
   }
 }
 

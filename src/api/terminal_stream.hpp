@@ -21,8 +21,13 @@ class StreamSemaphore {
   std::size_t count_;
 };
 
+/// For an admitted user, returns whether it is `unprotected` at the position and time of
+/// `snapshot`. Otherwise returns the reason of its last answer.
+AdmissionReason get_current_reason(forecast::ProtectionCache& protection,
+                                   const wire::UserSnapshot& snapshot);
+
 /// Returns the `TerminalState` of openapi.yaml.
-Json describe_terminal(const Deployment& deployment, const wire::UserSnapshot& snapshot);
+Json describe_terminal(ClusterView& view, const wire::UserSnapshot& snapshot);
 
 /// Returns the error 404 if the terminal of `snapshot` was deleted or never created.
 std::optional<HttpError> find_missing_terminal_error(const wire::UserSnapshot& snapshot);

@@ -55,10 +55,7 @@ void AdmissionService::load_entry(const LedgerEntry& entry) {
   if (keeps_state) locations_.handle_change(entry.make_report(), *user);
   if (!keeps_state) stop_serving(entry.user);
   if (needs_service && !keeps_state) start_serving({entry, std::nullopt, entry.make_report()});
-  if (entry.is_served()) {
-    recovery_.add_inherited_user(entry);
-    protection_.watch_marked_entry(entry);
-  }
+  if (entry.is_served()) recovery_.add_inherited_user(entry);
   if (departs) departures_.push_back({epoch_, entry.user, entry.transfer_count});
 }
 
@@ -95,8 +92,6 @@ bool AdmissionService::try_submit_next_user() {
     }
     register_load(unregistered_users_.front());
     unregistered_users_.pop_front();
-  } else if (ranks_.has_due_review()) {
-    if (const std::optional<UserId> user = ranks_.start_next_review()) send_token(*user);
   } else if (border_locks_.has_ready_user()) {
     submit_request(proposals_.get_proposal(border_locks_.take_ready_user()));
   } else {
@@ -129,11 +124,7 @@ bool AdmissionService::try_apply_next_verdict() {
     proposals_.prefetch_index(*later);
     loads_.prefetch_index(*later);
   }
-  if (result->kind == ForecastCommand::Kind::review) {
-    send_token(ranks_.finish_review(result->verdict, epoch_));
-  } else {
-    decide_admission(proposals_.get_proposal(result->user), result->verdict);
-  }
+  decide_admission(proposals_.get_proposal(result->user), result->verdict);
   return true;
 }
 
@@ -300,7 +291,7 @@ void AdmissionService::decide_admission(Proposal& proposal, const AdmissionVerdi
   if (proposal.is_change) return changes_.decide_increase(proposal, verdict, epoch_);
   entry.state = verdict.admitted ? LedgerState::admitted : LedgerState::refused;
   entry.reason = verdict.reason;
-  entry.set_admission(epoch_, entry.tile);
+  entry.set_admission_epoch(epoch_);
   if (!verdict.admitted || entry.terms.min_rate_bps == 0) {
     proposals_.release_proposal(entry.user);
   } else {
@@ -321,7 +312,6 @@ void AdmissionService::postpone_proposal(const Proposal& proposal) {
   downlinks_.add_answer(*proposal.uplink_node,
                         make_timeout_refusal(user, proposal.entry.sequence, random_));
   proposals_.take_proposal(user);
-  ranks_.handle_commit(user);
 }
 
 const LedgerEntry* AdmissionService::find_unapplied_entry(UserId user) {
@@ -346,18 +336,14 @@ void AdmissionService::apply_report(const TerminalReport& report, std::uint64_t 
                                     AccessNodeId node) {
   const scheduler::UserState& user = *planner_.find_user(report.user);
   if (version <= user.report_version) return;
-  if (user.has_minimum()) ranks_.handle_report(report);
-  if (ranks_.may_lack_review(user, report)) protection_.request_move_review(report);
   const TerminalReport previous = make_location_report(user);
   planner_.apply_report(report, version, node);
-  if (report.tile != previous.tile || report.satellite_loss_db != previous.satellite_loss_db) {
-    loads_.update_user(report);
-  } else if (report.moving || previous.moving || report.lat_deg != previous.lat_deg ||
-             report.lon_deg != previous.lon_deg) {
-    loads_.update_position(report);
-  } else {
+  if (report.tile == previous.tile && report.satellite_loss_db == previous.satellite_loss_db &&
+      !report.moving && !previous.moving && report.lat_deg == previous.lat_deg &&
+      report.lon_deg == previous.lon_deg) {
     return;
   }
+  loads_.update_user(report);
   locations_.handle_change(previous, user);
 }
 
@@ -388,13 +374,12 @@ void AdmissionService::send_token(UserId id) {
   const scheduler::UserState* user = planner_.find_user(id);
   const bool is_changing =
       proposals_.contains(id) && !proposals_.get_proposal(id).is_location_update;
-  if (!user || user->report_version == 0 || is_changing || ranks_.contains(id) ||
+  if (!user || user->report_version == 0 || is_changing ||
       !environment_.replica.has_applied_earlier_terms()) {
     return;
   }
   const LedgerEntry* entry = environment_.ledger.find_entry(id);
   if (!entry || !entry->is_served()) return;
-  if (protection_.take_reviewed_user(id)) return push_answer(*user, *entry);
   downlinks_.add_answer(user->uplink_node, make_answer(*entry));
 }
 
@@ -415,11 +400,8 @@ void AdmissionService::handle_planner_event(const UserEvent& event) {
     stop_serving(entry.user);
     entry.state = LedgerState::refused;
     entry.reason = AdmissionReason::no_capacity;
-  } else if (event.kind == UserEvent::Kind::reserved_unprotected &&
-             entry.reason != AdmissionReason::unprotected) {
-    // The forecast has found a second access node, so that node is down.
+  } else if (event.kind == UserEvent::Kind::reserved_unprotected) {
     entry.reason = AdmissionReason::unprotected;
-    protection_.watch_marked_entry(entry);
   }
   proposals_.release_proposal(entry.user);
 }
@@ -431,11 +413,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
     // A user has no load that a report could move while the forecast evaluates its increase.
     update_load(entry.user);
   }
-  ranks_.handle_commit(entry.user);
   if (proposal.is_location_update) return;
-  const bool is_review =
-      entry.state == LedgerState::admitted && !proposal.uplink_node && !proposal.is_arrival;
-  if (is_review) return send_token(entry.user);
   if (proposal.redirected_sequence > 0)
     return send_redirect(entry, proposal.redirected_sequence, *proposal.uplink_node);
   if (proposal.is_released) {
@@ -453,7 +431,6 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   if (entry.state == LedgerState::admitted) {
     // A user that returns within `departure_epochs` can have other terms.
     if (user && user->terms != entry.terms) changes_.apply_terms(entry);
-    if (proposal.is_arrival) protection_.watch_marked_entry(entry);
     if (!user) {
       start_serving(proposal);
     } else if (proposal.is_arrival) {
@@ -474,7 +451,6 @@ void AdmissionService::begin_epoch(Epoch epoch) {
   if (environment_.replica.is_ready()) unapplied_entries_.reset();
   handle_blocked_requests();
   locations_.propose_locations();
-  protection_.continue_sweep(epoch);
   for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
        delayed_answers_.pop_front()) {
     DelayedAnswer delayed = delayed_answers_.front();
@@ -483,11 +459,6 @@ void AdmissionService::begin_epoch(Epoch epoch) {
       delayed_answers_.push_back(delayed);
       continue;
     }
-    // A review can have changed the reason meanwhile.
-    const LedgerEntry* entry = environment_.ledger.find_entry(delayed.answer.user);
-    if (entry && entry->is_served() && entry->sequence == delayed.answer.sequence &&
-        delayed.answer.kind == AnswerKind::admitted && entry->reason != delayed.answer.reason)
-      delayed.answer = make_answer(*entry);
     downlinks_.add_answer(delayed.node, delayed.answer);
     delayed_users_.erase(delayed.answer.user);
   }
@@ -530,7 +501,6 @@ void AdmissionService::start_serving(const Proposal& proposal) {
 void AdmissionService::stop_serving(UserId user) {
   planner_.remove_user(user);
   loads_.remove_user(user);
-  protection_.take_reviewed_user(user);
 }
 
 Answer AdmissionService::make_answer(const LedgerEntry& entry) {

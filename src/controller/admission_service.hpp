@@ -14,8 +14,6 @@
 #include "controller/location_recorder.hpp"
 #include "controller/newcomer_queue.hpp"
 #include "controller/proposal_queue.hpp"
-#include "controller/protection_sweeper.hpp"
-#include "controller/rank_reviewer.hpp"
 #include "scheduler/planner.hpp"
 
 namespace skylease::controller {
@@ -38,7 +36,6 @@ class AdmissionService {
   void adopt_user(const LedgerEntry& entry) {
     unregistered_users_.push_back(entry.user);
     recovery_.add_inherited_user(entry);
-    protection_.watch_marked_entry(entry);
   }
 
   /// Passes loaded users and then newcomers to the forecast, and applies its verdicts, until
@@ -76,7 +73,7 @@ class AdmissionService {
   };
 
   /// Returns false unless the request is obsolete or has an answer that no later entry changes.
-  /// Handles the `blocked_requests_` whose users have no proposal, ahead of their next review.
+  /// Handles the `blocked_requests_` whose users have no proposal.
   void handle_blocked_requests();
   bool try_repeat_answer(const AdmissionRequest& request, const RequestOrigin& origin);
   /// Ends the leases of `user` while its release waits for a commit, which can take any time.
@@ -86,8 +83,8 @@ class AdmissionService {
   /// Serves a user that has reported, if its admission awaits the term's first commit. Only an
   /// acknowledged terminal reports, so an earlier leader has committed that entry.
   void serve_unapplied_admission(UserId user);
-  /// Passes a report, which can be a request's, to the rank review, the planner, the forecast and
-  /// the ledger. Requires that the planner has the user.
+  /// Passes a report, which can be a request's, to the planner, the forecast and the ledger.
+  /// Requires that the planner has the user.
   void apply_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   /// Moves a planned user to the location of `entry`, which is newer than the planner's.
   void relocate_user(const LedgerEntry& entry);
@@ -98,8 +95,8 @@ class AdmissionService {
   /// Answers the request `sequence` with the redirect of the committed `entry`.
   void send_redirect(const LedgerEntry& entry, std::uint32_t sequence, AccessNodeId node);
   bool has_unsubmitted_users() const {
-    return !unregistered_users_.empty() || ranks_.has_due_review() ||
-           border_locks_.has_ready_user() || (!newcomers_.is_empty() && recovery_.has_all_loads());
+    return !unregistered_users_.empty() || border_locks_.has_ready_user() ||
+           (!newcomers_.is_empty() && recovery_.has_all_loads());
   }
   /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
   bool try_submit_next_user();
@@ -134,12 +131,8 @@ class AdmissionService {
   DownlinkQueue& downlinks_;
   TransferService& transfers_;
   Random random_;
-  RankReviewer ranks_{environment_, loads_, proposals_, transfers_};
-  ProtectionSweeper protection_{environment_, planner_, recovery_, ranks_, [this](UserId user) {
-                                  return proposals_.contains(user) || delayed_users_.contains(user);
-                                }};
   ChangeService changes_{environment_, planner_, loads_, proposals_};
-  LocationRecorder locations_{environment_, planner_, loads_, proposals_, transfers_, ranks_};
+  LocationRecorder locations_{environment_, planner_, loads_, proposals_, transfers_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
   NewcomerQueue newcomers_;
@@ -147,7 +140,7 @@ class AdmissionService {
   std::optional<Ledger> unapplied_entries_;
   /// The users that are served from those entries.
   std::set<UserId> early_users_;
-  /// The latest request of each user that arrived while a move or rank was being committed.
+  /// The latest request of each user that arrived while a move was being committed.
   std::map<UserId, std::pair<AdmissionRequest, RequestOrigin>> blocked_requests_;
   std::deque<DelayedAnswer> delayed_answers_;
   boost::unordered_flat_set<UserId> delayed_users_;  ///< Of `delayed_answers_`.

@@ -25,7 +25,7 @@ void ChangeService::decide_increase(Proposal& proposal, const AdmissionVerdict& 
   entry.reason = verdict.reason;
   if (entry.terms.min_rate_bps <= current_bps) return proposals_.release_proposal(entry.user);
   // With its old rank, the added rate would preempt minimums that were admitted before it.
-  entry.set_admission(std::max<Epoch>(epoch, entry.admission_epoch), entry.tile);
+  entry.set_admission_epoch(std::max<Epoch>(epoch, entry.admission_epoch));
   reserve_rate(proposal, entry.terms.min_rate_bps - (entry.terms.max_links > 1 ? current_bps : 0));
 }
 

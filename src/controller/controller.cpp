@@ -160,7 +160,6 @@ class Controller final : public Node, private raft::Host {
             {"timeout_refusals_total", counters.timeout_refusals},
             {"reports_total", counters.reports},
             {"advance_fences_total", counters.advance_fences},
-            {"lowered_ranks_total", counters.lowered_ranks},
             {"planned_users_total", counters.planned_users},
             {"prefetched_views_total", views_.get_prefetch_count()},
             {"missed_views_total", views_.get_miss_count()},

@@ -17,7 +17,6 @@ struct Counters {
   std::uint64_t timeout_refusals = 0;
   std::uint64_t reports = 0;
   std::uint64_t advance_fences = 0;
-  std::uint64_t lowered_ranks = 0;
   std::uint64_t planned_users = 0;
   std::uint64_t lease_changes = 0;
   std::uint64_t plan_bytes = 0;

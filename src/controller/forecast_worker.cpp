@@ -46,12 +46,6 @@ struct ForecastWorker::SharedState {
       case ForecastCommand::Kind::remove:
         forecast.remove_load(command.load);
         return true;
-      case ForecastCommand::Kind::review:
-        command.load.terms.require_protection = false;
-        command.verdict.admitted = forecast.is_admissible(command.load, epoch);
-        if (!forecast.is_protected(command.load.tile, command.cell_count))
-          command.verdict.reason = AdmissionReason::unprotected;
-        return true;
       case ForecastCommand::Kind::admit:
         break;
     }

@@ -13,11 +13,10 @@ struct ForecastCommand {
   enum class Kind : std::uint8_t {
     add,
     remove,
-    admit,   ///< Adds the load if `verdict` admits it.
-    review,  ///< `verdict` states whether the added load fits, and whether it is `unprotected`.
+    admit,  ///< Adds the load if `verdict` admits it.
   };
 
-  bool has_verdict() const { return kind != Kind::add && kind != Kind::remove; }
+  bool has_verdict() const { return kind == Kind::admit; }
 
   Kind kind = Kind::add;
   UserId user{};
@@ -25,7 +24,6 @@ struct ForecastCommand {
   AdmissionVerdict verdict;  ///< The result.
   /// If set, a refused `admit` gives `load` these terms and adds it.
   std::optional<ServiceTerms> fallback_terms;
-  int cell_count = 0;  ///< For `review`: the result of `CellLocator::count_covering_cells`.
 };
 
 /// Commands take effect in order. Only the tasks access the forecast, and no call waits for them.

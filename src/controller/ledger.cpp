@@ -15,21 +15,21 @@ namespace skylease {
 using controller::LedgerEntry;
 using controller::LedgerState;
 
-// A ledger row is a request row followed by the outcome.
+// A ledger row is a request row followed by the outcome, whose tile is not read.
 auto RowCodec<LedgerEntry>::encode_row(const LedgerEntry& row) -> Values {
   return join_values(
       RowCodec<AdmissionRequest>::encode_row({row.make_report(), row.sequence, false, row.terms}),
       std::array{row.transfer_count, to_index(row.state), to_index(row.reason),
-                 to_index(row.destination), row.admission_epoch, to_index(row.admission_tile),
+                 to_index(row.destination), row.admission_epoch, to_index(row.tile),
                  to_index(row.change_refusal)});
 }
 
 std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& values) {
   const auto [head, tail] = split_values<7>(values);
   const auto request = RowCodec<AdmissionRequest>::decode_row(head);
-  const auto [transfer_count, state, reason, destination, admission_epoch, admission_tile,
+  const auto [transfer_count, state, reason, destination, admission_epoch, unused_tile,
               change_refusal] = tail;
-  if (!request || admission_tile >= tile_count || state > to_index(LedgerState::transferred) ||
+  if (!request || unused_tile >= tile_count || state > to_index(LedgerState::transferred) ||
       std::max(reason, change_refusal) > to_index(AdmissionReason::commit_timeout)) {
     return std::nullopt;
   }
@@ -42,7 +42,6 @@ std::optional<LedgerEntry> RowCodec<LedgerEntry>::decode_row(const Values& value
                     request->terms};
   entry.set_report(request->report);
   entry.admission_epoch = admission_epoch;
-  entry.admission_tile = to_id<TileId>(admission_tile);
   entry.change_refusal = to_id<AdmissionReason>(change_refusal);
   return entry;
 }
@@ -76,7 +75,7 @@ struct RowCodec<Version1Entry> {
   static std::optional<Version1Entry> decode_row(const Values& values) {
     auto entry = RowCodec<Version2Entry>::decode_row(join_values(values, std::array{0U, 0U}));
     if (!entry) return std::nullopt;
-    entry->set_admission(0, entry->tile);
+    entry->set_admission_epoch(0);
     return Version1Entry{*entry};
   }
 };

@@ -36,19 +36,15 @@ struct LedgerEntry {
   bool moving = false;
   /// Why the request `sequence` did not replace `terms`, or `none`.
   AdmissionReason change_refusal = AdmissionReason::none;
-  /// When a leader admitted the user, or last lowered its rank. In a history, 0 means unknown.
+  /// When a leader admitted the user, or last raised its minimum. In a history, 0 means unknown.
   std::uint32_t admission_epoch = 0;
-  TileId admission_tile{};  ///< The tile that this decision was for.
 
   bool is_served() const {
     return state == LedgerState::admitted || state == LedgerState::transferring;
   }
   /// Orders the entries of one user across regions.
   auto get_version() const { return std::pair(sequence, transfer_count); }
-  void set_admission(Epoch epoch, TileId decided_tile) {
-    admission_epoch = std::max<Epoch>(epoch, 1);
-    admission_tile = decided_tile;
-  }
+  void set_admission_epoch(Epoch epoch) { admission_epoch = std::max<Epoch>(epoch, 1); }
   void set_report(const TerminalReport& report);
   TerminalReport make_report() const;
 };

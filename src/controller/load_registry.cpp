@@ -55,20 +55,9 @@ void LoadRegistry::request_admission(const LedgerEntry& entry, float satellite_l
   forecast_.push_command(command);
 }
 
-bool LoadRegistry::request_review(const TerminalReport& location) {
-  if (!loads_.contains(location.user)) return false;
-  ForecastCommand command{Kind::review, location.user, loads_.get_value(location.user)};
-  command.cell_count =
-      cells_.count_covering_cells(command.load.tile, {location.lat_deg, location.lon_deg});
-  forecast_.push_command(command);
-  return true;
-}
-
 std::optional<ForecastCommand> LoadRegistry::take_verdict() {
   const std::optional<ForecastCommand> command = forecast_.take_verdict();
-  if (!command || command->kind != Kind::admit ||
-      (!command->verdict.admitted && !command->fallback_terms))
-    return command;
+  if (!command || (!command->verdict.admitted && !command->fallback_terms)) return command;
   remove_user(command->user);
   loads_.insert_value(command->user, command->load);
   mark_populated(command->load.tile);
@@ -94,10 +83,6 @@ void LoadRegistry::update_user(const TerminalReport& location) {
   mark_populated(load.tile);
 }
 
-void LoadRegistry::update_position(const TerminalReport& location) {
-  if (find_tile(location.user) == location.tile) update_user(location);
-}
-
 void LoadRegistry::change_terms(UserId user, const ServiceTerms& terms) {
   if (!loads_.contains(user) || loads_.get_value(user).terms == terms) return;
   AdmissionLoad& load = loads_.get_value(user);
@@ -117,7 +102,7 @@ void LoadRegistry::reassign_cells(const Ledger& ledger, const scheduler::Planner
        ++count) {
     const scheduler::UserState* const user = planner.find_user(users_to_reassign_.back());
     users_to_reassign_.pop_back();
-    if (user) update_position(make_location_report(*user));
+    if (user) update_user(make_location_report(*user));
   }
 }
 

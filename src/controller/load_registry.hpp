@@ -20,27 +20,19 @@ class LoadRegistry {
   /// Asks for a verdict. The user has a load once `take_verdict` has returned one that admits it.
   /// The request replaces a load that the user has, whose terms return after a refusal.
   void request_admission(const LedgerEntry& entry, float satellite_loss_db);
-  /// Asks whether the user's load would now be admitted in its tile. Returns false if it has none.
-  bool request_review(const TerminalReport& location);
   /// Returns the next verdict that the forecast has reached, in the order of the requests.
   std::optional<ForecastCommand> take_verdict();
   void add_user(const LedgerEntry& entry);
-  /// These four have no effect on a user without a load.
+  /// These three have no effect on a user without a load.
   void update_user(const TerminalReport& location);
-  /// The same, unless a review has charged the user to the tile that it is about to enter.
-  void update_position(const TerminalReport& location);
   void change_terms(UserId user, const ServiceTerms& terms);
   void remove_user(UserId user);
 
   /// After a cell was added or retired, charges a bounded number of users to their new cell.
   void reassign_cells(const Ledger& ledger, const scheduler::Planner& planner, Epoch epoch,
                       const LoadLimits& limits);
-  bool has_cells(TileId tile) { return !cells_.find_cells(tile).empty(); }
   bool have_same_cells(const TerminalReport& first, const TerminalReport& second);
 
-  std::optional<TileId> find_tile(UserId user) {
-    return loads_.contains(user) ? std::optional(loads_.get_value(user).tile) : std::nullopt;
-  }
   /// Returns the tile groups that have had a subscriber or a load. The list only grows.
   std::span<const std::uint32_t> get_populated_groups() const { return populated_groups_; }
   void prefetch_index(UserId user) const { loads_.prefetch_index(user); }

@@ -41,7 +41,7 @@ void LocationRecorder::propose_locations() {
 }
 
 bool LocationRecorder::try_propose_location(UserId id) {
-  if (proposals_.contains(id) || ranks_.contains(id) || proposals_.is_full()) return false;
+  if (proposals_.contains(id) || proposals_.is_full()) return false;
   const scheduler::UserState* user = planner_.find_user(id);
   const LedgerEntry* committed = environment_.ledger.find_entry(id);
   if (!user || !committed || committed->state != LedgerState::admitted) return true;

@@ -22,8 +22,6 @@ void TransferService::handle_report(const TerminalReport& report) {
   if (!committed || committed->state != LedgerState::admitted) return;
   LedgerEntry entry = *committed;
   entry.state = LedgerState::transferring;
-  // A user whose tile was split off has not moved, so its rank holds in that tile.
-  if (report.tile == entry.tile) entry.admission_tile = entry.tile;
   set_destination(entry, report);
   proposals_.submit_proposal({entry});
 }

@@ -47,6 +47,9 @@ struct Rank {
   }
 };
 
+/// A customer that stays this close to its last entry of a tile or cell makes no further entry.
+inline constexpr double entry_hysteresis_km = 0.1;
+
 /// What a grant map says about the floor of a link.
 struct FloorStatus {
   /// The beam, modulation and floor of the link's lease. All 0 if the lease carries no traffic.

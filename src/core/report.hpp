@@ -16,9 +16,6 @@ inline float round_up_loss(float loss_db) {
   return std::ceil(loss_db * loss_steps_per_db) / loss_steps_per_db;
 }
 
-/// A report has room for the low 29 bits of an epoch, which span 20 months.
-inline constexpr std::uint32_t move_epoch_modulus = 1U << 29;
-
 /// The whole state that a terminal tells its leader. Each report replaces the previous one.
 struct TerminalReport {
   UserId user{};
@@ -31,9 +28,6 @@ struct TerminalReport {
   /// Loss beyond the clear-sky model. The wire rounds both up to 0.25 dB.
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
-  /// With `needs_token`: when a minimum entered its tile or cell, or will enter `next_tile`, modulo
-  /// `move_epoch_modulus`. 1 if it has not moved. Older terminals send 0.
-  std::uint32_t move_epoch = 0;
   bool moving = false;
   bool needs_token = false;  ///< Asks for an `admitted` answer with a new token.
   /// The planned grants or links have not matched this state for a while.

@@ -38,7 +38,6 @@ constexpr Epoch scan_deferral_epochs = 5;
 
 enum class Evaluation : std::uint8_t {
   query,
-  query_without_scan,
   admission,  ///< Keeps the load if it is admitted.
 };
 
@@ -69,8 +68,7 @@ class CapacityForecast::Implementation {
       return std::nullopt;
     }
     request_work_ = 0;
-    may_scan_ = evaluation != Evaluation::query_without_scan;
-    if (may_scan_) is_scan_blocking_ = false;
+    is_scan_blocking_ = false;
     const std::uint32_t index = find_account(load.tile);
     TileAccount& account = accounts_[index];
     const bool fits_cell = update_demand(account, load, 1);
@@ -320,7 +318,7 @@ class CapacityForecast::Implementation {
         return false;
       }
     }
-    const bool uses_scans = may_scan_ && constraint == Constraint::minimums;
+    const bool uses_scans = constraint == Constraint::minimums;
     if (uses_scans && epoch_ < account.scan_deferral_end_epoch) return false;
     for (Quota& each : account.quotas) each.is_verified = false;
     while (true) {
@@ -495,7 +493,6 @@ class CapacityForecast::Implementation {
   Epoch scan_delay_epochs_ = 0;
   bool is_scan_blocking_ = false;  ///< The latest request of this epoch worked on a scan.
   bool is_window_complete_ = false;
-  bool may_scan_ = true;          ///< In the current call of `try_evaluate_request`.
   std::size_t request_work_ = 0;  ///< In the current call of `try_evaluate_request`.
 };
 
@@ -528,16 +525,6 @@ void CapacityForecast::add_load(const AdmissionLoad& load) {
 
 void CapacityForecast::remove_load(const AdmissionLoad& load) {
   implementation_->update_load(load, -1);
-}
-
-bool CapacityForecast::is_admissible(const AdmissionLoad& load, Epoch epoch) {
-  remove_load(load);
-  std::optional<AdmissionVerdict> verdict;
-  while (!verdict) {
-    verdict = implementation_->try_evaluate_request(load, epoch, Evaluation::query_without_scan);
-  }
-  add_load(load);
-  return verdict->admitted;
 }
 
 bool CapacityForecast::is_protected(TileId tile, int cell_count) {

@@ -90,9 +90,6 @@ class CapacityForecast {
   void add_load(const AdmissionLoad& load);
   /// `load` equals one that was added.
   void remove_load(const AdmissionLoad& load);
-  /// Returns whether `load`, which was added, would be admitted beside all other loads. Takes
-  /// amortised constant time, and unlike a request it never scans the orbit for further samples.
-  bool is_admissible(const AdmissionLoad& load, Epoch epoch);
   /// Returns whether two access nodes always cover a user in `tile` that has `cell_count` cells.
   /// Requires an earlier verdict for a minimum in `tile`.
   bool is_protected(TileId tile, int cell_count);

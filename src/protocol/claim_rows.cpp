@@ -42,11 +42,11 @@ auto RowCodec<Claim>::encode_row(const Claim& row) -> Values {
           encode_floor(row.floor),
           row.cap_units,
           row.preemption_delay_epochs ? *row.preemption_delay_epochs + 1U : 0U,
-          row.arrival_epoch};
+          row.entry_epoch};
 }
 
 std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
-  const auto [user, region, kind_and_weight, floor_value, cap_units, preemption, arrival_epoch] =
+  const auto [user, region, kind_and_weight, floor_value, cap_units, preemption, entry_epoch] =
       values;
   const std::uint32_t kind = kind_and_weight % weight_factor;
   const std::uint32_t weight = kind_and_weight / weight_factor + 1;
@@ -60,7 +60,7 @@ std::optional<Claim> RowCodec<Claim>::decode_row(const Values& values) {
   if (floor->is_empty() != (claim.is_share() || claim.is_release())) return std::nullopt;
   if (preemption > 0) claim.preemption_delay_epochs = preemption - 1;
   claim.weight = weight;
-  claim.arrival_epoch = arrival_epoch;
+  claim.entry_epoch = entry_epoch;
   return claim;
 }
 

@@ -30,7 +30,7 @@ struct Claim {
   /// If set, the floor may preempt lower ranks, this many epochs after the last mapped one.
   std::optional<std::uint8_t> preemption_delay_epochs;
   /// Replaces an earlier admission epoch of the token. A lower rank needs no authentication.
-  std::uint32_t arrival_epoch = 0;
+  std::uint32_t entry_epoch = 0;
   std::uint8_t weight = 1;
 
   bool is_release() const { return kind == ClaimKind::release || kind == ClaimKind::revocation; }

@@ -51,7 +51,7 @@ auto RowCodec<TerminalReport>::encode_row(const TerminalReport& row) -> Values {
           encode_angle(row.lon_deg, 180),
           encode_loss(row.satellite_loss_db),
           encode_loss(row.cell_loss_db),
-          encode_flags(row.moving, row.underserved, row.needs_token) | row.move_epoch << 3,
+          encode_flags(row.moving, row.underserved, row.needs_token),
           encode_lost_node(0),
           encode_lost_node(1),
           encode_lost_node(2)};
@@ -72,7 +72,6 @@ std::optional<TerminalReport> RowCodec<TerminalReport>::decode_row(const Values&
                         .lon_deg = static_cast<float>(longitude / steps_per_degree - 180),
                         .satellite_loss_db = decode_loss(satellite_loss),
                         .cell_loss_db = decode_loss(cell_loss),
-                        .move_epoch = flags >> 3,
                         .moving = (flags & 1) != 0,
                         .needs_token = (flags & 4) != 0,
                         .underserved = (flags & 2) != 0};

@@ -80,8 +80,6 @@ class Planner {
   const UserState* find_user(UserId id) const;
   /// True if an access node has not acknowledged a lease that carries the minimum of `id`.
   bool awaits_floor_confirmation(UserId id);
-  /// True if two responsive access nodes cover `user`, or are about to.
-  bool has_two_responsive_nodes(const UserState& user) const;
   std::size_t get_user_count() const { return users_.size() - free_indexes_.size(); }
 
   /// Starts planning on a disconnected access node, from the `leases` that it has.

@@ -300,20 +300,6 @@ bool Planner::awaits_floor_confirmation(UserId id) {
          });
 }
 
-bool Planner::has_two_responsive_nodes(const UserState& user) const {
-  std::optional<AccessNodeId> first_node;
-  const auto is_second_node = [&](AccessNodeId node) {
-    if (nodes_[to_index(node)].status != NodeStatus::responsive) return false;
-    first_node = first_node.value_or(node);
-    return node != first_node;
-  };
-  const Vec3 position = to_position(LatLon{user.lat_deg, user.lon_deg});
-  return std::ranges::any_of(user.tile_table->get_passes(), is_second_node, &TilePass::node) ||
-         std::ranges::any_of(user.tile_table->get_cells(), [&](AccessNodeId cell) {
-           return network_.get_cell(cell).covers_point(position) && is_second_node(cell);
-         });
-}
-
 void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force) {
   const auto found = indexes_.find_index(in_force.user);
   if (!found || users_[*found].phase != UserPhase::admitted) return;

@@ -4,6 +4,7 @@
 #include <limits>
 #include <tuple>
 
+#include "core/floor.hpp"
 #include "core/random.hpp"
 #include "core/timing.hpp"
 
@@ -28,16 +29,16 @@ bool try_store_token(Terminal& terminal, RegionId sender, const AdmissionToken& 
   };
   AdmissionState& admission = terminal.admission;
   if (get_version(token) < get_version(admission.token)) return false;
-  // A report starts no transfer while a lowered rank is being committed, so it is repeated.
+  // A report starts no transfer while a change of terms is being committed, so it is repeated.
   if (admission.get_token() && (token.admission_epoch > admission.token.admission_epoch ||
                                 token.priority != admission.token.priority)) {
     terminal.mark_changed(Priority::routine);
     terminal.has_new_priority |= token.priority != admission.token.priority;
-    admission.arrival_epoch = std::max(admission.arrival_epoch, token.admission_epoch);
+    // The floors are claimed again with the later epoch.
+    admission.entry_epoch = std::max(admission.entry_epoch, token.admission_epoch);
   }
   admission.token = token;
   if (sender == admission.region) admission.token_renewal_time = choose_renewal_time(token);
-  admission.continue_review_request();
   return true;
 }
 
@@ -166,7 +167,6 @@ void AdmissionClient::finish_release(Terminal& terminal) {
 
 void AdmissionClient::follow_redirect(Terminal& terminal, RegionId region) {
   terminal.admission.region = region;
-  terminal.admission.request_review_token();
   changes_.mark_changed(terminal.user);
   if (terminal.admission.awaits_answer) terminal.admission.next_transmission = clock_.get_time();
   terminal.mark_changed(Priority::urgent);
@@ -212,6 +212,7 @@ void AdmissionClient::start_change(Terminal& terminal, ServiceTerms terms) {
 
 void AdmissionClient::start_release(Terminal& terminal) {
   start_sequence(terminal, Phase::released);
+  entry_positions_.erase(terminal.user);
   terminal.admission.next_transmission = clock_.get_time();
   record_event(terminal, AdmissionEvent::released);
   if (!terminal.admission.is_bound) finish_release(terminal);
@@ -270,13 +271,8 @@ bool AdmissionClient::prepare_request(Terminal& terminal) {
 AdmissionRequest AdmissionClient::transmit_request(Terminal& terminal,
                                                    const TerminalReport& report) {
   AdmissionState& admission = terminal.admission;
-  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer) {
+  if (!std::exchange(admission.replaces_unanswered_request, false) && !admission.awaits_answer)
     admission.first_transmission = clock_.get_time();
-    // The decision on a first minimum is for the position of this transmission.
-    if (admission.transmitted_sequence != admission.sequence &&
-        (!terminal.is_admitted() || admission.terms.min_rate_bps == 0))
-      admission.has_unreported_move = false;
-  }
   admission.last_transmission = clock_.get_time();
   if (std::exchange(admission.transmitted_sequence, admission.sequence) != admission.sequence)
     admission.has_moved_since_request = false;
@@ -366,7 +362,7 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
       answer.token = admission.token;
       answer.reason = admission.reason;
     }
-    // The terminal claims with its arrival epoch, of which the ledger need not know.
+    // The terminal claims with its entry epoch, which the ledger does not have.
     if (answer.token) answer.token->admission_epoch = admission.get_rank_epoch();
   }
   // A timeout is no refusal for a user that is admitted, or can have been before a restart.
@@ -439,13 +435,27 @@ void AdmissionClient::handle_answer(Terminal& terminal, RegionId sender, Answer 
   reviews_.request_review(terminal.user, Priority::routine);
 }
 
-bool AdmissionClient::rank_by_arrival(Terminal& terminal) {
+bool AdmissionClient::update_hysteresis(UserId user, const Observation& observation) {
+  const auto entry = entry_positions_.find(user);
+  if (entry == entry_positions_.end()) return false;
+  if (get_length(observation.position - entry->second) <= entry_hysteresis_km) return true;
+  entry_positions_.erase(entry);
+  return false;
+}
+
+void AdmissionClient::update_entry_epoch(Terminal& terminal, const Observation& observation) {
   AdmissionState& admission = terminal.admission;
-  if (!admission.get_token() || admission.move_epoch <= admission.get_rank_epoch()) return false;
-  admission.arrival_epoch = admission.move_epoch;
-  changes_.mark_changed(terminal.user);
-  record_answer(make_current_answer(terminal), AdmissionEvent::admitted);
-  return true;
+  const bool is_in_hysteresis =
+      observation.moves_on_command && update_hysteresis(terminal.user, observation);
+  if (observation.crossing_epoch <= admission.crossing_epoch) return;
+  admission.crossing_epoch = observation.crossing_epoch;
+  const bool has_minimum = admission.terms.min_rate_bps > 0;
+  if (has_minimum) changes_.mark_changed(terminal.user);
+  if (is_in_hysteresis || admission.crossing_epoch <= admission.get_rank_epoch()) return;
+  admission.entry_epoch = admission.crossing_epoch;
+  if (observation.moves_on_command) entry_positions_[terminal.user] = observation.position;
+  if (has_minimum && admission.get_token())
+    record_answer(make_current_answer(terminal), AdmissionEvent::admitted);
 }
 
 void AdmissionClient::set_suspended(Terminal& terminal, bool is_suspended) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "core/timing.hpp"
@@ -42,9 +43,9 @@ class AdmissionClient {
   /// Returns the request that is due, records its transmission and sets `next_transmission`.
   AdmissionRequest transmit_request(Terminal& terminal, const TerminalReport& report);
   void handle_answer(Terminal& terminal, RegionId sender, Answer answer);
-  /// Lowers the rank of a minimum that has met a shortage to the epoch in which it entered its tile
-  /// or a cell, so that it displaces nobody who was there before. Returns true if the rank fell.
-  bool rank_by_arrival(Terminal& terminal);
+  /// Ranks the terminal as an admission of the epoch in which it entered its tile or cell, so that
+  /// it displaces nobody who was there before.
+  void update_entry_epoch(Terminal& terminal, const Observation& observation);
   /// Records that access nodes have no room for the minimum, or that it is served again.
   void set_suspended(Terminal& terminal, bool is_suspended);
   /// Records the rows from which a reader derives the current state without the earlier rows.
@@ -71,6 +72,8 @@ class AdmissionClient {
   void record_answer(const Answer& answer, AdmissionEvent event);
   void start_sequence(Terminal& terminal, Phase phase);
   void start_change(Terminal& terminal, ServiceTerms terms);
+  /// Returns true if `user` has stayed within `entry_hysteresis_km` of its last entry.
+  bool update_hysteresis(UserId user, const Observation& observation);
   void finish_release(Terminal& terminal);
   void follow_redirect(Terminal& terminal, RegionId region);
 
@@ -81,6 +84,8 @@ class AdmissionClient {
   ReviewQueue& reviews_;
   ChangeTracker& changes_;
   std::vector<Duration> leader_backlogs_;
+  /// Of the customers that are within `entry_hysteresis_km` of their last entry.
+  boost::unordered_flat_map<UserId, Vec3> entry_positions_;
 };
 
 }  // namespace skylease::terminal

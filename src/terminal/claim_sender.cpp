@@ -60,7 +60,7 @@ Floor ClaimState::get_held_floor(const Link& link) const {
 void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim claim) {
   claim.user = terminal.user;
   claim.region = terminal.admission.region;
-  claim.arrival_epoch = terminal.admission.arrival_epoch;
+  claim.entry_epoch = terminal.admission.entry_epoch;
   claim.weight = terminal.admission.terms.weight;
   spdlog::debug("user {} claims on node {}: kind {}, beam {}, CQI {}, floor {}, cap {}, delay {}",
                 to_index(claim.user), to_index(node), to_index(claim.kind), claim.floor.beam,

@@ -45,22 +45,21 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
 }
 
 void FloorKeeper::update_ranks(Terminal& terminal) {
-  const std::uint32_t arrival_epoch = terminal.admission.arrival_epoch;
+  const std::uint32_t entry_epoch = terminal.admission.entry_epoch;
   const bool has_new_priority = std::exchange(terminal.has_new_priority, false);
   const auto is_current = [&](std::uint32_t epoch) {
-    return epoch == arrival_epoch && !has_new_priority;
+    return epoch == entry_epoch && !has_new_priority;
   };
   const ClaimState claims = claims_.update_state(terminal);
   for (const PendingClaim& pending : claims.claims) {
-    if (pending.is_refused || !pending.claim.is_minimum() ||
-        is_current(pending.claim.arrival_epoch))
+    if (pending.is_refused || !pending.claim.is_minimum() || is_current(pending.claim.entry_epoch))
       continue;
     claims_.send_claim(terminal, pending.node, pending.claim);
     claims_.add_rank_claim(terminal.user, pending.node);
   }
   for (Link& link : terminal.links) {
     const Floor floor = claims.get_held_floor(link);
-    if (floor.is_empty() || is_current(std::exchange(link.claimed_arrival_epoch, arrival_epoch)) ||
+    if (floor.is_empty() || is_current(std::exchange(link.claimed_entry_epoch, entry_epoch)) ||
         claims.find_claim(link.node))
       continue;
     claimer_.claim_floor(terminal, link.node, floor);
@@ -197,8 +196,7 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   const bool has_minimum = terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
   reviews_.set_has_minimum(terminal.user, has_minimum);
   if (!has_minimum) return searcher_.end_search(terminal.user);
-  if (terminal.has_contended_floor()) admissions_.rank_by_arrival(terminal);
-  if (terminal.admission.arrival_epoch > 0 && terminal.get_token()) {
+  if (terminal.admission.entry_epoch > 0 && terminal.get_token()) {
     update_ranks(terminal);
     repeat_rank_claims(terminal);
   }

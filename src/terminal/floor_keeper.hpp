@@ -9,13 +9,11 @@ namespace skylease::terminal {
 class FloorKeeper {
  public:
   FloorKeeper(const HostClock& clock, Radio& radio, const NodeTable& nodes, ReviewQueue& reviews,
-              AdmissionClient& admissions, ClaimSender& claims, FloorClaimer& claimer,
-              FloorSearcher& searcher)
+              ClaimSender& claims, FloorClaimer& claimer, FloorSearcher& searcher)
       : clock_(clock),
         radio_(radio),
         nodes_(nodes),
         reviews_(reviews),
-        admissions_(admissions),
         claims_(claims),
         claimer_(claimer),
         searcher_(searcher) {}
@@ -43,7 +41,6 @@ class FloorKeeper {
   Radio& radio_;
   const NodeTable& nodes_;
   ReviewQueue& reviews_;
-  AdmissionClient& admissions_;
   ClaimSender& claims_;
   FloorClaimer& claimer_;
   FloorSearcher& searcher_;

@@ -238,8 +238,6 @@ void FloorSearcher::continue_search(Terminal& terminal, const Rank& rank, Search
       search.failure = previous_failure;
       return;
     }
-    if (admissions_.rank_by_arrival(terminal))
-      return reviews_.request_review(terminal.user, Priority::urgent);
     claim_parts(terminal, floors, *parts);
     search.retry_time = get_retry_time(floors, now);
   }

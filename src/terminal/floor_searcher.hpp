@@ -14,13 +14,12 @@ namespace skylease::terminal {
 class FloorSearcher {
  public:
   FloorSearcher(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-                ReviewQueue& reviews, AdmissionClient& admissions, const RoomCache& rooms,
-                BeamSurvey& survey, ClaimSender& claims, FloorClaimer& claimer)
+                ReviewQueue& reviews, const RoomCache& rooms, BeamSurvey& survey,
+                ClaimSender& claims, FloorClaimer& claimer)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
         reviews_(reviews),
-        admissions_(admissions),
         rooms_(rooms),
         survey_(survey),
         claims_(claims),
@@ -82,7 +81,6 @@ class FloorSearcher {
   Radio& radio_;
   TerminalTable& terminals_;
   ReviewQueue& reviews_;
-  AdmissionClient& admissions_;
   const RoomCache& rooms_;
   BeamSurvey& survey_;
   ClaimSender& claims_;

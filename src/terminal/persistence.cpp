@@ -32,10 +32,9 @@ void encode_admission(const Terminal& terminal, wire::StoredAdmission& row) {
   if (admission.is_changing) append_row(*row.mutable_terms(), admission.requested_terms);
   row.set_change_refusal(to_index(admission.change_refusal));
   if (const auto token = admission.get_token()) append_row(*row.mutable_token(), *token);
-  if (admission.terms.min_rate_bps == 0 || !admission.move_tile) return;
-  row.set_move_tile(to_index(*admission.move_tile));
-  row.set_move_epoch(admission.move_epoch);
-  row.set_arrival_epoch(admission.arrival_epoch);
+  if (admission.terms.min_rate_bps == 0) return;
+  row.set_crossing_epoch(admission.crossing_epoch);
+  row.set_entry_epoch(admission.entry_epoch);
 }
 
 AdmissionState decode_admission(const wire::StoredAdmission& row, const Network& network,
@@ -50,10 +49,8 @@ AdmissionState decode_admission(const wire::StoredAdmission& row, const Network&
   return {.token = tokens->empty() ? AdmissionToken{} : tokens->front(),
           .terms = terms.front(),
           .requested_terms = terms.back(),
-          .move_epoch = row.move_epoch(),
-          .arrival_epoch = row.arrival_epoch(),
-          .move_tile =
-              row.has_move_tile() ? std::optional(to_id<TileId>(row.move_tile())) : std::nullopt,
+          .crossing_epoch = row.crossing_epoch(),
+          .entry_epoch = row.entry_epoch(),
           .sequence = row.sequence(),
           // A `recover` of region 0 can have lost the split that added the region.
           .region = to_id<RegionId>(row.region() < network.regions.size() ? row.region() : 0),

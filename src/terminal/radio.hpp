@@ -29,8 +29,9 @@ struct Observation {
   Vec3 position;
   TileId tile{};
   std::optional<TileId> next_tile;  ///< The tile that it enters within 2 s.
-  Epoch next_tile_epoch = 0;        ///< When it enters `next_tile`.
-  Epoch cell_entry_epoch = 0;       ///< When it last entered a cell, or left one on command.
+  /// When it last entered a tile or a cell, or left a cell on command; or when it enters
+  /// `next_tile`.
+  Epoch crossing_epoch = 0;
   float satellite_loss_db = 0;
   float cell_loss_db = 0;
   bool moving = false;
@@ -38,10 +39,8 @@ struct Observation {
   bool near_cell = false;
   /// The terminal observes again in this epoch at the latest.
   Epoch expiry_epoch = 0;
-  /// With `moving`: it moves only on its application's commands, so not while its host is down.
+  /// Its application reports its positions, which can jitter.
   bool moves_on_command = false;
-  /// A change of `tile` corrects an outdated position. The last move was in `cell_entry_epoch`.
-  bool is_recovered = false;
   std::uint32_t cell_set_hash = 0;  ///< Of the cells that cover a terminal that can move.
 };
 

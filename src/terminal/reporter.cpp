@@ -11,7 +11,7 @@ namespace {
 constexpr double position_report_distance_km = 0.25;
 constexpr int max_backoff_exponent = 3;
 
-void update_location(Terminal& terminal, const Observation& observation, Epoch epoch) {
+void update_location(Terminal& terminal, const Observation& observation) {
   ReportState& report = terminal.report;
   if (observation.tile != report.tile || observation.next_tile != report.next_tile ||
       (observation.near_cell &&
@@ -21,20 +21,11 @@ void update_location(Terminal& terminal, const Observation& observation, Epoch e
   if (std::exchange(report.cell_set_hash, observation.cell_set_hash) != observation.cell_set_hash &&
       observation.moving) {
     terminal.mark_changed(Priority::routine);
-    terminal.admission.handle_move();
+    terminal.admission.has_moved_since_request = true;
   }
   const TileId destination = observation.next_tile.value_or(observation.tile);
-  if (destination != report.next_tile.value_or(report.tile)) terminal.admission.handle_move();
-  const std::optional<TileId> previous = std::exchange(terminal.admission.move_tile, destination);
-  // A vehicle without a saved tile does not know when it entered this one.
-  const bool enters_tile =
-      previous ? previous != destination : observation.moving && !observation.moves_on_command;
-  if (enters_tile && !observation.is_recovered) {
-    terminal.admission.move_epoch =
-        std::max<Epoch>(observation.next_tile ? observation.next_tile_epoch : epoch, 0);
-  }
-  terminal.admission.move_epoch =
-      std::max<Epoch>(terminal.admission.move_epoch, observation.cell_entry_epoch);
+  if (destination != report.next_tile.value_or(report.tile))
+    terminal.admission.has_moved_since_request = true;
   report.tile = observation.tile;
   report.next_tile = observation.next_tile;
 }
@@ -149,7 +140,7 @@ void Reporter::update_underserved(Terminal& terminal, const Assessment& assessme
 
 void Reporter::update_report(Terminal& terminal, const Observation& observation,
                              const Assessment& assessment) {
-  update_location(terminal, observation, clock_.get_current_epoch());
+  update_location(terminal, observation);
   update_loss(terminal, observation);
   update_recovery(terminal, assessment);
   update_underserved(terminal, assessment);
@@ -170,7 +161,7 @@ void Reporter::handle_report_receipt(Terminal& terminal) {
 TerminalReport Reporter::transmit_report(Terminal& terminal) {
   const Observation observation = radio_.get_observation(terminal.user);
   ReportState& report = terminal.report;
-  update_location(terminal, observation, clock_.get_current_epoch());
+  update_location(terminal, observation);
   update_loss(terminal, observation);
   update_lost_nodes(terminal);
   // A leader that has the first transmission of a request may ignore the state in a later one.
@@ -190,8 +181,6 @@ TerminalReport Reporter::transmit_report(Terminal& terminal) {
                      .moving = observation.moving,
                      .needs_token = admissions_.needs_token(terminal),
                      .underserved = report.underserved};
-  if (row.needs_token && terminal.admission.terms.min_rate_bps > 0)
-    row.move_epoch = std::max(terminal.admission.move_epoch % move_epoch_modulus, 1U);
   for (const LostNode& lost : terminal.lost_nodes) row.lost_nodes.push_back(lost.node);
   return row;
 }

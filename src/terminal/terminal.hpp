@@ -32,7 +32,7 @@ struct Link {
   Time start{};                 ///< Of the open `LinkRecord`.
   Epoch start_epoch = 0;        ///< Of the open `GrantRecord`s.
   Time min_end = initial_time;  ///< The units of the previous version are in use until then.
-  std::uint32_t claimed_arrival_epoch = 0;  ///< See `AdmissionState::arrival_epoch`.
+  std::uint32_t claimed_entry_epoch = 0;  ///< See `AdmissionState::entry_epoch`.
   AccessNodeId node{};
   /// The terminal has adopted the link. Otherwise it waits for a signal or a free slot.
   bool held = false;
@@ -49,8 +49,6 @@ struct AdmissionState {
   Time first_transmission = initial_time;  ///< Since the last answer.
   Time last_transmission = initial_time;
   Time token_renewal_time = initial_time;  ///< From when an admitted terminal asks for a token.
-  /// If positive, all of its rows from this batch on report its last move and ask for a token.
-  std::uint64_t move_batch_id = 0;
   AdmissionToken token;          ///< The newest of this admission. Read it with `get_token`.
   ServiceTerms terms;            ///< Those in force, or those of the request until it is admitted.
   ServiceTerms requested_terms;  ///< Valid while `is_changing`.
@@ -58,10 +56,9 @@ struct AdmissionState {
   std::uint32_t transitional_min_rate_bps = 0;
   std::uint32_t change_end_epoch = 0;
   std::uint32_t link_limit_epoch = 0;  ///< From when a lowered `max_links` applies.
-  std::uint32_t move_epoch = 0;        ///< When the terminal last entered a tile, or is about to.
-  /// The `move_epoch` at its last claim or contention. It ranks as an admission of that epoch.
-  std::uint32_t arrival_epoch = 0;
-  std::optional<TileId> move_tile;      ///< The tile of `move_epoch`. Absent before an observation.
+  std::uint32_t crossing_epoch = 0;    ///< The latest `Observation::crossing_epoch`.
+  /// The latest `crossing_epoch` outside the hysteresis. It ranks as an admission of that epoch.
+  std::uint32_t entry_epoch = 0;
   std::uint32_t min_request_epoch = 0;  ///< If positive, no request is sent before this epoch.
   std::uint32_t sequence = 0;
   /// An acknowledgement from this sequence number on states terms that can still be in force.
@@ -91,9 +88,6 @@ struct AdmissionState {
   /// The lowest link limit of the undecided requests that `terms` has replaced. Any can be
   /// admitted.
   std::uint8_t replaced_max_links = max_links_per_user;
-  /// The terminal has moved since a request first stated its position, and no later report that
-  /// asks for a token has had a receipt. A token that arrives meanwhile may not cover the move.
-  bool has_unreported_move = false;
   bool has_moved_since_request =
       false;  ///< Since the first transmission of the last sequence number.
   bool last_answer_refused = false;
@@ -103,20 +97,7 @@ struct AdmissionState {
   bool is_bound = false;
   bool has_queued_request = false;  ///< A request starts once the release is committed.
 
-  std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, arrival_epoch); }
-  void handle_move() {
-    has_moved_since_request = true;
-    request_review_token();
-  }
-  /// The rank of a minimum can fall when it moves, so it asks for a token until one arrives.
-  void request_review_token() {
-    has_unreported_move = true;
-    move_batch_id = 0;
-    continue_review_request();
-  }
-  void continue_review_request() {
-    if (has_unreported_move && terms.min_rate_bps > 0) token_renewal_time = initial_time;
-  }
+  std::uint32_t get_rank_epoch() const { return std::max(token.admission_epoch, entry_epoch); }
   std::uint32_t get_owed_rate_bps(Epoch epoch) const {
     return change_end_epoch > 0 && epoch < change_end_epoch ? transitional_min_rate_bps
                                                             : terms.min_rate_bps;

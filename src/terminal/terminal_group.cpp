@@ -80,10 +80,9 @@ TerminalGroup::TerminalGroup(const Network& network, Radio& radio, const NodeOpt
       survey_(network, clock_, radio, nodes_, rooms_),
       claims_(clock_, terminals_, nodes_, reviews_, congestion_, sender_, rooms_),
       floor_claimer_(clock_, radio, nodes_, admissions_, claims_),
-      floor_searcher_(clock_, radio, terminals_, reviews_, admissions_, rooms_, survey_, claims_,
+      floor_searcher_(clock_, radio, terminals_, reviews_, rooms_, survey_, claims_,
                       floor_claimer_),
-      floors_(clock_, radio, nodes_, reviews_, admissions_, claims_, floor_claimer_,
-              floor_searcher_),
+      floors_(clock_, radio, nodes_, reviews_, claims_, floor_claimer_, floor_searcher_),
       shares_(clock_, nodes_, reviews_, congestion_, assessor_, survey_, claims_),
       terms_(network.regions.size()),
       next_review_slice_(clock_.get_time()),
@@ -270,10 +269,8 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
     if (assessment.working_rate_bps == 0 && terminal.get_required_rate_bps() > 0) {
       recoveries_.recover_overdue_links(terminal);
     }
-    const std::uint32_t move_epoch = terminal.admission.move_epoch;
+    admissions_.update_entry_epoch(terminal, observation);
     reporter_.update_report(terminal, observation, assessment);
-    if (terminal.admission.move_epoch != move_epoch && terminal.admission.terms.min_rate_bps > 0)
-      changes_.mark_changed(terminal.user);
     admissions_.schedule_token_renewal(terminal);
     if (const Epoch end_epoch = terminal.admission.change_end_epoch;
         end_epoch > std::max<Epoch>(clock_.get_current_epoch(), 0))

@@ -221,13 +221,6 @@ void UplinkSender::append_terminal(Terminal& terminal) {
     request = admissions_.transmit_request(terminal, report);
     schedule_repeat(terminal, terminal.admission.next_transmission);
   }
-  std::uint64_t& move_batch_id = terminal.admission.move_batch_id;
-  // The answer to an earlier request can follow the receipt, and does not cover the move.
-  if (terminal.admission.awaits_answer || !report.needs_token) {
-    move_batch_id = 0;
-  } else if (move_batch_id == 0) {
-    move_batch_id = last_batch_id_ + 1;
-  }
   ++(is_request ? request_count_ : report_count_);
 
   const Destination destination{*node, terminal.admission.region};
@@ -315,8 +308,6 @@ void UplinkSender::handle_receipt(AccessNodeId node, std::uint64_t batch_id,
     Terminal& terminal = terminals_.get_terminal(user);
     if (radio_.has_signal(user, node, clock_.get_current_epoch())) {
       reporter_.handle_report_receipt(terminal);
-      if (terminal.admission.move_batch_id > 0 && batch_id >= terminal.admission.move_batch_id)
-        terminal.admission.has_unreported_move = false;
       if (request_backlog > 0us && terminal.admission.first_transmission <= entry.mapped().sent)
         postpone_repeat(terminal, request_backlog);
     } else if (terminal.report.batch_id == batch_id && !is_late) {

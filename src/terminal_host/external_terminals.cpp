@@ -395,8 +395,7 @@ void ExternalTerminals::record_terminal(const wire::ExternalTerminal& terminal) 
   world_.get_external_users().discard_records(user, epoch);
   if (is_recorded(terminal)) context_.get_history().add_record(record);
   radio_.schedule_move(user, record.epoch, !terminal.is_stationary());
-  radio_.set_entry_epochs(user, terminal.previous_entry_epoch(), terminal.entry_epoch(),
-                          terminal.has_recovered_position());
+  radio_.set_entry_epochs(user, terminal.previous_entry_epoch(), terminal.entry_epoch());
   terminals_.request_review(user);
 }
 

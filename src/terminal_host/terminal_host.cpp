@@ -135,6 +135,10 @@ void TerminalHost::restore_state(const DiskImage& disk) {
     host.lister.mark_changed(to_id<UserId>(row.user()), /*may_have_left_fleet=*/true);
 }
 
+Epoch TerminalHost::get_rank_epoch(UserId user) const {
+  return components_->terminals.get_terminal(user).admission.get_rank_epoch();
+}
+
 void TerminalHost::record_closing_rows() { components_->terminals.record_closing_rows(); }
 
 void TerminalHost::record_opening_rows() {

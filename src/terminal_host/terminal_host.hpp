@@ -37,6 +37,8 @@ class TerminalHost : public Node {
   /// external terminals then wait for the regions' copies. The first relayed query also calls it.
   void start_reconciliation();
 
+  Epoch get_rank_epoch(UserId user) const;
+
   /// These surround a rotation of the history. See `TerminalGroup`.
   void record_closing_rows();
   void record_opening_rows();

@@ -33,6 +33,18 @@ Epoch get_travel_epochs(double distance_km, double speed_km_per_epoch) {
 
 Epoch round_up_to_epoch(Time time) { return get_epoch(time - 1us) + 1; }
 
+/// Returns when a vehicle entered the area that it is in during `epoch`, or 0 if it started there.
+/// It can skip an exit and return that took less time than has passed since.
+Epoch find_entry_epoch(Epoch epoch, const std::predicate<Epoch> auto& is_outside) {
+  for (Epoch step = 1; epoch > 0; step *= 2) {
+    const Epoch earlier_epoch = std::max<Epoch>(epoch - step, 0);
+    if (is_outside(earlier_epoch))
+      return *std::ranges::partition_point(std::views::iota(earlier_epoch, epoch + 1), is_outside);
+    epoch = earlier_epoch;
+  }
+  return 0;
+}
+
 std::uint32_t hash_covering_cells(const Network& network, const Vec3& position) {
   std::uint64_t hash = 0;
   for (std::size_t index = 0; index < network.cells.size(); ++index) {
@@ -75,6 +87,7 @@ void VehicleTracker::update_vehicle(Vehicle& vehicle, Epoch epoch) {
 }
 
 void VehicleTracker::update_tile(Vehicle& vehicle, Epoch epoch) const {
+  const TileId expected_tile = vehicle.next_tile.value_or(vehicle.tile);
   vehicle.tile = get_tile(get_position(vehicle, epoch));
   vehicle.tile_centre = get_tile_centre(vehicle.tile);
   vehicle.next_tile.reset();
@@ -85,6 +98,10 @@ void VehicleTracker::update_tile(Vehicle& vehicle, Epoch epoch) const {
   const auto is_in_tile = [&](Epoch offset) {
     return world_.get_user_tile(vehicle.user, epoch + offset) == vehicle.tile;
   };
+  if (vehicle.tile_expiry_epoch == Vehicle::expired || vehicle.tile != expected_tile) {
+    const auto is_outside = [&](Epoch each) { return !is_in_tile(each - epoch); };
+    vehicle.crossing_epoch = std::max(vehicle.crossing_epoch, find_entry_epoch(epoch, is_outside));
+  }
   Epoch last_offset = 0;  // The vehicle is in the tile up to this offset from `epoch`.
   for (const Epoch step : {next_tile_epochs, Epoch{1}}) {
     while (last_offset < tile_search_epochs && is_in_tile(last_offset + step)) last_offset += step;
@@ -92,6 +109,7 @@ void VehicleTracker::update_tile(Vehicle& vehicle, Epoch epoch) const {
   vehicle.tile_expiry_epoch = epoch + last_offset + 1;
   if (last_offset < next_tile_epochs) {
     vehicle.next_tile = world_.get_user_tile(vehicle.user, vehicle.tile_expiry_epoch);
+    vehicle.crossing_epoch = vehicle.tile_expiry_epoch;
   } else {
     vehicle.tile_expiry_epoch -= next_tile_epochs;
   }
@@ -130,26 +148,25 @@ void VehicleTracker::update_fade(Vehicle& vehicle, Epoch epoch) {
   }
 }
 
-/// Returns when `user`, which is in `cell` in `epoch`, entered it, or 0 if it started there.
-Epoch VehicleTracker::find_entry_epoch(UserId user, const GroundCell& cell, Epoch epoch) const {
+void VehicleTracker::note_cell_entry(Vehicle& vehicle, const GroundCell& cell, Epoch epoch) const {
   const auto is_outside = [&](Epoch each) {
-    return !cell.covers_point(world_.get_position(user, each));
+    return !cell.covers_point(world_.get_position(vehicle.user, each));
   };
-  for (Epoch step = 1; epoch > 0; step *= 2) {
-    const Epoch earlier_epoch = std::max<Epoch>(epoch - step, 0);
-    if (is_outside(earlier_epoch))
-      return *std::ranges::partition_point(std::views::iota(earlier_epoch, epoch + 1), is_outside);
-    epoch = earlier_epoch;
-  }
-  return 0;
+  // The vehicle crossed no edge before the previous result expired.
+  if (is_outside(epoch) || (vehicle.cell_expiry_epoch != Vehicle::expired &&
+                            !is_outside(std::max<Epoch>(vehicle.cell_expiry_epoch, 1) - 1)))
+    return;
+  const Epoch entry_epoch = find_entry_epoch(epoch, is_outside);
+  if (cell.lifetime.contains(entry_epoch))
+    vehicle.crossing_epoch = std::max(vehicle.crossing_epoch, entry_epoch);
 }
 
 void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const {
   double step_km = std::numeric_limits<double>::infinity();
   // An external terminal can leave a cell without crossing its margin, and must report that.
   vehicle.near_cell = vehicle.is_external;
-  if (vehicle.is_external && epoch >= vehicle.next_entry_epoch)
-    vehicle.cell_entry_epoch = vehicle.next_entry_epoch;
+  if (vehicle.is_external && epoch >= vehicle.next_crossing_epoch)
+    vehicle.crossing_epoch = vehicle.next_crossing_epoch;
   if (vehicle.is_external || vehicle.is_moving())
     vehicle.cell_set_hash = hash_covering_cells(network_, get_position(vehicle, epoch));
   if (vehicle.speed_km_per_epoch > 0) {
@@ -157,15 +174,7 @@ void VehicleTracker::update_cell_proximity(Vehicle& vehicle, Epoch epoch) const 
     for (const GroundCell& cell : network_.cells) {
       const double outside_km = get_length(position - cell.position) - cell.radius_km;
       vehicle.near_cell |= outside_km <= cell_margin_km;
-      if (outside_km <= 0 && vehicle.cell_expiry_epoch == Vehicle::expired) {
-        vehicle.cell_entry_epoch =
-            std::max(vehicle.cell_entry_epoch, find_entry_epoch(vehicle.user, cell, epoch));
-      } else if (outside_km <= 0 &&
-                 !cell.covers_point(world_.get_position(
-                     vehicle.user, std::max<Epoch>(vehicle.cell_expiry_epoch, 1) - 1))) {
-        // The vehicle crossed no edge before the previous result expired.
-        vehicle.cell_entry_epoch = epoch;
-      }
+      if (outside_km <= 0) note_cell_entry(vehicle, cell, epoch);
       step_km = std::min(
           {step_km, std::abs(outside_km), std::max(outside_km - cell_margin_km, cell_step_km)});
     }

@@ -19,8 +19,8 @@ struct Vehicle {
   std::optional<TileId> next_tile;  ///< The tile from `tile_expiry_epoch` on.
   Epoch tile_expiry_epoch = expired;
   Epoch fade_expiry_epoch = expired;
-  Epoch cell_entry_epoch = 0;  ///< When it last moved into the coverage of a cell.
-  Epoch next_entry_epoch = 0;  ///< Becomes `cell_entry_epoch` of an external terminal then.
+  Epoch crossing_epoch = 0;       ///< See `terminal::Observation`.
+  Epoch next_crossing_epoch = 0;  ///< Becomes `crossing_epoch` of an external terminal then.
   Epoch cell_expiry_epoch = expired;
   Vec3 position;
   Epoch position_epoch = expired;
@@ -31,8 +31,7 @@ struct Vehicle {
   std::uint32_t cell_set_hash = 0;  ///< See `terminal::Observation`.
   bool near_cell = false;           ///< Set for moving vehicles only.
   bool is_external = false;
-  bool has_moved = false;     ///< An external terminal has moved since it requested its admission.
-  bool is_recovered = false;  ///< See `terminal::Observation`.
+  bool has_moved = false;  ///< An external terminal has moved since it requested its admission.
 
   bool is_moving() const { return speed_km_per_epoch > 0 || has_moved; }
   void expire_at(Epoch epoch) {
@@ -62,7 +61,7 @@ class VehicleTracker {
   void update_tile(Vehicle& vehicle, Epoch epoch) const;
   void update_fade(Vehicle& vehicle, Epoch epoch);
   void update_cell_proximity(Vehicle& vehicle, Epoch epoch) const;
-  Epoch find_entry_epoch(UserId user, const GroundCell& cell, Epoch epoch) const;
+  void note_cell_entry(Vehicle& vehicle, const GroundCell& cell, Epoch epoch) const;
   void locate_fades(Epoch epoch);
 
   const Network& network_;

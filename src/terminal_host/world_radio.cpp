@@ -84,12 +84,10 @@ void WorldRadio::remove_vehicle(UserId user) {
   if (vehicles_.size() < vehicles_.capacity() / 4) vehicles_.shrink_to_fit();
 }
 
-void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch,
-                                  bool is_recovered) {
+void WorldRadio::set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch) {
   Vehicle& vehicle = vehicles_[get_antenna(user).vehicle_index];
-  vehicle.cell_entry_epoch = previous_epoch;
-  vehicle.next_entry_epoch = entry_epoch;
-  vehicle.is_recovered = is_recovered;
+  vehicle.crossing_epoch = previous_epoch;
+  vehicle.next_crossing_epoch = entry_epoch;
 }
 
 bool WorldRadio::crosses_tile_or_cell_edge(const Vec3& origin, const Vec3& destination,
@@ -171,8 +169,7 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
   return {.position = tracker_.get_position(vehicle, epoch_),
           .tile = vehicle.tile,
           .next_tile = vehicle.next_tile,
-          .next_tile_epoch = vehicle.tile_expiry_epoch,
-          .cell_entry_epoch = vehicle.cell_entry_epoch,
+          .crossing_epoch = vehicle.crossing_epoch,
           .satellite_loss_db = static_cast<float>(shadowing_db + vehicle.fade.rain_loss_db),
           .cell_loss_db = shadowing_db,
           .moving = vehicle.is_moving(),
@@ -180,7 +177,6 @@ terminal::Observation WorldRadio::get_observation(UserId user) {
           .near_cell = vehicle.near_cell,
           .expiry_epoch = vehicle.expiry_epoch,
           .moves_on_command = vehicle.is_external,
-          .is_recovered = vehicle.is_recovered,
           .cell_set_hash = vehicle.cell_set_hash};
 }
 

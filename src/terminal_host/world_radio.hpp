@@ -26,8 +26,8 @@ class WorldRadio : public terminal::Radio {
   /// Frees the vehicle of the customer `user`, which has no signal until `schedule_move`.
   void remove_vehicle(UserId user);
   /// Call after `schedule_move`, with the last two epochs in which `user` entered a tile or cell.
-  /// `entry_epoch` can be the next. See `terminal::Observation` for `is_recovered`.
-  void set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch, bool is_recovered);
+  /// `entry_epoch` can be the next.
+  void set_entry_epochs(UserId user, Epoch previous_epoch, Epoch entry_epoch);
   /// Only the cells that are in service in `epoch` count.
   bool crosses_tile_or_cell_edge(const Vec3& origin, const Vec3& destination, Epoch epoch) const;
   /// Makes vehicles measure their distance to the cells again.

@@ -1,4 +1,5 @@
 // The answers to requests for minimums are true, and stay true after a move.
+#include "api/current_reason.hpp"
 #include "api/minimum_cluster.hpp"
 #include "radio/link_budget.hpp"
 
@@ -77,10 +78,10 @@ TEST_F(AdmissionAnswerTest, ProtectionMarkFollowsAMove) {
     const std::uint32_t admission_epoch = find_entry(get_region(equator), user)->admission_epoch;
     change_terminal(user, {make_move(edge)});
     run_for(3s);
-    EXPECT_EQ(get_reason(user), AdmissionReason::unprotected);
+    EXPECT_EQ(read_current_reason(*this, user), AdmissionReason::unprotected);
     change_terminal(user, {make_move(equator)});
     run_for(3s);
-    EXPECT_EQ(get_reason(user), AdmissionReason::none);
+    EXPECT_EQ(read_current_reason(*this, user), AdmissionReason::none);
     EXPECT_EQ(find_entry(get_region(equator), user)->admission_epoch, admission_epoch);
   }
 }

@@ -37,11 +37,13 @@ struct RankCluster : MinimumCluster {
     return first_group;
   }
 
-  std::vector<Epoch> list_admission_epochs(const Users& users, RegionId region) const {
+  /// Returns -1 for a user that `region` does not serve.
+  std::vector<Epoch> list_rank_epochs(const Users& users, RegionId region) const {
+    const auto& host = dynamic_cast<const TerminalHost&>(get_node(customer_host));
     std::vector<Epoch> epochs;
     for (const std::uint32_t user : users) {
       const controller::LedgerEntry* entry = find_entry(region, user);
-      epochs.push_back(entry && entry->is_served() ? Epoch{entry->admission_epoch} : -1);
+      epochs.push_back(entry && entry->is_served() ? host.get_rank_epoch(UserId{user}) : -1);
     }
     return epochs;
   }
@@ -54,7 +56,7 @@ class ArrivalRankTest : public testing::Test, protected RankCluster {
 
 TEST_F(ArrivalRankTest, RestartKeepsTheRanksOfEarlyArrivals) {
   const Users users = overfill_destination();
-  const std::vector<Epoch> epochs = list_admission_epochs(users, region);
+  const std::vector<Epoch> epochs = list_rank_epochs(users, region);
   const std::vector<NodeAddress> controllers = list_nodes(Role::controller);
   // The restarted terminals ask for tokens in their first reports to the new leader.
   for (const Duration delay : {0s, 5s, 15s}) {
@@ -63,32 +65,32 @@ TEST_F(ArrivalRankTest, RestartKeepsTheRanksOfEarlyArrivals) {
     run_for(delay);
     restart_nodes(controllers);
     run_for(6s);
-    ASSERT_EQ(list_admission_epochs(users, region), epochs);
+    ASSERT_EQ(list_rank_epochs(users, region), epochs);
   }
 }
 
 TEST_F(ArrivalRankTest, ChangeOfTermsKeepsTheRanksOfEarlyArrivals) {
   const Users users = overfill_destination();
-  const std::vector<Epoch> epochs = list_admission_epochs(users, region);
+  const std::vector<Epoch> epochs = list_rank_epochs(users, region);
   for (const std::uint32_t user : users) change_terminal(user, {make_request(min_rate_bps / 2)});
   run_for(3s);
   EXPECT_EQ(get_terminal(users.front()).terms().min_rate_bps(), min_rate_bps / 2);
-  EXPECT_EQ(list_admission_epochs(users, region), epochs);
+  EXPECT_EQ(list_rank_epochs(users, region), epochs);
 }
 
-TEST_F(ArrivalRankTest, OwnerOfTheTileReviewsAMoveDuringAChangeOfTerms) {
+TEST_F(ArrivalRankTest, MoveDuringAChangeOfTermsRanksBelowResidents) {
   constexpr LatLon distant_origin{0, -20};
   ASSERT_NE(get_region(distant_origin), region);
   const Users users = admit_group(distant_origin, 30);
   fill_area(destination);
+  const Epoch resident_epoch = get_epoch(cluster.get_time());
   for (const std::uint32_t user : users) {
     change_terminal(user, {make_request(min_rate_bps - 1)});
     run_for(10ms * (user - users.front()));
     change_terminal(user, {make_move(destination)});
   }
   run_for(4s);
-  for (const std::uint32_t user : users)
-    EXPECT_EQ(find_entry(region, user)->reason, AdmissionReason::no_capacity) << "user " << user;
+  EXPECT_THAT(list_rank_epochs(users, region), testing::Each(testing::Gt(resident_epoch)));
 }
 
 TEST_F(ArrivalRankTest, ReturningLeaderKeepsTheOrderOfArrivals) {
@@ -106,14 +108,13 @@ TEST_F(ArrivalRankTest, ReturningLeaderKeepsTheOrderOfArrivals) {
     move_users(late_users, destination, 2s);
     restart_nodes(controllers);
     run_for(8s);
-    EXPECT_THAT(list_admission_epochs(early_users, region),
+    EXPECT_THAT(list_rank_epochs(early_users, region),
                 testing::Each(testing::AllOf(testing::Gt(0), testing::Lt(late_epoch))));
-    EXPECT_THAT(list_admission_epochs(late_users, region),
-                testing::Contains(testing::Ge(late_epoch)));
+    EXPECT_THAT(list_rank_epochs(late_users, region), testing::Each(testing::Ge(late_epoch)));
   }
 }
 
-TEST_F(ArrivalRankTest, LeaderCrashSkipsNoReviewOfATransferredUser) {
+TEST_F(ArrivalRankTest, TransferredUsersRankBelowResidentsAfterALeaderCrash) {
   const Users users = admit_group({0, -20});
   const Epoch resident_epoch = get_epoch(cluster.get_time());
   fill_area(destination);
@@ -124,7 +125,7 @@ TEST_F(ArrivalRankTest, LeaderCrashSkipsNoReviewOfATransferredUser) {
   run_for(8s);
   restart_nodes(list_replicas(region));
   run_for(3s);
-  EXPECT_THAT(list_admission_epochs(users, region), testing::Each(testing::Gt(resident_epoch)));
+  EXPECT_THAT(list_rank_epochs(users, region), testing::Each(testing::Gt(resident_epoch)));
 }
 
 TEST(ArrivalRank, DelayedSplitKeepsTheRanksOfMovedUsers) {
@@ -136,13 +137,13 @@ TEST(ArrivalRank, DelayedSplitKeepsTheRanksOfMovedUsers) {
                                       : std::pair(LatLon{0, 20}, destination);
   const Users users = cluster.admit_group(other_area);
   cluster.move_users(users, area);
-  const std::vector<Epoch> epochs = cluster.list_admission_epochs(users, parent);
+  const std::vector<Epoch> epochs = cluster.list_rank_epochs(users, parent);
   cluster.run_for(11900ms - cluster.cluster.get_time());
   cluster.kill_nodes(cluster.list_replicas(child));
   cluster.run_for(15s);
   cluster.restart_nodes(cluster.list_replicas(child));
   cluster.run_for(10s);
-  EXPECT_EQ(cluster.list_admission_epochs(users, child), epochs);
+  EXPECT_EQ(cluster.list_rank_epochs(users, child), epochs);
 }
 
 TEST(ArrivalRank, CustomersThatLeaveCellsWithinTheirTileDisplaceNobody) {

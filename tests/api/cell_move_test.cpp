@@ -1,4 +1,5 @@
 // Customers that move within one tile, where no satellite is in view, stay charged to their cells.
+#include "api/current_reason.hpp"
 #include "api/minimum_cluster.hpp"
 
 namespace skylease {
@@ -21,9 +22,7 @@ class CellMoveTest : public testing::Test, protected MinimumCluster {
     run_for(3s);
   }
 
-  AdmissionReason get_reason(std::uint32_t user) {
-    return to_id<AdmissionReason>(get_terminal(user).reason());
-  }
+  AdmissionReason get_reason(std::uint32_t user) { return read_current_reason(*this, user); }
 };
 
 TEST_F(CellMoveTest, MoveAndFailoverCreateNoCapacity) {

@@ -13,7 +13,7 @@ TEST_F(CustomerRequestTest, RequestWithAMoveIsDecidedAtTheNewPosition) {
     run_for(2s);
     EXPECT_EQ(find_entry(get_region(west), user), nullptr);
     ASSERT_THAT(list_serving_regions(user), testing::ElementsAre(get_region(east)));
-    EXPECT_EQ(find_entry(get_region(east), user)->admission_tile, get_tile(to_position(east)));
+    EXPECT_EQ(find_entry(get_region(east), user)->tile, get_tile(to_position(east)));
   }
 }
 

@@ -10,14 +10,14 @@ using testing::IsEmpty;
 
 class OlderDiskTest : public RecoveryClusterTest {
  protected:
-  /// Restarts the customer host, and returns the epoch by which `user` ranks in a shortage.
-  std::uint32_t read_move_epoch(std::uint32_t user) {
+  /// Restarts the customer host, and returns the epoch by which `user` ranks.
+  std::uint32_t read_entry_epoch(std::uint32_t user) {
     const wire::TerminalLogRecord log = terminal_host::read_terminal_log(
         back_up_nodes({customer_host}).at(customer_host),
         terminal::get_host_users(deployment.network, customer_host.index));
     return std::ranges::find(log.admissions().rbegin(), log.admissions().rend(), user,
                              &wire::StoredAdmission::user)
-        ->move_epoch();
+        ->entry_epoch();
   }
 
   void command_all_replicas(RegionId region, Operation operation) {
@@ -232,7 +232,7 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
     });
   };
   const auto initial_count = count_large_minimums();
-  const std::uint32_t move_epoch = read_move_epoch(user);
+  const std::uint32_t move_epoch = read_entry_epoch(user);
   const controller::LedgerEntry entry = *find_entry(RegionId{1}, user);
   ASSERT_GT(get_node(customer_host).get_metrics().at("refused_users"), 0);
   ASSERT_EQ(entry.tile, get_tile(to_position(destination)));
@@ -259,7 +259,7 @@ TEST_F(OlderDiskTest, AnOutdatedPositionIsNotShownAndChangesNoLoadOrRank) {
   check_entry(8s);
   EXPECT_EQ(count_large_minimums(), initial_count);
   EXPECT_NEAR(get_terminal(user).position().lon_deg(), destination.lon_deg, 1e-5);
-  EXPECT_EQ(read_move_epoch(user), move_epoch);
+  EXPECT_EQ(read_entry_epoch(user), move_epoch);
 }
 
 TEST_F(OlderDiskTest, AnEntryIntoACellSurvivesACrashBeforeItsEpoch) {
@@ -275,7 +275,7 @@ TEST_F(OlderDiskTest, AnEntryIntoACellSurvivesACrashBeforeItsEpoch) {
   change_terminal(user, {make_move(inside)});
   restart_nodes({customer_host});
   run_for(1s);
-  EXPECT_EQ(read_move_epoch(user), entry_epoch);
+  EXPECT_EQ(read_entry_epoch(user), entry_epoch);
 }
 
 TEST_F(OlderDiskTest, ABatchSurvivesTheLossOfTheDiskOnceItsWaitEnds) {

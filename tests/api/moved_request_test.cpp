@@ -1,4 +1,5 @@
 // A move that overlaps an undecided request.
+#include "api/current_reason.hpp"
 #include "api/minimum_cluster.hpp"
 
 namespace skylease {
@@ -14,7 +15,7 @@ class MovedRequestTest : public testing::Test, protected MinimumCluster {
   }
 };
 
-TEST_F(MovedRequestTest, MoveBeforeTheFirstAnswerIsReviewed) {
+TEST_F(MovedRequestTest, MoveBeforeTheFirstAnswerIsCommittedAndShown) {
   for (const bool was_best_effort : {false, true}) {
     for (Duration delay = 20ms; delay < 500ms; delay += 40ms) {
       const std::uint32_t user = create_terminal(equator);
@@ -25,7 +26,8 @@ TEST_F(MovedRequestTest, MoveBeforeTheFirstAnswerIsReviewed) {
       change_terminal(user, {make_move(edge)});
       run_for(3s);
       EXPECT_EQ(get_terminal(user).state(), "admitted");
-      EXPECT_EQ(get_terminal(user).reason(), to_index(AdmissionReason::unprotected))
+      EXPECT_EQ(find_entry(get_region(edge), user)->tile, get_tile(to_position(edge)));
+      EXPECT_EQ(read_current_reason(*this, user), AdmissionReason::unprotected)
           << "was_best_effort = " << was_best_effort << ", delay = " << delay / 1ms << " ms";
     }
   }

@@ -1,4 +1,5 @@
-// The mark `unprotected` follows the lifetimes and the failures of access nodes.
+// The reason `unprotected` follows the position and the lifetimes of access nodes.
+#include "api/current_reason.hpp"
 #include "api/minimum_cluster.hpp"
 #include "forecast/cells.hpp"
 
@@ -29,9 +30,7 @@ GroundCell& resize_cell(Scenario& scenario, Epoch epoch) {
 struct ProtectionCluster : MinimumCluster {
   explicit ProtectionCluster(Scenario scenario) : MinimumCluster(Deployment(std::move(scenario))) {}
 
-  AdmissionReason get_reason(std::uint32_t user) {
-    return to_id<AdmissionReason>(get_terminal(user).reason());
-  }
+  AdmissionReason get_reason(std::uint32_t user) { return read_current_reason(*this, user); }
 
   void run_until_epoch(Epoch epoch) { run_for(get_epoch_start(epoch) - cluster.get_time()); }
 
@@ -48,54 +47,37 @@ struct ProtectionCluster : MinimumCluster {
   }
 };
 
-TEST(ProtectionMark, ClearsWhenAFailedNodeReturns) {
-  for (const bool changes_leader : {false, true}) {
-    for (const int max_links : {1, 3}) {
-      SCOPED_TRACE(fmt::format("changes_leader = {}, max_links = {}", changes_leader, max_links));
-      ProtectionCluster cluster(make_cell_scenario());
-      cluster.kill_nodes({cluster.get_cell(0)});
-      cluster.run_for(1s);
-      wire::HostQuery request = cluster.make_request();
-      request.mutable_request_admission()->set_max_links(max_links);
-      const std::uint32_t user = cluster.create_terminal(site, {request});
-      cluster.run_for(4s);
-      if (changes_leader) cluster.restart_nodes(cluster.list_replicas(cluster.get_region(site)));
-      cluster.run_for(5s);
-      ASSERT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
-      cluster.cluster.execute_command({FaultCommand::Operation::restart, cluster.get_cell(0)});
-      cluster.run_for(5s);
-      EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
-    }
+TEST(ProtectionMark, FailedNodeMarksOnlyTheAcknowledgement) {
+  for (const int max_links : {1, 3}) {
+    ProtectionCluster cluster(make_cell_scenario());
+    cluster.kill_nodes({cluster.get_cell(0)});
+    cluster.run_for(1s);
+    wire::HostQuery request = cluster.make_request();
+    request.mutable_request_admission()->set_max_links(max_links);
+    const std::uint32_t user = cluster.create_terminal(site, {request});
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.find_entry(cluster.get_region(site), user)->reason,
+              AdmissionReason::unprotected);
+    EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
   }
 }
 
-TEST(ProtectionMark, UnrelatedChangeKeepsTheMarkOfAFailedNode) {
-  Scenario scenario = make_cell_scenario();
-  scenario.satellites.back().lifetime.end_epoch = change_epoch;
-  ProtectionCluster cluster(scenario);
-  cluster.kill_nodes({cluster.get_cell(0)});
-  cluster.run_for(1s);
-  const std::uint32_t user = cluster.create_terminal(site, {cluster.make_request()});
-  cluster.run_until_epoch(change_epoch + 40);
-  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
-}
-
-TEST(ProtectionMark, NewLeaderKeepsTheMarkOfAMovedUserWhileItsNodeIsDown) {
+TEST(ProtectionMark, AgreesWithAdmissionControlAndIsIndependentOfEarlierReads) {
   ProtectionCluster cluster(make_cell_scenario());
-  cluster.kill_nodes({cluster.get_cell(0)});
-  const std::uint32_t user = cluster.create_terminal(site, {cluster.make_request(0)});
-  cluster.run_for(2s);
-  cluster.change_terminal(user, {cluster.make_move({80.001, 10})});
-  cluster.run_for(2s);
-  cluster.change_terminal(user, {cluster.make_request()});
-  cluster.run_for(4s);
-  ASSERT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
-  cluster.kill_nodes({cluster.find_leader(cluster.get_region(site))});
-  cluster.run_for(8s);
-  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
-  cluster.cluster.execute_command({FaultCommand::Operation::restart, cluster.get_cell(0)});
-  cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
+  const Network& network = cluster.deployment.network;
+  const ForecastHorizon horizon{cluster.deployment.scenario.run.duration};
+  forecast::ProtectionCache cache(network, horizon);
+  std::set<bool> results;
+  for (double lat_deg = 0; lat_deg < 14; ++lat_deg) {
+    const LatLon position{lat_deg, 70};
+    const bool is_admitted =
+        cluster.get_terminal(cluster.request_protection(position)).state() == "admitted";
+    const Epoch epoch = get_epoch(cluster.cluster.get_time());
+    EXPECT_EQ(forecast::is_protected(network, horizon, position, epoch), is_admitted) << lat_deg;
+    EXPECT_EQ(cache.is_protected(position, epoch), is_admitted) << lat_deg;
+    results.insert(is_admitted);
+  }
+  EXPECT_EQ(results.size(), 2);
 }
 
 TEST(ProtectionMark, FollowsAMoveThatPrecedesTheDecision) {
@@ -163,19 +145,19 @@ TEST(ProtectionMark, FollowsAnUpdateOfOrbits) {
   EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
 }
 
-TEST(ProtectionMark, NewLeaderReviewsARetirementWithoutALeader) {
+TEST(ProtectionMark, FollowsARetirementWithoutALeader) {
   Scenario scenario = make_cell_scenario();
   scenario.ground_cells[1].lifetime.end_epoch = change_epoch + forecast::cell_horizon_epochs;
   ProtectionCluster cluster(scenario);
   const std::uint32_t user = cluster.admit_terminal(site);
   cluster.run_until_epoch(change_epoch - 1);
   ASSERT_EQ(cluster.get_reason(user), AdmissionReason::none);
-  cluster.restart_nodes(cluster.list_replicas(cluster.get_region(site)));
-  cluster.run_for(8s);
+  cluster.kill_nodes(cluster.list_replicas(cluster.get_region(site)));
+  cluster.run_until_epoch(change_epoch + 1);
   EXPECT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
 }
 
-TEST(ProtectionMark, ReachesATerminalWhoseLastUplinkNodeIsGone) {
+TEST(ProtectionMark, ClearsWhenALaterCellServes) {
   for (const std::size_t index : {0, 1}) {
     Scenario scenario = make_cell_scenario();
     scenario.ground_cells[index].lifetime.end_epoch = change_epoch;

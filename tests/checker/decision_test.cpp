@@ -102,6 +102,12 @@ TEST_F(CellExitTest, OnlyAMoveOutOfACellLowersTheRankOfACustomer) {
   EXPECT_EQ(count_lost_admissions({{0, 45}, {20, 45.0001}}), 1);
 }
 
+TEST_F(CellExitTest, RankIsWithinTwoSecondsOfTheMove) {
+  scenario.populations[0].external = true;
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {80, 45.002}}), 0);
+  EXPECT_EQ(count_lost_admissions({{0, 45}, {79, 45.002}}), 1);
+}
+
 TEST_F(CellExitTest, LeavingARetiredCellLowersNoRank) {
   scenario.populations[0].external = true;
   for (GroundCell& cell : scenario.ground_cells) cell.lifetime.end_epoch = 50;

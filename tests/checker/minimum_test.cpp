@@ -428,6 +428,32 @@ TEST_F(MovingSuccessorTest, HandoverOfALaterArrivalExcusesNoOvercommit) {
   EXPECT_EQ(count_violations(), (Counts{{"overcommit", 1}}));
 }
 
+TEST_F(DisplacementTest, CustomerThatReturnsWithinTheHysteresisIsNoLaterArrival) {
+  revoke_grant();
+  add_event(0, 10s, suspended);
+  add_successor(units_per_beam, 500ms);
+  lower_rank(admissions.back(), 800ms);
+  scenario.populations.front().external = true;
+  scenario.ground_cells.front().radius_km = 1;
+  summary.end = 11s;
+  // Cell A ends at 45.009 degrees. User 1 enters it in the epochs 8 and 95.
+  const auto count_overcommits = [&](double outside_lat_deg) {
+    RecordedRun run = record_run();
+    const std::tuple<std::uint32_t, Epoch, double> positions[] = {
+        {0, 0, 45}, {1, 0, 45.01}, {1, 8, 45.0088}, {1, 50, outside_lat_deg}, {1, 95, 45.0088}};
+    for (const auto& [user, epoch, lat_deg] : positions) {
+      ExternalRecord record{.epoch = epoch, .user = to_id<UserId>(user)};
+      set_position(record, {lat_deg, 5});
+      run.world.get_external_users().add_record(record);
+    }
+    const Verdict verdict =
+        check_history(run.scenario, run.network, run.world, run.history, Threading::single_thread);
+    return nlohmann::json::parse(verdict.report_json)["violations"]["overcommit"].get<int>();
+  };
+  EXPECT_EQ(count_overcommits(45.0096), 0);
+  EXPECT_EQ(count_overcommits(45.0098), 1);
+}
+
 /// Only cell A exists. User 3 needs all of it but one minimum's units, for which users 0 to 2
 /// compete. User 0 is admitted at 9 s and suspended from then on.
 class StarvationTest : public PlantedHistoryTest {

@@ -30,7 +30,6 @@ TEST(LedgerTest, ReadsABatchOfFormatVersion1) {
   EXPECT_FLOAT_EQ(entry.loss_db, 1.5);
   EXPECT_TRUE(entry.moving);
   EXPECT_EQ(entry.admission_epoch, 1);
-  EXPECT_EQ(entry.admission_tile, entry.tile);
 }
 
 TEST(LedgerTest, ReadsASnapshotOfFormatVersion1) {
@@ -47,7 +46,7 @@ TEST(LedgerTest, ReadsABatchOfFormatVersion2) {
       std::string("08021222c0c40700ebd10300f48d50b8d668060601000000070080d00f020101050301094d05")));
   ASSERT_EQ(entries.size(), 1);
   LedgerEntry expected = decode_ledger_batch(get_version_1_batch()).at(0);
-  expected.set_admission(77, TileId{5});
+  expected.set_admission_epoch(77);
   EXPECT_EQ(RowCodec<LedgerEntry>::encode_row(entries.front()),
             RowCodec<LedgerEntry>::encode_row(expected));
 }
@@ -57,13 +56,12 @@ TEST(LedgerTest, StoresTheServiceClassAndARefusedChangeInFormatVersion3) {
                     .sequence = 1,
                     .terms = {.priority = 2, .weight = 9, .max_rate_bps = 5000},
                     .change_refusal = AdmissionReason::no_capacity};
-  entry.set_admission(77, TileId{5});
+  entry.set_admission_epoch(77);
   const std::string batch = encode_ledger_batches({&entry, 1}).at(0);
   EXPECT_TRUE(batch.starts_with("\x08\x03"));
   EXPECT_EQ(decode_ledger_batch(batch).at(0).terms, entry.terms);
   EXPECT_EQ(decode_ledger_batch(batch).at(0).change_refusal, entry.change_refusal);
   EXPECT_EQ(decode_ledger_batch(batch).at(0).admission_epoch, 77);
-  EXPECT_EQ(decode_ledger_batch(batch).at(0).admission_tile, TileId{5});
 }
 
 TEST(LedgerTest, RejectsAnUnknownVersionAndATruncatedBatch) {

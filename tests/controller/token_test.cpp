@@ -47,7 +47,7 @@ TEST_F(TokenTest, AdmissionEpochSurvivesAFailoverAndATransferButNoRelease) {
   EXPECT_GT(request_token(4, other_region).admission_epoch, epoch);
 }
 
-TEST_F(TokenTest, TransferToATileWithoutRoomLowersTheRankOnceAndDurably) {
+TEST_F(TokenTest, TransferToATileWithoutRoomKeepsTheAdmissionEpochDurably) {
   const std::uint32_t first_epoch = request_token(1).admission_epoch;
   TerminalReport report = make_report(3, other_region);
   report.moving = true;
@@ -60,8 +60,8 @@ TEST_F(TokenTest, TransferToATileWithoutRoomLowersTheRankOnceAndDurably) {
   report.needs_token = true;
   const Answer notice = exchange_report(report, other_region).at(0);
   EXPECT_EQ(notice.sequence, 1);
-  EXPECT_EQ(notice.reason, AdmissionReason::no_capacity);
-  EXPECT_GT(notice.token.value().admission_epoch, first_epoch);
+  EXPECT_EQ(notice.kind, AnswerKind::admitted);
+  EXPECT_EQ(notice.token.value().admission_epoch, first_epoch);
 
   apply_operation(FaultCommand::Operation::kill, find_leader(other_region));
   run_for(3s);

@@ -390,6 +390,14 @@ TEST(CapacityForecast, QuotaThatRainOverdrewAdmitsNobody) {
             capacity / 100);
 }
 
+/// Returns whether `load`, which was added, would be admitted beside all other loads.
+bool is_admissible(Fixture& fixture, const AdmissionLoad& load) {
+  fixture.forecast.remove_load(load);
+  const bool is_admitted = fixture.forecast.evaluate_request(load, fixture.epoch).admitted;
+  fixture.forecast.add_load(load);
+  return is_admitted;
+}
+
 TEST(CapacityForecast, MovedLoadIsAdmissibleUntilTheTileIsFull) {
   const AdmissionLoad load = make_load({1'000'000});
   const int capacity = Fixture().admit_until_refused(load);
@@ -398,13 +406,13 @@ TEST(CapacityForecast, MovedLoadIsAdmissibleUntilTheTileIsFull) {
   for (int user = 0; user < 2 * capacity; ++user) {
     fixture.forecast.add_load(load);
     fixture.advance_epochs(user % 20 == 0 ? 1 : 0);
-    admissible_count += fixture.forecast.is_admissible(load, fixture.epoch);
+    admissible_count += is_admissible(fixture, load);
   }
   EXPECT_NEAR(admissible_count, capacity, capacity * 0.02);
 
   for (int user = 0; user < capacity * 3 / 2; ++user) fixture.forecast.remove_load(load);
   fixture.advance_epochs(30);
-  EXPECT_TRUE(fixture.forecast.is_admissible(load, fixture.epoch));
+  EXPECT_TRUE(is_admissible(fixture, load));
 }
 
 TEST(CapacityForecast, MovedLoadIsNotAdmissibleBesideAFullTile) {
@@ -416,10 +424,10 @@ TEST(CapacityForecast, MovedLoadIsNotAdmissibleBesideAFullTile) {
     fixture.forecast.add_load(adjacent);
     fixture.forecast.add_load(distant);
   }
-  EXPECT_FALSE(fixture.forecast.is_admissible(adjacent, fixture.epoch));
+  EXPECT_FALSE(is_admissible(fixture, adjacent));
   fixture.advance_epochs(100);
-  EXPECT_FALSE(fixture.forecast.is_admissible(adjacent, fixture.epoch));
-  EXPECT_TRUE(fixture.forecast.is_admissible(distant, fixture.epoch));
+  EXPECT_FALSE(is_admissible(fixture, adjacent));
+  EXPECT_TRUE(is_admissible(fixture, distant));
 }
 
 }  // namespace

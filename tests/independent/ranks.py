@@ -10,6 +10,9 @@ EPOCH_BITS = 32
 RANK_DELAY_EPOCHS = 2
 # A vehicle claims floors this long before it enters a tile or a cell.
 MOVE_LEAD_EPOCHS = 20
+# A customer that stays this close to its last entry makes no further one.
+HYSTERESIS_KM = 0.1
+EARTH_RADIUS_KM = 6371
 
 
 def list_commanded_moves(external):
@@ -23,11 +26,26 @@ def list_commanded_moves(external):
     return moves
 
 
+def is_within_hysteresis(positions, rank_epoch, epoch):
+    """Returns whether a customer has stayed near its move of `rank_epoch` until `epoch`."""
+    positions = positions.sort_values("time_ms", kind="stable")
+    epochs = positions.time_ms // EPOCH_MS
+    positions = positions[~epochs.duplicated(keep="last")]
+    lat, lon = np.radians(positions[["lat_deg", "lon_deg"]].to_numpy(float)).T
+    points = np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+    epochs = epochs[positions.index].to_numpy()
+    start, end = np.searchsorted(epochs, [rank_epoch, epoch + 1])
+    if not 0 < start < end or epochs[start] != rank_epoch or rank_epoch >= epoch:
+        return False
+    distances_km = EARTH_RADIUS_KM * np.linalg.norm(points[start - 1 : end] - points[start], axis=1)
+    return distances_km[0] > 0 and distances_km[1:].max() <= HYSTERESIS_KM
+
+
 def find_unjustified_ranks(timeline, cells, commanded_moves):
     """Yields (start epoch, end epoch, None) if a rank falls without a release, increase or move.
 
-    A leader's change has the reason `no_capacity`, and can follow the move at any time. A
-    terminal's change must state an epoch within 2 s of the move.
+    The new epoch must lie within 2 s of the move. In a stored history, a leader's change has the
+    reason `no_capacity`, and can follow the move at any time.
     """
     cell_rows = [row for row in timeline.coverage if row.access_node in cells]
     ends = {(row.access_node, row.end_ms) for row in cell_rows}
@@ -50,8 +68,10 @@ def find_unjustified_ranks(timeline, cells, commanded_moves):
             rank_epoch = row.admission_epoch or epoch
         elif row.admission_epoch > rank_epoch:
             rank_epoch = row.admission_epoch
-            first = 0 if row.reason == "no_capacity" else rank_epoch - MOVE_LEAD_EPOCHS
-            if not any(first <= move <= epoch + MOVE_LEAD_EPOCHS for move in move_epochs):
+            first, last = rank_epoch - MOVE_LEAD_EPOCHS, min(epoch, rank_epoch)
+            if row.reason == "no_capacity":
+                first, last = 0, epoch
+            if not any(first <= move <= last + MOVE_LEAD_EPOCHS for move in move_epochs):
                 yield epoch, epoch + 1, None
         min_rate_bps = row.min_rate_bps
 
@@ -89,6 +109,15 @@ class Ranks:
         # A split of the region starts another row of the same tile, which is no entry.
         tiles = history.tiles[history.tiles.user.isin(rows.user)].sort_values("start_ms")
         tiles = select_changes(tiles, "tile")
+        positions = dict(iter(history.external.groupby("user")))
+        is_entry = [
+            user not in positions
+            or not is_within_hysteresis(
+                positions[user], self.admission_epochs.get_values(user, epoch), epoch
+            )
+            for user, epoch in zip(tiles.user, tiles.start_ms // EPOCH_MS)
+        ]
+        tiles = tiles[np.array(is_entry, bool)]
         entry_epochs = tiles.start_ms // EPOCH_MS
         self.tile_entry_epochs = StepFunctions(tiles.user, entry_epochs, entry_epochs)
 

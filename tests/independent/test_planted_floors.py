@@ -299,6 +299,19 @@ def test_overcommit_by_a_higher_rank_that_moves_in(run, excess):
     run.assert_counters("overcommit", is_broken=excess, exemption="preemption")
 
 
+@pytest.mark.parametrize("distance_deg, is_broken", [(0.00089, False), (0.00091, True)])
+def test_return_within_the_hysteresis_is_no_arrival(run, distance_deg, is_broken):
+    preempt_by_handover(run, 100)
+    run.admissions[1]["admission_epoch"] = 20
+    run.move_user(NEW_USER, 1000)
+    run.lower_rank(NEW_USER, 1000)
+    run.tiles.append(run.tiles[NEW_USER] | dict(start_ms=4900, end_ms=run.tiles[-1]["end_ms"]))
+    run.tiles[-2]["end_ms"] = 4900
+    run.external += [dict(time_ms=time_ms, user=NEW_USER, lat_deg=lat_deg, lon_deg=0)
+                     for time_ms, lat_deg in ((0, 1), (1000, 0), (4900, distance_deg))]
+    run.assert_counters("overcommit", is_broken=is_broken, exemption="preemption")
+
+
 @pytest.mark.parametrize("start_epoch", [50, 53])
 def test_preemptor_keeps_its_rank_for_two_epochs(run, excess, start_epoch):
     preempt_by_handover(run, 100, start_epoch)

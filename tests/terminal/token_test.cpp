@@ -83,43 +83,12 @@ TEST_F(Tokens, RenewalsAreSpreadAndLeaveMoreThan15Minutes) {
   EXPECT_LT(longest, 15min);
 }
 
-TEST_F(Tokens, MinimumAsksBeforeItEntersAnotherTileAndAfterARedirect) {
+TEST_F(Tokens, MoveAndRedirectNeedNoNewToken) {
   admit_user({.min_rate_bps = 64'000, .priority = 2});
-  EXPECT_EQ(count_token_requests(1s), 0);
   radio.observation.next_tile = TileId{5};
-  EXPECT_GE(count_token_requests(300ms), 1);
-  send_token(1, token_lifetime);
-  radio.observation.tile = *std::exchange(radio.observation.next_tile, std::nullopt);
   EXPECT_EQ(count_token_requests(1s), 0);
-
   send_answer({.user = user, .sequence = 1, .kind = AnswerKind::redirected, .region = RegionId{1}});
-  send_token(1, token_lifetime);  // From the previous region.
-  EXPECT_GE(count_token_requests(300ms), 1);
-}
-
-TEST_F(Tokens, MinimumAsksUntilALeaderHasTheReportOfItsMove) {
-  admit_user({.min_rate_bps = 64'000, .priority = 2});
-  run_until(context.now + 1s);
-  returns_receipts = false;
-  radio.observation.tile = TileId{5};
-  ASSERT_GE(count_token_requests(250ms), 1);
-  send_token(1, token_lifetime);  // It answers an earlier request.
-  returns_receipts = true;
-  EXPECT_GE(count_token_requests(1s), 1);
-  send_token(1, token_lifetime);
-  EXPECT_EQ(count_token_requests(5s), 0);
-}
-
-TEST_F(Tokens, AnswerToAChangeDoesNotCoverALaterMove) {
-  admit_user({.min_rate_bps = 64'000, .priority = 2});
-  const ServiceTerms terms{.min_rate_bps = 32'000, .priority = 2};
-  group.request_admission(user, terms);
-  run_until(context.now + 20ms);
-  radio.observation.tile = TileId{5};
-  ASSERT_GE(count_token_requests(1s), 1);
-  send_answer({.user = user, .sequence = 2, .terms = terms});
-  ASSERT_EQ(get_token().value().sequence, 2);
-  EXPECT_GE(count_token_requests(1s), 1);
+  EXPECT_EQ(count_token_requests(1s), 0);
 }
 
 TEST_F(Tokens, AsksWithBackoffUntilANewTokenArrives) {

@@ -136,6 +136,36 @@ TEST_F(HostTest, ObservationsThatHaveNotExpiredMatchTheWorld) {
   EXPECT_LT(observation_count, epoch_count * user_count / 10);
 }
 
+TEST_F(HostTest, RestartedRadioFindsWhenEachVehicleEnteredItsTileOrCell) {
+  const auto get_area = [&](UserId user, Epoch epoch) {
+    return std::pair(world.get_user_tile(user, epoch),
+                     network.cells.at(0).covers_point(world.get_position(user, epoch)));
+  };
+  std::vector<Epoch> tile_epochs(user_count);
+  std::vector<Epoch> cell_epochs(user_count);
+  for (Epoch epoch = 1; epoch < 6000; ++epoch) {
+    for (std::uint32_t index = 0; index < user_count; ++index) {
+      const auto [tile, is_in_cell] = get_area(UserId{index}, epoch);
+      const auto [previous_tile, was_in_cell] = get_area(UserId{index}, epoch - 1);
+      if (tile != previous_tile) tile_epochs[index] = epoch;
+      if (is_in_cell != was_in_cell) cell_epochs[index] = is_in_cell ? epoch : 0;
+    }
+    if (epoch % 100 != 0) continue;
+    terminal_host::WorldRadio radio(network, world, {0, user_count});
+    radio.set_epoch(epoch);
+    for (std::uint32_t index = 0; index < user_count; ++index) {
+      const Observation observation = radio.get_observation(UserId{index});
+      if (observation.next_tile) continue;
+      const Epoch expected_epoch = std::max(tile_epochs[index], cell_epochs[index]);
+      // The search can skip an excursion of a train that has turned around since.
+      const bool is_train = index >= 2 * population_size;
+      ASSERT_LE(observation.crossing_epoch, expected_epoch);
+      ASSERT_TRUE(is_train || observation.crossing_epoch == expected_epoch) << index;
+    }
+  }
+  EXPECT_GT(std::ranges::max(std::span(tile_epochs).first(2 * population_size)), 0);
+}
+
 TEST_F(HostTest, OfferedLinksAreHeldExactlyWhileTheTrueChannelHasSignal) {
   std::vector<MapSession> sessions{
       {find_satellite(10s, 180s)}, {find_satellite(180s, 10s)}, {network.get_cell_id(0)}};

@@ -1,7 +1,9 @@
 #include "checker/promises/needed_units.hpp"
 
 #include <boost/container/flat_map.hpp>
+#include <ranges>
 
+#include "core/floor.hpp"
 #include "core/timing.hpp"
 
 namespace skylease::checker {
@@ -40,6 +42,21 @@ std::optional<Epoch> find_entry_epoch(const UserTimeline& user, BeamId beam, Epo
   const bool has_beam_moved = user.context.network.is_satellite(beam.node) &&
                               path.get_segment(epoch).tile == path.get_segment(epoch - 1).tile;
   return has_beam_moved ? std::nullopt : std::optional(epoch);
+}
+
+/// Returns true if a customer that ranks by its move in `rank_epoch` has stayed within
+/// `entry_hysteresis_km` of that position until `epoch`. Positions before the window are unknown.
+bool is_within_hysteresis(const UserTimeline& user, Epoch rank_epoch, Epoch epoch) {
+  if (!user.context.world.is_external(user.id) || rank_epoch >= epoch) return false;
+  const VehiclePath& path = user.channel.get_path();
+  const Epoch first_epoch = user.context.epochs.start;
+  const Epoch start_epoch = std::max(rank_epoch, first_epoch);
+  const Vec3& entry = path.get_position(start_epoch);
+  const bool is_entry =
+      start_epoch == first_epoch ? first_epoch > 0 : path.get_position(start_epoch - 1) != entry;
+  return is_entry && std::ranges::all_of(std::views::iota(start_epoch, epoch + 1), [&](Epoch each) {
+           return get_length(path.get_position(each) - entry) <= entry_hysteresis_km;
+         });
 }
 
 /// Builds the rows of one user from its unit counts, which come in order of time.
@@ -94,7 +111,8 @@ class RowBuilder {
     const std::optional<EpochSpan> unserved = unserved_.find_span(epoch - 1);
     const EpochSpan recent = user_.context.epochs.clip_to(
         {(unserved ? unserved->start : epoch) - restore_timeout_epochs, epoch + 1});
-    if (const auto entry_epoch = find_entry_epoch(user_, row.beam, recent)) {
+    if (const auto entry_epoch = find_entry_epoch(user_, row.beam, recent);
+        entry_epoch && !is_within_hysteresis(user_, row.rank.admission_epoch, *entry_epoch)) {
       row.arrival_epoch = std::max(row.arrival_epoch, *entry_epoch);
     }
     // A user that lost a link is owed one unit, even at the cost of another's minimum.

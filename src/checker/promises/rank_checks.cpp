@@ -7,7 +7,7 @@ namespace {
 
 /// A vehicle ranks by a move this long before it.
 constexpr Epoch move_lead_epochs = 2 * epochs_per_second;
-/// A leader reviews a move within this time with a path to it.
+/// In a stored history, a leader can have lowered a rank this long after a move, with a path to it.
 constexpr Epoch review_epochs = answer_timeout / epoch_duration;
 
 /// Appends the epochs in which a move took the user out of a cell.
@@ -42,7 +42,7 @@ std::vector<Epoch> list_move_epochs(const UserTimeline& user) {
       epochs.push_back(covered.start);
   }
   if (context.world.is_external(user.id)) append_exit_epochs(context, path, epochs);
-  // A restarted host does not know when its vehicles entered their tiles.
+  // In a stored history, a vehicle can rank by the restart of its host.
   const NodeAddress host = to_address(context.network.get_terminal_host(user.id));
   for (const TimeSpan dead : context.connectivity.get_fault_times(host, "kill"))
     epochs.push_back(get_epoch(dead.end));
@@ -56,6 +56,8 @@ bool is_epoch_of_move(const UserTimeline& user, const AdmissionRecord& row) {
   if (!user.context.epochs.contains(admission_epoch)) return true;
   const EpochSet reviewable = user.enforced & user.connected;
   return std::ranges::any_of(list_move_epochs(user), [&](Epoch move_epoch) {
+    if (row.reason != AdmissionReason::no_capacity)
+      return std::abs(admission_epoch - move_epoch) <= move_lead_epochs;
     const std::optional<Epoch> review_start = reviewable.find_run(move_epoch, review_epochs);
     return admission_epoch >= move_epoch - move_lead_epochs &&
            (!review_start || admission_epoch <= *review_start + review_epochs + move_lead_epochs);

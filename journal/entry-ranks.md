@@ -1,0 +1,45 @@
+# Ranks and protection as derived values
+
+## Problem
+
+A moving minimum's rank and the reason `unprotected` each had two homes, the ledger and the terminal, and events refreshed both. The leader reviewed
+each move against the forecast, a sweeper reviewed every minimum after a change of the network, and the terminal demoted itself when it met a shortage.
+About 21 of the journal's bugs were a review that was lost, repeated, late, or made by the wrong region. One remained: after a leader failed
+during a review, a terminal showed the old reason for up to 14 minutes.
+
+## Decision
+
+- The rank epoch is `max(admission_epoch, entry_epoch)`. The leader writes only the first and the terminal only the second, at each move, whether or not the area is full.
+- A vehicle's radio finds its last crossing from its track, by a doubling search, so a restart or a lost disk no longer counts as an arrival.
+  The search can skip the short excursion of a train that turned around, which then matters only if the stored entry epoch is lost too. A fixed stride would cost an estimated 0.2 ms per vehicle.
+- `unprotected` is `forecast::is_protected(network, horizon, position, epoch)`, which the API evaluates on reading. It asks an empty `CapacityForecast`, so it cannot disagree
+  with admission control about geometry. Satellites are forecast from the start of the current 15 minutes, or from the last start or new orbit of a satellite.
+
+A move now costs one claim per floor, instead of a token request, a forecast verdict and a commit. Stored formats are unchanged: a ledger row's tile is ignored, a rank that
+a leader lowered stays in its admission epoch, and the terminal log's two epochs keep their field numbers. A stored move that had not yet lowered a rank does not lower it on opening.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Keep the rank where the forecast says that the mover fits | That is the review. The terminal already ignored it on any contended beam, the only place where rank matters |
+| Compute `unprotected` in terminal hosts | The first survey would stall the host's only thread, as tile views did the leader's ([dense-sky.md](dense-sky.md)) |
+| Hysteresis by distance into the new tile or cell | A customer could take a cell's last 100 m with its old rank, and an entry would no longer be at a crossing that a checker can see |
+| Hysteresis for generated vehicles | Their tracks do not jitter |
+
+The chosen hysteresis counts the first crossing at once, and ignores further ones while the customer stays within 100 m of it. Both checkers exempt exactly those from "later arrival".
+The position of that crossing is not stored, so after a restart of its host the next crossing counts once more.
+
+## Measured
+
+`convoy`, seed 1, simulated. The newer program also has other changes, which admit 4 users fewer.
+
+| | With reviews | Without |
+|---|---|---|
+| Town's availability | 100% | 100% |
+| Convoy's availability | 99.99843% | 99.99970% |
+| Handovers with a gap | 19 | 3 |
+
+## What is lost
+
+A mover is no longer told `no_capacity` while it is still served; it learns of a shortage by its suspension. A read ignores failed nodes.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "api/customer_cluster.hpp"
+#include "api/terminal_stream.hpp"
+
+namespace skylease {
+
+/// Returns the `reason` that the API shows for `user`.
+inline AdmissionReason read_current_reason(CustomerCluster& cluster, std::uint32_t user) {
+  forecast::ProtectionCache protection(cluster.deployment.network,
+                                       {cluster.deployment.scenario.run.duration});
+  return api::get_current_reason(protection, cluster.get_terminal(user));
+}
+
+}  // namespace skylease
