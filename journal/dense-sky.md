@@ -27,6 +27,12 @@ mostly for interference penalties. Followers' warm planners, the sweep for avoid
 
 `skylease run` with a kill of the leader, on a machine with a load average of 30 to 60 on 32 cores. Failovers in ms, for seeds 1 to 3:
 
-RESULTS
+| Case | 4 cores |
+|---|---|
+| 2,000 users in 343 tiles, 12,000 satellites | 494, 494, 509 |
+| 5,000 ships in about 3,000 tiles, 12,000 satellites | 554, 559, 595 |
+| 2,000 users within 200 km, 42,000 satellites | 619, 649, 556 |
 
-The cold seconds after a failover in the widest case cost best effort up to 2.3 s of waiting and about 500 late users at settings, and no minimum an epoch.
+The ships' third seed failed with 4 `displaced_minimum` of one epoch: 0.7 s after the kill, two of its 1,379 processes announced no gateway although they had one.
+
+The cold seconds after a failover in the widest case cost best effort up to 2.3 s of waiting and about 500 late users at settings.

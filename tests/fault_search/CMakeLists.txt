@@ -46,6 +46,7 @@ foreach(name IN ITEMS cruise fleet monsoon)
 endforeach()
 add_replay_tests(cases/convoy-orthogonal.toml)
 add_replay_tests(cases/host-crash-in-election.toml)
+add_replay_tests(cases/failover-under-12000-satellites.toml)
 # Regressions of the realistic classes.
 add_replay_tests(full_beams/*.toml --reseeds 2)
 # Seed 1 of the class `single` is known_failures/departures_leave_spare_units_in_rain.toml.
