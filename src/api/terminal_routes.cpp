@@ -236,9 +236,8 @@ struct ChangeRoute {
   }
 
   Json describe_result(const wire::HostAnswer& result) const {
-    return result.error() == wire::HostAnswer::NONE
-               ? describe_terminal(view.get_deployment(), result.snapshots(0))
-               : describe_change_error(result);
+    return result.error() == wire::HostAnswer::NONE ? describe_terminal(view, result.snapshots(0))
+                                                    : describe_change_error(result);
   }
 
   HttpResponse make_response(const std::vector<wire::HostAnswer>& results) const try {
@@ -267,7 +266,7 @@ HttpResponse get_terminal(ClusterView& view, const RouteRequest& request) {
   query.set_get_user(true);
   const wire::UserSnapshot snapshot = view.query_host(query).snapshots(0);
   reject_missing_terminal(snapshot);
-  return make_json_response(describe_terminal(view.get_deployment(), snapshot));
+  return make_json_response(describe_terminal(view, snapshot));
 }
 
 }  // namespace

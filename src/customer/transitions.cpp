@@ -35,12 +35,13 @@ void RowEditor::start_release() {
 }
 
 void RowEditor::move_terminal(const wire::TerminalPosition& position, TileId tile,
-                              RegionId tile_region, Epoch epoch) {
+                              RegionId tile_region, Epoch epoch, bool crosses_edge) {
   const bool is_move = row_.has_position() && to_lat_lon(position) != to_lat_lon(row_.position());
   if (is_move && (is_admitted(row_) || has_request_in_flight(row_))) {
     row_.set_has_moved(true);
     row_.set_has_moved_since_generation(true);
-    if (to_index(tile) != row_.tile()) row_.set_entry_epoch(std::max(row_.entry_epoch(), epoch));
+    if (crosses_edge || to_index(tile) != row_.tile())
+      row_.set_entry_epoch(std::max(row_.entry_epoch(), epoch));
   }
   *row_.mutable_position() = position;
   row_.set_tile(to_index(tile));

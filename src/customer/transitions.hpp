@@ -32,7 +32,7 @@ class RowEditor {
       : row_(row), min_generation_(min_generation) {}
 
   void move_terminal(const wire::TerminalPosition& position, TileId tile, RegionId tile_region,
-                     Epoch epoch);
+                     Epoch epoch, bool crosses_edge);
   void request_admission(const wire::TerminalTerms& terms);
   void release_admission();
   /// Applies the answer of `row.region` to `row.generation`.

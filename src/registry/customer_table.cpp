@@ -144,7 +144,8 @@ Outcome CustomerTable::apply_change(const wire::ChangeOperation& operation, Time
   customer::RowEditor editor(row, get_min_generation());
   if (change.has_position()) {
     editor.move_terminal(change.position(), to_id<TileId>(operation.tile()),
-                         to_id<RegionId>(operation.tile_region()), get_epoch(time) + 1);
+                         to_id<RegionId>(operation.tile_region()), get_epoch(time) + 1,
+                         operation.crosses_edge());
   }
   if (change.releases_admission() || change.deletes_terminal()) editor.release_admission();
   row.set_is_deleted(change.deletes_terminal());

@@ -110,18 +110,27 @@ QueryService::OperationOrError QueryService::prepare_change(const wire::Terminal
     const TileId tile = customer::get_position_tile(change.position());
     operation.set_tile(to_index(tile));
     operation.set_tile_region(to_index(environment_.get_tile_region(tile)));
+    const auto row =
+        change.has_creation() ? std::nullopt : environment_.find_row(to_id<UserId>(change.user()));
+    operation.set_crosses_edge(row && customer::crosses_tile_or_cell_edge(
+                                          environment_.network,
+                                          to_position(customer::to_lat_lon(row->position())),
+                                          to_position(customer::to_lat_lon(change.position())),
+                                          get_epoch(environment_.get_time())));
   }
   if (change.has_creation()) {
     auto range = choose_range(change.creation());
     if (auto* const error = std::get_if<HostAnswer>(&range)) return std::move(*error);
     operation.set_range_first_user(std::get<std::uint32_t>(range));
   } else if (!environment_.table.find_range(change.user())) {
-    const TerminalHostId host = environment_.network.get_terminal_host(to_id<UserId>(change.user()));
+    const TerminalHostId host =
+        environment_.network.get_terminal_host(to_id<UserId>(change.user()));
     if (feed_.is_cache_damaged(host)) {
-      return make_error(HostAnswer::UNAVAILABLE,
-                        fmt::format("terminals.log of terminal host {} is damaged and not imported; "
-                                    "restore it, or remove both copies to import from the regions",
-                                    to_index(host)));
+      return make_error(
+          HostAnswer::UNAVAILABLE,
+          fmt::format("terminals.log of terminal host {} is damaged and not imported; "
+                      "restore it, or remove both copies to import from the regions",
+                      to_index(host)));
     }
     return make_error(HostAnswer::UNAVAILABLE,
                       fmt::format("the registry has not imported the terminal host of user {} yet, "

@@ -162,8 +162,9 @@ void ExternalTerminals::track_move(const Customer& previous, Customer& row) {
   if (row.entry_epoch() == move_epoch) row.set_entry_epoch(row.previous_entry_epoch());
   if (is_stationary) return terminals_.delay_requests(user, move_epoch);
   row.set_has_moved(true);
-  if (radio_.crosses_tile_or_cell_edge(world_.get_position(user, move_epoch - 1),
-                                       round_position(row.position()), move_epoch)) {
+  if (customer::crosses_tile_or_cell_edge(radio_.get_network(),
+                                          world_.get_position(user, move_epoch - 1),
+                                          round_position(row.position()), move_epoch)) {
     row.set_previous_entry_epoch(row.entry_epoch());
     row.set_entry_epoch(move_epoch);
   }
@@ -254,7 +255,8 @@ std::optional<std::uint32_t> ExternalTerminals::find_used_sequence(const Custome
 
 void ExternalTerminals::handle_review(const terminal::Terminal& state) {
   // A region can have told it of a release that its row lacks.
-  if (state.admission.is_managed && !state.is_active()) users_with_later_sequence_.insert(state.user);
+  if (state.admission.is_managed && !state.is_active())
+    users_with_later_sequence_.insert(state.user);
 }
 
 std::vector<std::pair<UserId, std::uint32_t>> ExternalTerminals::list_used_sequences() {
@@ -334,8 +336,7 @@ void ExternalTerminals::record_terminal(const Customer& row) {
   world_.get_external_users().discard_records(user, epoch);
   if (is_recorded(row)) context_.get_history().add_record(record);
   radio_.schedule_move(user, record.epoch, row.has_moved());
-  radio_.set_entry_epochs(user, row.previous_entry_epoch(), row.entry_epoch(),
-                          /*is_recovered=*/is_new);
+  radio_.set_entry_epochs(user, row.previous_entry_epoch(), row.entry_epoch());
   terminals_.request_review(user);
 }
 

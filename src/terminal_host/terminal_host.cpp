@@ -232,6 +232,10 @@ void TerminalHost::restore_state(const DiskImage& disk) {
   resume_if_due();
 }
 
+Epoch TerminalHost::get_rank_epoch(UserId user) const {
+  return components_->terminals.get_terminal(user).admission.get_rank_epoch();
+}
+
 void TerminalHost::record_closing_rows() { components_->terminals.record_closing_rows(); }
 
 void TerminalHost::record_opening_rows() {

@@ -36,6 +36,8 @@ class TerminalHost : public Node {
   /// Includes `admitted_users`, `refused_users`, `min_rate_users` and `min_rate_users_served`.
   Metrics get_metrics() const override;
 
+  Epoch get_rank_epoch(UserId user) const;
+
   /// These surround a rotation of the history. See `TerminalGroup`.
   void record_closing_rows();
   void record_opening_rows();
