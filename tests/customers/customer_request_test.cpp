@@ -176,7 +176,7 @@ TEST_F(CustomerEventTest, DepartureFromAFleetIsListedAfterARestart) {
   command.set_fleet("south");
   change_terminal(user, {command});
   restart_nodes({customer_host});
-  run_for(100ms);
+  run_for(1s);  // Until the host has a read lease.
   read_events("north");
   EXPECT_EQ(last_event.fleet(), "south");
 }

@@ -122,8 +122,10 @@ TEST(ProtectionMark, AddedSatellitesProtectOnceTheyServe) {
   scenario.satellites = satellites;
   ProtectionCluster cluster(scenario);
   const std::uint32_t user = cluster.admit_terminal(town);
-  cluster.run_until_epoch(change_epoch);
+  cluster.run_for(get_epoch_start(change_epoch) - 1ms - cluster.cluster.get_time());
   ASSERT_EQ(cluster.get_reason(user), AdmissionReason::unprotected);
+  // The leader begins the epoch at this offset.
+  cluster.run_for(1ms + planning_offset);
   EXPECT_EQ(cluster.get_terminal(cluster.request_protection(town)).state(), "admitted");
   cluster.run_for(2s);
   EXPECT_EQ(cluster.get_reason(user), AdmissionReason::none);
