@@ -1,8 +1,6 @@
 #include "fault_search/cpu_load_generator.hpp"
 
-#include <fmt/ranges.h>
-
-#include <set>
+#include <vector>
 
 #include "fault_search/scenario_check.hpp"
 #include "fault_search/scenario_writer.hpp"
@@ -22,21 +20,23 @@ class CpuLoadGenerator : ScenarioWriter {
 
   std::string generate_starved_scenario() {
     add_network(1200);
-    const auto user_count = static_cast<int>(draw_log_uniform(5000, 30'000));
-    const double radius_km = draw_log_uniform(100, 3000);
-    const double start_s = random_.draw_uniform(2, 4);
-    const double duration_s = random_.draw_uniform(2, 12);
-    const auto resident_count = static_cast<int>(user_count * random_.draw_uniform(0.05, 0.5));
-    add_population(resident_count, radius_km, 0, 1);
-    const double arrival_s = start_s + random_.draw_uniform(-0.5, 1);
+    const auto user_count = static_cast<int>(draw_log_uniform(12'000, 50'000));
+    // Geometry is the largest cost, and a tile has 2 to 130 users.
+    const double radius_km = std::sqrt(user_count) * draw_choice({3, 10, 15, 22});
+    const double start_s = random_.draw_uniform(2, 3);
+    const double duration_s = draw_choice({2.0, 8.0, 8.0}) + random_.draw_uniform(0, 4);
+    const auto resident_count = static_cast<int>(user_count * random_.draw_uniform(0.1, 0.5));
+    add_population(resident_count, radius_km, 0, 2);
+    const double arrival_s = start_s + random_.draw_uniform(-0.5, 0.5);
     add_population(user_count - resident_count, radius_km, arrival_s,
-                   arrival_s + draw_log_uniform(0.1, 8));
-    // Each role needs about a third of a core per 100,000 users, and 0.02 cores without any.
-    const double needed_share = 0.02 + user_count / 300'000.0;
-    const std::set<std::string> targets = draw_starved_targets();
-    if (add_fault_header("slow_cpu", start_s, duration_s)) {
-      add_line("target = [\"{}\"]", fmt::join(targets, "\", \""));
-      add_line("cpu_share = {:.4f}", needed_share * draw_log_uniform(0.1, 1));
+                   arrival_s + draw_choice({0.2, 2.0, 4.0, 8.0}));
+    // With this share, a leader or a terminal host is saturated during the arrivals.
+    const double saturated_share = 0.02 + user_count / 800'000.0;
+    for (const std::string_view target : draw_starved_targets()) {
+      const double share = saturated_share * draw_choice({0.15, 1.0, 1.0, 1.0});
+      if (!add_fault_header("slow_cpu", start_s, duration_s)) break;
+      add_string("target", target);
+      add_line("cpu_share = {:.4f}", share * draw_log_uniform(0.6, 1.8));
     }
     last_event_s_ =
         std::max(last_event_s_, start_s + duration_s + to_seconds(cpu_recovery_duration));
@@ -92,15 +92,16 @@ class CpuLoadGenerator : ScenarioWriter {
     last_event_s_ = std::max(last_event_s_, end_s);
   }
 
-  std::set<std::string> draw_starved_targets() {
-    std::set<std::string> targets;
+  std::vector<std::string_view> draw_starved_targets() {
+    std::vector<std::string_view> targets;
     while (targets.empty()) {
+      if (random_.draw_bernoulli(0.8))
+        targets.push_back(draw_choice({"leader:p0", "leader:p0", "follower:p0", "controller:*"}));
       if (random_.draw_bernoulli(0.7))
-        targets.insert(draw_choice({"leader:p0", "leader:p0", "follower:p0", "controller:*"}));
-      if (random_.draw_bernoulli(0.6))
-        targets.insert(draw_choice({"terminal_host:*", "terminal_host:*", "terminal_host:0"}));
-      if (random_.draw_bernoulli(0.2)) targets.insert(draw_choice({"satellite:*", "busiest:p0"}));
-      if (random_.draw_bernoulli(0.2)) targets.insert(draw_choice({"gateway:*", "zone:z1"}));
+        targets.push_back(draw_choice({"terminal_host:*", "terminal_host:*", "terminal_host:0"}));
+      if (random_.draw_bernoulli(0.15))
+        targets.push_back(draw_choice({"satellite:*", "busiest:p0"}));
+      if (random_.draw_bernoulli(0.15)) targets.push_back(draw_choice({"gateway:*", "zone:z1"}));
     }
     return targets;
   }
