@@ -91,6 +91,8 @@ class RunAnalysis {
     host.get_reader().visit_rows<GeneratorLagRecord>([&](const GeneratorLagRecord& row) {
       if (context_.measured_epochs.contains(get_epoch(row.time))) {
         findings_.generator_lags.add_sample(row.lag);
+      } else if (context_.epochs.contains(get_epoch(row.time))) {
+        findings_.warmup_generator_lags.add_sample(row.lag);
       }
     });
   }

@@ -15,6 +15,7 @@ struct Findings {
   ServiceMeasures service;
   ControlPlaneMeasures control_plane;
   DurationHistogram generator_lags;  ///< After the warm-up.
+  DurationHistogram warmup_generator_lags;
   /// Nodes that granted units and have no record file, so that their terms cannot be checked.
   std::vector<AccessNodeId> unrecorded_access_nodes;
   std::size_t audited_region_count = 0;

@@ -255,5 +255,17 @@ TEST_F(MeasuresTest, GeneratorLagOverTheScenariosLimitInvalidatesTheRun) {
   EXPECT_EQ(get_report()["valid"], false);
 }
 
+TEST_F(MeasuresTest, GeneratorLagOfTheWarmUpIsReportedAndInvalidatesNothing) {
+  summary.simulated = false;
+  scenario.run.warmup = 10s;
+  scenario.run.max_generator_lag_ms = 20;
+  generator_lags = {{5s, 3s}, {15s, 1ms}};
+  const auto report = get_report();
+  EXPECT_EQ(report["warmup_generator_lag_ms"]["max"], 3000);
+  EXPECT_EQ(report["generator_lag_ms"]["max"], 1);
+  EXPECT_EQ(report["valid"], true);
+  EXPECT_NE(check_run().text.find("Load generator lag, warm-up"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace skylease::checker

@@ -1,5 +1,6 @@
 """`check` excuses a missed renewal on real processes only with a recorded lag."""
 
+import json
 import os
 import signal
 import time
@@ -33,3 +34,22 @@ def test_short_lag_of_access_nodes_is_recorded(program, tmp_path):
     # A minimum's renewal outlasts a stop of 0.3 s. A loaded machine can extend one beyond 1.2 s.
     report = stop_access_nodes(program, tmp_path, 0.7, stop_count=3)
     assert report["excused"]["cpu_late_map"] > 0
+
+
+def test_paused_machine_is_recorded_and_gives_no_plain_pass(program, tmp_path):
+    with Cluster(program, tmp_path / "state", write_scenario(tmp_path)) as cluster:
+        cluster.start_cluster()
+        cluster.wait_until_healthy()
+        cluster.wait_until_time(cluster.get_status()["time_s"] + 1)
+        launcher_pid = cluster.get_status()["launcher_pid"]
+        node_pids = list(find_node_processes(cluster.directory).values())
+        for signal_number, delay_s in (signal.SIGSTOP, 3), (signal.SIGCONT, 4):
+            for pid in launcher_pid, *node_pids:
+                os.kill(pid, signal_number)
+            time.sleep(delay_s)
+        result = cluster.run_program("check", cluster.directory, "--json", expected_statuses=(3,))
+        report = json.loads(result.stdout)
+        assert not any(report["violations"].values())
+        assert report["fault_count"] == len(node_pids)
+        assert "was paused with its machine" in report["invalid_reasons"][0]
+        assert report["service_availability"] < 0.9

@@ -69,8 +69,9 @@ const VehiclePath& Visibility::get_path(UserId user, const UserProfile& profile)
   } else {
     trace_fixed_path(user);
   }
-  block_path(
-      get_overlapped_epochs(context_.connectivity.get_fault_times(to_address(host), "kill")));
+  for (const std::string_view action : {"kill", "pause"})
+    block_path(
+        get_overlapped_epochs(context_.connectivity.get_fault_times(to_address(host), action)));
   if (cached_run_count_ > max_cached_run_count) evict_other_tiles();
   return path_;
 }

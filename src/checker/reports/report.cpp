@@ -75,6 +75,12 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
         fmt::format("the load generator's p99.9 lag of {} ms exceeds run.max_generator_lag_ms = {}",
                     lag_ms, *run.max_generator_lag_ms));
   }
+  for (const FaultRecord& fault : summary.faults) {
+    if (fault.action != "pause" || !fault.node || fault.node->role != Role::terminal_host) continue;
+    invalid_reasons.push_back(fmt::format(
+        "{} was paused with its machine from {:.1f} to {:.1f} s, so its users are not checked then",
+        fault.node_name, to_seconds(fault.start), to_seconds(std::min(fault.end, summary.end))));
+  }
   if (const std::vector<AccessNodeId>& nodes = findings.unrecorded_access_nodes; !nodes.empty()) {
     invalid_reasons.push_back(fmt::format(
         "{} and {} other access nodes granted units in a period for which they have no record file",
@@ -85,29 +91,31 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
         "{} losses of a minimum are violations unless users without history held the units",
         count));
   }
-  report.update(Report{{"valid", invalid_reasons.empty()},
-                       {"invalid_reasons", invalid_reasons},
-                       {"unrecorded_terminal_hosts", context.history.unrecorded_hosts},
-                       {"scenario", context.scenario.name},
-                       {"seed", run.seed},
-                       {"policy", summary.policy},
-                       {"simulated", summary.simulated},
-                       {"start_s", to_seconds(get_epoch_start(context.epochs.start))},
-                       {"duration_s", to_seconds(context.epochs.get_length() * epoch_duration)},
-                       {"warmup_s", to_seconds(run.warmup)},
-                       {"user_count", context.world.count_terminals()},
-                       {"satellite_count", context.network.satellites.size()},
-                       {"process_count", summary.process_count},
-                       {"fault_count", summary.faults.size()},
-                       {"reference_block_rate_kbps", reference_block_rate_kbps},
-                       {"generator_lag_ms", generator_lag},
-                       {"cpu_cores",
-                        {{"controllers", summary.cpu_cores.controllers},
-                         {"access_nodes", summary.cpu_cores.access_nodes},
-                         {"gateways", summary.cpu_cores.gateways},
-                         {"terminal_hosts", summary.cpu_cores.terminal_hosts}}},
-                       {"clock_error_ms", summary.clock_error_ms},
-                       {"peak_memory_mib", summary.peak_memory_mib}});
+  report.update(
+      Report{{"valid", invalid_reasons.empty()},
+             {"invalid_reasons", invalid_reasons},
+             {"unrecorded_terminal_hosts", context.history.unrecorded_hosts},
+             {"scenario", context.scenario.name},
+             {"seed", run.seed},
+             {"policy", summary.policy},
+             {"simulated", summary.simulated},
+             {"start_s", to_seconds(get_epoch_start(context.epochs.start))},
+             {"duration_s", to_seconds(context.epochs.get_length() * epoch_duration)},
+             {"warmup_s", to_seconds(run.warmup)},
+             {"user_count", context.world.count_terminals()},
+             {"satellite_count", context.network.satellites.size()},
+             {"process_count", summary.process_count},
+             {"fault_count", summary.faults.size()},
+             {"reference_block_rate_kbps", reference_block_rate_kbps},
+             {"generator_lag_ms", generator_lag},
+             {"warmup_generator_lag_ms", make_distribution(findings.warmup_generator_lags)},
+             {"cpu_cores",
+              {{"controllers", summary.cpu_cores.controllers},
+               {"access_nodes", summary.cpu_cores.access_nodes},
+               {"gateways", summary.cpu_cores.gateways},
+               {"terminal_hosts", summary.cpu_cores.terminal_hosts}}},
+             {"clock_error_ms", summary.clock_error_ms},
+             {"peak_memory_mib", summary.peak_memory_mib}});
 }
 
 void add_violations(const RunContext& context, const ViolationLog& log, Report& report) {

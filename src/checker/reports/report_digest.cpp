@@ -240,6 +240,7 @@ Figures list_cost_figures(const Report& report) {
   return {
       {"Planning time", format_distribution(report["epoch_compute_ms"])},
       {"Load generator lag", format_distribution(report["generator_lag_ms"])},
+      {"Load generator lag, warm-up", format_distribution(report["warmup_generator_lag_ms"])},
       {"CPU cores; peak memory", format_resources(report)},
   };
 }

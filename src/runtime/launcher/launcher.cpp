@@ -156,6 +156,7 @@ Time Launcher::sample_status() {
 /// Each machine records the faults of its own nodes, and the first one those without a node.
 std::vector<FaultRecord> Launcher::list_local_faults() const {
   std::vector<FaultRecord> faults = schedule_.get_records();
+  pauses_.append_pauses(Time::zero(), faults);
   if (!setup_.host) return faults;
   std::erase_if(faults, [this](const FaultRecord& fault) { return !is_local_fault(fault); });
   const Network& network = deployment_.network;

@@ -6,6 +6,7 @@
 #include "runtime/launcher/cluster_control.hpp"
 #include "runtime/launcher/fault_executor.hpp"
 #include "runtime/launcher/machine_setup.hpp"
+#include "runtime/launcher/pause_monitor.hpp"
 #include "runtime/launcher/progress_printer.hpp"
 #include "runtime/network/held_datagram_sender.hpp"
 
@@ -65,6 +66,7 @@ class LauncherBase {
   asio::io_context io_;
   InterruptListener interrupt_{io_};
   Supervisor supervisor_;
+  PauseMonitor pauses_{io_, clock_, supervisor_};
   std::unique_ptr<HostChannel> host_channel_;
   ProcessObserver observer_;
   FaultSchedule schedule_;

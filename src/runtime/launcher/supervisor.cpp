@@ -340,6 +340,11 @@ std::vector<pid_t> Supervisor::list_process_ids() const {
   return pids;
 }
 
+std::optional<NodeAddress> Supervisor::find_node(pid_t pid) const {
+  const auto found = nodes_by_pid_.find(pid);
+  return found == nodes_by_pid_.end() ? std::nullopt : std::optional(found->second);
+}
+
 Supervisor::Process* Supervisor::find_process(NodeAddress node) {
   const auto found = processes_.find(node);
   return found == processes_.end() ? nullptr : found->second.get();

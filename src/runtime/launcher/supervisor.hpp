@@ -99,6 +99,7 @@ class Supervisor {
   /// Includes the processes that have exited.
   PerRole<Duration> read_cpu_times() const;
   std::vector<pid_t> list_process_ids() const;
+  std::optional<NodeAddress> find_node(pid_t pid) const;
 
  private:
   struct Process;

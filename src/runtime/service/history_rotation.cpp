@@ -130,6 +130,7 @@ RunSummary Service::describe_segment() const {
                        [&](const FaultRecord& fault) {
                          return fault.end >= previous_segment_end_ && is_local_fault(fault);
                        });
+  pauses_.append_pauses(previous_segment_end_, summary.faults);
   return summary;
 }
 
