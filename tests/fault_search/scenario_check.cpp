@@ -49,6 +49,17 @@ bool is_healed_at_end(const Scenario& scenario) {
          std::ranges::none_of(scenario.relay, is_lossy_at_end);
 }
 
+/// Leases and claims can hide a missing leader for longer than a run lasts.
+std::size_t count_leaderless_regions(const Network& network, const RunSummary& summary) {
+  const auto is_established = [&](const Region& region) {
+    return region.first_epoch < get_epoch(summary.end - 5s);
+  };
+  const auto audited_count = std::ranges::count_if(summary.audited_regions, [&](RegionId region) {
+    return is_established(network.get_region(region));
+  });
+  return std::ranges::count_if(network.regions, is_established) - audited_count;
+}
+
 std::string describe_first_violation(const nlohmann::json& examples) {
   const nlohmann::json& first = *std::min_element(
       examples.begin(), examples.end(),
@@ -85,6 +96,11 @@ CheckResult check_promises(const Deployment& deployment, const RunHistory& histo
     result.counters["unserved_after_healing"] = verdict.unserved_user_count_at_end;
     result.first_description = "users are unserved throughout the last second";
   }
+  if (const std::size_t count = count_leaderless_regions(deployment.network, history.summary);
+      count > 0 && is_healed_at_end(scenario)) {
+    result.counters["leaderless_after_healing"] = count;
+    result.first_description = "a region has no working leader at the end";
+  }
   std::erase_if(result.counters,
                 [&](const auto& counter) { return waived_counters.contains(counter.first); });
   nlohmann::json examples;
@@ -97,9 +113,10 @@ CheckResult check_promises(const Deployment& deployment, const RunHistory& histo
 
 /// docs/simulator.md states what a run with `slow_cpu` faults owes.
 CheckResult check_run(const Deployment& deployment, RunHistory& history, int limit_percent) {
-  std::set<std::string> waived_counters = {
-      "unserved_minimum", "displaced_minimum",       "slow_restore",          "unadopted_claim",
-      "leaked_lease",     "interfered_grant_epochs", "unserved_after_healing"};
+  std::set<std::string> waived_counters = {"unserved_minimum",       "displaced_minimum",
+                                           "slow_restore",           "unadopted_claim",
+                                           "leaked_lease",           "interfered_grant_epochs",
+                                           "unserved_after_healing", "leaderless_after_healing"};
   RunSummary summary = history.summary;
   std::optional<Time> shortage_end;
   for (FaultRecord& fault : summary.faults) {

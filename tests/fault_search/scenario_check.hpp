@@ -27,8 +27,8 @@ struct ScenarioSource {
 };
 
 struct CheckResult {
-  /// The nonzero violation counters, `unserved_after_healing` and `node_exception`. Empty if the
-  /// check passed.
+  /// The nonzero violation counters, `unserved_after_healing`, `leaderless_after_healing` and
+  /// `node_exception`. Empty if the check passed.
   std::map<std::string, std::uint64_t> counters;
   std::string first_description;  ///< Of the earliest violation.
   std::string verdict;
