@@ -37,7 +37,7 @@ def is_within_hysteresis(positions, rank_epoch, epoch):
     start, end = np.searchsorted(epochs, [rank_epoch, epoch + 1])
     if not 0 < start < end or epochs[start] != rank_epoch or rank_epoch >= epoch:
         return False
-    distances_km = EARTH_RADIUS_KM * np.linalg.norm(points[start - 1 : end] - points[start], axis=1)
+    distances_km = EARTH_RADIUS_KM * np.linalg.norm(points[start - 1:end] - points[start], axis=1)
     return distances_km[0] > 0 and distances_km[1:].max() <= HYSTERESIS_KM
 
 
