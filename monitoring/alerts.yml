@@ -43,6 +43,24 @@ groups:
         annotations:
           summary: "Region {{ $labels.region }} has no spare voting replica"
 
+      - alert: SkyleaseRegistryWithoutLeader
+        expr: >-
+          count by (job) (skylease_node_up{role="registry"})
+          unless max by (job) (skylease_registry_ready) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The registry has no leader, so customers cannot change"
+
+      - alert: SkyleaseRegistryLosesQuorumOnNextFailure
+        expr: >-
+          count by (job) (skylease_node_up{role="registry"})
+          unless max by (job) (skylease_registry_has_spare_voter) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The registry has no spare voting replica"
+
       - alert: SkyleaseControllerDiskFailing
         expr: skylease_controller_disk_failing == 1
         for: 30s

@@ -190,3 +190,25 @@ tests:
         exp_alerts:
           - exp_labels: {job: skylease, severity: warning}
             exp_annotations: {summary: "Nodes cannot write their history"}
+
+  - interval: 5s
+    input_series:
+      - series: 'skylease_node_up{job="skylease", role="registry"}'
+        values: 1x11 0x60
+      - series: 'skylease_registry_ready{job="skylease"}'
+        values: 1x11 stale
+      - series: 'skylease_registry_has_spare_voter{job="skylease"}'
+        values: 1x11 stale
+    alert_rule_test:
+      - {alertname: SkyleaseRegistryWithoutLeader, eval_time: 65s, exp_alerts: []}
+      - alertname: SkyleaseRegistryWithoutLeader
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: critical}
+            exp_annotations: {summary: "The registry has no leader, so customers cannot change"}
+      - {alertname: SkyleaseRegistryLosesQuorumOnNextFailure, eval_time: 115s, exp_alerts: []}
+      - alertname: SkyleaseRegistryLosesQuorumOnNextFailure
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: skylease, severity: warning}
+            exp_annotations: {summary: "The registry has no spare voting replica"}

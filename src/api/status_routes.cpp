@@ -83,7 +83,8 @@ Json describe_status(ClusterView& view) {
   status["gateway_count"] = samples->at(Role::gateway).size();
   for (const auto& [role, role_samples] : *samples) {
     for (const NodeSample& sample : role_samples) {
-      if (!sample.is_up()) down_nodes.push_back(get_node_name(view.get_network(), sample.node));
+      if (!sample.is_up() && !view.get_deployment().is_optional(sample.node))
+        down_nodes.push_back(get_node_name(view.get_network(), sample.node));
     }
   }
   status["down_nodes"] = std::move(down_nodes);

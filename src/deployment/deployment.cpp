@@ -84,6 +84,11 @@ std::vector<NodeAddress> Deployment::list_terminal_hosts(std::size_t population_
   return hosts;
 }
 
+bool Deployment::is_optional(NodeAddress node) const {
+  return node.role == Role::api_agent && !scenario.hosts.empty() &&
+         is_retired(scenario.hosts[node.index], scenario.changes);
+}
+
 std::size_t Deployment::get_host_index(NodeAddress address) const {
   return find_node_host(scenario, network, address);
 }

@@ -18,6 +18,8 @@ struct Deployment {
   /// Returns the index in `scenario.hosts` of the machine that runs `address`; 0 without hosts.
   /// Throws InputError if no host accepts the node.
   std::size_t get_host_index(NodeAddress address) const;
+  /// Whether `node` is the API agent of a retired machine, which can stop for good.
+  bool is_optional(NodeAddress node) const;
   /// Returns the terminal hosts that have identifiers of the population, ascending.
   std::vector<NodeAddress> list_terminal_hosts(std::size_t population_index) const;
 

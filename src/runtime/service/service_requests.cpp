@@ -7,7 +7,6 @@
 #include "deployment/nodes.hpp"
 #include "runtime/directories/data_directory.hpp"
 #include "runtime/service/service.hpp"
-#include "scenario/host_placement.hpp"
 #include "scenario/selector_checker.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -111,10 +110,7 @@ Json Service::describe_cluster(const Json& request, const Answers& answers) {
   Json nodes = Json::array();
   for (const auto& [node, answer] : answers) {
     if (deployment_.retired_nodes.contains(node)) continue;
-    const Scenario& scenario = deployment_.scenario;
-    // A retired machine can stop for good.
-    if (node.role == Role::api_agent && answer.metrics().empty() && !supervisor_.is_local(node) &&
-        is_retired(scenario.hosts[node.index], scenario.changes))
+    if (answer.metrics().empty() && deployment_.is_optional(node) && !supervisor_.is_local(node))
       continue;
     is_resuming |= answer.is_resuming();
     std::vector<std::string> faults(answer.fault_actions().begin(), answer.fault_actions().end());
