@@ -1,4 +1,4 @@
-"""Recovers region 0 on machines that have lost their state directories."""
+"""Recovers region 0 and the registry on machines that have lost their state directories."""
 
 import shutil
 
@@ -12,6 +12,14 @@ def run_without_waiting(host, name, *arguments):
 
 def list_replica_names(host):
     return [replica["name"] for replica in host.get_region()["replicas"]]
+
+
+def recover_groups(hosts, names):
+    for group in (["--region", 0], ["--registry"]):
+        for name in names:
+            run_without_waiting(hosts[name], "recover", *group, "--accept-data-loss")
+    wait_until(lambda: hosts["a"].get_region()["leader"]
+               and hosts["a"].get_status()["registry"]["leader"])
 
 
 def recover_empty_machines(hosts, names):
@@ -32,6 +40,4 @@ def recover_empty_machines(hosts, names):
                 and not status["nodes_with_unconfirmed_clock"])
 
     wait_until(lambda: all(map(is_ready, names)))
-    for name in names:
-        run_without_waiting(hosts[name], "recover", "--region", 0, "--accept-data-loss")
-    wait_until(lambda: hosts["a"].get_region()["leader"])
+    recover_groups(hosts, names)

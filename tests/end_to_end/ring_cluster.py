@@ -54,10 +54,9 @@ def move_users(client, users, lat_deg, lon_deg):
         {"user": user, "lat_deg": lat_deg, "lon_deg": lon_deg} for user in users)
 
 
-def apply_without_commit(change, *arguments, **keywords):
-    """Calls `change`, and asserts that its host applied it and that no region committed it."""
-    with pytest.raises((skylease.ApiError, skylease.BatchError),
-                       match="503.*no region has committed it; it can still take effect"):
+def fail_without_commit(change, *arguments, **keywords):
+    """Calls `change`, and asserts that it gets status 503 because the registry has no quorum."""
+    with pytest.raises((skylease.ApiError, skylease.BatchError), match="503.*registry"):
         change(*arguments, **keywords)
 
 

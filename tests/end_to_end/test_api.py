@@ -159,7 +159,7 @@ BAD_REQUESTS = [
     (f"DELETE {UNUSED_TERMINAL}/admission", {"dry_run": True}, 400, "takes no request body"),
     ("GET /v1/terminals", {"fleet": "a"}, 400, "takes no request body"),
     ("PUT /v1/terminals/0/demand", {"demand_bps": 1}, 409, "not external"),
-    (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 1}, 409, "no terminal was created"),
+    (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 1}, 404, "does not exist"),
     (f"PUT {UNUSED_TERMINAL}/demand", {"demand_bps": 2**64 - 1}, 400, "demand_bps"),
     (f"PUT {UNUSED_TERMINAL}/admission", {"max_links": 0}, 400, "max_links"),
     (f"PUT {UNUSED_TERMINAL}/admission", {"protection": "dedicated"}, 400, "min_rate_bps"),
@@ -188,7 +188,7 @@ def test_every_route_refuses_an_unknown_query_parameter(cluster, description):
 
 
 @pytest.mark.parametrize("name", ["If-Match", "If-None-Match", "If-Unmodified-Since",
-                                  "Idempotency-Key", "Content-Encoding"])
+                                  "Content-Encoding"])
 def test_unsupported_header_refuses_a_change(cluster, name):
     terminal = cluster.client.create_terminal(**POSITION)
     headers = {"Authorization": f"Bearer {cluster.token}", name: '"1"'}

@@ -13,7 +13,6 @@ import pytest
 import skylease
 from lasting_cluster import USER_COUNT, Cluster, write_scenario
 from process_cluster import TIMEOUT_S, export_table, wait_until
-from ring_cluster import apply_without_commit
 
 GENERATED_USER_COUNT = 2 * USER_COUNT
 CUSTOMER_HOSTS = ["terminal-host-4", "terminal-host-5"]
@@ -153,9 +152,8 @@ def test_lost_logs_cause_neither_a_reused_identifier_nor_a_leaked_admission(clus
     client = cluster.connect_client()
     admitted = client.create_terminals(3 * [{**WEST, "admission": MINIMUM}])
     wait_for_customer_counts(cluster, [3, 0])
-    # No region stores a copy of the terminals that are created from here on.
     cluster.run_command("fault", "pause", "controller:*")
-    apply_without_commit(client.create_terminals, 8 * [WEST])
+    client.create_terminals(8 * [WEST])
     inactive_users = {state.user for state in client.list_terminals(admission="inactive")}
     assert len(inactive_users) == 8
     cluster.run_command("down")
@@ -166,7 +164,7 @@ def test_lost_logs_cause_neither_a_reused_identifier_nor_a_leaked_admission(clus
     client = cluster.connect_client()
     admitted_users = [state.user for state in admitted]
     listed_users = {state.user for state in client.list_terminals()}
-    assert set(admitted_users) <= listed_users <= inactive_users.union(admitted_users)
+    assert listed_users == inactive_users.union(admitted_users)
     new_users = {client.create_terminal(**WEST).user for _ in range(8)}
     assert new_users.isdisjoint(inactive_users.union(admitted_users))
     client.delete_terminals(admitted_users)

@@ -66,12 +66,12 @@ def test_restart_starts_a_hung_replica_while_another_is_down(program, tmp_path):
         cluster.wait_until_healthy()
 
 
-def test_drain_of_a_machine_without_nodes_succeeds(make_hosts):
+def test_drain_of_a_machine_with_only_its_agent_succeeds(make_hosts):
     hosts = make_hosts(time.time() + 8)
     start_hosts(hosts)
     with make_joining_host(hosts["a"]) as joined:
         joined.start_cluster()
         joined.run_command("retire-host", "d")
-        assert joined.run_command("drain", "host:d") == {"drained": []}
-        assert joined.run_command("drain", "--undo", "host:d") == {"undrained": []}
+        assert joined.run_command("drain", "host:d") == {"drained": ["api_agent:4"]}
+        assert joined.run_command("drain", "--undo", "host:d") == {"undrained": ["api_agent:4"]}
         assert "matches nothing" in joined.read_error("drain", "host:e")

@@ -98,7 +98,8 @@ def test_machine_joins_and_a_dead_one_is_retired(make_hosts, tmp_path):
 
     with make_joining_host(hosts["a"]) as added:
         added.start_cluster()
-        assert len(list((added.directory / "data").iterdir())) == 1
+        roles = [path.name.rpartition("-")[0] for path in (added.directory / "data").iterdir()]
+        assert sorted(roles) == ["api-agent", "controller", "registry"]
         hosts["a"].run_command("down")
         moved = edge.run_command("retire-host", "a")["added_replicas"]
         assert [replica["host"] for replica in moved] == ["d"]

@@ -61,7 +61,7 @@ def test_machines_adopt_customer_hosts_and_status_names_differences(make_hosts):
         hosts[name].run_command("down")
         assert hosts[name].start_cluster()["node_count"] == node_count
     with make_joining_host(hosts["a"]) as added:
-        assert added.start_cluster()["node_count"] == node_count
+        assert added.start_cluster()["node_count"] == node_count + 1  # Its API agent.
     wait_until(lambda: not edge.get_status()["host_differences"])
     edge.run_command("apply", "--retire", "cell:town")
     wait_until(lambda: "host edge has another network" in str(hosts["a"].get_status()))

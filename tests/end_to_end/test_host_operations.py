@@ -5,6 +5,7 @@ import shutil
 import time
 
 from lasting_cluster import SATELLITE_COUNT, USER_COUNT, start_hosts, write_ring
+from layout_recovery import recover_groups
 from process_cluster import wait_until
 
 
@@ -82,13 +83,11 @@ def test_hosts_operate_a_month_after_time_zero(make_hosts, tmp_path):
         error = host.read_error("up", *host.up_arguments, "--timeout-s", 0, expected_status=3)
         assert "region 0 has no leader" in error
     wait_until(lambda: not edge.get_status()["nodes_down"])
-    for name in "abc":
-        hosts[name].run_program("recover", "--state", tmp_path / name, "--region", 0,
-                                "--accept-data-loss", "--timeout-s", 0, expected_statuses=(0, 2, 3))
+    recover_groups(hosts, "abc")
     edge.wait_until_healthy()
 
     assert "runs on host b" in edge.read_error("fault", "kill", "gateway:b")
-    assert len(hosts["a"].run_command("restart", "*")["restarted"]) == 2
+    assert len(hosts["a"].run_command("restart", "*")["restarted"]) == 4
     gateways = tmp_path / "gateways.csv"
     gateways.write_text("name,zone,lat,lon\nd,b,1,11\n")
     epoch = edge.get_status()["epoch"] + 3000

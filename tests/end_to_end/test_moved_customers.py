@@ -5,9 +5,7 @@ import concurrent.futures
 import time
 
 import pytest
-from ring_cluster import (
-    TWO_REGIONS, apply_without_commit, create_users, list_users, move_users, start_ring,
-)
+from ring_cluster import TWO_REGIONS, create_users, list_users, move_users, start_ring
 
 
 def list_served_users(client):
@@ -42,13 +40,12 @@ def test_returning_leader_keeps_arrival_order(program, tmp_path):
         early_users = set(create_users(client, 30, longitudes_deg[0], min_rate_bps=4_000_000))
         cluster.run_command("fault", "pause", "controller:*")
         time.sleep(0.5)
-        apply_without_commit(move_users, client, early_users, 0, 10.5)
+        move_users(client, early_users, 0, 10.5)
         time.sleep(2)
         with concurrent.futures.ThreadPoolExecutor(len(late_groups)) as executor:
             moves = []
             for users in late_groups:
-                moves.append(
-                    executor.submit(apply_without_commit, move_users, client, users, 0, 10.5))
+                moves.append(executor.submit(move_users, client, users, 0, 10.5))
                 time.sleep(0.1)
             time.sleep(2)
         assert not any(move.exception() for move in moves)
@@ -79,7 +76,7 @@ def test_cell_entry_displaces_no_earlier_arrival(program, tmp_path):
         if not (served_users and served_users < early_users):
             pytest.skip("expected a full cell that serves only early_users")
         client.inject_fault("kill", "controller:*", None)
-        apply_without_commit(move_users, client, late_users, cell_lat_deg, 10)
+        move_users(client, late_users, cell_lat_deg, 10)
         time.sleep(4)
         displaced_users = served_users - list_served_users(client)
         assert not displaced_users

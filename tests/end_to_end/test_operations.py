@@ -230,7 +230,7 @@ def test_fault_takes_every_action(cluster, run_skylease):
     faults = [
         "kill follower:town at_s=0.5 disk=old duration_s=0.1",
         "pause busiest:town duration_s=0.2",
-        "cut zone:b peer=cell:* except=controller:* direction=in duration_s=0.2",
+        "cut zone:b peer=cell:* except=[\"controller:*\",\"registry:*\"] direction=in duration_s=0.2",
         "hold gateway:c duration_s=0.2 deliver_at_s=1",
         "replay cell:town at_s=0.5 window_s=[0,0.4]",
         "clock_step satellite:1 offset_ms=50 duration_s=0.2",
@@ -338,7 +338,7 @@ def test_drain_empties_nodes_and_can_be_undone(cluster, run_skylease):
 
 def test_restart_and_replace_keep_the_quorum(cluster):
     old_pids = find_node_processes(cluster.directory)
-    assert len(cluster.run_command("restart", "*")["restarted"]) == SATELLITE_COUNT + 7
+    assert len(cluster.run_command("restart", "*")["restarted"]) == SATELLITE_COUNT + 11
     new_pids = find_node_processes(cluster.directory)
     unchanged = {name for name, pid in old_pids.items() if new_pids[name] == pid}
     assert unchanged == {f"terminal-host-{index}" for index in range(4)}
@@ -411,5 +411,5 @@ def test_apply_changes_orbits_and_gateways_at_the_epoch(cluster, run_skylease, t
     cluster.run_command("down")
     assert cluster.check_safety()[0]["valid"]
 
-    assert cluster.start_cluster()["node_count"] == SATELLITE_COUNT + 12
+    assert cluster.start_cluster()["node_count"] == SATELLITE_COUNT + 16
     assert cluster.run_command("apply", "--elements", elements)["updated_satellites"] == []

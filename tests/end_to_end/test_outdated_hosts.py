@@ -7,7 +7,6 @@ import pytest
 import skylease
 from process_cluster import find_node_processes, wait_until
 from region_cluster import start_regions
-from ring_cluster import apply_without_commit
 
 CUSTOMER_HOSTS = ["terminal-host-1", "terminal-host-2"]
 
@@ -54,7 +53,7 @@ def list_names(client):
         lambda: {state.user: state.name for state in client.list_terminals()})
 
 
-def test_outdated_host_shows_nothing_and_its_names_stay_unique(cluster):
+def test_outdated_host_shows_no_old_state_and_its_names_stay_unique(cluster):
     client = cluster.connect_client()
     first_user, second_user = [client.create_terminal(0, 10).user for _ in range(2)]
     old_logs = read_logs(cluster, CUSTOMER_HOSTS[1])
@@ -62,13 +61,26 @@ def test_outdated_host_shows_nothing_and_its_names_stay_unique(cluster):
     client.get_terminal(second_user).request_admission()
     cluster.run_command("fault", "pause", "controller:2.*")
     restart_from_logs(cluster, CUSTOMER_HOSTS[1], old_logs)
-    for call in (lambda: client.get_terminal(first_user).set_name("ferry"),
-                 client.get_terminal(second_user).get_state,
-                 lambda: list(client.list_terminals())):
-        with pytest.raises(skylease.ApiError, match="503"):
-            call()
-    cluster.run_command("fault", "heal", "*")
+    assert client.get_terminal(second_user).get_state().name == "ferry"
     assert list_names(client) == {first_user: None, second_user: "ferry"}
+    with pytest.raises(skylease.ApiError, match="409"):
+        client.get_terminal(first_user).set_name("ferry")
+
+
+def test_outdated_host_marks_its_state_while_the_registry_is_silent(cluster):
+    client = cluster.connect_client()
+    user = client.create_terminal(0, 10).user
+    cluster.run_command("down")
+    old_logs = read_logs(cluster, CUSTOMER_HOSTS[0])
+    cluster.start_cluster()
+    client = cluster.connect_client()
+    client.delete_terminal(user)
+    cluster.run_command("fault", "pause", "registry:*")
+    restart_from_logs(cluster, CUSTOMER_HOSTS[0], old_logs)
+    page = call_when_available(lambda: client.transport.send_request("GET", "/v1/terminals"))
+    assert page["is_stale"] and [state["is_stale"] for state in page["terminals"]] == [True]
+    cluster.run_command("fault", "heal", "*")
+    wait_until(lambda: not list_names(client))
 
 
 def test_current_host_needs_no_leader_after_a_crash(cluster):
@@ -76,7 +88,7 @@ def test_current_host_needs_no_leader_after_a_crash(cluster):
     terminal = client.create_terminal(0, 10, name="ferry")
     for replica in ("controller:*.1", "controller:*.2"):
         cluster.run_command("fault", "kill", replica)
-    apply_without_commit(client.update_terminals, [{"user": terminal.user, "admission": {}}])
+    client.update_terminals([{"user": terminal.user, "admission": {}}])
     restart_from_logs(cluster, CUSTOMER_HOSTS[0], {})
     assert list_names(client) == {terminal.user: "ferry"}
     wait_until(lambda: call_when_available(terminal.get_state).admission == "refused")

@@ -17,6 +17,10 @@ def cluster(program, tmp_path):
         yield started
 
 
+def append_to_region_log(cluster):
+    cluster.connect_client().create_terminals([{"lat_deg": 0, "lon_deg": 10, "admission": {}}])
+
+
 def test_drain_of_a_hung_replica_does_not_count_a_drained_one(cluster):
     cluster.run_command("drain", "controller:0.1")
     pid = find_node_processes(cluster.directory)["controller-2"]
@@ -30,7 +34,7 @@ def test_drain_of_a_hung_replica_does_not_count_a_drained_one(cluster):
 
 def test_restart_does_not_count_a_replica_with_a_stalled_disk(cluster):
     cluster.run_command("fault", "slow_disk", "controller:0.2", "sync_ms=60000")
-    cluster.connect_client().create_terminal(lat_deg=0, lon_deg=10)
+    append_to_region_log(cluster)
     cluster.wait_until_time(cluster.get_status()["time_s"] + 8)
     assert "would lose its quorum" in cluster.read_error("restart", "controller:0.1")
 
@@ -38,7 +42,7 @@ def test_restart_does_not_count_a_replica_with_a_stalled_disk(cluster):
 def test_recover_chooses_voters_that_can_write(cluster):
     cluster.run_command("drain", REPLICAS[0])
     cluster.run_command("fault", "full_disk", REPLICAS[0])
-    cluster.connect_client().create_terminal(lat_deg=0, lon_deg=10)
+    append_to_region_log(cluster)
     wait_until(lambda: "disk writes are failing" in cluster.get_region()["replicas"][0]["status"])
     cluster.run_command("fault", "kill", *REPLICAS[1:], "duration_s=0")
     wait_until(lambda: not cluster.get_region()["leader"]
@@ -51,9 +55,8 @@ def test_recover_chooses_voters_that_can_write(cluster):
 
 def test_drain_does_not_count_a_replica_between_two_slow_writes(cluster):
     cluster.run_command("fault", "slow_disk", "controller:0.1", "sync_ms=8000")
-    client = cluster.connect_client()
     for _ in range(2):
-        client.create_terminal(lat_deg=0, lon_deg=10)
+        append_to_region_log(cluster)
         cluster.wait_until_time(cluster.get_status()["time_s"] + 3)
     cluster.read_error("drain", "controller:0.2", "--timeout-s", 5, expected_status=3)
 

@@ -1,7 +1,6 @@
 """Every request is owed an answer within 5 s, also without a quorum."""
 
 from lasting_cluster import REPLICAS, Cluster, write_scenario
-from ring_cluster import apply_without_commit
 
 
 def test_client_calls_return_the_timeout_of_a_change(program, tmp_path):
@@ -12,7 +11,6 @@ def test_client_calls_return_the_timeout_of_a_change(program, tmp_path):
         assert terminal.request_admission().admission == "admitted"
         for replica in REPLICAS[1:]:
             cluster.run_command("fault", "kill", replica)
-        apply_without_commit(terminal.request_admission, 200_000)
-        state = terminal.wait_until(lambda state: not state.awaits_answer)
+        state = terminal.request_admission(200_000)
         assert (state.change_pending, state.change_refusal) == (True, "commit_timeout")
         client.wait_for_answers()
