@@ -34,5 +34,10 @@ mostly for interference penalties. Followers' warm planners, the sweep for avoid
 | 2,000 users within 200 km, 42,000 satellites | 619, 649, 556 |
 
 The ships' third seed failed with 4 `displaced_minimum` of one epoch: 0.7 s after the kill, two of its 1,379 processes announced no gateway although they had one.
+That looks like a lack of CPU for the access nodes and gateways when the new leader contacts all of them, but was not traced. On 8 cores, a later commit passed
+all three seeds, with failovers of 549, 529 and 495 ms.
+
+With charged work, `failover-under-12000-satellites.toml` has 139 `unadopted_claim` before the change and none after it. Simulated with seed 31, `fleet`, `cruise`, `monsoon` and `demo` have
+the same admissions, mean rates and 5th percentiles as before.
 
 The cold seconds after a failover in the widest case cost best effort up to 2.3 s of waiting and about 500 late users at settings.

@@ -40,6 +40,20 @@ The position of that crossing is not stored, so after a restart of its host the 
 | Convoy's availability | 99.99843% | 99.99970% |
 | Handovers with a gap | 19 | 3 |
 
+`fault_search --class small,clocks,low-limits --seed 810000 --count 300` fails the same 2 of 900 seeds before and after.
+
+The first version read protection from the whole constellation, which was too slow for a listing. From 4,500 satellites, a pseudo-random subset of about 1,500 is now
+asked first, and three of it always in view count as protection. That is a margin, not a proof; any other result comes from the whole constellation.
+One run each with a horizon of 24 hours, in ms; a tile that was read before takes 0.001:
+
+| Satellites | First read of a period | A tile within 1,100 km | A tile within 11,000 km |
+|---|---|---|---|
+| 1,200 | 59 to 73 | 0.3 | 3.4 to 3.8 |
+| 12,000, whole | 628 | 2.9 | 44 |
+| 12,000, subset first | 74 | 0.3 | 6.0 |
+| 42,000, whole | 2,483 | 7.5 | 96 |
+| 42,000, subset first | 93 | 0.3 | 21 |
+
 ## What is lost
 
 A mover is no longer told `no_capacity` while it is still served; it learns of a shortage by its suspension. A read ignores failed nodes.

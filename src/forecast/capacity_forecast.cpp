@@ -134,8 +134,8 @@ class CapacityForecast::Implementation {
 
   bool is_window_complete() const { return is_window_complete_; }
 
-  bool is_protected(TileId tile, int cell_count) {
-    return has_protection(accounts_[find_account(tile)], cell_count);
+  std::size_t get_min_satellite_count(TileId tile) {
+    return accounts_[find_account(tile)].outlook.min_satellite_count;
   }
 
   std::optional<TightestInstant> find_tightest_instant(TileId tile) {
@@ -527,8 +527,8 @@ void CapacityForecast::remove_load(const AdmissionLoad& load) {
   implementation_->update_load(load, -1);
 }
 
-bool CapacityForecast::is_protected(TileId tile, int cell_count) {
-  return implementation_->is_protected(tile, cell_count);
+std::size_t CapacityForecast::get_min_satellite_count(TileId tile) {
+  return implementation_->get_min_satellite_count(tile);
 }
 
 LinkOutlook CapacityForecast::get_link_outlook(const AdmissionLoad& load, int cell_count) {

@@ -90,9 +90,9 @@ class CapacityForecast {
   void add_load(const AdmissionLoad& load);
   /// `load` equals one that was added.
   void remove_load(const AdmissionLoad& load);
-  /// Returns whether two access nodes always cover a user in `tile` that has `cell_count` cells.
-  /// Requires an earlier verdict for a minimum in `tile`.
-  bool is_protected(TileId tile, int cell_count);
+  /// Returns the fewest satellites that cover `tile` at any instant of the horizon. Requires an
+  /// earlier verdict for a minimum in `tile`.
+  std::size_t get_min_satellite_count(TileId tile);
   /// For a minimum that was added, and that `cell_count` cells cover. Requires `find_shortfalls`.
   LinkOutlook get_link_outlook(const AdmissionLoad& load, int cell_count);
 

@@ -1,9 +1,32 @@
 #include "forecast/protection.hpp"
 
+#include "core/random.hpp"
+
 namespace skylease::forecast {
 namespace {
 
 constexpr Epoch period_epochs = 15min / epoch_duration;
+constexpr std::size_t subset_satellite_count = 1500;
+/// With a smaller ratio of the constellation to its subset, in-line events could leave fewer than
+/// two satellites where the subset has `min_subset_view_count`.
+constexpr std::size_t min_subset_ratio = 3;
+constexpr std::size_t min_subset_view_count = 3;
+
+/// Returns a pseudo-random subset, because a regular one has regular gaps.
+std::optional<Network> make_subset(const Network& network) {
+  const std::size_t ratio = network.satellites.size() / subset_satellite_count;
+  if (ratio < min_subset_ratio) return std::nullopt;
+  Network subset{.start = network.start,
+                 .elevation_mask_deg = network.elevation_mask_deg,
+                 .gso_avoidance_deg = network.gso_avoidance_deg,
+                 .frequency_plan = FrequencyPlan::orthogonal,
+                 .regions = network.regions,
+                 .region_runs = network.region_runs};
+  for (std::size_t index = 0; index < network.satellites.size(); ++index) {
+    if (mix_bits(index) % ratio == 0) subset.satellites.push_back(network.satellites[index]);
+  }
+  return subset;
+}
 
 }  // namespace
 
@@ -13,7 +36,10 @@ bool is_protected(const Network& network, const ForecastHorizon& horizon, const 
 }
 
 ProtectionCache::ProtectionCache(const Network& network, const ForecastHorizon& horizon)
-    : network_(network), horizon_(horizon), cells_(network, horizon) {
+    : network_(network),
+      horizon_(horizon),
+      cells_(network, horizon),
+      subset_(make_subset(network)) {
   for (const Satellite& satellite : network.satellites) {
     change_epochs_.insert(satellite.lifetime.first_epoch);
     for (const OrbitUpdate& update : satellite.updates) change_epochs_.insert(update.first_epoch);
@@ -26,21 +52,24 @@ bool ProtectionCache::is_protected(const LatLon& position, Epoch epoch) {
   const TileId tile = get_tile(to_position(position));
   const int cell_count = cells_.count_covering_cells(tile, position);
   if (cell_count >= 2) return true;
-  Period& period = get_period(epoch);
-  period.forecast.evaluate_request({.tile = tile, .terms = {.min_rate_bps = 1}},
-                                   period.start_epoch);
-  return period.forecast.is_protected(tile, cell_count);
+  update_period(epoch);
+  if (subset_ && count_satellites(period_.subset_forecast, *subset_, tile) >= min_subset_view_count)
+    return true;
+  return count_satellites(period_.forecast, network_, tile) + cell_count >= 2;
 }
 
-ProtectionCache::Period& ProtectionCache::get_period(Epoch epoch) {
+std::size_t ProtectionCache::count_satellites(std::optional<CapacityForecast>& forecast,
+                                              const Network& network, TileId tile) const {
+  if (!forecast) forecast.emplace(network, tunables_, RegionId{}, horizon_);
+  forecast->evaluate_request({.tile = tile, .terms = {.min_rate_bps = 1}}, period_.start_epoch);
+  return forecast->get_min_satellite_count(tile);
+}
+
+void ProtectionCache::update_period(Epoch epoch) {
   Epoch start_epoch = epoch - (epoch % period_epochs + period_epochs) % period_epochs;
   if (const auto later = change_epochs_.upper_bound(epoch); later != change_epochs_.begin())
     start_epoch = std::max(start_epoch, *std::prev(later));
-  if (!period_ || period_->start_epoch != start_epoch) {
-    period_.reset();
-    period_.emplace(start_epoch, CapacityForecast(network_, tunables_, RegionId{}, horizon_));
-  }
-  return *period_;
+  if (period_.start_epoch != start_epoch) period_ = {start_epoch};
 }
 
 }  // namespace skylease::forecast

@@ -25,13 +25,16 @@ class ProtectionCache {
   bool is_protected(const LatLon& position, Epoch epoch);
 
  private:
-  /// The satellites' coverage is forecast from the start of the period of an epoch.
+  /// Satellites are forecast from the start of the period of an epoch, when first needed.
   struct Period {
     Epoch start_epoch = 0;
-    CapacityForecast forecast;
+    std::optional<CapacityForecast> subset_forecast;
+    std::optional<CapacityForecast> forecast;
   };
 
-  Period& get_period(Epoch epoch);
+  void update_period(Epoch epoch);
+  std::size_t count_satellites(std::optional<CapacityForecast>& forecast, const Network& network,
+                               TileId tile) const;
 
   const Network& network_;
   ForecastHorizon horizon_;
@@ -40,7 +43,9 @@ class ProtectionCache {
   std::mutex mutex_;
   CellLocator cells_;
   std::optional<Epoch> cells_epoch_;
-  std::optional<Period> period_;
+  /// Of a large constellation. It shows far sooner that most tiles are protected.
+  std::optional<Network> subset_;
+  Period period_;
 };
 
 }  // namespace skylease::forecast
