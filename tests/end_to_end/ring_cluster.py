@@ -6,7 +6,7 @@ import contextlib
 import pytest
 import skylease
 from lasting_cluster import Cluster, write_scenario
-from process_cluster import wait_until
+from process_cluster import export_table, wait_until
 
 NO_SPLITS = "scheduler.region_split_factor = 0\n"
 TWO_REGIONS = {
@@ -58,6 +58,16 @@ def fail_without_commit(change, *arguments, **keywords):
     """Calls `change`, and asserts that it gets status 503 because the registry has no quorum."""
     with pytest.raises((skylease.ApiError, skylease.BatchError), match="503.*registry"):
         change(*arguments, **keywords)
+
+
+def run_for(cluster, duration_s):
+    cluster.wait_until_time(cluster.get_status()["time_s"] + duration_s)
+
+
+def export_user_rows(run_skylease, cluster, table, user):
+    cluster.run_command("down")
+    rows = export_table(run_skylease, cluster.directory, table)
+    return [row for row in rows if int(row["user"]) == user]
 
 
 def read_samples(client, prefix):

@@ -11,10 +11,20 @@ from process_cluster import wait_until
 from ring_cluster import create_users, read_samples, start_ring
 
 MINIMUM_COUNT = USER_COUNT // 2
+USERS_PER_CUSTOMER_HOST = 1_000_000
 
 
 def wait_for_duration(cluster, duration_s):
     cluster.wait_until_time(cluster.get_status()["time_s"] + duration_s)
+
+
+def admit_minimum(client, machine_index):
+    """Returns a user on the customer host of that machine. The registry fills both hosts evenly."""
+    while True:
+        terminal = client.create_terminal(0, 10)
+        if (terminal.user - USER_COUNT) // USERS_PER_CUSTOMER_HOST == machine_index:
+            assert terminal.request_admission(128_000).admission == "admitted"
+            return terminal.user
 
 
 def export_unknown_outages(cluster, *arguments):
@@ -46,8 +56,7 @@ def start_machines(program, directory):
 
 def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
     with start_machines(program, tmp_path) as (edge, remote):
-        [survivor], [ship] = (create_users(machine.connect_client(), 1, 10, min_rate_bps=128_000)
-                              for machine in (edge, remote))
+        survivor, ship = (admit_minimum(edge.connect_client(), index) for index in range(2))
         edge.wait_until_healthy(USER_COUNT + 2)
         wait_for_duration(edge, 1)
         remote.kill_launcher()
@@ -81,7 +90,7 @@ def test_outage_of_a_lost_machine_is_reported(program, tmp_path):
 
 def test_status_counts_the_users_of_a_lost_machine(program, tmp_path):
     with start_machines(program, tmp_path) as (edge, remote):
-        create_users(remote.connect_client(), 1, 10, min_rate_bps=128_000)
+        admit_minimum(remote.connect_client(), 1)
         edge.wait_until_healthy(USER_COUNT + 1)
         remote.kill_launcher()
         client = edge.connect_client()

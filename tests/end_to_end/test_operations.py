@@ -230,7 +230,7 @@ def test_fault_takes_every_action(cluster, run_skylease):
     faults = [
         "kill follower:town at_s=0.5 disk=old duration_s=0.1",
         "pause busiest:town duration_s=0.2",
-        "cut zone:b peer=cell:* except=[\"controller:*\",\"registry:*\"] direction=in duration_s=0.2",
+        'cut zone:b peer=cell:* except=["controller:*","registry:*"] direction=in duration_s=0.2',
         "hold gateway:c duration_s=0.2 deliver_at_s=1",
         "replay cell:town at_s=0.5 window_s=[0,0.4]",
         "clock_step satellite:1 offset_ms=50 duration_s=0.2",

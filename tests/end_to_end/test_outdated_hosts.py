@@ -7,8 +7,11 @@ import pytest
 import skylease
 from process_cluster import find_node_processes, wait_until
 from region_cluster import start_regions
+from ring_cluster import create_users, export_user_rows, run_for, start_ring
 
 CUSTOMER_HOSTS = ["terminal-host-1", "terminal-host-2"]
+RING_CUSTOMER_HOST = "terminal-host-2"
+EPOCHS_PER_SECOND = 10
 
 
 @pytest.fixture
@@ -18,9 +21,10 @@ def cluster(program, tmp_path):
 
 
 def read_logs(cluster, host):
-    logs = {path: path.read_bytes() for path in cluster.directory.glob(f"*/{host}/terminals.log*")}
-    assert len(logs) == 2
-    return logs
+    """A host saves its cache in the background."""
+    pattern = f"*/{host}/terminals.log*"
+    wait_until(lambda: len(list(cluster.directory.glob(pattern))) == 2)
+    return {path: path.read_bytes() for path in cluster.directory.glob(pattern)}
 
 
 def restart_from_logs(cluster, host, logs):
@@ -93,3 +97,25 @@ def test_current_host_needs_no_leader_after_a_crash(cluster):
     assert list_names(client) == {terminal.user: "ferry"}
     wait_until(lambda: call_when_available(terminal.get_state).admission == "refused")
     assert call_when_available(terminal.get_state).reason == "commit_timeout"
+
+
+def test_outdated_minimum_holds_nothing_at_its_old_position(program, run_skylease, tmp_path):
+    with start_ring(program, tmp_path) as (cluster, client):
+        [user] = create_users(client, 1, 10, min_rate_bps=128_000)
+        run_for(cluster, 2)  # Lets the host save the admission.
+        logs = read_logs(cluster, RING_CUSTOMER_HOST)
+        client.get_terminal(user).set_position(70, 10)  # Nothing covers this position.
+        run_for(cluster, 3)
+        cluster.run_command("fault", "pause", "controller:*")
+        pid = find_node_processes(cluster.directory)[RING_CUSTOMER_HOST]
+        os.kill(pid, signal.SIGSTOP)
+        for path, contents in logs.items():
+            path.write_bytes(contents)
+        restart_epoch = EPOCHS_PER_SECOND * cluster.get_status()["time_s"]
+        os.kill(pid, signal.SIGKILL)
+        run_for(cluster, 6)
+        cluster.run_command("fault", "heal", "*")
+        run_for(cluster, 8)
+        grants = [row for row in export_user_rows(run_skylease, cluster, "grants", user)
+                  if int(row["start_epoch"]) > restart_epoch]
+        assert not grants, grants[:1]

@@ -1,48 +1,10 @@
-"""A terminal host or a region starts from an older directory."""
+"""A region starts from an older directory."""
 
-import os
 import shutil
-import signal
 
 from expected_failure import assert_promise, mark_known_issue, require_precondition
-from process_cluster import export_table, find_node_processes, wait_until
-from ring_cluster import create_users, start_ring
-
-CUSTOMER_HOST = "terminal-host-2"
-EPOCHS_PER_SECOND = 10
-
-
-def run_for(cluster, duration_s):
-    cluster.wait_until_time(cluster.get_status()["time_s"] + duration_s)
-
-
-def export_user_rows(run_skylease, cluster, table, user):
-    cluster.run_command("down")
-    rows = export_table(run_skylease, cluster.directory, table)
-    return [row for row in rows if int(row["user"]) == user]
-
-
-@mark_known_issue("an outdated minimum holds floors at its old position until it is rebuilt")
-def test_outdated_minimum_holds_nothing_at_its_old_position(program, run_skylease, tmp_path):
-    with start_ring(program, tmp_path) as (cluster, client):
-        [user] = create_users(client, 1, 10, min_rate_bps=128_000)
-        logs = {path: path.read_bytes()
-                for path in cluster.directory.glob(f"*/{CUSTOMER_HOST}/terminals.log*")}
-        client.get_terminal(user).set_position(70, 10)  # Nothing covers this position.
-        run_for(cluster, 3)
-        cluster.run_command("fault", "pause", "controller:*")
-        pid = find_node_processes(cluster.directory)[CUSTOMER_HOST]
-        os.kill(pid, signal.SIGSTOP)
-        for path, contents in logs.items():
-            path.write_bytes(contents)
-        restart_epoch = EPOCHS_PER_SECOND * cluster.get_status()["time_s"]
-        os.kill(pid, signal.SIGKILL)
-        run_for(cluster, 6)
-        cluster.run_command("fault", "heal", "*")
-        run_for(cluster, 8)
-        grants = [row for row in export_user_rows(run_skylease, cluster, "grants", user)
-                  if int(row["start_epoch"]) > restart_epoch]
-        assert_promise(not grants, grants[:1])
+from process_cluster import wait_until
+from ring_cluster import create_users, export_user_rows, run_for, start_ring
 
 
 @mark_known_issue("a higher minimum that a ledger has lost is decided again, with a later rank")

@@ -1,11 +1,10 @@
-"""Requests and releases that a host delays, or whose answers it discards."""
+"""Requests and releases depend neither on a pause of the client nor on a host's disk."""
 
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import skylease
-from expected_failure import assert_promise, mark_known_issue
 from hung_disks import block_writes
 from process_cluster import wait_until
 from ring_cluster import create_users, start_ring, sum_report_counters
@@ -16,7 +15,6 @@ CHANGE_INTERVAL_S = 0.01
 UNAVAILABLE_RATE_BPS = 3_000_000_000
 
 
-@mark_known_issue("a refusal counts only for the last terms, and new ones arrive before it")
 def test_frequent_changes_of_terms_get_an_answer(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client), ThreadPoolExecutor(30) as executor:
         user = client.create_terminal(0, 10).user
@@ -32,10 +30,9 @@ def test_frequent_changes_of_terms_get_an_answer(program, tmp_path):
             executor.submit(request_rate, UNAVAILABLE_RATE_BPS + 1000 * index)
             time.sleep(CHANGE_INTERVAL_S)
         observed_states = set(states)
-        assert_promise("refused" in observed_states, observed_states)
+        assert "refused" in observed_states, observed_states
 
 
-@mark_known_issue("a release ends the terminal's links at once, but leaves only once it is saved")
 def test_unsaved_release_leaks_no_lease(program, tmp_path):
     with start_ring(program, tmp_path) as (cluster, client):
         [user] = create_users(client, 1, 10)
@@ -47,4 +44,4 @@ def test_unsaved_release_leaks_no_lease(program, tmp_path):
                 terminal.release_admission()
             cluster.wait_until_time(cluster.get_status()["time_s"] + 6)
         violations = sum_report_counters(cluster, "violations")
-        assert_promise(violations["leaked_lease"] == 0, violations)
+        assert violations["leaked_lease"] == 0, violations

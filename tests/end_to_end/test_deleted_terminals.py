@@ -1,15 +1,13 @@
-"""Open bugs in the service of terminals on real processes."""
+"""A terminal host frees the memory of deleted terminals."""
 
 import re
 import time
 from pathlib import Path
 
-from expected_failure import assert_promise, mark_known_issue
 from process_cluster import find_node_processes
 from ring_cluster import start_ring
 
 
-@mark_known_issue("a terminal host never frees a deleted terminal")
 def test_deleted_terminals_free_memory(program, tmp_path):
     batch_size, batch_count = 1000, 40
     with start_ring(program, tmp_path) as (cluster, client):
@@ -24,4 +22,4 @@ def test_deleted_terminals_free_memory(program, tmp_path):
             sizes_kib.append(
                 sum(int(re.search(r"RssAnon:\s+(\d+)", path.read_text())[1]) for path in paths))
         bytes_per_terminal = 1024 * (sizes_kib[1] - sizes_kib[0]) // (batch_size * batch_count)
-        assert_promise(bytes_per_terminal < 256, f"{bytes_per_terminal = }")
+        assert bytes_per_terminal < 256, f"{bytes_per_terminal = }"

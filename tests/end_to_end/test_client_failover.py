@@ -1,0 +1,88 @@
+"""What the Python client repeats, against servers with scripted responses."""
+
+import contextlib
+import json
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+import skylease
+
+STATE = {"time_s": 0, "user": 7, "population": "customers", "admission": "inactive", "reason": None,
+         "min_rate_bps": 0, "demand_bps": 0, "lat_deg": 0, "lon_deg": 0, "links": []}
+POSITION = {"lat_deg": 0, "lon_deg": 0}
+DISCONNECT = None
+
+
+def make_error(status, may_take_effect=False):
+    return {"error": {"status": status, "message": "text", "may_take_effect": may_take_effect}}
+
+
+@pytest.fixture
+def start_client():
+    """Returns a function from each server's responses to a client and the list of its requests.
+
+    A server repeats its last response. A request is the server's index, the key and the body.
+    """
+    requests = []
+
+    def start_server(index, responses):
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                requests.append((index, self.headers["Idempotency-Key"], body))
+                response = responses.pop(0) if len(responses) > 1 else responses[0]
+                if response is DISCONNECT:
+                    return
+                self.send_response(response.get("error", {}).get("status", 200))
+                self.end_headers()
+                self.wfile.write(json.dumps(response).encode())
+
+        server = stack.enter_context(HTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever).start()
+        stack.callback(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def start(*scripts, timeout_s=60):
+        urls = [start_server(*entry) for entry in enumerate(scripts)]
+        return skylease.Client(urls, "token", timeout_s), requests
+
+    with contextlib.ExitStack() as stack:
+        yield start
+
+
+def test_change_keeps_its_key_on_the_next_server_which_stays_in_use(start_client):
+    client, requests = start_client([DISCONNECT], [STATE])
+    for _ in range(2):
+        assert client.create_terminal(0, 0).user == STATE["user"]
+    indexes, keys, _ = zip(*requests)
+    assert indexes == (0, 1, 1) and keys[0] == keys[1] != keys[2]
+
+
+def test_change_without_effect_is_tried_once_per_server(start_client):
+    client, requests = start_client([make_error(503)], [make_error(503)])
+    with pytest.raises(skylease.ApiError) as error:
+        client.create_terminal(0, 0)
+    assert len(requests) == 2 and not error.value.may_take_effect
+
+
+def test_later_refusal_does_not_hide_an_unknown_outcome(start_client):
+    client, _ = start_client([make_error(503, True)], [make_error(503)], timeout_s=2)
+    with pytest.raises(skylease.ApiError) as error:
+        client.create_terminal(0, 0)
+    assert error.value.may_take_effect
+
+
+def test_batch_with_an_unknown_outcome_is_repeated_whole_even_if_throttled(start_client):
+    client, requests = start_client([{"results": results} for results in (
+        [STATE, make_error(503, True)], [make_error(503), make_error(429)],
+        [make_error(503), STATE])])
+    assert len(client.create_terminals([POSITION] * 2)) == 2
+    assert requests == [requests[0]] * 3
+
+
+def test_fault_is_not_repeated(start_client):
+    client, requests = start_client([DISCONNECT], [{"nodes": []}])
+    with pytest.raises(OSError):
+        client.inject_fault("kill", "gateway:a", 1)
+    assert [request[:2] for request in requests] == [(0, None)]
