@@ -166,7 +166,7 @@ BackupSummary create_backup(const fs::path& state_directory, const fs::path& bac
 
 fs::path create_upgrade_backup(const fs::path& state_directory) {
   constexpr Duration timeout = 60s;
-  const fs::path path = state_directory / "before-upgrade";
+  fs::path path = state_directory / "before-upgrade";
   const fs::path temporary_path = path.string() + ".new";
   fs::remove_all(temporary_path);
   write_backup(state_directory, temporary_path, timeout, /*requires_majorities=*/false);
