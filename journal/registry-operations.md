@@ -51,3 +51,21 @@ unknown outcome: a later 429 or 503 "without effect" says nothing about an earli
 
 A fleet's stream used to end when a terminal host was silent. With every machine's hosts in one stream, one dead machine would have ended all streams. It now
 scans the registry for that host, sends rows whose revision changed, and reads the members that a full scan omits.
+
+Measured on 3 shared cores, with 48 satellites, three zones and 20,000 named terminals without admissions. Three alternating runs each; the writes are from
+`wrk` with 2,000 connections for 5 s. The new version also has the asynchronous HTTP server, whose share of the gain was not measured by itself.
+
+| | 701d347 | With the registry |
+|---|---|---|
+| Single writes per second | 2,700 to 3,000, of which over a third failed | 10,800 to 11,600, none failed |
+| Their p99 | 1.8 to 2.0 s | 217 to 258 ms |
+| One write alone | 69 to 71 ms | 76 to 80 ms |
+| Creations per second, in batches | 18,200 to 19,500 | 19,500 to 23,100 |
+| One read or name lookup | 1 ms | 10 ms |
+| Listed terminals per second | 33,000 to 43,000 | 16,000 to 17,000 |
+
+Reads are slower because they now travel as datagrams: two hops of at least 2 ms, to a host that handles datagrams every 5 ms. A listing pays that once per
+250 terminals. Neither was optimised.
+
+On the same 3 cores, `benchmarks/scenarios/customers.toml` (1,569 processes) with 10,000 admissions all over the world gave 503 for the last 1,000 creations:
+the agent found no leader for 5 s. A shortage of CPU is the likely cause, and was not confirmed.
