@@ -13,6 +13,7 @@ from .terms import compute_minimums_bps, list_admission_periods, select_acknowle
 TRANSFER_EPOCHS = 5
 MAX_MAP_LEAD_MS = 45
 MAX_RADIO_DELAY_MS = 5
+HOLD = ["user", "access_node", "beam"]
 
 
 def sum_intervals(row_indexes, grants, values, shape):
@@ -25,6 +26,15 @@ def sum_intervals(row_indexes, grants, values, shape):
 
 def select_beam(grants, beam):
     return grants[(grants.access_node == beam[0]) & (grants.beam == beam[1])]
+
+
+def add_hold_starts(grants):
+    """Adds `hold_start`, since when the user of each row has had units on its beam."""
+    grants = grants.sort_values([*HOLD, "start_epoch"])
+    previous_ends = grants.groupby(HOLD).end_epoch.cummax().groupby(
+        [grants[column] for column in HOLD]).shift()
+    is_new = ~(grants.start_epoch <= previous_ends)
+    return grants.assign(hold_start=grants.start_epoch.groupby(is_new.cumsum()).transform("first"))
 
 
 def count_announced_units(users, units, grants, periods):
@@ -48,6 +58,7 @@ class BeamLoad:
 
     users: np.ndarray
     units: np.ndarray  # Those that the minimum needs at the granted modulation.
+    surplus_units: np.ndarray  # Those of `units` that concurrent claims on other beams replace.
     is_admitted: np.ndarray
     is_waiting: np.ndarray  # Admitted, with grants on running nodes for less than the minimum.
     free_units: np.ndarray  # By epoch.
@@ -82,7 +93,8 @@ class BeamLoads:
         is_held = (grants.adopted == 1) & (grants.rate_bps > 0)
         is_held &= grants.end_epoch > grants.start_epoch
         has_minimum = grants.user.isin(self.admissions.index)
-        self.grants = grants[is_held & has_minimum & (grants.origin != "protection")]
+        is_floor = is_held & has_minimum & (grants.origin != "protection")
+        self.grants = add_hold_starts(grants[is_floor])
         self.indexes_by_beam = self.grants.groupby(["access_node", "beam"]).indices
         self.indexes_by_user = self.grants.groupby("user").indices
         is_first_unit = (grants.origin == "restore") & (~has_minimum | (grants.unit_count == 1))
@@ -101,9 +113,25 @@ class BeamLoads:
         values = grants[column].to_numpy()
         return sum_intervals(np.searchsorted(users, grants.user), grants, values, shape)
 
-    def compute_granted_bps(self, users):
-        indexes = [index for user in users for index in self.indexes_by_user[user]]
-        grants = self.grants.iloc[indexes]
+    def select_grants(self, users):
+        return self.grants.iloc[[index for user in users for index in self.indexes_by_user[user]]]
+
+    def select_preceding_grants(self, users, grants):
+        """Returns the overlap of `grants` with holds on other beams that began just before theirs.
+
+        An older hold does not count, because a fade can have made it useless.
+        """
+        holds = grants.groupby([*HOLD, "hold_start"], as_index=False).end_epoch.max()
+        rows = self.select_grants(users).merge(holds, on="user", suffixes=("", "_own"))
+        leads = rows.hold_start_own - rows.hold_start
+        wins_tie = rows.access_node < rows.access_node_own
+        rows = rows[leads.between(1, TRANSFER_EPOCHS) | (leads == 0) & wins_tie]
+        rows = rows[rows.access_node != rows.access_node_own]
+        rows = rows.assign(start_epoch=np.maximum(rows.start_epoch, rows.hold_start_own),
+                           end_epoch=np.minimum(rows.end_epoch, rows.end_epoch_own))
+        return rows[rows.start_epoch < rows.end_epoch]
+
+    def compute_granted_bps(self, users, grants):
         rates_bps = self.sum_by_user(users, grants, "rate_bps")
         for node, rows in grants.groupby("access_node"):
             if self.network.node_faults[node]:
@@ -127,11 +155,20 @@ class BeamLoads:
         for index, row in zip(np.searchsorted(users, periods.index), periods.itertuples()):
             is_present[index] |= (row.request_ms <= times_ms) & (times_ms < row.release_ms)
             is_admitted[index] |= (row.time_ms <= times_ms) & (ends_ms <= row.release_ms)
-        units = self.sum_by_user(users, grants, "unit_count")
-        limits = -(-min_rate_bps * units // self.sum_by_user(users, grants, "rate_bps").clip(1))
-        units = (np.minimum(units, limits) * is_present).astype(np.int16)
-        is_waiting = is_admitted & (self.compute_granted_bps(users) < min_rate_bps)
-        return BeamLoad(users, units, is_admitted, is_waiting, UNITS_PER_BEAM - units.sum(axis=0),
+        held_units = self.sum_by_user(users, grants, "unit_count")
+        held_bps = self.sum_by_user(users, grants, "rate_bps").clip(1)
+
+        def count_needed_units(rate_bps):
+            limits = -(-rate_bps * held_units // held_bps)
+            return (limits.clip(0, held_units) * is_present).astype(np.int16)
+
+        units = count_needed_units(min_rate_bps)
+        preceding_bps = self.compute_granted_bps(users, self.select_preceding_grants(users, grants))
+        surplus_units = units - count_needed_units(min_rate_bps - preceding_bps)
+        granted_bps = self.compute_granted_bps(users, self.select_grants(users))
+        return BeamLoad(users, units, surplus_units, is_admitted,
+                        is_admitted & (granted_bps < min_rate_bps),
+                        UNITS_PER_BEAM - units.sum(axis=0),
                         count_announced_units(users, units, grants, periods))
 
     def select_first_unit_claims(self, beam):
@@ -169,7 +206,10 @@ class BeamLoads:
         gains = changes.clip(0) * (was_waiting | ~was_admitted)
         units = units * (leads[rows] >= 0)
         acquired_units = np.minimum((gains * ~is_higher).cumsum(axis=1), units)
-        spare_units += (acquired_units * ~is_higher).sum(axis=0)
+        passed_units = np.zeros_like(load.units[:, epochs])
+        passed_units[rows] = acquired_units * ~is_higher
+        surplus_units = load.surplus_units[:, epochs] * (leads >= 0) * (load.users != user)[:, None]
+        spare_units += np.maximum(passed_units, surplus_units).sum(axis=0)
 
         completing_gains = gains * (is_higher & ~load.is_waiting[rows, epochs])
         awaited_gains = sum_windows(completing_gains[:, ::-1], TRANSFER_EPOCHS + 1)[:, ::-1]

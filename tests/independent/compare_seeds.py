@@ -46,6 +46,8 @@ def compare_seed(options: argparse.Namespace, seed: int) -> list[str]:
     coverage = export_coverage(program, [directory], [range(len(history.users))])
     result = check_history(history, coverage, read_parameters(scenario_path, report))
     disagreements = find_disagreements(result, report)
+    if count := result.count_violations().get("invalid_answer"):
+        disagreements.append(f"invalid_answer: found {count}, report.json has no such counter")
     if not disagreements:
         shutil.rmtree(directory)
         scenario_path.unlink()

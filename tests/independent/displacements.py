@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 
 from .exemptions import TOKEN_EPOCHS, list_clock_exemptions
-from .tables import EPOCH_MS, RESTORE_EPOCHS, UNITS_PER_BEAM, find_runs
+from .tables import EPOCH_MS, RESTORE_EPOCHS, UNITS_PER_BEAM, find_runs, get_next_epoch
 from .timeline import get_beam, get_first_epoch
 
 # The users that displace a minimum hold their units within this time.
@@ -193,8 +193,20 @@ class DisplacementChecker:
                 is_caused(timeline, beam, start)
                 for beam in list_material_beams(timeline, grants, start)
                 if timeline.unit_rates_bps[beam][start] > 0
+                and not self.is_lost_in_failure(timeline, grants, beam, start)
             ):
                 yield start, end, None
+
+    def is_lost_in_failure(self, timeline, grants, beam, epoch):
+        """Returns whether `grants` on `beam` expired just after a kill of their node."""
+        return all(
+            grant.end_epoch == epoch
+            and is_missed_renewal(timeline, grant)
+            and any(fault.action == "kill" for fault in self.network.list_faults(
+                beam[0], (epoch - UNDETECTED_EPOCHS) * EPOCH_MS, epoch * EPOCH_MS))
+            for grant in grants
+            if get_beam(grant) == beam
+        )
 
     def find_new_arrivals(self, user, beam, epoch):
         """Masks the later arrivals that get their first units in `beam` just after `epoch`."""
@@ -232,7 +244,12 @@ class DisplacementChecker:
         return would_fit and self.find_new_arrivals(user, beam, epoch).any()
 
     def awaits_first_grant(self, user, epoch):
-        """Returns whether no grant of `user` started between its arrival and `epoch`."""
-        start_epochs = self.loads.grants.start_epoch.to_numpy()[self.loads.indexes_by_user[user]]
+        """Returns whether no grant of `user` started between its arrival and `epoch`.
+
+        One that ended with the epoch of the acknowledgement has served no admitted epoch.
+        """
+        grants = self.loads.select_grants([user])
+        admission_ms = self.loads.admissions.time_ms[user]
+        start_epochs = grants.start_epoch[grants.end_epoch > get_next_epoch(admission_ms)]
         arrival_epoch = self.loads.ranks.get_arrival_epochs(user, epoch)
         return not np.any((arrival_epoch <= start_epochs) & (start_epochs < epoch))

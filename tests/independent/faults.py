@@ -122,10 +122,15 @@ class Network:
     def list_replica_names(self, region):
         return [f"controller:{region}.{rank}" for rank in range(self.replica_count)]
 
-    def compute_voting_epochs(self, region):
+    def list_working_epochs(self, region, needs_syncs):
+        """Returns a mask per replica. With `needs_syncs`, a slow disk is a failure."""
+        return np.array([self.replica_epochs[name] & (self.sync_epochs[name] | (not needs_syncs))
+                         for name in self.list_replica_names(region)])
+
+    def compute_voting_epochs(self, region, needs_syncs=False):
         """Returns a mask per replica. A restarted one votes after 2 s in contact with a quorum."""
         names = self.list_replica_names(region)
-        is_working = np.array([self.replica_epochs[name] for name in names])
+        is_working = self.list_working_epochs(region, needs_syncs)
         is_alive = np.array([self.alive_epochs[name] for name in names])
         is_voting = is_working.copy()
         remaining_epochs = np.zeros(len(names), int)
@@ -157,10 +162,17 @@ class Network:
         return self.running_epochs[node] & self.get_quorum_epochs(region, node)
 
     def get_commit_epochs(self, region, node):
-        """As `get_path_epochs`, but a majority of the replicas must work and sync in time."""
-        names = self.list_replica_names(region)
-        counts = sum(self.replica_epochs[name] & self.sync_epochs[name] for name in names)
-        return self.get_path_epochs(region, node) & (counts > self.replica_count // 2)
+        """As `get_path_epochs`, but the disks of the quorum must sync in time."""
+        has_syncs = has_quorum(self.list_working_epochs(region, needs_syncs=True),
+                               self.get_voting_epochs(region, needs_syncs=True))
+        return self.get_path_epochs(region, node) & has_syncs
+
+    def get_leader_epochs(self, region, node):
+        """As `get_path_epochs`. After a replica's failure, a leader needs syncs for its election."""
+        is_intact = self.list_working_epochs(region, needs_syncs=False).all(axis=0)
+        keeps_leader = np.logical_and.accumulate(is_intact)
+        has_leader = keeps_leader | self.get_commit_epochs(region, node)
+        return self.get_path_epochs(region, node) & has_leader
 
     def compute_term_epochs(self, region, node):
         """Returns when the current incarnation of `node` has accepted a term of `region`."""

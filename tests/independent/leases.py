@@ -41,7 +41,7 @@ def find_leaked_leases(history, network):
         start_epoch=start_epochs.astype(int), end_epoch=end_epochs.astype(int)
     )
     rows = rows[rows.end_epoch - rows.start_epoch > ANSWER_EPOCHS]
-    return select_overdue(rows, network.get_path_epochs, ANSWER_EPOCHS).drop_duplicates(LINK)
+    return select_overdue(rows, network.get_leader_epochs, ANSWER_EPOCHS).drop_duplicates(LINK)
 
 
 def find_unadopted_claims(history, network):

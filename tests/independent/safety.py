@@ -182,7 +182,9 @@ def find_invalid_answers(history):
         .merge(requests[request + TERMS], "left", request, suffixes=("", "_requested"))
     )
     is_timeout = answers.reason.isin(["commit_timeout"])
-    is_decision = ~is_timeout & ~answers.duplicated(request + ["event", "min_rate_bps", "reason"])
+    # The mark `unprotected` follows the coverage, and is no part of the decision.
+    decisions = answers.assign(reason=answers.reason.mask(answers.reason.isin(["unprotected"])))
+    is_decision = ~is_timeout & ~decisions.duplicated(request + ["event", "min_rate_bps", "reason"])
     # A repeated acknowledgement that lowers the rank has the reason `no_capacity`.
     epochs = answers.admission_epoch.where(answers.event == "admitted")
     first_epochs = epochs.groupby([answers.user, answers.sequence]).transform("first")

@@ -538,3 +538,52 @@ def test_availabilities(run, monkeypatch):
         "worst_tile_availability": 1 - 10 / 198,
         "service_availability": 1 - 60 / 348,
     }
+
+
+@pytest.mark.parametrize("needs_election", [False, True])
+def test_slow_disks_excuse_a_leak_only_after_the_failure_of_a_replica(leaking_run, needs_election):
+    for rank in range(5):
+        leaking_run.add_fault(f"controller:0.{rank}", 1000, None, "slow_disk", sync_ms=6000)
+    if needs_election:
+        leaking_run.add_fault("controller:0.0", 2000)
+    leaking_run.assert_counters("leaked_lease", is_broken=not needs_election)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_arrival_does_not_displace_a_grant_that_a_restart_ended(run, is_killed):
+    run.parameters.has_radio_loss = True
+    run.displace_minimum(1, access_node=1)
+    run.add_second_minimum(4900, 6001, END_EPOCH)
+    if is_killed:
+        run.add_fault("satellite:0", 4736, 4859)
+    run.assert_counters("overcommit", is_broken=not is_killed, exemption="delayed_map")
+
+
+@pytest.mark.parametrize("other_start_epoch, is_spare", [(48, True), (40, False), (51, False)])
+def test_units_of_a_second_concurrent_claim_are_spare(run, other_start_epoch, is_spare):
+    run.coverage = [row for row in run.coverage if not row["access_node"] or row["user"] == NEW_USER]
+    run.interrupt_minimum(30)
+    run.add_event(MINIMUM_USER, 5000, "suspended")
+    run.add_second_minimum(3900, 6001, end_epoch=80, priority=1)
+    run.add_link(NEW_USER, 1)
+    run.add_grant(NEW_USER, other_start_epoch, 6001, access_node=1)
+    assert ("unserved_minimum" in run.check_promises().count_violations()) == is_spare
+
+
+@pytest.mark.parametrize("is_off", [False, True])
+def test_terminal_that_was_off_during_a_move_lowers_its_rank_on_its_return(run, is_off):
+    run.move_user(MINIMUM_USER, 5000)
+    for row in run.coverage[:4 * is_off]:
+        run.coverage.append(row | dict(start_ms=8000))
+        row["end_ms"] = 4000
+    run.lower_rank(MINIMUM_USER, 8400)
+    run.admissions[-1]["reason"] = ""
+    run.assert_counters("invalid_answer", is_broken=not is_off)
+
+
+def test_grant_that_ended_at_the_acknowledgement_is_no_first_grant(run, excess):
+    revoke_minimum(run, 1)
+    run.add_second_minimum(3950, 6001, END_EPOCH)
+    run.add_link(NEW_USER, 2)
+    run.add_grant(NEW_USER, 39, 6001, access_node=2, end_epoch=41 - excess)
+    assert ("overcommit" in run.check_promises().count_violations()) == excess

@@ -255,21 +255,22 @@ def interrupt_coverage(run, node_count):
 
 @pytest.mark.parametrize("has_demand", [False, True])
 @pytest.mark.parametrize("lost_node_count", [3, 4])
-def test_only_an_idle_user_without_an_alternative_needs_no_grant(run, has_demand, lost_node_count):
+def test_only_a_user_without_an_alternative_needs_no_grant(run, has_demand, lost_node_count):
     interrupt_coverage(run, lost_node_count)
     run.demand[0].update(time_ms=8000 if has_demand else 12_000)
-    run.assert_counters("slow_restore", is_broken=has_demand or lost_node_count == 3,
-                        exemption="idle_coverage_return")
+    run.assert_counters("slow_restore", is_broken=lost_node_count == 3,
+                        exemption="slow_coverage_return" if has_demand else "idle_coverage_return")
 
 
 @pytest.mark.parametrize("has_demand", [False, True])
-def test_idle_user_that_loses_its_alternative_after_a_drop_needs_no_grant(run, has_demand):
+def test_user_that_loses_its_alternative_after_a_drop_needs_no_grant(run, has_demand):
     interrupt_coverage(run, 4)
     run.add_fault("satellite:2", 4500)
     run.add_link(BEST_EFFORT_USER, 2)
     run.best_effort_grant["end_epoch"] = 45
     run.demand[0].update(time_ms=8000 if has_demand else 12_000)
-    run.assert_counters("slow_restore", is_broken=has_demand, exemption="idle_coverage_return")
+    exemption = "slow_coverage_return" if has_demand else "idle_coverage_return"
+    run.assert_counters(is_broken=False, exemption=exemption)
 
 
 def test_restarted_replica_votes_only_after_two_seconds_beside_a_quorum(run, excess):
@@ -297,6 +298,21 @@ def test_adoption_needs_disks_that_sync_within_two_seconds(run, sync_ms, replica
     run.assert_counters("unadopted_claim", is_broken=replica_count != 3)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_restarted_group_needs_every_disk(run, restarts):
+    run.add_fault("controller:0.1", 3000, None, "slow_disk", sync_ms=2000)
+    for rank in range(5 * restarts):
+        run.add_fault(f"controller:0.{rank}", 4000, 4200)
+    run.add_grant(BEST_EFFORT_USER, 50, access_node=1, origin="restore")
+    run.assert_counters("unadopted_claim", is_broken=not restarts)
+
+
+@pytest.mark.parametrize("reason", ["unprotected", "no_coverage"])
+def test_protection_mark_is_no_second_decision(run, reason):
+    run.add_event(MINIMUM_USER, 3000, "admitted", min_rate_bps=MIN_RATE_BPS, reason=reason)
+    run.assert_counters("invalid_answer", is_broken=reason != "unprotected")
+
+
 def test_slow_disks_excuse_no_late_answer(run):
     for rank in range(5):
         run.add_fault(f"controller:0.{rank}", 1000, None, "slow_disk", sync_ms=9000)
@@ -313,16 +329,18 @@ def plant_return_in_shortage(run, unit_count, end_epoch):
     run.grants[-1]["first_unit"] = 4000
 
 
-def test_returning_user_is_owed_a_unit_that_no_minimum_needs(run, excess):
+def test_return_is_slow_beside_a_unit_that_no_minimum_needs(run, excess):
     plant_return_in_shortage(run, 6000 - excess, END_EPOCH)
-    run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
+    exemption = "slow_coverage_return" if excess else "coverage_return_in_shortage"
+    run.assert_counters(is_broken=False, exemption=exemption)
 
 
-def test_returning_user_is_owed_a_unit_two_seconds_after_a_shortage(run, excess):
+def test_return_is_slow_two_seconds_after_a_shortage(run, excess):
     plant_return_in_shortage(run, 6000, 120)
     run.add_event(NEW_USER, 12_000, "released", sequence=2)
     run.add_grant(BEST_EFFORT_USER, 140 + excess, first_unit=4000)
-    run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
+    exemption = "slow_coverage_return" if excess else "coverage_return_in_shortage"
+    run.assert_counters(is_broken=False, exemption=exemption)
 
 
 @pytest.mark.parametrize("max_links", [1, 2])

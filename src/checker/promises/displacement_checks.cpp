@@ -399,7 +399,10 @@ class DisplacementCheck {
       const int earlier_count = *std::max_element(
           earlier_counts.begin(), earlier_counts.begin() + (row->epochs.start - epochs.start) + 1);
       const int remaining_count = units_per_beam - earlier_count - lost.unit_count;
-      if (remaining_count >= 0 && remaining_count < later_counts[row->epochs.start] &&
+      // Nor did it if it got units beside which the lost ones still fit.
+      const int free_count =
+          units_per_beam - earlier_counts[row->epochs.start] - later_counts[row->epochs.start];
+      if (remaining_count >= 0 && free_count < lost.unit_count &&
           count_announced_units(displacement, lost.beam, &filter) + lost.unit_count <=
               units_per_beam)
         return *row;
