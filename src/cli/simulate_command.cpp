@@ -79,6 +79,8 @@ void add_simulate_command(CLI::App& app, ExitStatus& exit_status) {
                    "Level of logs/simulation.log; debug adds all nodes' metrics every second")
       ->check(CLI::IsMember({"trace", "debug", "info", "warn", "error", "off"}))
       ->capture_default_str();
+  command->add_flag("--charge-work", arguments->simulation.charges_work,
+                    "Let computation take virtual time, as it does with a slow_cpu fault");
   command->add_flag("--json", arguments->json, "Print report.json instead of the verdict");
   command->callback([arguments, &exit_status] {
     const auto lock = record_simulation(*arguments);

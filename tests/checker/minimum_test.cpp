@@ -369,6 +369,23 @@ TEST_F(DisplacementTest, LateFirstGrantOfALaterAdmissionIsAnOvercommitUnlessItHa
   EXPECT_EQ(count_violations()["overcommit"], 0);
 }
 
+TEST_F(DisplacementTest, LaterArrivalMayTakeTheUnitsOfAUserThatHasLeftTheBeam) {
+  const int other_units = units_per_beam - min_rate_units;
+  revoke_grant();
+  admit_user(2, other_units * get_unit_rate_bps(granted_cqi), 1s);
+  add_grant(2, cell_a, {20, 102}, min_rate_units, other_units);
+  add_grant(2, cell_c, {102, end_epoch}, 0, other_units);
+  add_waiting_successor(3s);
+  GrantRecord& successor = grants.back();
+  const auto count_overcommits = [&](int unit_count) {
+    successor.units.unit_count = unit_count;
+    successor.rate_bps = unit_count * get_unit_rate_bps(granted_cqi);
+    return count_violations()["overcommit"];
+  };
+  EXPECT_EQ(count_overcommits(other_units), 0);
+  EXPECT_EQ(count_overcommits(other_units + 1), 1);
+}
+
 TEST_F(DisplacementTest, OvercommitInAFadeMustLastForOverTwoSeconds) {
   revoke_grant();
   add_waiting_successor(3s);

@@ -56,7 +56,7 @@ foreach(class IN ITEMS no-fault several)
   add_test(NAME fault_search.quick_seeds.${class}
     COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1)
 endforeach()
-# Former failures of the search.
+# Former failures of the search. Charged work would give these seeds other histories.
 add_test(NAME fault_search.former_failures.convoy.70913
   COMMAND fault_search --replay ${CMAKE_CURRENT_SOURCE_DIR}/cases/convoy.toml
     --reseeds 1 --seed 70913 --jobs 2)
@@ -64,5 +64,5 @@ set(classes small no-fault no-fault single several several no-fault several cloc
 set(seeds 12000350 640186 1100128 1100197 640030 640086 4100290 5187 107 7000096)
 foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.${class}.${seed}
-    COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1)
+    COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1 --no-charge-work)
 endforeach()

@@ -48,7 +48,6 @@ class CpuLoadGenerator : ScenarioWriter {
   }
 
   std::string generate_dense_scenario() {
-    add_line("{}", charged_work_line);
     add_network(static_cast<int>(draw_log_uniform(6000, 24'000)));
     const auto user_count = static_cast<int>(draw_log_uniform(500, 4000));
     const double radius_km = random_.draw_uniform(300, 1200);

@@ -26,6 +26,7 @@ struct Arguments {
   std::uint64_t seed_count = 100;
   int max_fault_count = std::numeric_limits<int>::max();
   double change_share = 0.15;
+  bool charges_work = true;
   std::string scenario_path;
   std::vector<std::string> replay_paths;
   std::uint64_t reseed_count = 0;
@@ -50,7 +51,9 @@ std::string generate_class_scenario(std::string_view class_name, std::uint64_t s
 std::string generate_scenario(std::string_view class_name, std::uint64_t seed,
                               const Arguments& arguments) {
   const std::string toml = generate_class_scenario(class_name, seed, arguments.max_fault_count);
-  return toml + generate_layout_changes(toml, seed, arguments.change_share);
+  // Minimizing removes the lines after an entry, so this one precedes all entries.
+  const std::string header = arguments.charges_work ? fmt::format("{}\n", charged_work_line) : "";
+  return header + toml + generate_layout_changes(toml, seed, arguments.change_share);
 }
 
 /// Returns true if every seed passes.
@@ -109,6 +112,8 @@ void add_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--change-share", arguments.change_share,
                  "Share of the seeds in which replicas move and regions split")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_flag("--charge-work,!--no-charge-work", arguments.charges_work,
+               "Let computation take virtual time in drawn scenarios (default)");
   app.add_option("--limit-percent", search.limit_percent,
                  "Shorten the 2 s and 5 s limits to this percentage, to find near misses")
       ->check(CLI::Range(10, 100));

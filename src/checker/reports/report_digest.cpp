@@ -234,9 +234,9 @@ Figures list_control_figures(const Report& report) {
   };
 }
 
-/// These are 0 in virtual time.
+/// These are 0 in a simulation that charges no work.
 Figures list_cost_figures(const Report& report) {
-  if (report["simulated"].get<bool>()) return {};
+  if (report["simulated"].get<bool>() && report["cpu_cores"]["controllers"] == 0) return {};
   return {
       {"Planning time", format_distribution(report["epoch_compute_ms"])},
       {"Load generator lag", format_distribution(report["generator_lag_ms"])},
