@@ -62,3 +62,21 @@ Tests: `test_split_of_a_region_is_no_arrival`, `test_split_of_a_region_lowers_no
 
 **Failed attempt.** Without any exception for rain, `src/checker` counted an `overcommit` in seed 2 of `vehicles_after_a_host_restart.toml`, which `tests/independent` does not.
 That successor had arrived 8.5 s earlier and been served before the rain.
+
+## A comparison that can be repeated
+
+`compare_seeds` ran `several` 8800000 to 8800099 on 701d347, and 8 seeds differed. The earlier untraced runs had left no seeds.
+Each case was decided by the definition of its counter. One author made all corrections, and had read both checkers.
+
+| Seeds | Trace | Wrong checker, and correction | It counts |
+|---|---|---|---|
+| 34, 62, 84 | Users of a restarted host waited over 2 s for a best-effort grant | Independent. `slow_restore` needs another usable node at the drop. Such waits are now counted as `slow_coverage_return` | Less |
+| 5 | All replicas restarted, so all had to sync, and one needed 2.7 s | Independent. It had required only a majority of fast disks | Less |
+| 67 | The leader was cut off, and no election was possible with syncs of 5.9 s | Independent. It had owed the end of released leases without a leader | Less |
+| 73 | A satellite restarted within 123 ms. Its last grants expired, and newcomers filled the empty beam 5 epochs later | Independent. The restart ended those grants, not an arrival | Less |
+| 78 | Waiting users claimed floors on several returning satellites at once | Independent. It took each floor as needed, and missed 3 epochs with spare units | More |
+| 44 | Higher ranks preempted a user. Two epochs later a newcomer got units that others had left, beside 680 free ones | `src/checker`. It added the earlier users of one epoch to the later users of another | Less |
+| 44 | The newcomer's only earlier grant had ended with its acknowledgement | Independent. That is no first grant | More |
+
+Seeds 34 and 62 also had `invalid_answer`, which `report.json` lacks, so the comparison had not shown it. One acknowledgement was repeated without the mark `unprotected`,
+and a train lowered its rank when its host restarted, 2.7 s after a move. Both are valid. `compare_seeds` now reports that counter too.

@@ -66,3 +66,8 @@ foreach(class seed IN ZIP_LISTS classes seeds)
   add_test(NAME fault_search.former_failures.${class}.${seed}
     COMMAND fault_search --class ${class} --seed ${seed} --count 1 --jobs 1 --no-charge-work)
 endforeach()
+# In these seeds, candidates once computed geometry for longer than their election timeout.
+foreach(seed IN ITEMS 12 20)
+  add_test(NAME fault_search.former_failures.dense.${seed}
+    COMMAND fault_search --class dense --seed ${seed} --count 1 --jobs 1)
+endforeach()
