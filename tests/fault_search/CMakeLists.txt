@@ -51,10 +51,10 @@ add_replay_tests(cases/failover-under-12000-satellites.toml)
 add_replay_tests(full_beams/*.toml --reseeds 2)
 # Seed 1 of the class `single` is known_failures/departures_leave_spare_units_in_rain.toml.
 add_test(NAME fault_search.quick_seeds.single
-  COMMAND fault_search --class single --seed 2 --count 7 --jobs 1)
+  COMMAND fault_search --class single --seed 2 --count 7 --jobs 1 --no-charge-work)
 foreach(class IN ITEMS no-fault several)
   add_test(NAME fault_search.quick_seeds.${class}
-    COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1)
+    COMMAND fault_search --class ${class} --seed 1 --count 8 --jobs 1 --no-charge-work)
 endforeach()
 # Former failures of the search. Charged work would give these seeds other histories.
 add_test(NAME fault_search.former_failures.convoy.70913
