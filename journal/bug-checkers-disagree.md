@@ -80,3 +80,14 @@ Each case was decided by the definition of its counter. One author made all corr
 
 Seeds 34 and 62 also had `invalid_answer`, which `report.json` lacks, so the comparison had not shown it. One acknowledgement was repeated without the mark `unprotected`,
 and a train lowered its rank when its host restarted, 2.7 s after a move. Both are valid. `compare_seeds` now reports that counter too.
+
+Then 55 fresh seeds of `several` and 40 of `single` ran from 8810000, with charged work. One verdict differed, and three runs had `invalid_answer`.
+
+| Seeds | Trace | Result |
+|---|---|---|
+| `single` 15 | A user gave up its minimum, and got a new admission epoch | Best effort has no rank. The independent check is corrected |
+| `single` 33, 38 | The answer to an older request arrived last, and hid a later increase | It now skips overtaken answers |
+| `several` 53 | A plan withdrew floors from a cell. Earlier users filled it in the next epoch, and two newcomers got 54 units after that | One of three users was served there again on fewer units, which is corrected. The other two **stay a disagreement** |
+
+For those two, `src/checker` counts no `overcommit` once earlier users have left no room. The independent check requires that in the first lost epoch. Each has a test for
+its rule, and the definition does not decide between them, so neither was changed.

@@ -225,6 +225,8 @@ class DisplacementChecker:
         is_new = self.find_new_arrivals(user, beam, epoch)
         epochs = slice(epoch, epoch + DISPLACEMENT_EPOCHS + 1)
         lost_units = load.get_own_units(user, epoch - 1) - load.get_own_units(user, epochs)
+        # A better modulation can serve the user again on fewer units of the beam.
+        lost_units *= ~(timeline.served[epochs] & (load.get_own_units(user, epochs) > 0))
         missing_units = lost_units - load.free_units[epochs]
         would_fit = (lost_units > 0) & (missing_units <= load.units[is_new, epochs].sum(axis=0))
         is_taken = would_fit[0] and np.any(would_fit & (missing_units > 0))

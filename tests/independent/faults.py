@@ -168,7 +168,7 @@ class Network:
         return self.get_path_epochs(region, node) & has_syncs
 
     def get_leader_epochs(self, region, node):
-        """As `get_path_epochs`. After a replica's failure, a leader needs syncs for its election."""
+        """As `get_path_epochs`. After a replica's failure, an election needs fast disks."""
         is_intact = self.list_working_epochs(region, needs_syncs=False).all(axis=0)
         keeps_leader = np.logical_and.accumulate(is_intact)
         has_leader = keeps_leader | self.get_commit_epochs(region, node)

@@ -60,14 +60,15 @@ def find_unjustified_ranks(timeline, cells, commanded_moves):
     move_epochs += [move + np.argmax(timeline.usable_count[move:] > 0) for move in move_epochs
                     if move < timeline.epoch_count]
     move_epochs.append(timeline.epoch_count)  # No table has the moves after the run.
-    rank_epoch, min_rate_bps = None, 0
+    rank_epoch, min_rate_bps, sequence = None, 0, 0
     for row in timeline.admissions:
         if row.event == "released":
             rank_epoch = None
-        if row.event != "admitted":
+        if row.event != "admitted" or row.sequence < sequence:
             continue
+        sequence = row.sequence
         epoch = get_epoch(row.time_ms)
-        if rank_epoch is None or row.min_rate_bps > min_rate_bps:
+        if rank_epoch is None or not 0 < row.min_rate_bps <= min_rate_bps:
             rank_epoch = row.admission_epoch or epoch
         elif row.admission_epoch > rank_epoch:
             rank_epoch = row.admission_epoch

@@ -561,7 +561,8 @@ def test_arrival_does_not_displace_a_grant_that_a_restart_ended(run, is_killed):
 
 @pytest.mark.parametrize("other_start_epoch, is_spare", [(48, True), (40, False), (51, False)])
 def test_units_of_a_second_concurrent_claim_are_spare(run, other_start_epoch, is_spare):
-    run.coverage = [row for row in run.coverage if not row["access_node"] or row["user"] == NEW_USER]
+    run.coverage = [row for row in run.coverage
+                    if not row["access_node"] or row["user"] == NEW_USER]
     run.interrupt_minimum(30)
     run.add_event(MINIMUM_USER, 5000, "suspended")
     run.add_second_minimum(3900, 6001, end_epoch=80, priority=1)
@@ -587,3 +588,26 @@ def test_grant_that_ended_at_the_acknowledgement_is_no_first_grant(run, excess):
     run.add_link(NEW_USER, 2)
     run.add_grant(NEW_USER, 39, 6001, access_node=2, end_epoch=41 - excess)
     assert ("overcommit" in run.check_promises().count_violations()) == excess
+
+
+def test_best_effort_has_no_rank_to_lower(run):
+    run.lower_rank(BEST_EFFORT_USER, 5000)
+    run.assert_counters(is_broken=False)
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+def test_user_that_returns_to_its_beam_on_fewer_units_has_lost_none(run, is_served):
+    run.coverage[0]["unit_rate_bps"] *= 2
+    run.displace_minimum(1, rate_bps=(4000 if is_served else 3999) * UNIT_RATE_BPS)
+    run.grants[-1].update(first_unit=7000, unit_count=2000)
+    run.add_grant(MINIMUM_USER, 50, unit_count=0)
+    run.add_second_minimum(4900, 7000, END_EPOCH, start_epoch=52)
+    assert ("overcommit" in run.check_promises().count_violations()) != is_served
+
+
+def test_overtaken_acknowledgement_hides_no_increase(run):
+    run.add_exchange(MINIMUM_USER, 1000, 1200, "admitted", sequence=2)
+    run.admissions.append(run.admissions[1] | dict(time_ms=1300))
+    run.add_exchange(MINIMUM_USER, 5000, 5200, "admitted", sequence=3, admission_epoch=50,
+                     min_rate_bps=UNIT_RATE_BPS)
+    assert "invalid_answer" not in run.check_promises().count_violations()
