@@ -16,11 +16,17 @@ constexpr std::size_t sparse_satellite_count = 4;
 /// For other tiles, the assumed capacity of the orbit's tightest instant over that of the tightest
 /// sample. The centre of their tile group stands for them in the later orbits.
 constexpr double default_derating = 0.9;
+/// Above this many satellites in view, the later orbits differ from the first by about the same
+/// factor in a whole sector.
+constexpr std::size_t dense_satellite_count = 32;
+/// That factor errs by a few percent, which the forecast of a wide area leaves free. It does not
+/// apply to a tile whose own minimums take this fraction of its capacity.
+constexpr double concentrated_load_fraction = 0.1;
 /// A search costs about as much as this many links per satellite of the network.
 constexpr std::size_t search_work_factor = 6;
 
 constexpr double contended_fraction = 0.5;
-constexpr std::size_t max_cached_tile_count = 256;
+constexpr std::size_t max_cached_tile_count = 512;
 
 /// A tile keeps quota that it does not use for this long after a survey.
 constexpr Epoch chunk_lifetime_epochs = 150;
@@ -52,6 +58,18 @@ double find_tightest_capacity(InstantLinks instants, const Efficiency& efficienc
     if (!links.empty()) {
       tightest = std::min(tightest, get_empty_capacity(links, efficiency, constraint));
     }
+  }
+  return tightest;
+}
+
+/// Returns the least capacity after a failure, and its instant. Requires an instant.
+std::pair<double, TightestInstant> find_tightest_instant(const TightInstants& instants,
+                                                         const Efficiency& efficiency) {
+  std::pair<double, TightestInstant> tightest{infinity, {}};
+  for (std::size_t index = 0; index < instants.links.size(); ++index) {
+    const TileLinks links = instants.links[index];
+    const double capacity = get_empty_capacity(links, efficiency, Constraint::minimums);
+    if (capacity < tightest.first) tightest = {capacity, {instants.epochs[index], links.size()}};
   }
   return tightest;
 }
@@ -155,9 +173,10 @@ void TileAccount::trim_quotas(Epoch epoch) {
 
 void TileSurveyor::find_links(const TileAccount& account, std::size_t sample_count) {
   if (link_cache_.size() > max_cached_tile_count) link_cache_.clear();
-  const bool is_cached = sample_count > regular_sample_count && account.outlook.is_contended;
+  const bool is_cached =
+      (is_derating_ || sample_count > regular_sample_count) && account.outlook.is_contended;
   SampleLinks& links = is_cached ? link_cache_[account.tile] : uncached_links_;
-  if (!is_cached || links.empty()) {
+  if (!is_cached || links.size() < sample_count) {
     links.resize(std::max(links.size(), sample_count));
     for (std::size_t index = 0; index < sample_count; ++index) {
       links[index].clear();
@@ -254,17 +273,32 @@ std::size_t TileSurveyor::survey_minimums(TileAccount& account, Epoch epoch,
         std::min(intact, find_tightest_capacity(instants.links, efficiency, Constraint::floors));
   };
   std::size_t work = 0;
+  const SectorInstants* const sector =
+      needs_own_search || profile[reference_bin] >= concentrated_load_fraction * sampled
+          ? nullptr
+          : find_sector_instants(account, epoch, work);
   if (needs_own_search || outlook.min_satellite_count <= sparse_satellite_count ||
       profile[reference_bin] >= heavy_load_fraction * sampled ||
       (is_derating_ && outlook.is_contended) ||
-      find_group_instants(account.tile, work).get_min_satellite_count() <= sparse_satellite_count) {
-    work += refresh_tight_instants(account, epoch) + refresh_later_instants(account);
-    merge_instants(account.later_instants, /*is_own_search=*/true);
+      (!sector && find_group_instants(account.tile, work).get_min_satellite_count() <=
+                      sparse_satellite_count)) {
+    if (!sector) {
+      work += refresh_later_instants(account);
+      merge_instants(account.later_instants, /*is_own_search=*/true);
+    }
+    work += refresh_tight_instants(account, epoch);
     merge_instants(account.tight_instants, /*is_own_search=*/true);
   } else {
     surviving *= default_derating;
     intact *= default_derating;
-    merge_instants(find_group_instants(account.tile, work), /*is_own_search=*/false);
+    if (!sector) merge_instants(find_group_instants(account.tile, work), /*is_own_search=*/false);
+  }
+  if (sector) {
+    const auto [capacity, instant] = find_tightest_instant(sector->later, efficiency);
+    const double ratio = capacity / find_tightest_instant(sector->first, efficiency).first;
+    if (ratio < 1) outlook.tightest = instant;
+    surviving *= std::min(1.0, ratio);
+    intact *= std::min(1.0, ratio);
   }
   outlook.surviving_capacity = surviving;
   outlook.surviving_fraction = surviving / intact;
@@ -300,10 +334,36 @@ std::size_t TileSurveyor::refresh_later_instants(TileAccount& account) {
   return orbits.is_empty() ? 0 : get_search_work(account.later_instants);
 }
 
+void TileSurveyor::discard_outdated_instants() {
+  const std::uint32_t revision = window_.get_later_orbits().get_revision();
+  if (std::exchange(shared_revision_, revision) == revision) return;
+  instants_by_group_.clear();
+  instants_by_sector_.clear();
+}
+
+const TileSurveyor::SectorInstants* TileSurveyor::find_sector_instants(const TileAccount& account,
+                                                                       Epoch epoch,
+                                                                       std::size_t& work) {
+  if (!is_derating_ || account.outlook.min_satellite_count <= dense_satellite_count ||
+      window_.get_later_orbits().is_empty())
+    return nullptr;
+  discard_outdated_instants();
+  const auto [entry, inserted] =
+      instants_by_sector_.try_emplace(get_tile_group(account.tile) / groups_per_sector);
+  SectorInstants& sector = entry->second;
+  if (inserted) {
+    sector = {window_.find_tight_instants(account.centre, epoch),
+              window_.find_later_tight_instants(account.centre)};
+    work += get_search_work(sector.first) + get_search_work(sector.later);
+  }
+  const bool stays_dense = !sector.first.links.empty() && !sector.later.links.empty() &&
+                           sector.later.get_min_satellite_count() > dense_satellite_count / 2;
+  return stays_dense ? &sector : nullptr;
+}
+
 const TightInstants& TileSurveyor::find_group_instants(TileId tile, std::size_t& work) {
   const LaterOrbits& orbits = window_.get_later_orbits();
-  if (std::exchange(group_revision_, orbits.get_revision()) != orbits.get_revision())
-    instants_by_group_.clear();
+  discard_outdated_instants();
   const auto [entry, inserted] = instants_by_group_.try_emplace(get_tile_group(tile));
   if (inserted && !orbits.is_empty()) {
     entry->second = window_.find_later_tight_instants(get_tile_group_centre(entry->first));

@@ -120,11 +120,21 @@ class TileSurveyor {
  private:
   using SampleLinks = std::vector<std::vector<TileLink>>;
 
+  /// Of the first tile of a sector that was surveyed under a dense sky.
+  struct SectorInstants {
+    TightInstants first;
+    TightInstants later;
+  };
+
   void find_links(const TileAccount& account, std::size_t sample_count);
   std::size_t survey_minimums(TileAccount& account, Epoch epoch, bool needs_own_search);
   std::size_t survey_floors(TileAccount& account, Epoch epoch);
   std::size_t refresh_tight_instants(TileAccount& account, Epoch epoch);
   std::size_t refresh_later_instants(TileAccount& account);
+  void discard_outdated_instants();
+  /// Returns null unless the sky of `account` is dense in the first orbit and in the later ones.
+  const SectorInstants* find_sector_instants(const TileAccount& account, Epoch epoch,
+                                             std::size_t& work);
   /// Returns the tight instants of the later orbits at the centre of the group of `tile`.
   const TightInstants& find_group_instants(TileId tile, std::size_t& work);
   std::size_t get_search_work(const TightInstants& instants) const;
@@ -134,10 +144,11 @@ class TileSurveyor {
   bool is_derating_;
   std::span<const std::vector<TileLink>> sample_links_;  ///< In one of the next two members.
   SampleLinks uncached_links_;
-  /// Contended tiles are surveyed often, and at many local samples.
+  /// Contended tiles are surveyed often, and at many local samples or satellites.
   std::map<TileId, SampleLinks> link_cache_;
   std::map<std::uint32_t, TightInstants> instants_by_group_;
-  std::uint32_t group_revision_ = 0;  ///< Of the `LaterOrbits` in which those were searched.
+  std::map<std::uint32_t, SectorInstants> instants_by_sector_;
+  std::uint32_t shared_revision_ = 0;  ///< Of the `LaterOrbits` in which those were searched.
 };
 
 }  // namespace skylease::forecast

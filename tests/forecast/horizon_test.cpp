@@ -156,6 +156,17 @@ TEST(Horizon, ManyLightTilesFitAfterALaterRetirement) {
               0.1 * expected_count);
 }
 
+TEST(Horizon, DenseSkyCountsALaterRetirement) {
+  const Network network = make_test_network(
+      {.shell = {.satellite_count = 6000, .plane_count = 60, .phasing = 1}, .cell_count = 0});
+  // The second leaves too few satellites for the estimate of a dense sky.
+  for (const std::size_t step : {2, 10}) {
+    const int expected_count = compute_capacity(retire_satellites(network, step, 0h), {24h});
+    EXPECT_NEAR(compute_capacity(retire_satellites(network, step, 3h), {24h}), expected_count,
+                0.05 * expected_count);
+  }
+}
+
 TEST(Horizon, IgnoresOnlyTheGivenShareOfTheTime) {
   const auto compute_with_dip = [](Duration duration) {
     const Network network = retire_satellites(make_ring(), 2, 24h - duration);
