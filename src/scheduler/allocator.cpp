@@ -82,6 +82,10 @@ class Allocator {
       if (link) score *= get_link_preference(user_, tunables_);
       if (!candidate.is_durable()) {
         score *= static_cast<float>(candidate.valid_epochs) / tier_factor;
+      } else if (link && link->carries_minimum() && user_.blocks_minimum &&
+                 candidate.cell_role == CellRole::none) {
+        // A terminal changes a contended beam only by changing its access node.
+        score /= serving ? tier_factor : tier_factor * tier_factor;
       } else if (serving && !candidate.avoided) {
         score *= may_move ? hysteresis : tier_factor;
       }
@@ -175,13 +179,13 @@ class Allocator {
            static_cast<float>(get_unit_rate_bps(candidate.cqi));
   }
 
-  /// The planner's loads are a round trip old, so it leaves a beam's last units to claims.
   bool can_place_minimum(const Candidate& candidate) const {
     const bool holds_floor = candidate.is_serving() && candidate.link->carries_minimum();
-    const int unused_units = tentative_ || holds_floor ? 0 : 2 * contention_threshold_units;
+    const std::int64_t units = tentative_ || holds_floor
+                                   ? get_units(user_.terms.min_rate_bps, candidate.cqi)
+                                   : get_placement_units(user_, candidate);
     return !candidate.avoided && (candidate.is_durable() || tentative_) &&
-           get_units(user_.terms.min_rate_bps, candidate.cqi) + unused_units <=
-               candidate.free_floor_units;
+           units <= candidate.free_floor_units;
   }
 
   /// Returns the nearest cell if it can take the minimum instead of `backup`, and else `backup`.
@@ -196,8 +200,7 @@ class Allocator {
     };
     // Both cells serve during a handover. `dwell_epochs` limits the returns to a cell that
     // fails repeatedly.
-    const bool may_move = !backup.is_serving() || nearest->is_serving() ||
-                          user_.blocks_backup_cell ||
+    const bool may_move = !backup.is_serving() || nearest->is_serving() || user_.blocks_minimum ||
                           epoch_ - user_.last_move_epoch >= tunables_.dwell_epochs;
     return may_move && (has_margin(*nearest) || !has_margin(backup)) ? *nearest : backup;
   }
@@ -248,7 +251,7 @@ class Allocator {
     }
     result_.robust = false;
     result_.validity.valid_epochs = kept_floor_valid_epochs;
-    has_scarce_floors_ = true;
+    result_.lacks_room = true;
     return rate_sum_bps >= user_.terms.min_rate_bps;
   }
 
@@ -276,7 +279,7 @@ class Allocator {
   /// Returns by how much a split onto `candidate` exceeds the least gain that justifies it.
   float get_split_surplus_bps(const Candidate& candidate) const {
     if (candidate.score == 0 || candidate.avoided || !candidate.is_durable()) return 0;
-    if (has_scarce_floors_) return 0;
+    if (result_.lacks_room) return 0;
     const double gain = min_split_gain + (candidate.link ? 0 : tunables_.move_hysteresis / 2);
     return static_cast<float>(get_split_rate_bps(candidate) - expected_rate_bps_ * gain);
   }
@@ -379,7 +382,6 @@ class Allocator {
   const Tunables& tunables_;
   Epoch epoch_;
   bool tentative_;
-  bool has_scarce_floors_ = false;  ///< No beam has room, so further demand gets no link.
   double expected_rate_bps_ = 0;
   double cap_rate_bps_ = 0;
   Allocation result_;

@@ -25,6 +25,13 @@ inline float get_link_preference(const UserState& user, const Tunables& tunables
                                     (has_full_hysteresis ? 1 : best_effort_fraction));
 }
 
+/// Returns the free units that a new floor of `user` needs on `candidate`. The planner's loads are
+/// a round trip old, so it leaves a beam's last units to claims.
+inline std::int64_t get_placement_units(const UserState& user, const Candidate& candidate) {
+  return std::int64_t{get_required_units(user.terms.min_rate_bps, candidate.cqi)} +
+         2 * contention_threshold_units;
+}
+
 struct LeaseValidity {
   /// The leases hold for this long. A standby without a reservation does not limit it.
   int valid_epochs = std::numeric_limits<int>::max();
@@ -39,6 +46,8 @@ struct Allocation {
   bool robust = true;
   /// False if idle units do not carry the whole demand and the protection copy.
   bool uncontended = true;
+  /// No beam that lasts has room for the whole minimum, so further demand gets no link.
+  bool lacks_room = false;
   /// The minimum is on a cell with `CellRole::backup`.
   bool uses_backup_cell = false;
   LeaseValidity validity;

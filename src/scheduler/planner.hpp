@@ -137,6 +137,9 @@ class Planner {
   void queue_users_of_avoided_satellites();
   /// Queues the users whose backup floors are on a cell among `candidates`, which had no room.
   void queue_backup_cell_users(std::span<const Candidate> candidates);
+  /// These two are in planner_repacking.cpp. `user` has found no room on `candidates`.
+  void record_full_beams(const UserState& user, std::span<const Candidate> candidates);
+  void queue_blocking_minimums();
   void store_report(UserIndex index, const TerminalReport& report, std::uint64_t version,
                     AccessNodeId uplink_node);
   void avoid_node(UserState& user, AccessNodeId node) const;
@@ -199,6 +202,9 @@ class Planner {
   std::vector<UserIndex> prompt_reservations_;
   /// The users whose last allocation had `uses_backup_cell`.
   std::set<UserIndex> backup_cell_users_;
+  /// The beams on which a minimum has found no room since the last repacking.
+  std::set<std::pair<AccessNodeId, BeamIndex>> full_beams_;
+  Epoch next_repacking_epoch_ = std::numeric_limits<Epoch>::min();
   std::map<UserId, std::pair<AccessNodeId, BeamIndex>> preferred_beams_;
   TokenBucket prompt_reservation_tokens_{tunables_.load_limits.prompt_reservations};
   ReviewSchedule reviews_;

@@ -415,7 +415,7 @@ void Planner::queue_backup_cell_users(std::span<const Candidate> candidates) {
     for (const UserIndex index : backup_cell_users_) {
       const PlannedLink* link = find_link(users_[index].links, candidate.node);
       if (!link || !link->carries_minimum()) continue;
-      users_[index].blocks_backup_cell = true;
+      users_[index].blocks_minimum = true;
       queue_user(index, Priority::handover);
     }
   }

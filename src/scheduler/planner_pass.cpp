@@ -66,6 +66,7 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
                              Priority lowest_priority, std::size_t max_review_count) {
   result_ = {.pass = result_.pass + 1};
   queue_users_of_changed_nodes();
+  queue_blocking_minimums();
   for (std::uint32_t priority = 0; priority <= to_index(lowest_priority); ++priority) {
     for (auto& queue = queues_[priority]; !queue.empty();) {
       prefetch_queue(queue);
@@ -162,13 +163,14 @@ int Planner::plan_with_allocator(UserIndex index) {
     allocation = allocate_links(user, candidates, policy_, tunables_, epoch_);
     user.last_search_epoch = epoch_;
   }
-  user.underserved = user.blocks_backup_cell = false;
+  user.underserved = user.blocks_minimum = false;
   if (allocation.uses_backup_cell) {
     backup_cell_users_.insert(index);
   } else {
     backup_cell_users_.erase(index);
   }
   if (!allocation.minimum_met) queue_backup_cell_users(candidates);
+  if (allocation.lacks_room) record_full_beams(user, candidates);
   mark_unconfirmed_links(user, allocation.links);
   const bool in_handover = keep_links_until_confirmed(user, candidates, allocation.links);
   replace_links(user, allocation.links);
@@ -196,7 +198,7 @@ std::optional<int> Planner::plan_jointly(UserState& user) {
 }
 
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
-  if (allocation.uses_backup_cell && (user.blocks_backup_cell || is_dwell_over(user))) return true;
+  if (user.blocks_minimum || (allocation.uses_backup_cell && is_dwell_over(user))) return true;
   if (user.get_offered_rate_bps() == 0 || (allocation.uncontended && policy_.follows_load))
     return false;
   return !is_served(user) || is_dwell_over(user);

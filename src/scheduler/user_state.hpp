@@ -58,8 +58,8 @@ struct alignas(64) UserState {
   /// The user is queued for no other reason than a report with another demand.
   bool only_demand_changed : 1 = false;
   bool has_recent_adoption : 1 = false;  ///< `adoption_epoch` is valid.
-  /// The user's floor is on its backup cell, where another minimum has just found no room.
-  bool blocks_backup_cell : 1 = false;
+  /// The user's floor is on a beam or backup cell where another minimum has just found no room.
+  bool blocks_minimum : 1 = false;
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;

@@ -4,22 +4,8 @@ import json
 import subprocess
 
 from expected_failure import assert_promise, mark_known_issue
+from test_full_beams import FULL_AREA
 
-FULL_AREA = """
-shells = [{ satellites = 48, planes = 1, inclination_deg = 0 }]
-gateways = [{ lat_deg = 0, lon_deg = 9 }, { lat_deg = 4, lon_deg = 22 }]
-run = { duration_s = 215 }
-scheduler = { fade_margin_db = 0 }
-
-[[populations]]
-name = "town"
-count = 3000
-min_rate_kbps = 1000
-demand_kbps = 1
-arrival_s = [0, 0.5]
-area = { lat_deg = 0, lon_deg = 10, radius_km = 60 }
-"""
-KILL = '[[faults]]\nat_s = {}\naction = "kill"\ntarget = "busiest:town"\nduration_s = 4\n'
 SHIPS = """
 shells = [{ satellites = 1200, planes = 40, phasing = 1 }]
 gateways = [{ lat_deg = 0, lon_deg = 30 }]
@@ -63,10 +49,9 @@ def run_scenario(program, directory, command, text, *options):
     return json.loads(result.stdout)
 
 
-@mark_known_issue("no minimum leaves a full beam to make room for one that has no other")
+@mark_known_issue("minimums leave a full beam only after another has found no room")
 def test_one_failure_suspends_nobody_in_a_full_area(program, tmp_path):
-    text = FULL_AREA + "".join(KILL.format(time_s) for time_s in range(13, 210, 15))
-    report = run_scenario(program, tmp_path, "simulate", text, "--output", tmp_path / "out")
+    report = run_scenario(program, tmp_path, "simulate", FULL_AREA, "--output", tmp_path / "out")
     lost_epochs = report["min_rate_user_epochs"]["lost_by_cause"]
     assert_promise(not lost_epochs.get("suspended"), lost_epochs)
 
