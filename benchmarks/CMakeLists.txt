@@ -19,3 +19,6 @@ target_link_libraries(scheduler_benchmark PRIVATE
 
 add_executable(prepare_region prepare_region.cpp)
 target_link_libraries(prepare_region PRIVATE CLI11::CLI11 skylease_runtime)
+
+add_executable(forecast_benchmark forecast_benchmark.cpp)
+target_link_libraries(forecast_benchmark PRIVATE CLI11::CLI11 skylease_forecast skylease_scenario)
