@@ -23,6 +23,11 @@ Ledgers matter only where beams are contended, and there the scan already adds l
 2. **A scan of the whole horizon.** It screens the later orbits in steps of one avoidance interval with 4 clusters. The tightest 400 instants, and each cluster's
    periods with the fewest satellites, join the first orbit's grid.
 
+Under a dense sky there is no scan, and every contended tile searched all later orbits, at over 20 ms each. `forecast_benchmark` with 20 million users then did not finish in 400 s,
+against 58 s for one orbit. A tile under more than 32 satellites now scales its first orbit by the ratio that one tile of its sector found, unless it holds a tenth of its own
+capacity: 71 s. That gives up the 2.6% which the searches of all tiles had found in a country, where the forecast leaves about 10% of the optimum unused. Caching the links of contended
+tiles there cut `capacity` for that country from 33 to 29 core-seconds.
+
 The later orbits move on twice per orbit, so each tile's search lasts 55 minutes, and the horizon is 24 to 25 hours. A run that ends within one orbit has no later orbits,
 and computes what it did before.
 
@@ -72,4 +77,7 @@ would be cheaper, but is wrong when other populations share the beams or another
 | OneWeb at Singapore, from 02:00 | 123 | 43 | 61 | 0.4; 0.9 |
 | `ferries.toml` | 3,956 | 3,956 | 3,994 | 1.7; 3.4 |
 | A route over 98 degrees of longitude under 600 satellites | 17,200 | 17,197 | 17,214 | 16; 26 |
-| A radius of 600 km under 12,000 satellites | 1,045,582 | 1,018,718 | 1,029,846 | 14; 21 |
+| A radius of 600 km under 12,000 satellites | 1,045,582 | 1,045,582 | 1,067,150 | 14; 18 |
+
+In simulations of that port for 5.5 hours, three seeds admit 61 or 62 minimums and lose no epoch. Without faults, `zanthe.toml` and 20 other scenarios, cut to at most 70 s, admit exactly
+what they did before.

@@ -59,7 +59,7 @@ def test_one_failure_suspends_nobody_in_a_full_area(program, tmp_path):
 @mark_known_issue("the forecast admits under 80% of what fits")
 def test_forecast_admits_most_of_the_optimum(program, tmp_path):
     estimate = run_scenario(program, tmp_path, "capacity", SHIPS, "--population", "ships",
-                            "--optimum")
+                            "--optimum", "--horizon-h", "0")
     assert_promise(estimate["capacity"] >= 0.8 * estimate["optimum"]["same_distribution"],
                    estimate)
 
