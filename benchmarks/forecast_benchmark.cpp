@@ -242,7 +242,7 @@ void run_benchmark(const Options& options) {
 }  // namespace
 }  // namespace skylease
 
-int main(int argument_count, char** arguments) {
+int main(int argument_count, char** arguments) try {
   skylease::Options options;
   CLI::App app("Times one forecast of all minimums of a scenario, beside full areas");
   app.option_defaults()->always_capture_default();
@@ -258,4 +258,7 @@ int main(int argument_count, char** arguments) {
                "Give each area a forecast of its own, as a region has, that takes no time");
   CLI11_PARSE(app, argument_count, arguments);
   skylease::run_benchmark(options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "error: %s\n", error.what());
+  return 1;
 }

@@ -79,5 +79,8 @@ would be cheaper, but is wrong when other populations share the beams or another
 | A route over 98 degrees of longitude under 600 satellites | 17,200 | 17,197 | 17,214 | 16; 26 |
 | A radius of 600 km under 12,000 satellites | 1,045,582 | 1,045,582 | 1,067,150 | 14; 18 |
 
+Under `up`, `demo.toml` with an added full area answered in at most 2.2 s on two cores, and `apply` took 1.4 s to refuse a retirement. In `forecast_benchmark`, ten shards answer
+the minimums of `zanthe.toml` in at most 1 s.
+
 In simulations of that port for 5.5 hours, three seeds admit 61 or 62 minimums and lose no epoch. Without faults, `zanthe.toml` and 20 other scenarios, cut to at most 70 s, admit exactly
 what they did before.

@@ -31,5 +31,6 @@ def test_no_suspension_lasts_until_the_failed_satellite_returns(run_skylease, tm
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(FULL_AREA)
     run_skylease("simulate", scenario, "--seed", seed, "--output", tmp_path / "output")
-    rows = csv.DictReader(run_skylease("export", tmp_path / "output", "outages").stdout.splitlines())
+    table = run_skylease("export", tmp_path / "output", "outages").stdout
+    rows = csv.DictReader(table.splitlines())
     assert max(int(row["end_ms"]) - int(row["start_ms"]) for row in rows) <= 2000
