@@ -75,7 +75,6 @@ class Dashboard {
     const hasNewVersion = status.network_version !== this.network.version;
     if (this.hasBeenDisconnected || hasNewVersion) await this.reloadIfNetworkChanged();
     this.clock.addSample(status.time_s);
-    this.user.hasOtherMachines = status.is_partial;
     setText("faults-title", status.is_partial ? "Local faults" : "Faults");
     this.map.downNodes = status.down_nodes;
     showSummary(status, this.map.nodes.access_nodes, timeline.seconds);

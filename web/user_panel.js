@@ -76,7 +76,6 @@ export class UserPanel {
     this.input = getTypedElement("user-id", HTMLInputElement);
     /** @type {?number} */
     this.user = null;
-    this.hasOtherMachines = false;
     this.stream = new AbortController();
     /** @type {{startS: number, endS: number, state: TerminalState}[]} */
     this.spans = [];
@@ -138,11 +137,7 @@ export class UserPanel {
       const pages = await Promise.all([...new Set([isQuoted ? name : text, name])].map(
         candidate => this.api.getJson(`terminals?name=${encodeURIComponent(candidate)}`)));
       const terminals = pages.flatMap(page => page.terminals);
-      if (terminals.length === 0) {
-        throw new Error(this.hasOtherMachines ?
-          `Unknown: "${name}" can be a terminal of another machine. Enter its number` :
-          `No terminal has the name "${name}"`);
-      }
+      if (terminals.length === 0) throw new Error(`No terminal has the name "${name}"`);
       if (this.input.value === text) this.followUser(terminals[0].user);
     } catch (error) {
       if (this.input.value === text) this.clearSelection(describeError(error));

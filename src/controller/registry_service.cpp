@@ -19,7 +19,8 @@ constexpr int max_rows_per_page = 1000;
 }  // namespace
 
 RegistryService::RegistryService(const Environment& environment, const scheduler::Planner& planner,
-                                 const TransferService& transfers, AdmissionService& admissions, DownlinkQueue& downlinks)
+                                 const TransferService& transfers, AdmissionService& admissions,
+                                 DownlinkQueue& downlinks)
     : environment_(environment),
       planner_(planner),
       transfers_(transfers),

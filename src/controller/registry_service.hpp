@@ -15,7 +15,8 @@ namespace skylease::controller {
 class RegistryService {
  public:
   RegistryService(const Environment& environment, const scheduler::Planner& planner,
-                  const TransferService& transfers, AdmissionService& admissions, DownlinkQueue& downlinks);
+                  const TransferService& transfers, AdmissionService& admissions,
+                  DownlinkQueue& downlinks);
 
   /// Returns false if `payload` is malformed.
   bool handle_message(NodeAddress source, std::string_view payload, const TerminalCopyTable& copies,

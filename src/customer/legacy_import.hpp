@@ -20,6 +20,7 @@ struct NewestLedgerEntry {
 /// Returns the row to import. It has a request or release in flight if `entry` differs from what
 /// the terminal's settings ask for.
 wire::Customer make_imported_row(const wire::LegacyTerminal& terminal,
-                                 const std::optional<NewestLedgerEntry>& entry, RegionId tile_region);
+                                 const std::optional<NewestLedgerEntry>& entry,
+                                 RegionId tile_region);
 
 }  // namespace skylease::customer

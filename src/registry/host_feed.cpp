@@ -103,7 +103,8 @@ void HostFeed::answer_poll(TerminalHostId id, Host& host, Time now) {
   auto next = feed.upper_bound(host.cursor.revision());
   const bool is_confirmed = confirmed_time_ >= host.poll_time - customer::max_confirmation_age;
   const bool needs_immediate_reply = next != feed.end() || (is_confirmed && host.lease_end <= now);
-  if (now < host.poll_time + customer::max_poll_wait && !(host.has_ranges && needs_immediate_reply)) return;
+  if (now < host.poll_time + customer::max_poll_wait && !(host.has_ranges && needs_immediate_reply))
+    return;
 
   wire::FeedPage page;
   if (host.has_ranges) {

@@ -26,7 +26,8 @@ class HostFeed {
   void update_hosts();
 
   std::uint64_t get_visible_revision() const { return visible_revision_; }
-  /// True if the host has polled within the last second, and so has stated the identifiers that it knows.
+  /// True if the host has polled within the last second, and so has stated the identifiers that it
+  /// knows.
   bool is_responsive(TerminalHostId host) const;
   /// True while a host can have terminals, and so names, that the table lacks.
   bool has_unimported_host() const;

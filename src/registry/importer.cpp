@@ -73,7 +73,8 @@ void Importer::Import::add_terminal(const wire::LegacyTerminal& terminal, bool i
 void Importer::Import::add_entry(RegionId region, const wire::ScannedEntry& entry) {
   if (!find_range(entry.user())) return;
   Sources& user_sources = sources[to_id<UserId>(entry.user())];
-  if (user_sources.entry && get_entry_order(user_sources.entry->decision) >= get_entry_order(entry.decision()))
+  if (user_sources.entry &&
+      get_entry_order(user_sources.entry->decision) >= get_entry_order(entry.decision()))
     return;
   user_sources.entry = {region, entry.decision()};
   user_sources.entry_position = entry.position();

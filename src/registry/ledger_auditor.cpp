@@ -29,15 +29,17 @@ void LedgerAuditor::continue_sweep() {
   if (environment_.get_time() < next_sweep_time_) return;
   next_sweep_time_ = environment_.get_time() + page_interval;
   // The first pass that ends in a round can have begun before it.
-  const bool has_pass = std::ranges::any_of(audits_, [](const auto& entry) { return entry.second.pass_count >= 2; });
-  if (!swept_round_ && has_pass && std::ranges::all_of(regions_.list_regions(), [this](RegionId region) {
+  const bool has_pass =
+      std::ranges::any_of(audits_, [](const auto& entry) { return entry.second.pass_count >= 2; });
+  if (!swept_round_ && has_pass &&
+      std::ranges::all_of(regions_.list_regions(), [this](RegionId region) {
         return audits_.at(region).pass_count >= 2 || !regions_.has_leader(region);
       })) {
     swept_round_ = std::exchange(round_, {environment_.table.get_cursor().revision()});
     next_swept_user_ = 0;
     for (auto& [region, audit] : audits_) {
- if (std::exchange(audit.pass_count, 0) >= 2) swept_round_->read_regions.insert(region);
-}
+      if (std::exchange(audit.pass_count, 0) >= 2) swept_round_->read_regions.insert(region);
+    }
   }
   const customer::CustomerRows& rows = environment_.table.get_rows();
   for (int count = 0; swept_round_ && count < rows_per_sweep_step; ++count) {
@@ -46,7 +48,8 @@ void LedgerAuditor::continue_sweep() {
     next_swept_user_ = to_index(*user) + 1;
     if (swept_round_->served_users.contains(*user)) continue;
     const wire::Customer row = *rows.find_row(*user);
-    if (row.phase() == wire::Customer::ADMITTED && row.revision() <= swept_round_->start_revision && swept_round_->read_regions.contains(to_id<RegionId>(row.region())))
+    if (row.phase() == wire::Customer::ADMITTED && row.revision() <= swept_round_->start_revision &&
+        swept_round_->read_regions.contains(to_id<RegionId>(row.region())))
       driver_.verify_admission(row);
   }
 }

@@ -133,8 +133,8 @@ void RegistryNode::apply_entry(std::string_view entry) {
 }
 
 void RegistryNode::handle_row(const wire::Customer& row) {
-  unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(row.user())), row.revision(),
-                              row.revision(), context_.get_time());
+  unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(row.user())),
+                                      row.revision(), row.revision(), context_.get_time());
   if (leadership_) leadership_->handle_row(row);
 }
 
@@ -145,14 +145,15 @@ void RegistryNode::load_snapshot(std::string_view snapshot) {
   if (!snapshot.empty()) table_.load_snapshot(snapshot);
   for (const std::uint32_t first_user : std::views::keys(table_.get_ranges())) {
     unacknowledged_changes_.add_changes(network_.get_terminal_host(to_id<UserId>(first_user)), 1,
-                                table_.get_cursor().revision(), context_.get_time());
+                                        table_.get_cursor().revision(), context_.get_time());
   }
 }
 
 std::string RegistryNode::describe_status() const {
   std::string status = replica_.describe_status();
   if (!leadership_) return status;
-  if (const auto users = leadership_->get_auditor().list_users_without_row(max_example_count); !users.empty()) {
+  if (const auto users = leadership_->get_auditor().list_users_without_row(max_example_count);
+      !users.empty()) {
     status += "; served users without a row:";
     for (const UserId user : users) status += fmt::format(" {}", to_index(user));
   }
@@ -182,8 +183,7 @@ Metrics RegistryNode::get_metrics() const {
       {"pending_customers", table_.get_pending_users().size()},
       {"duplicate_names", table_.get_rows().get_duplicate_names().size()},
       {"importing_hosts", leadership_ ? leadership_->get_importer().count_unfinished_imports() : 0},
-      {"users_without_row",
-       leadership_ ? leadership_->get_auditor().count_users_without_row() : 0},
+      {"users_without_row", leadership_ ? leadership_->get_auditor().count_users_without_row() : 0},
       {"malformed_messages_total", malformed_message_count_}};
 }
 

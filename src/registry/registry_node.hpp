@@ -55,7 +55,8 @@ class RegistryNode final : public Node, private raft::Host {
   MemberReplacer replacer_{network_, RegionId{}, address_, replica_};
   Time next_maintenance_time_ = context_.get_time();
   rpc::Endpoint endpoint_;
-  Environment environment_{network_, context_, replica_, endpoint_, table_, unacknowledged_changes_};
+  Environment environment_{network_,  context_, replica_,
+                           endpoint_, table_,   unacknowledged_changes_};
   std::unique_ptr<Leadership> leadership_;
   std::uint64_t malformed_message_count_ = 0;
 };

@@ -43,8 +43,12 @@ wire::MeasuredRequest encode_request(const AdmissionRequest& request) {
 
 RequestDriver::RequestDriver(const Environment& environment, ProposalQueue& proposals,
                              const HostFeed& feed, RegionClients& regions)
-    : environment_(environment), proposals_(proposals), feed_(feed), regions_(regions),
- inherited_users_(environment.table.get_pending_users().begin(), environment.table.get_pending_users().end()) {}
+    : environment_(environment),
+      proposals_(proposals),
+      feed_(feed),
+      regions_(regions),
+      inherited_users_(environment.table.get_pending_users().begin(),
+                       environment.table.get_pending_users().end()) {}
 
 RequestDriver::Task& RequestDriver::start_task(const Customer& row) {
   const auto user = to_id<UserId>(row.user());
@@ -211,7 +215,8 @@ void RequestDriver::handle_timer() {
     if (environment_.table.get_pending_users().contains(inherited_users_.back()))
       start_task(*environment_.find_row(inherited_users_.back())).is_inherited = true;
   }
-  for (int count = 0; count < max_tasks_per_timer && !schedule_.empty() && schedule_.top().first <= now; ++count) {
+  for (int count = 0;
+       count < max_tasks_per_timer && !schedule_.empty() && schedule_.top().first <= now; ++count) {
     const auto [time, user] = schedule_.top();
     schedule_.pop();
     const auto found = tasks_.find(user);
@@ -261,7 +266,8 @@ void RequestDriver::commit_decision(const Customer& row, const wire::Decision& d
   commit_operation(row, std::move(operation));
 }
 
-void RequestDriver::handle_confirmation(const Customer& row, std::optional<ConflictingEntry> conflict) {
+void RequestDriver::handle_confirmation(const Customer& row,
+                                        std::optional<ConflictingEntry> conflict) {
   if (!conflict || to_index(conflict->region) == row.region()) return;
   // Two regions have the same generation. The next one makes the other's entry outdated.
   if (conflict->sequence == row.generation()) return restate_request(row);

@@ -9,8 +9,9 @@
 
 namespace skylease::registry {
 
-/// The committed changes that a terminal host can still omit from a read, because it has a read lease and has
-/// not acknowledged them. Every replica keeps them, so that a new leader knows which hosts matter.
+/// The committed changes that a terminal host can still omit from a read, because it has a read
+/// lease and has not acknowledged them. Every replica keeps them, so that a new leader knows which
+/// hosts matter.
 class UnacknowledgedChanges {
  public:
   /// The host can lack any of the revisions from `first_revision` to `last_revision`.

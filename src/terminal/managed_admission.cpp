@@ -85,11 +85,20 @@ void ManagedAdmissions::handle_radio_answer(Terminal& terminal, RegionId sender,
   client_.handle_answer(terminal, sender, answer);
 }
 
+void ManagedAdmissions::request_measurement(Terminal& terminal) {
+  if (terminal.admission.next_transmission != infinite_time) return;
+  users_to_measure_.insert(terminal.user);
+  terminal.admission.next_transmission = clock_.get_time();
+}
+
 void ManagedAdmissions::forward_request(Terminal& terminal, const TerminalReport& report,
                                         std::uint64_t report_version, AccessNodeId node) {
   AdmissionState& admission = terminal.admission;
-  if (!terminal.is_active()) {
+  const bool is_measurement = users_to_measure_.erase(terminal.user) > 0 &&
+                              terminal.is_admitted() && !awaits_decision(terminal);
+  if (!terminal.is_active() || is_measurement) {
     admission.next_transmission = infinite_time;
+    if (is_measurement) forwarder_({{report, admission.sequence}, report_version, node});
     return;
   }
   // The registry repeats a refused request under a new number, unless it has missed the refusal.

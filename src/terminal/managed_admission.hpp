@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "terminal/admission_client.hpp"
 
@@ -36,6 +37,8 @@ class ManagedAdmissions {
   /// `answer` is an admission or a refusal that `region` has committed.
   void assign_decision(Terminal& terminal, RegionId region, const Answer& answer);
   void handle_radio_answer(Terminal& terminal, RegionId sender, Answer answer);
+  /// Makes a terminal that has its decision forward one measurement, which awaits no answer.
+  void request_measurement(Terminal& terminal);
   /// Call instead of transmitting the request that is due. Sets `next_transmission`.
   void forward_request(Terminal& terminal, const TerminalReport& report,
                        std::uint64_t report_version, AccessNodeId node);
@@ -46,6 +49,7 @@ class ManagedAdmissions {
   const HostClock& clock_;
   AdmissionClient& client_;
   RequestForwarder forwarder_;
+  std::set<UserId> users_to_measure_;
 };
 
 }  // namespace skylease::terminal

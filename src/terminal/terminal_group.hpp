@@ -90,6 +90,9 @@ class TerminalGroup : public Node {
   void assign_decision(RegionId region, const Answer& answer) {
     managed_admissions_.assign_decision(begin_update(answer.user), region, answer);
   }
+  void request_measurement(UserId user) {
+    managed_admissions_.request_measurement(begin_update(user));
+  }
   /// Makes `user` forward no request before the positive `first_epoch`.
   void delay_requests(UserId user, Epoch first_epoch) {
     begin_update(user).admission.min_request_epoch = std::max<Epoch>(first_epoch, 0);

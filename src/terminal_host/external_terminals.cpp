@@ -236,7 +236,7 @@ std::vector<UserId> ExternalTerminals::take_overdue_users() {
     users.push_back(user);
     overdue_queue_.emplace_back(time + terminal::managed_request_timeout, user);
     // The region has answered by radio, and the registry can need a measurement to ask again.
-    if (has_decision(user)) terminals_.repeat_request(user);
+    if (has_decision(user)) terminals_.request_measurement(user);
   }
   shrink_if_sparse(overdue_times_);
   return users;

@@ -63,7 +63,8 @@ void RegistryClient::handle_page(const wire::FeedPage& page, Time poll_time) {
   has_caught_up_ |= page.is_complete();
   // A previous process can have acknowledged changes of a later leader than this one.
   const bool may_be_deposed = poll_time < start_time_ + customer::max_confirmation_age;
-  if (page.grants_read_lease() && !may_be_deposed) lease_end_ = poll_time + customer::read_lease_duration;
+  if (page.grants_read_lease() && !may_be_deposed)
+    lease_end_ = poll_time + customer::read_lease_duration;
 }
 
 void RegistryClient::send_request(const terminal::ForwardedRequest& request) {

@@ -5,6 +5,7 @@
 
 #include "customer/snapshots.hpp"
 #include "customer/terminal_states.hpp"
+#include "customer/transitions.hpp"
 #include "customer/wire_terms.hpp"
 
 namespace skylease::terminal_host {
@@ -44,6 +45,22 @@ wire::LinkSnapshot make_link_snapshot(const terminal::Link& link, Time expiry, T
   return snapshot;
 }
 
+/// Returns `row` with the admission that its region has committed and has sent to `terminal`, if
+/// that is of the generation in flight.
+wire::Customer add_radio_decision(wire::Customer row, const terminal::Terminal& terminal) {
+  const terminal::AdmissionState& admission = terminal.admission;
+  if (!customer::has_request_in_flight(row) || admission.sequence != row.generation() ||
+      !terminal.is_admitted() || admission.is_changing) {
+    return row;
+  }
+  const bool has_later_terms =
+      !customer::are_terms_equal(row.desired_terms(), row.requested_terms());
+  row.set_phase(has_later_terms ? wire::Customer::CHANGING : wire::Customer::ADMITTED);
+  *row.mutable_decision()->mutable_terms() = customer::to_wire_terms(admission.terms);
+  row.set_change_refusal(to_index(admission.change_refusal));
+  return row;
+}
+
 }  // namespace
 
 SnapshotHashes UserWatcher::hash_snapshot(UserId user) const {
@@ -81,12 +98,14 @@ wire::UserSnapshot UserWatcher::describe_generated_user(UserId user, Time now) c
 wire::UserSnapshot UserWatcher::describe_customer(const wire::Customer& row, Time now) const {
   const auto user = to_id<UserId>(row.user());
   const terminal::Terminal& terminal = terminals_.get_terminal(user);
-  wire::UserSnapshot snapshot = customer::describe_row(row, now);
+  const bool is_overdue = external_terminals_.is_request_overdue(user);
+  wire::UserSnapshot snapshot =
+      customer::describe_row(is_overdue ? add_radio_decision(row, terminal) : row, now);
   if (snapshot.state() == customer::admitted_state && terminal.is_admitted()) {
     if (terminal.admission.suspended) snapshot.set_state(customer::suspended_state);
     snapshot.set_reason(to_index(terminal.admission.reason));
   }
-  if (!external_terminals_.is_request_overdue(user)) return snapshot;
+  if (!is_overdue) return snapshot;
   const std::uint32_t timeout = to_index(AdmissionReason::commit_timeout);
   if (snapshot.is_changing()) snapshot.set_change_refusal(timeout);
   if (snapshot.state() == customer::requesting_state) {

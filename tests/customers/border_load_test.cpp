@@ -156,20 +156,37 @@ TEST_F(BorderLoadTest, LeaderlessLockHolderDelaysOnlyTheFirstRequest) {
   }
 }
 
-TEST_F(BorderLoadTest, WaitForALockPostponesTheRepeatsOfARequest) {
-  admit_terminal(eastern_border);
-  run_for(2s);
-  kill_nodes(eastern_replicas);
-  const auto count_requests = [&] {
-    return get_node(customer_host).get_metrics().at("requests_total");
+TEST(BorderLockTest, WaitForALockPostponesTheRepeatsOfARequest) {
+  // Only a generated user sends its requests by radio.
+  constexpr Time arrival = 8s;
+  Scenario scenario = make_minimum_deployment().scenario;
+  PopulationSpec& population = scenario.populations.front();
+  population.count = 19;
+  PopulationSpec late_user = population;
+  late_user.name = "late";
+  late_user.count = 1;
+  late_user.min_rate_share = 1;
+  late_user.arrival_s = {to_seconds(arrival), to_seconds(arrival)};
+  scenario.populations.insert(scenario.populations.begin(), late_user);
+  MinimumCluster cluster{Deployment(std::move(scenario))};
+  cluster.admit_terminal(eastern_border);
+  cluster.cluster.run_until(arrival - 100ms);
+  cluster.kill_nodes(cluster.list_replicas(cluster.get_region(eastern_border)));
+  cluster.cluster.run_until(arrival - 1ms);
+  const auto read_metric = [&](const char* name) {
+    const TerminalHostId host = cluster.deployment.network.get_terminal_host(UserId{0});
+    return cluster.get_node(to_address(host)).get_metrics().at(name);
   };
-  const auto initial_count = count_requests();
-  const std::uint32_t user = create_terminal(western_border, {make_request()});
+  const double initial_request_count = read_metric("requests_total");
+  const double initial_user_count = read_metric("admitted_users");
   Duration wait{};
-  for (; count_admitted({user}) == 0 && wait < 2s; wait += 10ms) run_for(10ms);
+  for (; read_metric("admitted_users") == initial_user_count && wait < 2s; wait += 10ms)
+    cluster.run_for(10ms);
   ASSERT_GT(wait, 1s);
   ASSERT_LT(wait, 2s);
-  EXPECT_LT(count_requests() - initial_count, wait / request_repeat_interval);
+  const double request_count = read_metric("requests_total") - initial_request_count;
+  EXPECT_GT(request_count, 0);
+  EXPECT_LT(request_count, wait / request_repeat_interval);
 }
 
 TEST_F(BorderLoadTest, LeadersThatAreCutOffShareTheCapacity) {

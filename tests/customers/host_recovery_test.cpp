@@ -170,7 +170,8 @@ TEST_F(OlderDiskTest, AReleaseThatTheLedgerLacksPrecedesTheNextRequest) {
   command_all_replicas(RegionId{1}, Operation::kill);
   const Epoch release_epoch = get_epoch(cluster.get_time());
   change_terminal(user, {make_release(), make_move(destination), make_request(64'000)});
-  restore_host(backup, 2s);
+  restore_host(backup, 4s);
+  EXPECT_EQ(find_entry(RegionId{0}, user), nullptr);
   command_all_replicas(RegionId{1}, Operation::restart);
   run_for(8s);
   ASSERT_THAT(list_serving_regions(user), ElementsAre(RegionId{0}));

@@ -1,5 +1,6 @@
 // What works, and what the API says, without the registry or without a terminal host.
 #include "customers/customer_cluster.hpp"
+#include "history/history_reader.hpp"
 
 namespace skylease {
 namespace {
@@ -42,6 +43,31 @@ TEST_F(RegistryOutageTest, MinimumOutlivesItsTokenAFailoverAndARestartOfItsHost)
     run_for(10s);
     ASSERT_TRUE(has_units(user)) << to_seconds(cluster.get_time()) << " s";
   }
+}
+
+TEST_F(RegistryOutageTest, AcknowledgementThatTheRegistryMissedIsShownAndAwaitsNoAnswer) {
+  const std::uint32_t user = create_terminal(west, {make_request()});
+  while (find_entry(get_region(west), user) == nullptr) run_for(1ms);
+  command_registry(Operation::kill);
+  run_for(1s);
+  ASSERT_EQ(get_terminal(user).state(), "requesting");
+  run_for(12s);
+  EXPECT_EQ(get_terminal(user).state(), "admitted");
+  EXPECT_TRUE(has_units(user));
+  command_registry(Operation::restart);
+  run_for(6s);
+  const HostAnswer answer = read_terminal(user);
+  EXPECT_FALSE(answer.is_stale());
+  EXPECT_EQ(answer.snapshots().at(0).state(), "admitted");
+  std::vector<AdmissionEvent> events;
+  for (const RecordFile& file : cluster.stop_nodes()) {
+    HistoryReader(file).visit_rows<AdmissionRecord>([&](const AdmissionRecord& record) {
+      if (to_index(record.user) == user) events.push_back(record.event);
+    });
+  }
+  const auto acknowledgement = std::ranges::find(events, AdmissionEvent::admitted);
+  ASSERT_NE(acknowledgement, events.end());
+  EXPECT_EQ(std::count(acknowledgement, events.end(), AdmissionEvent::request), 0);
 }
 
 TEST_F(RegistryOutageTest, ReadsAreMarkedAsStale) {
@@ -137,6 +163,26 @@ TEST_F(RegistryOutageTest, UserWhoseRowWasLostStaysServedAndCanBeDeleted) {
   run_for(4s);
   EXPECT_THAT(list_serving_regions(user), testing::IsEmpty());
   EXPECT_FALSE(has_units(user));
+}
+
+TEST(CustomerHostChoiceTest, CreationsAvoidADeadHostAndThenEvenOutTheCounts) {
+  Scenario scenario = CustomerCluster::make_deployment().scenario;
+  set_customer_host_count(scenario, 2);
+  CustomerCluster customers{Deployment(std::move(scenario))};
+  const auto count_on_last_host = [&](std::size_t creation_count) {
+    return std::ranges::count_if(
+        customers.create_terminals(creation_count, CustomerCluster::west), [&](std::uint32_t user) {
+          return to_address(customers.deployment.network.get_terminal_host(UserId{user})) ==
+                 customers.customer_host;
+        });
+  };
+  customers.command_nodes({customers.customer_host}, FaultCommand::Operation::kill);
+  customers.run_for(2s);
+  EXPECT_EQ(count_on_last_host(3), 0);
+  customers.command_nodes({customers.customer_host}, FaultCommand::Operation::restart);
+  customers.run_for(2s);
+  EXPECT_EQ(count_on_last_host(3), 3);
+  EXPECT_EQ(count_on_last_host(4), 2);
 }
 
 using ThrottleTest = CustomerClusterTest;

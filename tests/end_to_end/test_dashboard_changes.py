@@ -140,8 +140,10 @@ def test_each_of_several_machines_shows_the_whole_cluster(browser, make_hosts): 
         wait_for_text(browser, "summary", r"(?s)121 and 0 refused.*61 of 61.*49 of 49")
     select_user(browser, ferry.user)
     wait_for_text(browser, "user-summary", "ferry · customers · admitted.* · min 128")
+    select_user(browser, "tug")
+    wait_for_text(browser, "user-summary", '^No terminal has the name "tug"')
     select_user(browser, "ferry")
-    wait_for_text(browser, "user-summary", "^Unknown: .* can be a terminal of another machine")
+    wait_for_text(browser, "user-summary", "ferry · customers · admitted")
 
     hosts["edge"].run_command("down")
     reason = "no access node reaches a gateway"

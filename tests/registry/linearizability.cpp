@@ -209,4 +209,32 @@ std::string find_linearizability_violation(const std::vector<ApiCall>& calls) {
   return text;
 }
 
+std::string find_lost_admission(const std::vector<ApiCall>& calls) {
+  const auto find_user = [](const ApiCall& call, const char* state,
+                            const char* other_state) -> std::optional<std::uint32_t> {
+    if (!call.answer || call.answer->is_stale() || call.answer->snapshots().empty()) return {};
+    const wire::UserSnapshot& snapshot = call.answer->snapshots(0);
+    if (snapshot.state() != state && snapshot.state() != other_state) return {};
+    return snapshot.user();
+  };
+  for (const ApiCall& later : calls) {
+    const std::optional<std::uint32_t> user = find_user(later, "requesting", "refused");
+    if (!user) continue;
+    Time release_end = Time::min();
+    for (const ApiCall& call : calls) {
+      for (const wire::TerminalChange& change : call.query.change_terminals().changes()) {
+        if (change.user() == *user && change.releases_admission() && call.start <= later.end)
+          release_end = std::max(release_end, call.end);
+      }
+    }
+    for (const ApiCall& earlier : calls) {
+      if (earlier.start > release_end && earlier.end < later.start &&
+          find_user(earlier, "admitted", "suspended") == user) {
+        return describe_call(earlier) + describe_call(later);
+      }
+    }
+  }
+  return "";
+}
+
 }  // namespace skylease

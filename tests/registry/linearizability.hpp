@@ -23,4 +23,8 @@ struct ApiCall {
 /// They must be all calls on their terminals and names, without those that had no effect.
 std::string find_linearizability_violation(const std::vector<ApiCall>& calls);
 
+/// Returns an empty string unless a current answer of `calls` shows a terminal without the
+/// admission that an earlier one showed, although no release can have come between them.
+std::string find_lost_admission(const std::vector<ApiCall>& calls);
+
 }  // namespace skylease

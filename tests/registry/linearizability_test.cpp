@@ -41,6 +41,17 @@ bool is_linearizable(const std::vector<ApiCall>& calls) {
   return find_linearizability_violation(calls).empty();
 }
 
+TEST(LinearizabilityTest, AdmissionEndsOnlyAfterARelease) {
+  ApiCall admitted = make_read("", 1s);
+  admitted.answer->mutable_snapshots(0)->set_state("admitted");
+  ApiCall refused = make_read("", 5s);
+  refused.answer->mutable_snapshots(0)->set_state("refused");
+  ApiCall release = make_renaming("", 2s, 3s);
+  EXPECT_NE(find_lost_admission({admitted, release, refused}), "");
+  release.query.mutable_change_terminals()->mutable_changes(0)->set_releases_admission(true);
+  EXPECT_EQ(find_lost_admission({admitted, release, refused}), "");
+}
+
 TEST(LinearizabilityTest, ReadDuringAChangeShowsEitherStateButNeverReverts) {
   const ApiCall creation = make_creation("old", 0s);
   const ApiCall renaming = make_renaming("new", 2s, 5s);

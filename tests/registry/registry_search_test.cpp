@@ -88,7 +88,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
       cluster->execute_command(Operation::copy_disk, cluster->get_deployment().nodes,
                                backup_copy_id);
     NodeSet targets;
-    const std::uint64_t choice = random.draw_index(10);
+    const std::uint64_t choice = random.draw_index(11);
     if (choice < 3) {
       targets = cluster->list_machine_nodes(
           random.draw_index(cluster->get_deployment().scenario.hosts.size()));
@@ -100,6 +100,12 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     } else if (choice < 5) {
       targets = {draw_element(cluster->list_nodes(Role::terminal_host))};
       if (random.draw_bernoulli(0.4)) return inject_disk_loss(spec, targets);
+    } else if (choice == 10) {
+      const bool is_total = random.draw_bernoulli(0.5);
+      for (const NodeAddress node : cluster->get_deployment().nodes) {
+        if (is_total || (node.role == Role::access_node && random.draw_bernoulli(0.5)))
+          targets.insert(node);
+      }
     } else if (const auto leader = cluster->find_leader(std::nullopt); leader && choice < 7) {
       targets = {*leader};
     } else {
@@ -148,6 +154,7 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     EXPECT_FALSE(workload->has_open_calls());
     for (const std::vector<ApiCall>& calls : workload->list_group_histories()) {
       EXPECT_EQ(find_linearizability_violation(calls), "");
+      EXPECT_EQ(find_lost_admission(calls), "");
       for (const ApiCall& call : calls) {
         if (call.start < SearchCluster::fault_end + healing_duration) continue;
         EXPECT_FALSE(call.answer->is_stale() || call.answer->is_host_silent());
@@ -215,10 +222,29 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     EXPECT_TRUE(std::ranges::any_of(snapshot.links(), &wire::LinkSnapshot::has_expiry_us));
   }
 
+  void check_generated_users() const {
+    std::multiset<UserId> ledger_users;
+    for (std::size_t index = 0; index < get_network().regions.size(); ++index) {
+      const NodeAddress leader = cluster->find_leader(to_id<RegionId>(index)).value();
+      const LeaderAudit audit = audit_leader(*cluster->find_node(leader)).value();
+      for (const LedgerRecord& row : audit.rows) {
+        if (row.in_ledger) ledger_users.insert(row.user);
+      }
+    }
+    for (std::uint32_t index = 0; !cluster->get_deployment().world.is_external(UserId{index});
+         ++index) {
+      const std::string state = cluster->read_live_state(UserId{index}).state();
+      EXPECT_EQ(ledger_users.count(UserId{index}), state == "admitted" || state == "suspended")
+          << "generated user " << index << " is " << state;
+    }
+  }
+
   /// `allows_users_without_row` is for a registry that has lost committed changes.
   void check_final_state(bool allows_users_without_row = false) const {
     ASSERT_THAT(cluster->list_node_failures(), IsEmpty());
     check_identifiers();
+    // Nothing releases a generated user again that a restored ledger has regained.
+    if (!has_rollback) check_generated_users();
     const registry::CustomerTable& table = get_table(cluster->find_leader(std::nullopt).value());
     const customer::CustomerRows& rows = table.get_rows();
     const auto entries = list_served_entries(rows);

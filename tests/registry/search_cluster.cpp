@@ -42,7 +42,8 @@ Deployment draw_deployment(Random& random, bool has_lossy_relay) {
                      (has_lossy_relay ? relay : "") + draw_layout_changes(random) + R"(
 shells = [{ satellites = 48, planes = 1, phasing = 0, inclination_deg = 1 }]
 populations = [
-  { count = 60, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 20], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
+  { count = 40, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 20], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
+  { count = 20, min_rate_share = 0.3, min_rate_kbps = 64, arrival_s = [0, 15], departure_s = [5, 25], area = { lat_deg = 0, lon_deg = 10, radius_km = 700 } },
   { name = "pool", external = true, count = 6, area = { lat_deg = 0, lon_deg = 10, radius_km = 900 } },
 ]
 run = { duration_s = 60 }

@@ -218,11 +218,12 @@ class Session : public std::enable_shared_from_this<Session> {
       co_await wait_for_completion(*completion);
       if (!completion->result) co_return;
       const std::optional<std::string>& chunk = *completion->result;
+      // GCC 12 evaluates both branches of a conditional expression in the operand of `co_await`.
+      const asio::const_buffer body = chunk ? asio::buffer(*chunk) : asio::const_buffer();
       if (version_ > 10) {
-        co_await write_buffers(
-            http::make_chunk(chunk ? asio::buffer(*chunk) : asio::const_buffer()));
-      } else if (chunk) {
-        co_await write_buffers(asio::buffer(*chunk));
+        co_await write_buffers(http::make_chunk(body));
+      } else {
+        co_await write_buffers(body);
       }
       if (!chunk) co_return;
     }
