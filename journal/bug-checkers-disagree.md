@@ -70,7 +70,7 @@ Each case was decided by the definition of its counter. One author made all corr
 
 | Seeds | Trace | Wrong checker, and correction | It counts |
 |---|---|---|---|
-| 34, 62, 84 | Users of a restarted host waited over 2 s for a best-effort grant | Independent. `slow_restore` needs another usable node at the drop. Such waits are now counted as `slow_coverage_return` | Less |
+| 34, 62, 84 | Users of a restarted host waited over 2 s for a best-effort grant | Independent. `slow_restore` needs another usable node at the drop. Such waits are now counted as `host_restart` | Less |
 | 5 | All replicas restarted, so all had to sync, and one needed 2.7 s | Independent. It had required only a majority of fast disks | Less |
 | 67 | The leader was cut off, and no election was possible with syncs of 5.9 s | Independent. It had owed the end of released leases without a leader | Less |
 | 73 | A satellite restarted within 123 ms. Its last grants expired, and newcomers filled the empty beam 5 epochs later | Independent. The restart ended those grants, not an arrival | Less |
@@ -79,7 +79,8 @@ Each case was decided by the definition of its counter. One author made all corr
 | 44 | The newcomer's only earlier grant had ended with its acknowledgement | Independent. That is no first grant | More |
 
 Seeds 34 and 62 also had `invalid_answer`, which `report.json` lacks, so the comparison had not shown it. One acknowledgement was repeated without the mark `unprotected`,
-and a train lowered its rank when its host restarted, 2.7 s after a move. Both are valid. `compare_seeds` now reports that counter too.
+and a train lowered its rank when its host restarted, 2.7 s after a move. Both were valid then. `compare_seeds` now reports that counter too.
+A model reviewer narrowed two first corrections: one had excused every return of coverage, and the other allowed for ranks that restarts no longer cause.
 
 Then 55 fresh seeds of `several` and 40 of `single` ran from 8810000, with charged work. One verdict differed, and three runs had `invalid_answer`.
 

@@ -61,7 +61,7 @@ Leases hide a missing leader for 15 s, longer than a dense run lasts. The search
 ## What a starved run owes
 
 Grants expire, so a host or satellite without CPU cannot keep a 2 s limit. Safety needs no CPU, and neither does withholding an acknowledgement, so `lost_admission`
-stays. A starved host cannot send its requests, so answers are owed only while hosts run. Starved access nodes and gateways count as paused. A second check,
+stays. A starved host cannot send its requests, so answers are owed only while hosts run. Restores need no controller, so they are owed if only controllers are starved. Starved access nodes and gateways count as paused. A second check,
 from 3 s after the shortage, waives nothing. The waivers are in the search alone: `check` reports everything.
 
 Charged work alone excuses nothing. Only a `slow_cpu` fault enables `cpu_late_map` in a simulation.

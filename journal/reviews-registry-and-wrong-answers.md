@@ -12,8 +12,8 @@ from 701d347 to 9f292d26. It built and ran nothing, so each finding is from read
 | `terminal_host/throttle_test.cpp` is deleted | An overloaded host accepts 40 changes per second, and all of them once it has caught up. The other three cases have successors | A case in `ThrottleTest` with an overloaded host | Open |
 | `IssuedUsersTest` is deleted | The order in which hosts get new terminals. It had repaired an earlier easing of `test_customers.py`, which still repeats its creation ([reviews.md](reviews.md)) | Assert that the emptier of two hosts gets the next terminals | Open |
 | `WaitForALockPostponesTheRepeatsOfARequest` is unchanged, but its customer now requests through the registry | `requests_total` counts only requests by radio, so the test compares 0 with its limit | Use a generated user, and require a count above 0 | Open |
-| `slow_coverage_return` in `tests/independent` | A user with demand got a spare unit within 2 s after its coverage returned. That exceeded the definition of `slow_restore` on purpose. Four planted assertions were reversed, although all three traced seeds were restarts of a host | Exempt only a fault of the terminal host | Open |
-| `tests/independent/ranks.py` accepts the end of a coverage gap as a move | A rank lies within 2 s of its move. The traced run was of 701d347, where a restart counted as an arrival | Delete the allowance | Open |
+| `slow_coverage_return` in `tests/independent` | A user with demand got a spare unit within 2 s after its coverage returned. That exceeded the definition of `slow_restore` on purpose. Four planted assertions were reversed, although all three traced seeds were restarts of a host | Exempt only a fault of the terminal host | Done |
+| `tests/independent/ranks.py` accepts the end of a coverage gap as a move | A rank lies within 2 s of its move. The traced run was of 701d347, where a restart counted as an arrival | Delete the allowance | Done |
 
 ## Changed by a new rule
 

@@ -113,16 +113,18 @@ CheckResult check_promises(const Deployment& deployment, const RunHistory& histo
 
 /// docs/simulator.md states what a run with `slow_cpu` faults owes.
 CheckResult check_run(const Deployment& deployment, RunHistory& history, int limit_percent) {
-  std::set<std::string> waived_counters = {"unserved_minimum",       "displaced_minimum",
-                                           "slow_restore",           "unadopted_claim",
-                                           "leaked_lease",           "interfered_grant_epochs",
-                                           "unserved_after_healing", "leaderless_after_healing"};
+  std::set<std::string> waived_counters = {"unadopted_claim", "leaked_lease",
+                                           "interfered_grant_epochs", "unserved_after_healing",
+                                           "leaderless_after_healing"};
   RunSummary summary = history.summary;
   std::optional<Time> shortage_end;
   for (FaultRecord& fault : summary.faults) {
     if (fault.action != "slow_cpu") continue;
     shortage_end = std::max(shortage_end.value_or(fault.end), fault.end);
     const Role role = fault.node.value().role;
+    // Restores need no controller.
+    if (role != Role::controller)
+      waived_counters.insert({"unserved_minimum", "displaced_minimum", "slow_restore"});
     if (role == Role::terminal_host) waived_counters.insert("unanswered_request");
     if (role == Role::access_node || role == Role::gateway) fault.action = "pause";
   }

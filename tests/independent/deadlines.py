@@ -59,10 +59,11 @@ def find_slow_restore(node, drop_epoch, timeline, is_clock_running):
 
 
 class DeadlineChecker:
-    def __init__(self, network, loads, max_links):
+    def __init__(self, network, loads, parameters):
         self.network = network
         self.loads = loads
-        self.max_links = max_links
+        self.max_links = parameters.max_links
+        self.users_per_host = parameters.users_per_host
 
     def check_deadlines(self, timeline, drops):
         """Returns, by counter, rows of (start epoch, end epoch, exemption or None)."""
@@ -105,6 +106,9 @@ class DeadlineChecker:
             for start, end, reason in apply_clock_exemptions(find_waits, timeline, self.network):
                 if not reason and not timeline.usable_count[epoch:start + 1].all():
                     reason = find_return_exemption(timeline, self.loads, start, end)
+                host = f"terminal_host:{timeline.user // self.users_per_host}"
+                if not reason and not self.network.host_epochs[host][epoch:start].all():
+                    reason = "host_restart"
                 reason = reason or find_idle_exemption(timeline, self.network, link, drop_ms)
                 yield start, end, reason
 

@@ -77,14 +77,14 @@ def find_epochs_with_room(timeline, loads, start, end):
 def find_return_exemption(timeline, loads, start, end):
     """A drop that leaves no usable node is outside the promise, and earns no first unit.
 
-    The user waits in epochs [`start`, `end`). The result tells whether demand or room was missing.
+    The user waits in epochs [`start`, `end`). Its 2 s restart whenever a unit becomes spare.
     """
     if is_idle(timeline, slice(start, start + RESTORE_EPOCHS + 1)):
         return "idle_coverage_return"
     has_room = find_epochs_with_room(timeline, loads, start, end)
     for first, _ in find_long_runs(has_room[start:end], RESTORE_EPOCHS):
         if not is_idle(timeline, slice(start + first, start + first + RESTORE_EPOCHS + 1)):
-            return "slow_coverage_return"
+            return None
     return "coverage_return_in_shortage"
 
 

@@ -79,6 +79,7 @@ class Network:
         self.replica_epochs = defaultdict(self.make_mask)  # By name: the replica works.
         self.sync_epochs = defaultdict(self.make_mask)  # By name: its disk is not too slow.
         self.alive_epochs = defaultdict(self.make_mask)  # By name: the replica is not killed.
+        self.host_epochs = defaultdict(self.make_mask)  # By name: the terminal host runs.
         for fault in history.faults.itertuples():
             node = indexes.get(fault.node)
             if fault.node.startswith("controller:"):
@@ -90,6 +91,8 @@ class Network:
                     self.sync_epochs[fault.node][epochs] = False
                 if fault.action == "kill":
                     self.alive_epochs[fault.node][get_fault_epochs(fault)] = False
+            elif fault.node.startswith("terminal_host:") and fault.action in ISOLATING_ACTIONS:
+                self.host_epochs[fault.node][get_fault_epochs(fault)] = False
             elif node is not None and keeps_gateways(fault, gateway_count):
                 self.controller_cuts[node].append(fault)
             elif node is not None and fault.action in ISOLATING_ACTIONS:

@@ -56,9 +56,6 @@ def find_unjustified_ranks(timeline, cells, commanded_moves):
     starts = {(row.access_node, row.start_ms) for row in cell_rows}
     exit_epochs = (get_epoch(end_ms) for _, end_ms in ends - starts)
     move_epochs += [epoch for epoch in exit_epochs if (timeline.user, epoch) in commanded_moves]
-    # A terminal that was off or had no coverage notices its move when it returns.
-    move_epochs += [move + np.argmax(timeline.usable_count[move:] > 0) for move in move_epochs
-                    if move < timeline.epoch_count]
     move_epochs.append(timeline.epoch_count)  # No table has the moves after the run.
     rank_epoch, min_rate_bps, sequence = None, 0, 0
     for row in timeline.admissions:

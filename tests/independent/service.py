@@ -41,7 +41,7 @@ class ServiceChecker:
         self.network = network
         self.warmup_epochs = round(parameters.warmup_s * 1000 / EPOCH_MS)
         loads = BeamLoads(history, network)
-        self.deadlines = DeadlineChecker(network, loads, parameters.max_links)
+        self.deadlines = DeadlineChecker(network, loads, parameters)
         floors = HiddenFloors(history, loads, parameters)
         self.displacements = DisplacementChecker(network, loads, floors, parameters)
         self.cells = set(history.access_nodes.access_node[history.access_nodes.kind == "cell"])

@@ -571,17 +571,6 @@ def test_units_of_a_second_concurrent_claim_are_spare(run, other_start_epoch, is
     assert ("unserved_minimum" in run.check_promises().count_violations()) == is_spare
 
 
-@pytest.mark.parametrize("is_off", [False, True])
-def test_terminal_that_was_off_during_a_move_lowers_its_rank_on_its_return(run, is_off):
-    run.move_user(MINIMUM_USER, 5000)
-    for row in run.coverage[:4 * is_off]:
-        run.coverage.append(row | dict(start_ms=8000))
-        row["end_ms"] = 4000
-    run.lower_rank(MINIMUM_USER, 8400)
-    run.admissions[-1]["reason"] = ""
-    run.assert_counters("invalid_answer", is_broken=not is_off)
-
-
 def test_grant_that_ended_at_the_acknowledgement_is_no_first_grant(run, excess):
     revoke_minimum(run, 1)
     run.add_second_minimum(3950, 6001, END_EPOCH)

@@ -255,22 +255,28 @@ def interrupt_coverage(run, node_count):
 
 @pytest.mark.parametrize("has_demand", [False, True])
 @pytest.mark.parametrize("lost_node_count", [3, 4])
-def test_only_a_user_without_an_alternative_needs_no_grant(run, has_demand, lost_node_count):
+def test_only_an_idle_user_without_an_alternative_needs_no_grant(run, has_demand, lost_node_count):
     interrupt_coverage(run, lost_node_count)
     run.demand[0].update(time_ms=8000 if has_demand else 12_000)
-    run.assert_counters("slow_restore", is_broken=lost_node_count == 3,
-                        exemption="slow_coverage_return" if has_demand else "idle_coverage_return")
+    run.assert_counters("slow_restore", is_broken=has_demand or lost_node_count == 3,
+                        exemption="idle_coverage_return")
 
 
 @pytest.mark.parametrize("has_demand", [False, True])
-def test_user_that_loses_its_alternative_after_a_drop_needs_no_grant(run, has_demand):
+def test_idle_user_that_loses_its_alternative_after_a_drop_needs_no_grant(run, has_demand):
     interrupt_coverage(run, 4)
     run.add_fault("satellite:2", 4500)
     run.add_link(BEST_EFFORT_USER, 2)
     run.best_effort_grant["end_epoch"] = 45
     run.demand[0].update(time_ms=8000 if has_demand else 12_000)
-    exemption = "slow_coverage_return" if has_demand else "idle_coverage_return"
-    run.assert_counters(is_broken=False, exemption=exemption)
+    run.assert_counters("slow_restore", is_broken=has_demand, exemption="idle_coverage_return")
+
+
+@pytest.mark.parametrize("host_index", [0, 1])
+def test_only_a_restart_of_its_own_host_excuses_a_returning_user(run, host_index):
+    interrupt_coverage(run, 4)
+    run.add_fault(f"terminal_host:{host_index}", 5000, 8000)
+    run.assert_counters("slow_restore", is_broken=host_index == 1, exemption="host_restart")
 
 
 def test_restarted_replica_votes_only_after_two_seconds_beside_a_quorum(run, excess):
@@ -329,18 +335,16 @@ def plant_return_in_shortage(run, unit_count, end_epoch):
     run.grants[-1]["first_unit"] = 4000
 
 
-def test_return_is_slow_beside_a_unit_that_no_minimum_needs(run, excess):
+def test_returning_user_is_owed_a_unit_that_no_minimum_needs(run, excess):
     plant_return_in_shortage(run, 6000 - excess, END_EPOCH)
-    exemption = "slow_coverage_return" if excess else "coverage_return_in_shortage"
-    run.assert_counters(is_broken=False, exemption=exemption)
+    run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
 
 
-def test_return_is_slow_two_seconds_after_a_shortage(run, excess):
+def test_returning_user_is_owed_a_unit_two_seconds_after_a_shortage(run, excess):
     plant_return_in_shortage(run, 6000, 120)
     run.add_event(NEW_USER, 12_000, "released", sequence=2)
     run.add_grant(BEST_EFFORT_USER, 140 + excess, first_unit=4000)
-    exemption = "slow_coverage_return" if excess else "coverage_return_in_shortage"
-    run.assert_counters(is_broken=False, exemption=exemption)
+    run.assert_counters("slow_restore", is_broken=excess, exemption="coverage_return_in_shortage")
 
 
 @pytest.mark.parametrize("max_links", [1, 2])
