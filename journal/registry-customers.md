@@ -61,3 +61,14 @@ Found by reasoning, before the search: a claim of a name waits until its release
 - `issued-users.json` of earlier versions is not imported. It mattered only for a terminal that neither its host's log nor any region has.
 - If two ledgers serve one customer after a region's `recover`, and its higher minimum waits for a signal, the second entry stays until then.
 - The search generates neither `apply` nor key rotations, because the launcher still performs those outside the simulator.
+- No test covers the lower limit of 40 changes per second for an overloaded host.
+
+## What review and outside tests found
+
+| Finding | Fix |
+|---|---|
+| If the registry stopped between a region's commit and its own, the API showed a served customer as refused with `commit_timeout`. Its terminal's measurements were recorded as requests, so `check` reported `unanswered_request` | An overdue row shows the acknowledgement that its terminal has. A measurement for a decided request awaits no answer |
+| The search accepted any of four states after a request, so it could not see a lost admission | `find_lost_admission`. It is not applied after a region's rollback, where 1 of 100 seeds showed an admitted customer as `requesting` again |
+| The search checked no generated user, and never failed all nodes or access nodes | It does both. After a rollback it skips generated users, which nothing audits |
+| The mutation that skips the wait for a release survived: the audit repaired the double admission before the test looked | The test now looks while the old region is down |
+| A test of repeats during a lock's wait counted radio requests of a customer, which sends none | It uses a generated user |

@@ -30,7 +30,8 @@ void LeaderClient::start_call(std::string request, Endpoint::ReplyHandler handle
 void LeaderClient::call_member(NodeAddress member, std::string request,
                                Endpoint::ReplyHandler handler) {
   const auto call_id = std::make_shared<std::uint64_t>();
-  const auto handle_reply = [=, this](const std::optional<std::string>& reply) {
+  const auto handle_reply = [this, call_id, member, handler = std::move(handler)](
+                                const std::optional<std::string>& reply) {
     call_ids_.erase(*call_id);
     const Time now = endpoint_.get_time();
     if (reply) {

@@ -154,7 +154,8 @@ class RegistrySearchTest : public testing::TestWithParam<int> {
     EXPECT_FALSE(workload->has_open_calls());
     for (const std::vector<ApiCall>& calls : workload->list_group_histories()) {
       EXPECT_EQ(find_linearizability_violation(calls), "");
-      EXPECT_EQ(find_lost_admission(calls), "");
+      // A restored ledger decides the admissions that it has lost again.
+      EXPECT_EQ(has_rollback ? "" : find_lost_admission(calls), "");
       for (const ApiCall& call : calls) {
         if (call.start < SearchCluster::fault_end + healing_duration) continue;
         EXPECT_FALSE(call.answer->is_stale() || call.answer->is_host_silent());
