@@ -222,7 +222,8 @@ class AccessNode final : public Node, public BeamInspector {
 
   void update_mode() {
     using enum Announcer::Mode;
-    Announcer::Mode mode = paths_.has_missed_probe() ? probe_missed : serving;
+    Announcer::Mode mode =
+        paths_.has_missed_probe() || paths_.awaits_first_reply() ? probe_missed : serving;
     if (paths_.is_reply_overdue()) mode = gateway_overdue;
     if (!paths_.is_connected()) mode = no_gateway;
     if (is_starting() || !clock_.is_confirmed()) mode = silent;

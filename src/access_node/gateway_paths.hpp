@@ -35,6 +35,9 @@ class GatewayPaths {
   GatewayId get_active_gateway() const { return active_; }
   /// True if the active gateway has replied since the node last slept.
   bool is_active_confirmed() const { return active_confirmed_; }
+  /// True after one silent epoch since the node last slept. A cut can have begun at any earlier
+  /// time, so long round trips do not excuse that epoch.
+  bool awaits_first_reply() const { return !active_confirmed_ && total_silence_.get_count() > 0; }
   /// Returns the active gateway for even values of `attempt`, and the others in turn for odd ones.
   GatewayId get_gateway_for_attempt(std::size_t attempt) const;
   void add_metrics(Metrics& metrics) const;

@@ -262,6 +262,9 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     resume_service(session, header);
     set_alerts(session.node, map.gateway_overdue(),
                map.probe_missed() && !congestion_.is_congested());
+    // A congested host does not react to a missed probe, but gives up no floor for that node.
+    if (map.probe_missed() && !node.probe_missed && !node.map_overdue)
+      node.alert_time = clock_.get_time();
     if (map.gateway_overdue()) handle_overdue_gateway(session);
   }
 }
