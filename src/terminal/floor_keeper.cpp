@@ -194,7 +194,6 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
 
 void FloorKeeper::review_floors(Terminal& terminal) {
   const bool has_minimum = terminal.is_admitted() && terminal.admission.terms.min_rate_bps > 0;
-  reviews_.set_has_minimum(terminal.user, has_minimum);
   if (!has_minimum) return searcher_.end_search(terminal.user);
   if (terminal.admission.entry_epoch > 0 && terminal.get_token()) {
     update_ranks(terminal);

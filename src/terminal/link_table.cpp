@@ -238,6 +238,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   node.removals.emplace_back(clock_.get_time(), terminal.user);
   if (terminal.admission.terms.min_rate_bps > 0) register_waiting_links(terminal);
   reviews_.request_review(terminal.user, Priority::routine);
+  reviews_.schedule_link_check(terminal, clock_.get_time());
 }
 
 void LinkTable::adopt_waiting_link(Terminal& terminal, AccessNodeId node) {

@@ -6,7 +6,6 @@
 #include "core/timing.hpp"
 
 namespace skylease::terminal {
-namespace {}  // namespace
 
 void RecoveryQueue::add_users(NodeState& node) {
   node.silence_time = clock_.get_time();
@@ -145,6 +144,7 @@ void RecoveryQueue::start_recovery(Terminal& terminal) {
   terminal.recovery_epoch = clock_.get_current_epoch() + 1;
   terminal.had_recovery_grant = false;
   terminal.recovery_time = clock_.get_time();
+  reviews_.update_class(terminal);
   clear_deferral(terminal.user);
 }
 

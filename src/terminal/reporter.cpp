@@ -58,7 +58,7 @@ void Reporter::update_loss(Terminal& terminal, const Observation& observation) {
       clock_.get_time() < report.loss_decrease_time) {
     report.loss_decrease_time =
         std::min(report.loss_decrease_time, clock_.get_time() + loss_decrease_delay);
-    reviews_.schedule_review(terminal.user, report.loss_decrease_time);
+    reviews_.schedule_routine_review(terminal.user, report.loss_decrease_time);
     return;
   }
   report.loss_decrease_time = infinite_time;
@@ -135,6 +135,8 @@ void Reporter::update_underserved(Terminal& terminal, const Assessment& assessme
   }
   report.underserved_time =
       std::min(report.underserved_time, clock_.get_time() + get_underserved_interval(terminal));
+  if (assessment.has_link)
+    return reviews_.schedule_routine_review(terminal.user, report.underserved_time);
   reviews_.schedule_review(terminal.user, report.underserved_time);
 }
 

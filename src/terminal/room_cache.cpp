@@ -7,7 +7,7 @@ namespace skylease::terminal {
 const BeamRoom* RoomCache::find_room(AccessNodeId node, BeamIndex beam) const {
   const auto entry = entries_.find({node, beam});
   const bool is_recent =
-      entry != entries_.end() && clock_.get_time() < entry->second.reply_time + room_lifetime;
+      entry != entries_.end() && clock_.get_time() < entry->second.reply_time + lifetime_;
   return is_recent ? &entry->second.room : nullptr;
 }
 
@@ -16,7 +16,7 @@ int RoomCache::get_claimed_units(AccessNodeId node, BeamIndex beam) const {
   if (entry == entries_.end()) return 0;
   int unit_sum = 0;
   for (const auto& [request_time, unit_count] : entry->second.claimed_units) {
-    if (clock_.get_time() < request_time + room_lifetime) unit_sum += unit_count;
+    if (clock_.get_time() < request_time + lifetime_) unit_sum += unit_count;
   }
   return unit_sum;
 }
@@ -24,8 +24,7 @@ int RoomCache::get_claimed_units(AccessNodeId node, BeamIndex beam) const {
 void RoomCache::request_room(AccessNodeId node, BeamIndex beam, RegionId region) {
   Entry& entry = entries_[{node, beam}];
   const Time now = clock_.get_time();
-  if (now >= std::exchange(entry.last_query_time, now) + room_lifetime)
-    entry.first_query_time = now;
+  if (now >= std::exchange(entry.last_query_time, now) + lifetime_) entry.first_query_time = now;
   RoomQuery& query = queries_[node];
   query.beam_mask |= 1U << beam;
   if (now < entry.waiter_time + room_lifetime) query.waiting_beam_mask |= 1U << beam;
@@ -36,14 +35,13 @@ bool RoomCache::refresh_room(AccessNodeId node, BeamIndex beam, RegionId region)
   Entry& entry = entries_[{node, beam}];
   const Time now = clock_.get_time();
   if (now >= entry.last_query_time + room_query_interval) request_room(node, beam, region);
-  return now >= entry.reply_time + room_lifetime &&
-         now < entry.first_query_time + room_query_interval;
+  return now >= entry.reply_time + lifetime_ && now < entry.first_query_time + room_query_interval;
 }
 
 void RoomCache::add_claim(AccessNodeId node, BeamIndex beam, int unit_count, Time request_time) {
   auto& claimed_units = entries_[{node, beam}].claimed_units;
   claimed_units.erase(claimed_units.begin(),
-                      claimed_units.lower_bound(request_time - room_lifetime));
+                      claimed_units.lower_bound(request_time - max_lifetime_));
   claimed_units[request_time] += unit_count;
   revision_ += unit_count < 0;
 }
@@ -75,8 +73,9 @@ std::map<AccessNodeId, RoomQuery> RoomCache::take_queries() {
   const Time now = clock_.get_time();
   if (now >= next_cleanup_) {
     next_cleanup_ = now + max_claim_age;
+    const Duration max_age = std::max(max_claim_age, std::exchange(max_lifetime_, lifetime_));
     boost::unordered::erase_if(entries_, [&](const auto& entry) {
-      return now >= entry.second.last_query_time + max_claim_age &&
+      return now >= entry.second.last_query_time + max_age &&
              get_claimed_units(entry.first.first, entry.first.second) == 0;
     });
   }

@@ -32,6 +32,11 @@ class RoomCache {
  public:
   explicit RoomCache(const HostClock& clock) : clock_(clock) {}
 
+  /// Keeps rooms until a review that waits for `delay` after its query has read them.
+  void set_review_delay(Duration delay) {
+    lifetime_ = std::max(room_lifetime, 2 * (delay + room_query_interval));
+    max_lifetime_ = std::max(max_lifetime_, lifetime_);
+  }
   /// Returns null unless the node has answered recently. The result is valid until the next call
   /// that is not const.
   const BeamRoom* find_room(AccessNodeId node, BeamIndex beam) const;
@@ -68,6 +73,8 @@ class RoomCache {
   boost::unordered_flat_map<std::pair<AccessNodeId, BeamIndex>, Entry> entries_;
   std::map<AccessNodeId, RoomQuery> queries_;
   std::uint64_t revision_ = 0;
+  Duration lifetime_ = room_lifetime;
+  Duration max_lifetime_ = room_lifetime;  ///< Since the last cleanup.
   Time next_cleanup_ = initial_time;
 };
 

@@ -119,17 +119,18 @@ void TerminalGroup::read_clock() {
   radio_.set_epoch(clock_.get_current_epoch());
 }
 
-Terminal& TerminalGroup::begin_update(UserId user) {
+Terminal& TerminalGroup::begin_update(UserId user, ReviewClass review_class) {
   SKYLEASE_ASSERT(terminals_.contains_user(user));
   read_clock();
-  reviews_.request_review(user, Priority::urgent);
+  reviews_.start_review(user, review_class);
   return terminals_.get_terminal(user);
 }
 
 void TerminalGroup::request_admission(UserId user, const ServiceTerms& terms) {
   SKYLEASE_ASSERT(terms.max_links >= 1 && terms.max_links <= max_links_per_user);
-  Terminal& terminal = begin_update(user);
-  if (terminal.is_active()) return admissions_.change_terms(terminal, terms);
+  const bool is_active = get_terminal(user).is_active();
+  Terminal& terminal = begin_update(user, is_active ? ReviewClass::deadline : ReviewClass::routine);
+  if (is_active) return admissions_.change_terms(terminal, terms);
   terminal.admission.terms = terms;
   admissions_.start_request(terminal);
 }
@@ -141,8 +142,10 @@ void TerminalGroup::assign_request(UserId user, std::uint32_t sequence, RegionId
 }
 
 void TerminalGroup::repeat_request(UserId user) {
-  Terminal& terminal = begin_update(user);
-  if (terminal.is_active()) admissions_.start_request(terminal);
+  Terminal& terminal = begin_update(user, ReviewClass::routine);
+  // A request that awaits its answer is repeated anyway, and without a review.
+  if (terminal.is_active() && !terminal.admission.awaits_answer)
+    admissions_.start_request(terminal);
 }
 
 void TerminalGroup::release_admission(UserId user) {
@@ -152,7 +155,7 @@ void TerminalGroup::release_admission(UserId user) {
 }
 
 void TerminalGroup::set_demand(UserId user, std::uint32_t demand_bps) {
-  Terminal& terminal = begin_update(user);
+  Terminal& terminal = begin_update(user, ReviewClass::routine);
   terminal.offered_bps = demand_bps;
   update_demand(terminal);
 }
@@ -225,17 +228,25 @@ bool TerminalGroup::handle_downlink(AccessNodeId node, const wire::Downlink& dow
   }
   terminals_.prefetch_terminals(*answers, &Answer::user);
   for (const Answer& answer : *answers) {
-    if (radio_.has_signal(answer.user, node, clock_.get_current_epoch())) {
-      Terminal& terminal = terminals_.get_terminal(answer.user);
-      if (terminal.admission.is_managed) {
-        managed_admissions_.handle_radio_answer(terminal, region, answer);
-      } else {
-        admissions_.handle_answer(terminal, region, answer);
-      }
-      if (terminal.is_active()) update_demand(terminal);
-    }
+    if (radio_.has_signal(answer.user, node, clock_.get_current_epoch()))
+      handle_answer(terminals_.get_terminal(answer.user), region, answer);
   }
   return true;
+}
+
+void TerminalGroup::handle_answer(Terminal& terminal, RegionId region, const Answer& answer) {
+  const Time previous_time = terminal.admission.next_transmission;
+  if (terminal.admission.is_managed) {
+    managed_admissions_.handle_radio_answer(terminal, region, answer);
+  } else {
+    admissions_.handle_answer(terminal, region, answer);
+  }
+  if (terminal.is_active()) update_demand(terminal);
+  // The steps that the answer starts must not depend on the routine review that follows it.
+  const Time time = terminal.admission.next_transmission;
+  if (time != previous_time && time != infinite_time) uplink_.schedule_repeat(terminal, time);
+  reviews_.update_class(terminal);
+  reviews_.schedule_link_check(terminal, clock_.get_time());
 }
 
 void TerminalGroup::observe_term(RegionId region, Term term) {
@@ -249,9 +260,9 @@ void TerminalGroup::observe_term(RegionId region, Term term) {
       continue;
     terminal.report.term_changed = true;
     if (terminal.get_required_rate_bps() > 0) {
-      reviews_.request_review(terminal.user, Priority::urgent);
+      reviews_.start_review(terminal.user, ReviewClass::routine);
     } else {
-      reviews_.schedule_review(
+      reviews_.schedule_routine_review(
           terminal.user,
           clock_.get_time() + terminals_.get_index(terminal.user) * idle_review_interval);
     }
@@ -294,11 +305,13 @@ void TerminalGroup::review_terminal(Terminal& terminal) {
   floors_.review_floors(terminal);
   shares_.review_shares(terminal, assessment);
   uplink_.schedule_transmission(terminal);
+  reviews_.update_class(terminal);
   if (review_observer_) review_observer_(terminal);
 }
 
 void TerminalGroup::review_terminals() {
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
+  rooms_.set_review_delay(reviews_.get_delay(clock_.get_time()));
   for (int review_count = 0; review_count < congestion_.get_limits().reviews_per_slice;
        review_count += reviews_per_prefetch) {
     boost::container::static_vector<UserId, reviews_per_prefetch> users;
@@ -313,6 +326,7 @@ void TerminalGroup::review_terminals() {
     review_count_ += users.size();
     if (clock_.read_precise_time() >= slice_end) break;
   }
+  rooms_.set_review_delay({});
   run_searches();
   if (reviews_.has_backlog()) next_review_slice_ = clock_.get_next_slice(review_slice_pause);
 }
@@ -405,6 +419,8 @@ void TerminalGroup::complete_restart() {
   survey_.suspend_until(maps_.get_resynchronization_time());
   for (Terminal& terminal : terminals_.get_terminals()) {
     admissions_.resume_terminal(terminal);
+    reviews_.update_class(terminal);
+    reviews_.schedule_link_check(terminal, clock_.get_time());
     terminal.claimed_demand_bps.reset();
   }
   record_opening_rows();

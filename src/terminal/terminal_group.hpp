@@ -129,6 +129,7 @@ class TerminalGroup : public Node {
   void read_clock();
   bool dispatch_message(const Envelope& envelope, std::string_view payload);
   bool handle_downlink(AccessNodeId node, const wire::Downlink& downlink);
+  void handle_answer(Terminal& terminal, RegionId region, const Answer& answer);
   void observe_term(RegionId region, Term term);
   void review_terminals();
   /// Records the notices that are due, ahead of any backlog of reviews and searches.
@@ -139,7 +140,7 @@ class TerminalGroup : public Node {
   void update_demand(Terminal& terminal);
   void review_terminal(Terminal& terminal);
   /// Reads the clock, and schedules the review that follows a change to the user's inputs.
-  Terminal& begin_update(UserId user);
+  Terminal& begin_update(UserId user, ReviewClass review_class = ReviewClass::deadline);
 
   const Network& network_;
   Radio& radio_;

@@ -21,12 +21,10 @@ std::int64_t round_up_to_tick(Time time) {
 TimerWheel::TimerWheel(std::uint32_t timer_count, Time now)
     : tick_(round_up_to_tick(now + 1us) - 1),
       deadline_ticks_(timer_count, unset_tick),
-      slots_(slot_count),
-      priorities_(timer_count) {}
+      slots_(slot_count) {}
 
 void TimerWheel::extend_timers(std::uint32_t timer_count) {
   deadline_ticks_.resize(timer_count, unset_tick);
-  priorities_.resize(timer_count);
 }
 
 std::vector<std::uint32_t>& TimerWheel::get_slot(std::int64_t tick) {
@@ -39,26 +37,26 @@ void TimerWheel::schedule_timer(std::uint32_t index, Time deadline) {
   if (tick >= deadline_ticks_[index]) return;
   if (tick <= tick_) {
     deadline_ticks_[index] = expired_tick;
-    expired_[priorities_[index] ? 1 : 0].push_back(index);
+    expired_.push_back(index);
   } else {
     deadline_ticks_[index] = tick;
     get_slot(tick).push_back(index);
   }
 }
 
+void TimerWheel::cancel_timer(std::uint32_t index) { deadline_ticks_[index] = unset_tick; }
+
 std::optional<std::uint32_t> TimerWheel::pop_expired(Time now) {
   while (get_next_tick() <= now) {
     for (const std::uint32_t index : std::exchange(get_slot(++tick_), {})) {
       if (deadline_ticks_[index] != tick_) continue;
       deadline_ticks_[index] = expired_tick;
-      expired_[priorities_[index] ? 1 : 0].push_back(index);
+      expired_.push_back(index);
     }
   }
   if (!has_backlog()) return std::nullopt;
-  last_priority_ = expired_[0].empty() || (!expired_[1].empty() && !last_priority_);
-  std::deque<std::uint32_t>& queue = expired_[last_priority_ ? 1 : 0];
-  const std::uint32_t index = queue.front();
-  queue.pop_front();
+  const std::uint32_t index = expired_.front();
+  expired_.pop_front();
   deadline_ticks_[index] = unset_tick;
   return index;
 }

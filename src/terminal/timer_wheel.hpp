@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -28,16 +27,13 @@ class TimerWheel {
   void extend_timers(std::uint32_t timer_count);
   /// Sets the timer to the first tick at or after `deadline`, unless it is set to an earlier one.
   void schedule_timer(std::uint32_t index, Time deadline);
-  /// Makes the timer expire without waiting for a tick.
-  void expire_timer(std::uint32_t index) { schedule_timer(index, tick_ * tick_duration); }
-  /// Expired timers with priority have their own queue, so a backlog of others does not delay them.
-  void set_priority(std::uint32_t index, bool has_priority) { priorities_[index] = has_priority; }
-  /// Clears and returns the timer that expired first, from each of the two queues in turn.
+  /// Unsets the timer, which must not have expired.
+  void cancel_timer(std::uint32_t index);
+  /// Clears and returns the timer that expired first.
   std::optional<std::uint32_t> pop_expired(Time now);
 
   void prefetch_timer(std::uint32_t index) const { prefetch_object(deadline_ticks_[index]); }
-  bool has_backlog() const { return !expired_[0].empty() || !expired_[1].empty(); }
-  bool has_priority_backlog() const { return !expired_[1].empty(); }
+  bool has_backlog() const { return !expired_.empty(); }
   Time get_next_tick() const { return (tick_ + 1) * tick_duration; }
 
  private:
@@ -47,9 +43,7 @@ class TimerWheel {
   std::vector<std::int64_t> deadline_ticks_;
   /// An entry is obsolete if its tick is not the one in `deadline_ticks_`.
   std::vector<std::vector<std::uint32_t>> slots_;
-  std::vector<bool> priorities_;
-  std::array<std::deque<std::uint32_t>, 2> expired_;  ///< By priority.
-  bool last_priority_ = false;                        ///< Of the last timer that was returned.
+  std::deque<std::uint32_t> expired_;
 };
 
 }  // namespace skylease::terminal

@@ -17,7 +17,8 @@ constexpr int max_unwindowed_repeat_count = 2;
 }  // namespace
 
 UplinkSender::RowClass UplinkSender::classify_row(const Terminal& terminal, bool is_request) {
-  if (is_request) return terminal.is_admitted() ? admitted_request : admission_request;
+  if (is_request && terminal.is_admitted()) return admitted_request;
+  if (is_request) return terminal.admission.is_bound ? undecided_request : first_request;
   // A served minimum does not need to bypass the window of a region that stays silent.
   const bool can_wait = terminal.minimum_served && terminal.report.pending != Priority::urgent &&
                         terminal.report.timeout_count > max_unwindowed_repeat_count;
@@ -30,7 +31,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
   Priority priority = terminal.is_admitted() ? report.pending : Priority::none;
   if (priority == Priority::routine && clock_.get_time() < report.backoff_end) {
     priority = Priority::none;
-    reviews_.schedule_review(terminal.user, report.backoff_end);
+    reviews_.schedule_routine_review(terminal.user, report.backoff_end);
   }
   const bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   if (is_request) {
@@ -40,7 +41,7 @@ void UplinkSender::schedule_transmission(Terminal& terminal) {
                             terminal.admission.next_transmission < get_epoch_start(epoch);
     priority = std::max(priority, has_waited ? Priority::urgent : Priority::routine);
   } else if (!terminal.admission.awaits_answer) {
-    reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
+    reviews_.schedule_routine_review(terminal.user, terminal.admission.next_transmission);
   }
   if (priority == Priority::none) return;
   if (terminal.recovery_epoch || report.timeout_count > 0 ||
@@ -124,7 +125,7 @@ void UplinkSender::handle_timer() {
   expire_batches();
   enqueue_repeats();
   if (clock_.get_time() >= next_request_flush_ &&
-      flush_queues({admitted_request, admission_request})) {
+      flush_queues({admitted_request, undecided_request, first_request})) {
     // A single request leaves at once, and a stream of them with the reports.
     next_request_flush_ = get_next_uplink_instant(clock_.get_time());
   }
@@ -154,8 +155,8 @@ void UplinkSender::send_slice() {
   const Time slice_end = clock_.read_precise_time() + max_slice_duration;
   int row_count = 0;
   bool is_slice_full = false;
-  for (const RowClass row_class :
-       {minimum_report, admitted_request, admission_request, active_report, idle_report}) {
+  for (const RowClass row_class : {minimum_report, admitted_request, undecided_request,
+                                   active_report, first_request, idle_report}) {
     for (auto& [id, region] : regions_) {
       while (!is_slice_full && region.can_send(row_class)) {
         row_count += append_row_group(region, row_class);
@@ -200,7 +201,8 @@ int UplinkSender::append_row_group(RegionQueues& region, RowClass row_class) {
 void UplinkSender::append_terminal(Terminal& terminal) {
   bool is_request = clock_.get_time() >= terminal.admission.next_transmission;
   // An answer can have postponed the request while it waited in the queue.
-  if (!is_request) reviews_.schedule_review(terminal.user, terminal.admission.next_transmission);
+  if (!is_request)
+    reviews_.schedule_routine_review(terminal.user, terminal.admission.next_transmission);
   if (!is_request && !terminal.is_admitted()) return;
   if (const Epoch epoch = std::max(terminal.min_report_epoch,
                                    is_request ? terminal.admission.min_request_epoch : 0);

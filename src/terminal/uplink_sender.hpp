@@ -39,6 +39,8 @@ class UplinkSender {
 
   /// Queues the terminal if a request or report is due, or schedules a review for when one is.
   void schedule_transmission(Terminal& terminal);
+  /// Sends the request or release of `terminal` at `time`, without waiting for a review.
+  void schedule_repeat(Terminal& terminal, Time time);
   void handle_receipt(AccessNodeId node, std::uint64_t batch_id, Duration request_backlog);
   /// A new leader has no backlog, and needs the reports and requests at once.
   void begin_term(RegionId region);
@@ -52,8 +54,9 @@ class UplinkSender {
   enum RowClass : std::uint8_t {
     minimum_report,
     admitted_request,
-    admission_request,
+    undecided_request,  ///< Or a release. Its deadline began with an earlier transmission.
     active_report,
+    first_request,
     idle_report,
     class_count
   };
@@ -70,11 +73,11 @@ class UplinkSender {
 
     std::size_t get_distinct_rows() const { return sent_rows - repeated_rows; }
     bool has_due_requests() const {
-      return can_send(admitted_request) || can_send(admission_request);
+      return can_send(admitted_request) || can_send(undecided_request) || can_send(first_request);
     }
     bool can_send(RowClass row_class) const {
-      return queues[row_class].due_count > 0 &&
-             (row_class < active_report || get_distinct_rows() < window_rows);
+      const bool has_window = row_class == active_report || row_class == idle_report;
+      return queues[row_class].due_count > 0 && (!has_window || get_distinct_rows() < window_rows);
     }
 
     std::array<RowQueue, class_count> queues;
@@ -104,7 +107,6 @@ class UplinkSender {
 
   static RowClass classify_row(const Terminal& terminal, bool is_request);
   void enqueue_terminal(Terminal& terminal, RowClass row_class, Priority priority);
-  void schedule_repeat(Terminal& terminal, Time time);
   void postpone_repeat(Terminal& terminal, Duration request_backlog);
   void enqueue_repeats();
   bool flush_queues(std::initializer_list<RowClass> row_classes);

@@ -80,5 +80,86 @@ TEST_F(BacklogTest, CopyThatCarriesAMinimumIsRetainedAheadOfABacklog) {
   EXPECT_EQ(claims[0].row.user, last_user);
 }
 
+/// The last user needs a step with a deadline while the routine reviews of the others take 4 s.
+class RoutineBacklogTest : public BacklogTest {
+ protected:
+  static constexpr UserId last_user{user_count - 1};
+
+  RoutineBacklogTest() { radio.valid_epochs = 100; }
+
+  void start_backlog() {
+    group.set_review_observer([&](const Terminal& /*terminal*/) { context.now += 1ms; });
+    for (std::uint32_t index = 0; index < user_count; ++index)
+      group.set_demand(to_id<UserId>(index), 0);
+  }
+
+  void request_admissions() {
+    for (std::uint32_t index = 0; index < user_count; ++index)
+      group.request_admission(to_id<UserId>(index), {});
+    run_until(50ms);
+    for (std::uint32_t index = 0; index + 1 < user_count; ++index)
+      send_answer({.user = to_id<UserId>(index),
+                   .sequence = 1,
+                   .kind = AnswerKind::refused,
+                   .reason = AdmissionReason::no_capacity,
+                   .retry_after_ms = 20'000});
+    run_until(100ms);
+    requests.clear();
+  }
+};
+
+TEST_F(RoutineBacklogTest, RequestIsRepeatedOnTimeAfterACommitTimeout) {
+  request_admissions();
+  start_backlog();
+  send_answer({.user = last_user,
+               .sequence = 1,
+               .kind = AnswerKind::refused,
+               .reason = AdmissionReason::commit_timeout,
+               .retry_after_ms = 500});
+  run_until(800ms);
+  ASSERT_THAT(requests, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(requests[0].row.report.user, last_user);
+  EXPECT_GE(requests[0].time, 600ms);
+}
+
+TEST_F(RoutineBacklogTest, AcknowledgedUserWithoutALinkClaimsAStandbyInTime) {
+  request_admissions();
+  rooms.fill(BeamRoom{.fenced_regions = {RegionId{0}}});
+  start_backlog();
+  send_answer({.user = last_user, .sequence = 1});
+  run_until(2s);
+  ASSERT_THAT(claims, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(claims[0].row.user, last_user);
+}
+
+TEST_F(RoutineBacklogTest, SurveyOutlastsABacklogOfReviewsWithDeadlines) {
+  request_admissions();
+  rooms.fill(BeamRoom{.fenced_regions = {RegionId{0}}});
+  // 300 users are due again after each review, so that two reviews of one user are 300 ms apart.
+  std::vector<UserId> reviewed_users;
+  group.set_review_observer([&](const Terminal& terminal) {
+    context.now += 1ms;
+    if (terminal.user != last_user) reviewed_users.push_back(terminal.user);
+  });
+  for (std::uint32_t index = 0; index < 300; ++index) group.request_review(to_id<UserId>(index));
+  send_answer({.user = last_user, .sequence = 1});
+  while (context.now < 4s && claims.empty()) {
+    run_until(context.now + 1ms);
+    for (const UserId id : std::exchange(reviewed_users, {})) group.request_review(id);
+  }
+  ASSERT_THAT(claims, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(claims[0].row.user, last_user);
+}
+
+TEST_F(RoutineBacklogTest, ReleaseIsSentAheadOfRoutineReviews) {
+  admit_users(user_count);
+  start_backlog();
+  requests.clear();
+  group.release_admission(last_user);
+  run_until(context.now + 200ms);
+  ASSERT_THAT(requests, testing::Not(testing::IsEmpty()));
+  EXPECT_TRUE(requests[0].row.release);
+}
+
 }  // namespace
 }  // namespace skylease::terminal

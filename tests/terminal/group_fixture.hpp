@@ -21,7 +21,7 @@ inline constexpr Cqi granted_cqi = 9;
 
 /// All users have the same channel. Beam 0 covers them until `beam_end_epoch`, beam 1 always.
 struct ScriptedRadio : Radio {
-  void set_epoch(Epoch epoch) override { observation.expiry_epoch = epoch + 1; }
+  void set_epoch(Epoch epoch) override { observation.expiry_epoch = epoch + valid_epochs; }
   Observation get_observation(UserId /*user*/) override { return observation; }
   BeamMask get_beams(UserId id, AccessNodeId /*node*/, Epoch epoch) override {
     if (on_measurement) on_measurement(id);
@@ -36,6 +36,7 @@ struct ScriptedRadio : Radio {
                                        AccessNodeId{3}};
 
   Observation observation{.position = to_position({0, 0})};
+  Epoch valid_epochs = 1;  ///< Of an observation.
   std::array<Cqi, node_count> cqis{10, 10, 10, 10};
   Epoch beam_end_epoch = std::numeric_limits<Epoch>::max();
   std::function<void(UserId)> on_measurement;

@@ -24,7 +24,7 @@ TEST(TimerWheel, ExpiresADistantTimerEarlyAndAnInfiniteOneNever) {
 
 TEST(TimerWheel, ReturnsImmediateTimersInOrder) {
   TimerWheel wheel(3, 5ms);
-  for (const std::uint32_t index : {2, 0, 2}) wheel.expire_timer(index);
+  for (const std::uint32_t index : {2, 0, 2}) wheel.schedule_timer(index, 0ms);
   EXPECT_EQ(wheel.pop_expired(5ms), 2);
   EXPECT_EQ(wheel.pop_expired(5ms), 0);
   EXPECT_FALSE(wheel.has_backlog());
