@@ -2,7 +2,7 @@
 
 #include "controller/answers.hpp"
 #include "controller/log_entry.hpp"
-#include "core/timing.hpp"
+#include "controller/overload_timing.hpp"
 #include "core/work.hpp"
 
 namespace skylease::controller {
@@ -17,12 +17,6 @@ constexpr int users_per_deadline_check = 1024;
 /// leases only until the redirect has arrived and the new region's first plan is in force.
 constexpr Epoch rate_limited_departure_epochs =
     (max_round_trip + max_plan_latency) / epoch_duration + 1;
-
-bool has_floor(const scheduler::UserState* user) {
-  return user && std::ranges::any_of(user->links, [](const scheduler::PlannedLink& link) {
-           return link.carries_minimum() && !link.lease.tentative;
-         });
-}
 
 }  // namespace
 
@@ -79,9 +73,30 @@ void AdmissionService::process_queues(Time deadline) {
   };
   for (bool has_progress = true; has_progress && environment_.get_time() < deadline;) {
     has_progress = repeat_step(&AdmissionService::try_submit_next_user);
+    has_progress |= repeat_step(&AdmissionService::try_refuse_next_newcomer);
     loads_.get_forecast().flush_commands();
     has_progress |= repeat_step(&AdmissionService::try_apply_next_verdict);
   }
+}
+
+bool AdmissionService::is_planner_late() const {
+  return planner_.get_wait_epochs(scheduler::Priority::first_link) >= max_deadline_wait_epochs ||
+         planner_.get_wait_epochs(scheduler::Priority::changed) >= max_routine_wait_epochs;
+}
+
+bool AdmissionService::try_refuse_next_newcomer() {
+  if (newcomers_.get_wait_epochs(epoch_) * epoch_duration < max_newcomer_wait || !is_planner_late())
+    return false;
+  ++environment_.counters.overload_refusals;
+  decide_admission(proposals_.get_proposal(newcomers_.get_next_user()),
+                   {.reason = AdmissionReason::no_capacity});
+  newcomers_.pop_user();
+  return true;
+}
+
+Duration AdmissionService::estimate_backlog() const {
+  return time_per_request * proposals_.size() +
+         (is_planner_late() ? overdue_request_age : Duration::zero());
 }
 
 bool AdmissionService::try_submit_next_user() {
@@ -95,15 +110,15 @@ bool AdmissionService::try_submit_next_user() {
   } else if (border_locks_.has_ready_user()) {
     submit_request(proposals_.get_proposal(border_locks_.take_ready_user()));
   } else {
-    if (const auto later = newcomers_.find_later_user(2 * prefetch_distance))
+    NewcomerQueue& queue = increases_.is_empty() ? newcomers_ : increases_;
+    if (const auto later = queue.find_later_user(2 * prefetch_distance))
       proposals_.prefetch_index(*later);
-    if (const std::optional<UserId> later = newcomers_.find_later_user(prefetch_distance)) {
+    if (const auto later = queue.find_later_user(prefetch_distance))
       proposals_.prefetch_proposal(*later);
-    }
-    const Proposal& proposal = proposals_.get_proposal(newcomers_.get_next_user());
+    const Proposal& proposal = proposals_.get_proposal(queue.get_next_user());
     if (border_locks_.try_acquire_locks(proposal.entry.user, proposal.entry.tile, epoch_))
       submit_request(proposal);
-    newcomers_.pop_user();
+    queue.pop_user();
   }
   return true;
 }
@@ -166,20 +181,27 @@ bool AdmissionService::try_repeat_answer(const AdmissionRequest& request,
   return true;
 }
 
-bool AdmissionService::awaits_first_grant(UserId user) const {
+bool AdmissionService::awaits_first_lease(UserId user) const {
   const LedgerEntry* entry = environment_.ledger.find_entry(user);
-  return entry && entry->is_served() && entry->terms.min_rate_bps > 0 &&
-         (delayed_users_.contains(user) || !has_floor(planner_.find_user(user)));
+  return entry && entry->is_served() && !acknowledgements_.can_acknowledge(user);
 }
 
 void AdmissionService::send_committed_answer(const LedgerEntry& entry, AccessNodeId node,
                                              bool is_acknowledged) {
-  if (delayed_users_.contains(entry.user)) return;
-  if (is_acknowledged || !awaits_first_grant(entry.user))
-    return downlinks_.add_answer(node, make_answer(entry));
-  delayed_users_.insert(entry.user);
-  delayed_answers_.push_back({epoch_ + min_rate_answer_delay_epochs, node, make_answer(entry),
-                              epoch_ + inherited_state_timeout_epochs});
+  // A served user that the planner lacks has sent a release.
+  if (entry.is_served() && !is_acknowledged && planner_.find_user(entry.user) &&
+      !acknowledgements_.can_acknowledge(entry.user)) {
+    return acknowledgements_.add_user(entry.user, node);
+  }
+  downlinks_.add_answer(node, make_answer(entry));
+}
+
+void AdmissionService::handle_planned_users(std::span<const UserId> users) {
+  for (std::size_t start = 0; start < users.size(); start += 2 * prefetch_distance) {
+    const auto group = users.subspan(start, std::min(2 * prefetch_distance, users.size() - start));
+    for (const UserId user : group) environment_.ledger.prefetch_entry(user);
+    acknowledgements_.handle_planned_users(group);
+  }
 }
 
 void AdmissionService::handle_request(const AdmissionRequest& request,
@@ -266,7 +288,7 @@ void AdmissionService::start_evaluation(Proposal proposal, const ServiceTerms& t
   proposal.entry.terms = terms;
   proposal.entry.set_report(proposal.report);
   proposals_.hold_proposal(proposal);
-  newcomers_.push_user(id, proposal.report.tile);
+  (proposal.is_change ? increases_ : newcomers_).push_user(id, proposal.report.tile, epoch_);
 }
 
 void AdmissionService::anticipate_release(UserId user, std::uint32_t sequence) {
@@ -377,7 +399,7 @@ void AdmissionService::send_token(UserId id) {
   const scheduler::UserState* user = planner_.find_user(id);
   const bool is_changing =
       proposals_.contains(id) && !proposals_.get_proposal(id).is_location_update;
-  if (!user || user->report_version == 0 || is_changing ||
+  if (!user || user->report_version == 0 || is_changing || acknowledgements_.contains(id) ||
       !environment_.replica.has_applied_earlier_terms()) {
     return;
   }
@@ -426,10 +448,7 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
   const scheduler::UserState* user = planner_.find_user(entry.user);
   if (entry.state == LedgerState::admitted && user && user->phase == UserPhase::reserved) {
     planner_.admit_user(entry.user);
-    delayed_users_.insert(entry.user);
-    delayed_answers_.push_back(
-        {epoch_ + min_rate_answer_delay_epochs, *proposal.uplink_node, make_answer(entry)});
-    return;
+    return acknowledgements_.add_user(entry.user, *proposal.uplink_node);
   }
   if (entry.state == LedgerState::admitted) {
     // A user that returns within `departure_epochs` can have other terms.
@@ -443,10 +462,15 @@ void AdmissionService::handle_commit(const LedgerEntry& entry) {
              (entry.state == LedgerState::transferred && !user)) {
     stop_serving(entry.user);
   } else if (entry.state == LedgerState::transferred) {
+    acknowledgements_.remove_user(entry.user);
     push_answer(*user, entry);
     departures_.push_back({epoch_, entry.user, entry.transfer_count});
   }
-  if (proposal.uplink_node) downlinks_.add_answer(*proposal.uplink_node, make_answer(entry));
+  if (!proposal.uplink_node) return;
+  // A terminal with links needs the token of its changed terms to claim them.
+  const bool is_acknowledged =
+      user && !user->links.empty() && !acknowledgements_.contains(entry.user);
+  send_committed_answer(entry, *proposal.uplink_node, is_acknowledged);
 }
 
 void AdmissionService::begin_epoch(Epoch epoch) {
@@ -454,29 +478,9 @@ void AdmissionService::begin_epoch(Epoch epoch) {
   if (environment_.replica.is_ready()) unapplied_entries_.reset();
   handle_blocked_requests();
   locations_.propose_locations();
-  for (; !delayed_answers_.empty() && delayed_answers_.front().due_epoch <= epoch;
-       delayed_answers_.pop_front()) {
-    DelayedAnswer delayed = delayed_answers_.front();
-    if (!is_answer_due(delayed)) {
-      delayed.due_epoch = epoch + min_rate_answer_delay_epochs;
-      delayed_answers_.push_back(delayed);
-      continue;
-    }
-    downlinks_.add_answer(delayed.node, delayed.answer);
-    delayed_users_.erase(delayed.answer.user);
-  }
+  acknowledgements_.begin_epoch(epoch);
   std::erase_if(departures_,
                 [&](const Departure& departure) { return try_end_departure(departure); });
-}
-
-bool AdmissionService::is_answer_due(DelayedAnswer& delayed) {
-  const UserId user = delayed.answer.user;
-  if (delayed.floor_deadline_epoch && epoch_ < *delayed.floor_deadline_epoch) {
-    if (has_floor(planner_.find_user(user))) delayed.floor_deadline_epoch.reset();
-    return false;
-  }
-  // The plan with the first floor can have been lost once.
-  return !planner_.awaits_floor_confirmation(user) || std::exchange(delayed.is_extended, true);
 }
 
 bool AdmissionService::try_end_departure(const Departure& departure) {
@@ -504,6 +508,7 @@ void AdmissionService::start_serving(const Proposal& proposal) {
 void AdmissionService::stop_serving(UserId user) {
   planner_.remove_user(user);
   loads_.remove_user(user);
+  acknowledgements_.remove_user(user);
 }
 
 Answer AdmissionService::make_answer(const LedgerEntry& entry) {

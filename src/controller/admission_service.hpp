@@ -2,10 +2,10 @@
 // See docs/admission.md.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 
+#include "controller/acknowledgement_queue.hpp"
 #include "controller/border_lock_table.hpp"
 #include "controller/change_service.hpp"
 #include "controller/downlink_queue.hpp"
@@ -50,22 +50,16 @@ class AdmissionService {
   void handle_request(const AdmissionRequest& request, const RequestOrigin& origin);
   void handle_report(const TerminalReport& report, std::uint64_t version, AccessNodeId node);
   void handle_planner_event(const scheduler::UserEvent& event);
+  void handle_planned_users(std::span<const UserId> users);
   /// `entry` is one that this leader proposed.
   void handle_commit(const LedgerEntry& entry);
   void begin_epoch(Epoch epoch);
-  /// True if the committed minimum of `user` may have had no grant yet.
-  bool awaits_first_grant(UserId user) const;
+  /// True if `user` is admitted, but must not get its first acknowledgement yet.
+  bool awaits_first_lease(UserId user) const;
+  /// Estimates how long a request that `handle_request` gets now waits for its answer.
+  Duration estimate_backlog() const;
 
  private:
-  struct DelayedAnswer {
-    Epoch due_epoch = 0;
-    AccessNodeId node{};
-    Answer answer;
-    /// Until then, it waits for a floor that the planner has not planned yet.
-    std::optional<Epoch> floor_deadline_epoch;
-    bool is_extended = false;
-  };
-
   struct Departure {
     Epoch start_epoch = 0;
     UserId user{};
@@ -96,8 +90,13 @@ class AdmissionService {
   void send_redirect(const LedgerEntry& entry, std::uint32_t sequence, AccessNodeId node);
   bool has_unsubmitted_users() const {
     return !unregistered_users_.empty() || border_locks_.has_ready_user() ||
-           (!newcomers_.is_empty() && recovery_.has_all_loads());
+           (recovery_.has_all_loads() &&
+            (!increases_.is_empty() || (!newcomers_.is_empty() && !is_planner_late())));
   }
+  /// True if further users would delay the admitted ones, or their own first leases.
+  bool is_planner_late() const;
+  /// Refuses the next newcomer if a late planner has kept it waiting for `max_newcomer_wait`.
+  bool try_refuse_next_newcomer();
   /// Passes the next queued user to the forecast. Returns false if there is none, or no room.
   bool try_submit_next_user();
   /// Passes a request whose locks are held or have timed out to the forecast, or postpones it.
@@ -108,10 +107,8 @@ class AdmissionService {
   void decide_admission(Proposal& proposal, const AdmissionVerdict& verdict);
   /// Ends the held `proposal` without a decision. The terminal repeats its request.
   void postpone_proposal(const Proposal& proposal);
-  /// Sends the committed answer. That of a minimum waits for the user's first floor.
+  /// Sends the committed answer. A first acknowledgement waits for the user's lease.
   void send_committed_answer(const LedgerEntry& entry, AccessNodeId node, bool is_acknowledged);
-  /// Returns false if `delayed` must wait for another `min_rate_answer_delay_epochs`.
-  bool is_answer_due(DelayedAnswer& delayed);
   /// Removes the leases of a transferred user when they are due. Returns false until then.
   bool try_end_departure(const Departure& departure);
   /// Repeats the acknowledgement of a served user, unless its entry is about to change.
@@ -135,6 +132,7 @@ class AdmissionService {
   LocationRecorder locations_{environment_, planner_, loads_, proposals_, transfers_};
   Epoch epoch_ = 0;
   std::deque<UserId> unregistered_users_;
+  NewcomerQueue increases_;  ///< Of admitted users, which precede the `newcomers_`.
   NewcomerQueue newcomers_;
   /// The entries of earlier terms that await the first commit, once a report has needed them.
   std::optional<Ledger> unapplied_entries_;
@@ -142,8 +140,10 @@ class AdmissionService {
   std::set<UserId> early_users_;
   /// The latest request of each user that arrived while a move was being committed.
   std::map<UserId, std::pair<AdmissionRequest, RequestOrigin>> blocked_requests_;
-  std::deque<DelayedAnswer> delayed_answers_;
-  boost::unordered_flat_set<UserId> delayed_users_;  ///< Of `delayed_answers_`.
+  AcknowledgementQueue acknowledgements_{
+      planner_, [this](UserId user, AccessNodeId node) {
+        downlinks_.add_answer(node, make_answer(*environment_.ledger.find_entry(user)));
+      }};
   std::deque<Departure> departures_;
 };
 

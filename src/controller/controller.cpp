@@ -164,6 +164,7 @@ class Controller final : public Node, private raft::Host {
             {"malformed_messages_total", counters.malformed_messages},
             {"dropped_uplinks_total", counters.dropped_uplinks},
             {"timeout_refusals_total", counters.timeout_refusals},
+            {"overload_refusals_total", counters.overload_refusals},
             {"reports_total", counters.reports},
             {"advance_fences_total", counters.advance_fences},
             {"planned_users_total", counters.planned_users},

@@ -15,6 +15,7 @@ struct Counters {
   std::uint64_t malformed_messages = 0;
   std::uint64_t dropped_uplinks = 0;
   std::uint64_t timeout_refusals = 0;
+  std::uint64_t overload_refusals = 0;
   std::uint64_t reports = 0;
   std::uint64_t advance_fences = 0;
   std::uint64_t planned_users = 0;

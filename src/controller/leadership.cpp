@@ -233,9 +233,9 @@ Duration Leadership::get_tick_interval() const {
 }
 
 void Leadership::flush_downlinks() {
-  const Duration request_time =
-      time_per_request * (uplinks_.estimate_queued_row_count() + proposals_.size()) +
-      border_locks_.get_longest_wait(get_epoch(environment_.get_time()));
+  const Duration request_time = time_per_request * uplinks_.estimate_queued_row_count() +
+                                admissions_.estimate_backlog() +
+                                border_locks_.get_longest_wait(get_epoch(environment_.get_time()));
   // A leader with an incomplete ledger discards new requests, so it needs their repeats.
   const bool postpones_repeats = request_time >= epoch_duration && environment_.replica.is_ready();
   const Backlog backlog{request_time + time_per_review * planner_.get_queued_review_count(),
@@ -302,6 +302,7 @@ void Leadership::run_pass(bool periodic) {
   }
   sessions_.send_plans(pass_, plan_epoch, periodic);
   for (const scheduler::UserEvent& event : result.events) admissions_.handle_planner_event(event);
+  admissions_.handle_planned_users(result.watched_users);
 }
 
 void Leadership::record_epoch(Time started) {

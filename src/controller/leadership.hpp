@@ -54,7 +54,7 @@ class Leadership {
   void handle_timer();
   Time get_next_timer() const { return next_timer_; }
 
-  bool awaits_first_grant(UserId user) const { return admissions_.awaits_first_grant(user); }
+  bool awaits_first_lease(UserId user) const { return admissions_.awaits_first_lease(user); }
   Term get_term() const { return term_; }
   std::size_t get_user_count() const { return planner_.get_user_count(); }
   /// True while the leader takes over the region or works on a burst of requests.

@@ -43,7 +43,7 @@ std::optional<Answer> OverdueResponder::find_answer(const OverdueRequest& reques
   // follower could be outdated, because the user can return under the same sequence number.
   if (entry && entry->sequence == request.sequence) {
     if (leadership && environment_.replica.is_leader() && clock_.is_confirmed() &&
-        (request.is_admitted || !leadership->awaits_first_grant(request.user))) {
+        (request.is_admitted || !leadership->awaits_first_lease(request.user))) {
       return make_leader_answer(*entry, environment_.options.token_key,
                                 get_epoch(clock_.get_time()), random_);
     }

@@ -19,8 +19,8 @@ struct PassConditions {
   bool has_input_backlog = false;
 };
 
-/// *Reviews* give idle users their first links, and check them after a failover. A quota per epoch
-/// paces them, so that a burst reaches access nodes and terminal hosts at a bounded rate.
+/// *Reviews* check the links of idle users after a failover. A quota per epoch paces them, so that
+/// their changes reach access nodes and terminal hosts at a bounded rate.
 class PassSchedule {
  public:
   explicit PassSchedule(const LoadLimits& limits = default_load_limits) : limits_(limits) {}

@@ -3,7 +3,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -40,6 +39,7 @@ struct PassResult {
   /// The priority of the first user that the deadline or the review limit left unplanned.
   Priority interrupted_priority = Priority::none;
   std::vector<UserEvent> events;
+  std::vector<UserId> watched_users;  ///< The planned users of `Planner::watch_next_plan`.
 };
 
 /// Inputs only queue users. `run_pass` plans them and leaves lease changes in the node loads.
@@ -66,6 +66,9 @@ class Planner {
   }
   /// Turns the tentative leases of a reserved user into real ones.
   void admit_user(UserId id);
+  /// Queues the user ahead of routine work. The pass that plans it lists it in `watched_users`.
+  /// Has no effect if the user is absent.
+  void watch_next_plan(UserId id);
   /// The admitted user keeps its leases until the next pass plans it with `terms`.
   void change_terms(UserId id, const ServiceTerms& terms);
   void remove_user(UserId id);
@@ -116,6 +119,8 @@ class Planner {
   /// True if a queued user has lost a link or its minimum.
   bool has_urgent_users() const { return get_urgent_user_count() > 0; }
   std::size_t get_urgent_user_count() const;
+  /// Returns for how long the oldest user up to `lowest_priority` has been queued.
+  Epoch get_wait_epochs(Priority lowest_priority) const;
   std::size_t get_queued_user_count() const {
     std::size_t count = 0;
     for (const UserQueue& queue : queues_) count += queue.size();
@@ -133,7 +138,6 @@ class Planner {
   void prefetch_queue(const UserQueue& queue) const;
   void queue_user(UserIndex index, Priority priority);
   void queue_urgent_user(UserIndex index);
-  void promote_unlinked_users();
   void queue_users_of_avoided_satellites();
   /// Queues the users whose backup floors are on a cell among `candidates`, which had no room.
   void queue_backup_cell_users(std::span<const Candidate> candidates);
@@ -169,7 +173,9 @@ class Planner {
   void mark_unconfirmed_links(UserState& user, PlannedLinks& links) const;
   int plan_unreported_user(UserState& user);
   void replace_links(UserState& user, const PlannedLinks& links);
-  int choose_review_delay(const UserState& user, const LeaseValidity& validity);
+  /// Also schedules the expiry of the links, which does not depend on that review.
+  int choose_review_delay(const UserState& user, const LeaseValidity& validity,
+                          bool in_handover = false);
 
   const Network& network_;
   const Tunables& tunables_;
@@ -208,8 +214,9 @@ class Planner {
   std::map<UserId, std::pair<AccessNodeId, BeamIndex>> preferred_beams_;
   TokenBucket prompt_reservation_tokens_{tunables_.load_limits.prompt_reservations};
   ReviewSchedule reviews_;
-  /// The idle users that await their first links, with the epoch of their report.
-  std::deque<std::pair<Epoch, UserIndex>> unlinked_users_;
+  /// When the links of each best-effort user must be replaced. Its review is due by then, but can
+  /// be waiting behind routine work.
+  ReviewSchedule link_expiries_;
   std::array<UserQueue, to_index(Priority::none)> queues_;
 };
 

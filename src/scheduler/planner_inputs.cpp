@@ -32,7 +32,8 @@ Planner::Planner(const Network& network, const Tunables& tunables, const Policy&
       nodes_(network.get_access_node_count()),
       finder_(network, tunables, views_, nodes_, region),
       needed_until_epochs_(nodes_.size(), epoch),
-      reviews_(epoch) {
+      reviews_(epoch),
+      link_expiries_(epoch) {
   // Growing the table later would copy it in the middle of an epoch.
   const std::size_t expected_count = network.get_region(region).subscriber_count * 9 / 8;
   users_.reserve(expected_count);
@@ -93,6 +94,13 @@ void Planner::admit_user(UserId id) {
   queue_user(index, Priority::handover);
 }
 
+void Planner::watch_next_plan(UserId id) {
+  const auto found = indexes_.find_index(id);
+  if (!found) return;
+  users_[*found].is_watched = true;
+  queue_user(*found, users_[*found].has_minimum() ? Priority::handover : Priority::first_link);
+}
+
 void Planner::change_terms(UserId id, const ServiceTerms& terms) {
   const UserIndex index = indexes_.find_index(id).value();
   users_[index].terms = terms;
@@ -110,6 +118,7 @@ void Planner::remove_user(UserId id) {
   preferred_beams_.erase(id);
   backup_cell_users_.erase(*found);
   reviews_.cancel_review(*found);
+  link_expiries_.cancel_review(*found);
   free_indexes_.push_back(*found);
   indexes_.erase_index(id);
 }
@@ -167,12 +176,16 @@ void Planner::store_report(UserIndex index, const TerminalReport& report, std::u
       std::ranges::none_of(user.links, [](const auto& link) { return link.carries_traffic(); });
   if (lost_link || (report.underserved && user.has_minimum())) {
     queue_urgent_user(index);
-  } else if (user.get_offered_rate_bps() == 0 && user.links.empty()) {
+  } else if (user.phase != UserPhase::admitted) {
+    queue_user(index, Priority::reservation);
+  } else if (user.has_minimum() && (channel_worsened || version == 0)) {
+    queue_user(index, Priority::handover);
+  } else if (user.links.empty() && version > 0) {
+    queue_user(index, Priority::first_link);
+  } else if (user.links.empty() && user.get_offered_rate_bps() == 0) {
     queue_user(index, Priority::review);
-    if (version > 0) unlinked_users_.emplace_back(epoch_, index);
   } else {
-    const bool at_risk = user.has_minimum() && (channel_worsened || version == 0);
-    queue_user(index, at_risk ? Priority::handover : Priority::changed);
+    queue_user(index, Priority::changed);
     user.only_demand_changed = only_demand_changed;
   }
 }
@@ -290,7 +303,7 @@ void Planner::handle_unmet_lease(AccessNodeId node, UserId id) {
   user.avoid_until_epoch = epoch_ + avoid_epochs;  // Also if the node was avoided already.
   ++user.unmet_count;
   replace_links(user, {});
-  queue_user(*found, Priority::changed);
+  queue_user(*found, Priority::reservation);
 }
 
 bool Planner::awaits_floor_confirmation(UserId id) {
@@ -333,6 +346,7 @@ void Planner::adopt_claim(AccessNodeId node, const UserLease& in_force) {
   user.has_recent_adoption = true;
   user.adoption_epoch = static_cast<std::uint16_t>(epoch_);
   reviews_.set_review(*found, epoch_ + adoption_review_epochs);
+  link_expiries_.cancel_review(*found);
 }
 
 void Planner::begin_epoch(Epoch epoch) {
@@ -342,15 +356,18 @@ void Planner::begin_epoch(Epoch epoch) {
     if (to_index(tile) % tile_sweep_epochs == sweep_phase_) mark_needed_nodes(*table);
   }
   std::erase_if(needed_nodes_, [&](AccessNodeId node) { return !needs_node(node); });
-  promote_unlinked_users();
   queue_users_of_avoided_satellites();
+  for (const UserIndex index : link_expiries_.take_due_reviews(epoch))
+    queue_user(index, Priority::link_expiry);
   const std::vector<UserIndex> due_users = reviews_.take_due_reviews(epoch);
   for (std::size_t position = 0; position < due_users.size(); ++position) {
     __builtin_prefetch(
         &users_[due_users[std::min(position + prefetch_batch_size, due_users.size() - 1)]]);
     const UserIndex index = due_users[position];
     const UserState& user = users_[index];
-    queue_user(index, user.has_minimum() ? Priority::handover : Priority::changed);
+    queue_user(index, user.phase != UserPhase::admitted ? Priority::reservation
+                      : user.has_minimum()              ? Priority::handover
+                                                        : Priority::changed);
   }
 }
 
@@ -375,20 +392,17 @@ void Planner::queue_users_of_avoided_satellites() {
       const std::span<const TilePass> passes = tile.find_passes(link.node);
       return !passes.empty() && tile.get_first_epoch() + passes.front().set_offset == set_epoch;
     };
-    if (std::ranges::any_of(user.links, is_setting)) queue_user(index, Priority::changed);
+    if (std::ranges::any_of(user.links, is_setting))
+      queue_user(index, user.has_minimum() ? Priority::handover : Priority::link_expiry);
   }
 }
 
-// After a failover, all other users of the region precede these in the queues.
-void Planner::promote_unlinked_users() {
-  if (get_queued_review_count() == 0) return unlinked_users_.clear();
-  for (; !unlinked_users_.empty() &&
-         unlinked_users_.front().first + max_first_link_wait_epochs <= epoch_;
-       unlinked_users_.pop_front()) {
-    const UserIndex index = unlinked_users_.front().second;
-    if (users_[index].queued_priority == Priority::review && users_[index].links.empty())
-      queue_user(index, Priority::handover);
+Epoch Planner::get_wait_epochs(Priority lowest_priority) const {
+  Epoch oldest_epoch = epoch_;
+  for (const UserQueue& queue : std::span(queues_).first(to_index(lowest_priority) + 1)) {
+    if (!queue.empty()) oldest_epoch = std::min(oldest_epoch, queue.get_oldest_epoch());
   }
+  return epoch_ - std::max(oldest_epoch, first_epoch_);
 }
 
 std::size_t Planner::get_urgent_user_count() const {
@@ -400,7 +414,7 @@ void Planner::queue_user(UserIndex index, Priority priority) {
   users_[index].only_demand_changed = false;
   if (priority >= users_[index].queued_priority) return;
   users_[index].queued_priority = priority;
-  queues_[to_index(priority)].push_back(index);
+  queues_[to_index(priority)].push_back(index, epoch_);
 }
 
 void Planner::queue_urgent_user(UserIndex index) {

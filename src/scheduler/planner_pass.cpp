@@ -56,6 +56,7 @@ bool awaits_first_report(const UserState& user) {
   if (queue.size() <= 3 * prefetch_distance) return;
   prefetch_object(users_[queue[3 * prefetch_distance]]);
   reviews_.prefetch_review(queue[3 * prefetch_distance]);
+  link_expiries_.prefetch_review(queue[3 * prefetch_distance]);
   const TileTable* next_tile = users_[queue[2 * prefetch_distance]].tile_table;
   if (next_tile) prefetch_object(*next_tile);
   const TileTable* tile = users_[queue[prefetch_distance]].tile_table;
@@ -75,6 +76,8 @@ PassResult Planner::run_pass(const std::function<bool()>& is_past_deadline,
       users_[index].queued_priority = Priority::none;
       const std::uint64_t miss_count = views_.get_miss_count();
       if (const int delay = plan_user(index); delay > 0) reviews_.set_review(index, epoch_ + delay);
+      if (users_[index].is_watched) result_.watched_users.push_back(users_[index].id);
+      users_[index].is_watched = false;
       const bool is_last_review =
           priority == to_index(Priority::review) && ++result_.review_count >= max_review_count;
       const bool checks_deadline = ++result_.planned_count % users_per_deadline_check == 0 ||
@@ -174,7 +177,7 @@ int Planner::plan_with_allocator(UserIndex index) {
   mark_unconfirmed_links(user, allocation.links);
   const bool in_handover = keep_links_until_confirmed(user, candidates, allocation.links);
   replace_links(user, allocation.links);
-  return in_handover ? retry_epochs : choose_review_delay(user, allocation.validity);
+  return choose_review_delay(user, allocation.validity, in_handover);
 }
 
 std::optional<int> Planner::plan_jointly(UserState& user) {
@@ -193,8 +196,9 @@ std::optional<int> Planner::plan_jointly(UserState& user) {
   const bool in_handover = keep_links_until_confirmed(user, candidates, links);
   replace_links(user, links);
   joint_allocator_.record_split(user, *allocation);
-  if (in_handover || allocation->awaits_new_link) return retry_epochs;
-  return std::min(choose_review_delay(user, allocation->validity), allocation->review_epochs);
+  const bool is_unfinished = in_handover || allocation->awaits_new_link;
+  const int delay = choose_review_delay(user, allocation->validity, is_unfinished);
+  return is_unfinished ? delay : std::min(delay, allocation->review_epochs);
 }
 
 bool Planner::is_search_worthwhile(const UserState& user, const Allocation& allocation) const {
@@ -348,7 +352,10 @@ void Planner::replace_links(UserState& user, const PlannedLinks& links) {
   user.links = links;
 }
 
-int Planner::choose_review_delay(const UserState& user, const LeaseValidity& validity) {
+int Planner::choose_review_delay(const UserState& user, const LeaseValidity& validity,
+                                 bool in_handover) {
+  // All reviews of a minimum precede routine work, so its links need no expiry.
+  if (in_handover && user.has_minimum()) return retry_epochs;
   const int min_lead_epochs =
       user.has_minimum() ? min_rate_handover_lead_epochs : best_effort_handover_lead_epochs;
   const int lead_epochs = min_lead_epochs + static_cast<int>(random_.draw_uniform(
@@ -359,6 +366,9 @@ int Planner::choose_review_delay(const UserState& user, const LeaseValidity& val
     const int limit = std::min(validity.visible_epochs, max_review_delay_epochs * 3 / 2) * 2 / 3;
     delay = std::min(delay, static_cast<int>(limit * random_.draw_uniform(0.7, 1)));
   }
+  if (!user.has_minimum() && !user.links.empty())
+    link_expiries_.set_review(&user - users_.data(), epoch_ + std::max(delay, retry_epochs));
+  if (in_handover) return retry_epochs;
   const bool has_demand = user.get_offered_rate_bps() > 0;
   if (has_demand) delay = std::min<int>(delay, min_view_lookahead_epochs + lead_epochs);
   if (std::ssize(user.links) < user.get_required_link_count()) {

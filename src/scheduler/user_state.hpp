@@ -43,8 +43,18 @@ enum class UserPhase : std::uint8_t {
   admitted,
 };
 
-/// The order in which a pass plans users.
-enum class Priority : std::uint8_t { lost_minimum, lost_link, handover, changed, review, none };
+/// The order in which a pass plans users. The steps before `changed` have a deadline.
+enum class Priority : std::uint8_t {
+  lost_minimum,
+  lost_link,
+  handover,     ///< Of a minimum.
+  link_expiry,  ///< A link of a best-effort user is about to stop working.
+  reservation,  ///< A step of a reserving user, whose tentative leases time out.
+  first_link,   ///< The user has reported or requested, and has no link.
+  changed,
+  review,  ///< Of an idle user that another leader planned.
+  none
+};
 
 /// Planning is bound by the cache misses on this structure, so it is packed into three lines.
 struct alignas(64) UserState {
@@ -60,6 +70,7 @@ struct alignas(64) UserState {
   bool has_recent_adoption : 1 = false;  ///< `adoption_epoch` is valid.
   /// The user's floor is on a beam or backup cell where another minimum has just found no room.
   bool blocks_minimum : 1 = false;
+  bool is_watched : 1 = false;  ///< See `Planner::watch_next_plan`.
   /// While reserving: how often an access node had no room, and how many links were planned.
   std::uint8_t unmet_count : 4 = 0;
   std::uint8_t reserved_link_count : 4 = 0;

@@ -34,7 +34,7 @@ if(CMAKE_CXX_FLAGS MATCHES -fsanitize)
   return()
 endif()
 add_replay_tests(regressions/*.toml --reseeds 2)
-foreach(name IN ITEMS cell-cut-from-controllers rain-*)
+foreach(name IN ITEMS cell-cut-from-controllers rain-* starved-*)
   add_replay_tests(cases/${name}.toml --reseeds 2)
 endforeach()
 # One seed of each of these takes 150 core-seconds in all.

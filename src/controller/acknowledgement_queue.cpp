@@ -1,0 +1,93 @@
+#include "controller/acknowledgement_queue.hpp"
+
+#include "controller/overload_timing.hpp"
+
+namespace skylease::controller {
+namespace {
+
+/// The attempts outlast the set-up of a session, and a new leader's wait for an inherited floor.
+/// After them the terminal needs its token, with which it can claim units itself.
+constexpr int max_failed_plan_count = inherited_state_timeout_epochs / retry_epochs + 1;
+/// A commit precedes the periodic pass that plans it by one epoch.
+constexpr Epoch first_grant_epochs = min_rate_answer_delay_epochs - 1;
+static_assert(first_grant_epochs > plan_lead_epochs);
+
+bool has_planned_service(const scheduler::UserState* user) {
+  return user && std::ranges::any_of(user->links, [&](const scheduler::PlannedLink& link) {
+           return !link.lease.tentative && (!user->has_minimum() || link.carries_minimum());
+         });
+}
+
+}  // namespace
+
+bool AcknowledgementQueue::can_acknowledge(UserId user) const {
+  return !contains(user) && has_planned_service(planner_.find_user(user));
+}
+
+void AcknowledgementQueue::add_user(UserId user, AccessNodeId node) {
+  if (contains(user)) {
+    waiters_.get_value(user).node = node;
+    return;
+  }
+  waiters_.insert_value(user, {node});
+  request_plan(user);
+}
+
+void AcknowledgementQueue::remove_user(UserId user) {
+  if (contains(user)) waiters_.take_value(user);
+}
+
+void AcknowledgementQueue::start_stage(UserId user, Stage stage, Epoch epoch_count) {
+  Waiter& waiter = waiters_.get_value(user);
+  waiter.stage = stage;
+  waiter.due_epoch = epoch_ + epoch_count;
+  due_users_[waiter.due_epoch].push_back(user);
+}
+
+void AcknowledgementQueue::request_plan(UserId user) {
+  planner_.watch_next_plan(user);
+  start_stage(user, Stage::awaits_plan, max_first_plan_wait / epoch_duration);
+}
+
+void AcknowledgementQueue::handle_planned_users(std::span<const UserId> users) {
+  for (const UserId id : users) {
+    if (!contains(id) || waiters_.get_value(id).stage != Stage::awaits_plan) continue;
+    const scheduler::UserState* user = planner_.find_user(id);
+    const bool is_served = has_planned_service(user);
+    if (is_served && user->has_minimum()) {
+      start_stage(id, Stage::awaits_grant, first_grant_epochs);
+    } else if (is_served || ++waiters_.get_value(id).failed_plan_count == max_failed_plan_count) {
+      send_acknowledgement(id);
+    } else {
+      start_stage(id, Stage::awaits_retry, retry_epochs);
+    }
+  }
+}
+
+void AcknowledgementQueue::begin_epoch(Epoch epoch) {
+  epoch_ = epoch;
+  if (size() == 0) due_users_.clear();
+  while (!due_users_.empty() && due_users_.begin()->first <= epoch) {
+    const auto due = due_users_.extract(due_users_.begin());
+    for (const UserId user : due.mapped()) {
+      if (contains(user) && waiters_.get_value(user).due_epoch == due.key()) end_stage(user);
+    }
+  }
+}
+
+void AcknowledgementQueue::end_stage(UserId user) {
+  const Stage stage = waiters_.get_value(user).stage;
+  if (stage == Stage::awaits_retry) {
+    request_plan(user);
+  } else if (stage == Stage::awaits_grant && planner_.awaits_floor_confirmation(user)) {
+    start_stage(user, Stage::awaits_confirmation, confirmation_timeout_epochs);
+  } else {
+    send_acknowledgement(user);
+  }
+}
+
+void AcknowledgementQueue::send_acknowledgement(UserId user) {
+  send_answer_(user, waiters_.take_value(user).node);
+}
+
+}  // namespace skylease::controller
