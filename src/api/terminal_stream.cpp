@@ -133,18 +133,16 @@ std::optional<std::string> TerminalStream::read_chunk(const DisconnectWaiter& wa
 }
 
 void TerminalStream::poll_snapshots() {
-  const PollResult result = poller_();
+  PollResult result = poller_();
   if (view_.is_outdated())
     throw runtime::UnavailableError("the network has changed; open a new stream");
   next_poll_delay_ = result.next_poll_delay;
-  for (const wire::UserSnapshot& snapshot : result.snapshots) {
-    unread_lines_ += serialize_json(describe_terminal(view_, snapshot));
-  }
+  std::ranges::move(result.snapshots, std::back_inserter(unread_snapshots_));
 }
 
 std::string TerminalStream::wait_for_lines(const DisconnectWaiter& wait_for_disconnect) {
   const Time heartbeat_time = view_.get_control().get_time() + heartbeat_interval;
-  while (unread_lines_.empty()) {
+  while (unread_snapshots_.empty()) {
     if (view_.get_control().get_time() >= heartbeat_time) return "\n";
     // A stopping server also closes the connection for reading.
     if (wait_for_disconnect(next_poll_delay_))
@@ -152,7 +150,13 @@ std::string TerminalStream::wait_for_lines(const DisconnectWaiter& wait_for_disc
           "the cluster has stopped or the client has closed the connection");
     poll_snapshots();
   }
-  return std::exchange(unread_lines_, {});
+  // The first minimum in each tile needs a forecast, so one poll can take many chunks.
+  std::string lines;
+  do {
+    lines += serialize_json(describe_terminal(view_, unread_snapshots_.front()));
+    unread_snapshots_.pop_front();
+  } while (!unread_snapshots_.empty() && view_.get_control().get_time() < heartbeat_time);
+  return lines;
 }
 
 }  // namespace skylease::api

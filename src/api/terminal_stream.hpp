@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 
 #include "api/cluster_view.hpp"
 #include "api/http.hpp"
@@ -62,7 +63,7 @@ class TerminalStream {
   std::unique_ptr<StreamSemaphore, SemaphoreReleaser> permit_;
   SnapshotPoller poller_;
   Duration next_poll_delay_{};
-  std::string unread_lines_;
+  std::deque<wire::UserSnapshot> unread_snapshots_;
   bool has_failed_ = false;
 };
 

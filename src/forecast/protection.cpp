@@ -47,15 +47,30 @@ ProtectionCache::ProtectionCache(const Network& network, const ForecastHorizon& 
 }
 
 bool ProtectionCache::is_protected(const LatLon& position, Epoch epoch) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (std::exchange(cells_epoch_, epoch) != epoch) cells_.set_epoch(epoch);
   const TileId tile = get_tile(to_position(position));
   const int cell_count = cells_.count_covering_cells(tile, position);
   if (cell_count >= 2) return true;
-  update_period(epoch);
+  const Epoch start_epoch = get_period_start(epoch);
+  if (std::exchange(counts_epoch_, start_epoch) != start_epoch) satellite_counts_.clear();
+  if (const auto known = satellite_counts_.find(tile); known != satellite_counts_.end())
+    return known->second + cell_count >= 2;
+  lock.unlock();
+  const std::size_t satellite_count = compute_satellite_count(tile, start_epoch);
+  lock.lock();
+  if (counts_epoch_ == start_epoch) satellite_counts_.emplace(tile, satellite_count);
+  return satellite_count + cell_count >= 2;
+}
+
+std::size_t ProtectionCache::compute_satellite_count(TileId tile, Epoch start_epoch) {
+  std::unique_lock turnstile(turnstile_mutex_);
+  const std::lock_guard lock(forecast_mutex_);
+  turnstile.unlock();
+  if (period_.start_epoch != start_epoch) period_ = {start_epoch};
   if (subset_ && count_satellites(period_.subset_forecast, *subset_, tile) >= min_subset_view_count)
-    return true;
-  return count_satellites(period_.forecast, network_, tile) + cell_count >= 2;
+    return 2;
+  return count_satellites(period_.forecast, network_, tile);
 }
 
 std::size_t ProtectionCache::count_satellites(std::optional<CapacityForecast>& forecast,
@@ -65,11 +80,11 @@ std::size_t ProtectionCache::count_satellites(std::optional<CapacityForecast>& f
   return forecast->get_min_satellite_count(tile);
 }
 
-void ProtectionCache::update_period(Epoch epoch) {
+Epoch ProtectionCache::get_period_start(Epoch epoch) const {
   Epoch start_epoch = epoch - (epoch % period_epochs + period_epochs) % period_epochs;
   if (const auto later = change_epochs_.upper_bound(epoch); later != change_epochs_.begin())
     start_epoch = std::max(start_epoch, *std::prev(later));
-  if (period_.start_epoch != start_epoch) period_ = {start_epoch};
+  return start_epoch;
 }
 
 }  // namespace skylease::forecast

@@ -32,7 +32,9 @@ class ProtectionCache {
     std::optional<CapacityForecast> forecast;
   };
 
-  void update_period(Epoch epoch);
+  Epoch get_period_start(Epoch epoch) const;
+  /// Returns the fewest satellites in view of `tile`, or a lower bound of at least two.
+  std::size_t compute_satellite_count(TileId tile, Epoch start_epoch);
   std::size_t count_satellites(std::optional<CapacityForecast>& forecast, const Network& network,
                                TileId tile) const;
 
@@ -40,9 +42,15 @@ class ProtectionCache {
   ForecastHorizon horizon_;
   Tunables tunables_;
   std::set<Epoch> change_epochs_;  ///< In these, a satellite enters service or a new orbit.
+  /// Guards the cells and the counts. A known tile therefore never waits for a forecast.
   std::mutex mutex_;
   CellLocator cells_;
   std::optional<Epoch> cells_epoch_;
+  Epoch counts_epoch_ = 0;  ///< The start of the period of `satellite_counts_`.
+  boost::unordered_flat_map<TileId, std::size_t> satellite_counts_;
+  /// Held while waiting for `forecast_mutex_`, so that its owner cannot take it again first.
+  std::mutex turnstile_mutex_;
+  std::mutex forecast_mutex_;  ///< Guards `period_`.
   /// Of a large constellation. It shows far sooner that most tiles are protected.
   std::optional<Network> subset_;
   Period period_;

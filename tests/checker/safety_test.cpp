@@ -49,6 +49,13 @@ TEST_F(SafetyTest, DiscardedGrantConflictsOnlyWithAnotherUser) {
   EXPECT_EQ(count_violations(), (Counts{{"double_grant", 1}}));
 }
 
+TEST_F(SafetyTest, PauseOfATerminalHostInvalidatesOnlyAWindowThatContainsIt) {
+  add_fault("pause", Role::terminal_host, 0, summary.end + 1s, summary.end + 7s);
+  EXPECT_EQ(check_run().exit_status, ExitStatus::promises_kept);
+  add_fault("pause", Role::terminal_host, 0, summary.end - 1s, summary.end + 1s);
+  EXPECT_EQ(check_run().exit_status, ExitStatus::invalid_run);
+}
+
 TEST_F(SafetyTest, SafetyIsCheckedDuringWarmupAndOutranksAnInvalidRun) {
   scenario.run.warmup = 20s;
   summary.invalid_reasons = {"a fault missed its target"};

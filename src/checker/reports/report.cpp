@@ -77,6 +77,8 @@ void add_run(const RunContext& context, const Findings& findings, Report& report
   }
   for (const FaultRecord& fault : summary.faults) {
     if (fault.action != "pause" || !fault.node || fault.node->role != Role::terminal_host) continue;
+    // A machine's segment, and so its faults, can extend beyond the window.
+    if (fault.start >= summary.end || fault.end <= summary.start) continue;
     invalid_reasons.push_back(fmt::format(
         "{} was paused with its machine from {:.1f} to {:.1f} s, so its users are not checked then",
         fault.node_name, to_seconds(fault.start), to_seconds(std::min(fault.end, summary.end))));
