@@ -56,6 +56,8 @@ This is the protocol of 701d347 with the cost model and nothing else.
 nobody was acknowledged. The bug needs a leader that is saturated but keeps its term, many tiles, and hosts that are saturated too. Near a share of
 0.02 + users / 800,000, 16 of 32 scenarios showed it. The generator draws three quarters of its shares there.
 
+With the fixes of both bugs, 60 seeds of `starved` and 24 of `dense` passed, and 1 of 120 fresh realistic seeds failed with charged work.
+
 Leases hide a missing leader for 15 s, longer than a dense run lasts. The search therefore now also fails a healed run that ends without one.
 
 ## What a starved run owes

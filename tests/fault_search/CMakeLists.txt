@@ -71,3 +71,8 @@ foreach(seed IN ITEMS 12 20)
   add_test(NAME fault_search.former_failures.dense.${seed}
     COMMAND fault_search --class dense --seed ${seed} --count 1 --jobs 1)
 endforeach()
+# In these seeds, a saturated leader once acknowledged users that it did not serve.
+foreach(seed IN ITEMS 24 29)
+  add_test(NAME fault_search.former_failures.starved.${seed}
+    COMMAND fault_search --class starved --seed ${seed} --count 1 --jobs 1)
+endforeach()

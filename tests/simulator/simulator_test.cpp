@@ -6,6 +6,7 @@
 
 #include "checker/checker.hpp"
 #include "history/history_reader.hpp"
+#include "scenario/fault_arguments.hpp"
 #include "support/fault_scenario.hpp"
 
 namespace skylease {
@@ -117,6 +118,17 @@ TEST(SimulatorTest, TerminalHostsAcceptNoOtherFault) {
     EXPECT_THAT([&] { make_fault_scenario("faults = [{ at_s = 1, " + keys + " }]"); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr("faults.target")));
   }
+}
+
+TEST(SimulatorTest, RealProcessesRefuseACpuLimit) {
+  const std::string keys = "action = 'slow_cpu', cpu_share = 0.1, target = 'leader:town'";
+  const Deployment deployment(make_fault_scenario("faults = [{ at_s = 1, " + keys + " }]"));
+  const auto names_simulate =
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("skylease simulate"));
+  EXPECT_THAT([&] { reject_cpu_faults(deployment.scenario); }, names_simulate);
+  const std::string injected = format_fault_keys("slow_cpu", {"leader:town", "cpu_share=0.1"});
+  EXPECT_THAT([&] { parse_fault(injected, deployment.scenario, deployment.network); },
+              names_simulate);
 }
 
 TEST(SimulatorTest, RecordsTheLedgerOfOnlyTheLatestLeader) {
