@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::uint32_t default_page_size = 1000;
 constexpr std::uint32_t max_page_size = 10'000;
+/// The first minimum in each tile needs a forecast. A page ends early if these take this long.
+constexpr Duration max_page_duration = 2s;
 constexpr Duration user_poll_interval = 50ms;
 constexpr Duration fleet_poll_interval = 100ms;
 /// Between two scans of a silent host's terminals in the registry, which lists no changes.
@@ -52,7 +54,9 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
   const QueryReader parameters(request);
   wire::HostAnswer page;
   std::optional<std::uint32_t> next_user;
-  if (const std::string name = parameters.read_string("name"); !name.empty()) {
+  const std::string name = parameters.read_string("name");
+  const bool is_paged = name.empty();
+  if (!is_paged) {
     if (request.query_parameters.size() > 1)
       throw InputError("query parameter name cannot be combined with another");
     page = find_name(view, name);
@@ -69,8 +73,14 @@ HttpResponse list_terminals(ClusterView& view, const RouteRequest& request) {
         page);
   }
   Json terminals = Json::array();
-  for (const wire::UserSnapshot& snapshot : page.snapshots())
+  const Time deadline = view.get_control().get_time() + max_page_duration;
+  for (const wire::UserSnapshot& snapshot : page.snapshots()) {
+    if (is_paged && !terminals.empty() && view.get_control().get_time() >= deadline) {
+      next_user = snapshot.user();
+      break;
+    }
     terminals.push_back(describe_terminal(view, snapshot));
+  }
   return make_json_response({{"terminals", std::move(terminals)},
                              {"next_user", next_user ? Json(*next_user) : Json()},
                              {"is_stale", page.is_stale()},

@@ -530,7 +530,7 @@ components:
       required: [terminals, next_user, is_stale, is_host_silent]
       properties:
         terminals: {type: array, items: {$ref: "#/components/schemas/TerminalState"}}
-        next_user: {type: integer, nullable: true, description: The first_user of the next page}
+        next_user: {type: integer, nullable: true, description: The first_user of the next page. Any page can have fewer terminals than the limit}
         is_stale:
           description: A part is from a cache, and can omit terminals whose creation was confirmed
           type: boolean
