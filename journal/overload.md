@@ -46,9 +46,31 @@ one leader and all 12 hosts to one busy CPU for 12 s.
 | 701d347 | 38,430 `lost_admission`, 65 `slow_restore` | Not run |
 | Held acknowledgements, first-link queue, backpressure | No violation; 143,646 admitted after 24 s | Not run |
 | And the terminal's queues | Not run | 24 `slow_restore`, 1 `displaced_minimum`; 541,543 admitted |
-| And the queue of expiring links | See below | No violation; 460,562 admitted |
+| And the queue of expiring links | No violation in 3 of 3 | No violation; 460,562 admitted |
 
 The cost is in the last figures: a refused newcomer returns after 5 to 20 s, also if the shortage has ended.
+
+## Floods
+
+One run each. The new program includes concurrent changes to the forecast and the ranks. `crowd-failover` ran on 8 cores, which is too few: both
+runs break promises, with a generator lag of 160 to 213 ms.
+
+| Scenario | Measure | 701d347 | New |
+|---|---|---|---|
+| `zone-flood`, simulated | Admitted; of them minimums | 209,698; 6,721 | 211,669; 6,592 |
+| | Answers: p50, p99, maximum | 408, 1,035, 2,235 ms | 452, 1,938, 2,321 ms |
+| `crowd-failover`, real | Admitted; of them minimums | 1,433,817; 26,859 | 1,429,104; 26,595 |
+| | Answers: p50, p99, maximum | 484, 3,793, 7,910 ms | 520, 3,142, 5,511 ms |
+| | `unanswered_request`; `slow_restore` | 2,799; 1 | 74; 40 |
+| | Minimum-rate availability | 99.99% | 99.07%, nearly all from missed maps; not traced |
+
+The higher p99 of `zone-flood` is not traced either. A leader whose planner is late states a backlog of 1.75 s, which also postpones the repeat
+after a lost answer.
+
+## Open
+
+Two of 48 seeds of the class `starved` had `unanswered_request` while a leader had 1.2 to 1.4% of a core. Its input queue grew by seconds, and overdue
+requests wait in it like any datagram. Access nodes could send them to a follower as well.
 
 ## Wrong guesses
 
