@@ -61,7 +61,6 @@ Found by reasoning, before the search: a claim of a name waits until its release
 - `issued-users.json` of earlier versions is not imported. It mattered only for a terminal that neither its host's log nor any region has.
 - If two ledgers serve one customer after a region's `recover`, and its higher minimum waits for a signal, the second entry stays until then.
 - The search generates neither `apply` nor key rotations, because the launcher still performs those outside the simulator.
-- No test covers the lower limit of 40 changes per second for an overloaded host.
 
 ## What review and outside tests found
 

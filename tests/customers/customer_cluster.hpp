@@ -31,8 +31,9 @@ struct CustomerCluster {
   static constexpr LatLon cell{50, 0};  ///< No satellite covers it.
   static constexpr std::uint32_t subscriber_count = 40;
 
-  explicit CustomerCluster(Deployment source = make_deployment(), std::uint64_t seed = 1)
-      : deployment(std::move(source)), seed(seed) {
+  explicit CustomerCluster(Deployment source = make_deployment(), std::uint64_t seed = 1,
+                           bool charges_work = false)
+      : deployment(std::move(source)), seed(seed), charges_work(charges_work) {
     for (const NodeAddress node : deployment.nodes) cluster.add_process(node, get_conditions(node));
     run_for(startup_duration + 2s);
   }
@@ -273,12 +274,14 @@ run = { duration_s = 100 }
 
   const Deployment deployment;
   const std::uint64_t seed;
+  const bool charges_work;
   const NodeAddress customer_host = list_nodes(Role::terminal_host).back();
   bool creates_registry = false;  ///< As at the first start after an upgrade.
   std::map<NodeAddress, DiskImage> start_disks;
   std::map<NodeAddress, DiskImage> restored_disks;
   simulator::VirtualCluster cluster{
-      {deployment.network, std::bind_front(&CustomerCluster::start_node, this), seed},
+      {deployment.network, std::bind_front(&CustomerCluster::start_node, this), seed, nullptr,
+       charges_work},
       -startup_duration,
       1};
 };

@@ -205,6 +205,33 @@ TEST_F(ThrottleTest, MovesBetweenTilesHaveARateLimitAndOtherChangesDoNot) {
   EXPECT_LT(measure_change(make_deletion()), min_duration / 2);
 }
 
+TEST(OverloadedHostTest, ChangesOfAdmissionsAreThrottledUntilItCatchesUp) {
+  CustomerCluster customers(CustomerCluster::make_deployment(), 1, /*charges_work=*/true);
+  const std::vector<std::uint32_t> users =
+      customers.create_terminals(4000, CustomerCluster::west, {CustomerCluster::make_request(0)});
+  const auto count_throttled_changes = [&](std::uint32_t min_rate_bps) {
+    CustomerCluster::Commands changes;
+    for (const std::uint32_t user : users)
+      changes.push_back(
+          CustomerCluster::merge_commands(user, {CustomerCluster::make_request(min_rate_bps)}));
+    return std::ranges::count(customers.send_changes(changes).results(), HostAnswer::THROTTLED,
+                              &HostAnswer::error);
+  };
+  FaultCommand command{FaultCommand::Operation::control, customers.customer_host};
+  wire::CpuLimit& limit = *command.control.mutable_set_conditions()->add_cpu_limits();
+  limit.set_end_us((customers.cluster.get_time() + 8s).count());
+  limit.set_share(0.02);
+  customers.cluster.execute_command(command);
+  int throttled_count = 0;
+  for (std::uint32_t round = 0; round < 4 && throttled_count == 0; ++round) {
+    customers.run_for(500ms);
+    throttled_count = count_throttled_changes(8000 + round);
+  }
+  EXPECT_GT(throttled_count, 0);
+  customers.run_for(15s);
+  EXPECT_EQ(count_throttled_changes(9000), 0);
+}
+
 TEST_F(ThrottleTest, ThrottledChangeHasNoEffect) {
   const std::vector<std::uint32_t> users = create_terminals(12'000, uncovered);
   wire::TerminalChange change = make_move({-uncovered.lat_deg, 0});

@@ -141,7 +141,7 @@ def test_batches_survive_crashes_and_more_hosts(cluster):
     client = cluster.connect_client()
     assert client.find_terminal(created[0].name).user == users[0]
     # A creation avoids a host that is slow to answer, as any can be on a loaded machine.
-    # IssuedUsersTest asserts the choice among the hosts that answer.
+    # CustomerHostChoiceTest asserts the choice among the hosts that answer.
     wait_until(lambda: client.create_terminal(**WEST).user == GENERATED_USER_COUNT + 2_000_000)
     cluster.wait_until_time(client.get_status().time_s + 2)  # A window needs whole epochs.
     cluster.run_command("down")
