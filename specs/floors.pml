@@ -1,6 +1,6 @@
 /* Floors: the floor table of one beam, to which plan rows and claims are both requests.
  *
- * The leader can send any row and the terminal host any claim or release, at any time. One datagram
+ * The leader can send any row and the terminal host any claim, release or revocation. One datagram
  * of the host can be held and delivered later, repeatedly; a lost one changes nothing. Runs are
  * unbounded. Every map must satisfy:
  *
@@ -365,6 +365,13 @@ inline hold_datagram() {
   for (u : 0 .. USERS - 1) { promise[u].newest_counter = EARLIER_COUNTER }
 }
 
+/* A terminal revokes a modulation that only its held floor has. Its request stays. */
+inline revoke_held_floor(user) {
+  table[user].held_units = 0;
+  table[user].is_confirmed = (table[user].is_confirmed && table[user].requested_units > 0);
+  promise[user].owed_units = 0
+}
+
 inline demote_floors() {
   for (u : 0 .. USERS - 1) { table[u].is_confirmed = false; promise[u].owed_units = 0 }
   waited_map_count = 0
@@ -383,6 +390,7 @@ init {
        fi;
        if
        :: d_step { receive_datagram(sent, LATER_COUNTER); clear_scratch() }
+       :: d_step { sent.units == 0 -> revoke_held_floor(u); clear_scratch() }
        :: d_step { DELAYED_USERS & (1 << u) -> hold_datagram(); clear_scratch() }
        :: d_step { PLANNED_USERS & (1 << u) -> receive_row(u, sent.units); clear_scratch() }
        fi

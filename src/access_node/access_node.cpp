@@ -11,6 +11,7 @@
 #include "access_node/announcer.hpp"
 #include "access_node/claim_service.hpp"
 #include "access_node/grant_horizon.hpp"
+#include "access_node/interruption_monitor.hpp"
 #include "access_node/map_advance.hpp"
 #include "access_node/region_session.hpp"
 #include "core/random.hpp"
@@ -46,6 +47,7 @@ class AccessNode final : public Node, public BeamInspector {
         next_host_request_time_(context.get_time()),
         clock_(context, options.address, options.first_start),
         paths_(self_, clock_),
+        interruptions_(self_, clock_, paths_),
         shared_(options.tunables),
         claims_(self_, options.token_key, shared_.links),
         announcer_(self_, shared_.links.get_placement(),
@@ -65,6 +67,7 @@ class AccessNode final : public Node, public BeamInspector {
 
   void handle_timer() override {
     if (self_.context.get_time() >= next_beacon_time_) send_beacons();
+    interruptions_.handle_timer();
     if (next_epoch_ && get_due_epoch() >= *next_epoch_) run_due_epochs();
     for (auto& [region, session] : sessions_) {
       if (session.get_hello_time() <= self_.context.get_time()) session.send_hello();
@@ -74,7 +77,7 @@ class AccessNode final : public Node, public BeamInspector {
   Time get_next_timer() const override {
     Time next = next_epoch_ ? clock_.to_local_time(get_map_time(*next_epoch_)) : infinite_time;
     for (const auto& [region, session] : sessions_) next = std::min(next, session.get_hello_time());
-    return std::min(next, next_beacon_time_);
+    return std::min({next, next_beacon_time_, interruptions_.get_next_timer()});
   }
 
   void set_token_keys(const TokenKey& key,
@@ -168,6 +171,7 @@ class AccessNode final : public Node, public BeamInspector {
     const std::vector<GrantChange> changes =
         shared_.links.place_epoch(epoch, get_max_renewal_epochs(tunables_, earliness));
 
+    update_interruptions();
     announcer_.announce_epoch(epoch, lead, mode_, changes);
     for (const FloorTable::Entry& entry : shared_.links.get_floors().list_prevailing_floors()) {
       self_.context.get_history().add_record(
@@ -186,8 +190,19 @@ class AccessNode final : public Node, public BeamInspector {
     }
     if (has_work()) return;
     next_epoch_.reset();
+    interruptions_.set_enabled(false);
     paths_.suspend_probing();
     update_mode();
+  }
+
+  void update_interruptions() {
+    const bool is_connected = mode_ >= Announcer::Mode::probe_missed;
+    if (const std::optional<Time> start = interruptions_.take_interruption())
+      announcer_.note_interruption(*start);
+    announcer_.set_last_contact(
+        std::max(paths_.get_last_contact(), interruptions_.get_last_contact()));
+    interruptions_.set_enabled(is_connected && !paths_.is_overloaded() &&
+                               shared_.links.has_shortage());
   }
 
   std::function<bool(UserId)> make_host_filter(TerminalHostId host) const {
@@ -208,6 +223,7 @@ class AccessNode final : public Node, public BeamInspector {
   ClaimService::NodeStatus get_status() const {
     ClaimService::NodeStatus status{shared_.serving, shared_.draining,
                                     next_epoch_.value_or(get_due_epoch() + 1)};
+    status.time = clock_.get_time();
     for (const auto& [region, session] : sessions_) {
       if (session.may_grant_claims()) status.fenced_regions.push_back(region);
     }
@@ -312,6 +328,7 @@ class AccessNode final : public Node, public BeamInspector {
 
   bool handle_gateway_message(const Envelope& envelope, const wire::Message& message) {
     if (!message.has_time_response()) return clock_.handle_message(envelope, message);
+    if (interruptions_.handle_response(message.time_response())) return true;
     if (const auto round_trip = clock_.get_round_trip(envelope.source, message.time_response())) {
       paths_.set_draining(to_id<GatewayId>(envelope.source.index),
                           message.time_response().draining());
@@ -412,6 +429,7 @@ class AccessNode final : public Node, public BeamInspector {
   std::size_t host_sample_count_ = 0;
   EpochClock clock_;
   GatewayPaths paths_;
+  InterruptionMonitor interruptions_;
   SharedState shared_;
   ClaimService claims_;
   /// The maps that asked each host for a reply since its last message.

@@ -119,6 +119,13 @@ void Announcer::enqueue_map(HostSession& session, Epoch epoch,
     part.set_no_gateway(no_gateway);
     part.set_probe_missed(session.mode == Mode::probe_missed);
     part.set_gateway_overdue(session.mode == Mode::gateway_overdue);
+    std::optional<Time> start = std::exchange(session.interruption_start, {});
+    part.set_was_interrupted(start.has_value());
+    if (!start && session.mode < Mode::probe_missed) start = last_contact_;
+    if (start) {
+      const Time now = self_.context.get_time();
+      part.set_interruption_age_ms((now - std::max(*start, now - cut_detection_time)) / 1ms);
+    }
     const std::uint64_t sequence = session.stream.enqueue_payload(part.SerializeAsString());
     part.Clear();
     byte_count = 0;

@@ -27,6 +27,12 @@ class Announcer {
   /// Takes every result of `Placement::place_links`, in any `mode`. Unless `mode` is `silent`,
   /// `epoch` is greater than in all calls since the last one that was. It starts after `lead`.
   void announce_epoch(Epoch epoch, Duration lead, Mode mode, std::span<const GrantChange> changes);
+  /// Sets the earliest possible start of the cut that maps without a gateway report.
+  void set_last_contact(Time time) { last_contact_ = time; }
+  /// Makes the next map of each session report a past interruption from no earlier than `start`.
+  void note_interruption(Time start) {
+    for (auto& [host, session] : hosts_) session.interruption_start = start;
+  }
   /// Sends a beacon to each host that has an open session. `continues` promises the next one to
   /// the hosts that have links.
   void send_beacons(bool continues);
@@ -56,6 +62,7 @@ class Announcer {
     /// Until then, the radio counts as lossy because the host has missed a map.
     Time loss_expiry = Time::min();
     std::uint32_t withheld_map_count = 0;
+    std::optional<Time> interruption_start;
     std::uint64_t sent_sequence = 0;  ///< The highest that has been transmitted.
     boost::container::flat_map<RegionId, int> link_counts;
     std::vector<std::uint64_t> map_end_sequences;  ///< Of recent maps, ascending.
@@ -74,6 +81,7 @@ class Announcer {
   const Placement& placement_;
   TermGetter get_term_;
   std::map<TerminalHostId, HostSession> hosts_;
+  Time last_contact_ = Time::min();
   std::uint64_t grant_count_ = 0;
   std::uint64_t range_count_ = 0;
   std::uint64_t session_count_ = 0;

@@ -39,7 +39,8 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
   const Time now = get_epoch_start(status.next_map_epoch);
   Time& highest_time = request_times_.try_emplace(host, Time::min()).first->second;
   if (sent < std::max(highest_time, now - max_claim_age) || sent > now + max_claim_age) return true;
-  if (get_last_mapped_epoch(sent) >= status.next_map_epoch && !decoded->claims.empty()) {
+  const bool is_early = get_last_mapped_epoch(sent) >= status.next_map_epoch;
+  if (is_early && !decoded->claims.empty()) {
     if (early_requests_.size() < self_.limits.max_early_request_count)
       early_requests_.emplace_back(host, request);
     return true;
@@ -60,8 +61,10 @@ bool ClaimService::handle_request(TerminalHostId host, const wire::ClaimRequest&
       results.push_back({claim.user, outcome});
     }
   }
-  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
-    if ((request.waiting_beam_mask() >> beam & 1) != 0) links_.note_waiter(beam);
+  const auto beam_count = static_cast<BeamIndex>(self_.network.get_beam_count(self_.id));
+  for (BeamIndex beam = 0; beam < beam_count; ++beam) {
+    // After a pause, the overdue map can show a waiter that it still has a floor.
+    if (!is_early && (request.waiting_beam_mask() >> beam & 1) != 0) links_.note_waiter(beam);
   }
   // Behind a backlog, rooms would attract further claims and results would have timed out.
   const bool has_backlog = self_.context.get_input_delay() > room_lifetime;
@@ -109,7 +112,8 @@ void ClaimService::send_reply(TerminalHostId host, std::span<const ClaimResult> 
     room.set_beam(beam);
     room.set_reassignable(links_.get_placement().is_reassignable(beam));
     room.set_free_units(floors.get_free_units(beam));
-    for (const RankedUnits& row : floors.list_lowest_ranks(beam)) {
+    // Between maps, terminals preempt only for the map after the guarantees.
+    for (const RankedUnits& row : floors.list_lowest_ranks(beam, !is_between_maps(status.time))) {
       append_row(*room.mutable_lowest_ranks(), row);
     }
     if (reply.ByteSizeLong() + room.ByteSizeLong() > row_budget_bytes) {

@@ -21,6 +21,7 @@ class ClaimService {
     bool is_draining = false;
     Epoch next_map_epoch = 0;
     std::vector<RegionId> fenced_regions;  ///< See `RegionSession::may_grant_claims`.
+    Time time{};                           ///< In cluster time.
   };
 
   ClaimService(const Identity& self, const TokenKey& token_key, LinkTable& links)

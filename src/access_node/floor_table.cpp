@@ -31,8 +31,10 @@ void FloorTable::count_entry(const Entry& entry, int sign) {
     beam.held_unit_count += sign * entry.held.get_units_on_beam(index);
     if (sign > 0) {
       beam.units_by_rank.emplace(entry.rank, unit_count);
+      if (entry.is_guaranteed) beam.guaranteed_ranks.insert(entry.rank);
     } else {
       beam.units_by_rank.erase(entry.rank);
+      beam.guaranteed_ranks.erase(entry.rank);
     }
   };
   count_beam(entry.held.beam);
@@ -84,10 +86,10 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
 
   const int missing_units = floor.unit_count - get_entry_units(entry, floor.beam);
   int obtainable_units = get_free_units(floor.beam);
-  for (const auto& [other_rank, unit_count] : beams_[floor.beam].units_by_rank) {
-    if (!preemption_epoch || other_rank >= rank || obtainable_units >= missing_units ||
-        entries_.at(other_rank.user).is_guaranteed)
-      break;
+  const Beam& beam = beams_[floor.beam];
+  for (const auto& [other_rank, unit_count] :
+       std::ranges::subrange(beam.units_by_rank.begin(), beam.find_lowest_guarantee())) {
+    if (!preemption_epoch || other_rank >= rank || obtainable_units >= missing_units) break;
     obtainable_units += unit_count;
   }
   if (missing_units > std::max(obtainable_units, 0)) {
@@ -97,6 +99,12 @@ bool FloorTable::request_floor(const Rank& rank, Floor floor,
   write_entry(rank.user, {rank, entry.held, floor, preemption_epoch,
                           entry.is_guaranteed && missing_units <= 0});
   return true;
+}
+
+void FloorTable::release_floors(UserId user, const std::function<bool(Floor)>& is_selected) {
+  Entry entry = get_entry(user);
+  if (is_selected(entry.held)) entry.held = {};
+  write_entry(user, is_selected(entry.requested) ? Entry{entry.rank, entry.held} : entry);
 }
 
 void FloorTable::guarantee_request(UserId user) {
@@ -208,8 +216,8 @@ std::vector<UserId> FloorTable::grant_requests(Epoch epoch, const Placement& pla
   // A link whose share already has the units goes first, so that no other request takes them.
   std::ranges::sort(requests, std::greater{}, [&](const Entry& entry) {
     const int unit_count = placement.get_unit_count(entry.rank.user, entry.requested.beam);
-    return std::tuple(!entry.preemption_epoch, unit_count >= entry.requested.unit_count,
-                      entry.rank);
+    return std::tuple(entry.is_guaranteed, !entry.preemption_epoch,
+                      unit_count >= entry.requested.unit_count, entry.rank);
   });
 
   std::array<std::optional<FloorRoom>, beams_per_satellite> rooms;
@@ -255,14 +263,17 @@ std::vector<FloorTable::Entry> FloorTable::list_prevailing_floors() const {
   return entries;
 }
 
-std::vector<RankedUnits> FloorTable::list_lowest_ranks(BeamIndex beam) const {
+std::vector<RankedUnits> FloorTable::list_lowest_ranks(BeamIndex beam, bool is_for_next_map) const {
   std::vector<RankedUnits> rows;
   std::size_t floor_count = 0;
   std::size_t next_listed_count = 1;
   std::uint32_t unit_sum = 0;
-  for (const auto& [rank, unit_count] : beams_[beam].units_by_rank) {
+  const auto end =
+      is_for_next_map ? beams_[beam].find_lowest_guarantee() : beams_[beam].units_by_rank.end();
+  for (auto floor = beams_[beam].units_by_rank.begin(); floor != end;) {
+    const auto& [rank, unit_count] = *floor++;
     unit_sum += unit_count;
-    if (++floor_count < std::min(next_listed_count, beams_[beam].units_by_rank.size())) continue;
+    if (++floor_count < next_listed_count && floor != end) continue;
     rows.push_back({rank, unit_sum});
     next_listed_count += floor_count < exact_rank_count ? 1 : floor_count / 2;
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -36,7 +37,7 @@ class FloorTable {
   /// Gives the link of `rank.user` that rank, and requests `floor`. Returns false, and keeps only
   /// the held floor, if the beam is full.
   bool request_floor(const Rank& rank, Floor floor, std::optional<Epoch> preemption_epoch);
-  /// Makes sure that the next map has the requested floor. Its beam is reassignable, and it is due.
+  /// Makes sure that the next map has the requested floor. It is due, and needs no quarantine.
   /// A held floor on another beam ends now, so that waiters can claim its units for the same map.
   void guarantee_request(UserId user);
   /// Makes `floor` held now. The link has its units in the last map, so only requests can conflict
@@ -44,6 +45,8 @@ class FloorTable {
   /// held floor, if `floor` lowers its modulation and higher ranks leave no room for that.
   bool hold_floor(const Rank& rank, Floor floor);
   void release_floor(UserId user) { write_entry(user, {}); }
+  /// Ends the held and the requested floor of `user`, each only if `is_selected` holds for it.
+  void release_floors(UserId user, const std::function<bool(Floor)>& is_selected);
   /// Lowers a confirmed floor to the kind `offered`.
   void demote_floor(UserId user);
   /// Undoes `demote_floor`, unless a plan has changed the floor since.
@@ -68,8 +71,9 @@ class FloorTable {
   int get_awaited_units(BeamIndex beam) const {
     return std::min(beams_[beam].unit_count, units_per_beam) - beams_[beam].held_unit_count;
   }
-  /// Returns cumulative units in ascending order of rank: exact for the lowest ranks, then sampled.
-  std::vector<RankedUnits> list_lowest_ranks(BeamIndex beam) const;
+  /// Returns the cumulative units that a claim could preempt, in ascending order of rank: exact for
+  /// the lowest ranks, then sampled. Guarantees protect ranks only if `is_for_next_map`.
+  std::vector<RankedUnits> list_lowest_ranks(BeamIndex beam, bool is_for_next_map = true) const;
   /// Returns the claimed floors of the beams on which the last `grant_requests` preempted.
   std::vector<Entry> list_prevailing_floors() const;
   std::size_t get_request_count() const { return requesting_users_.size(); }
@@ -79,7 +83,14 @@ class FloorTable {
     std::map<Rank, int> units_by_rank;  ///< Held or requested, whichever is more.
     int unit_count = 0;                 ///< The sum of those.
     int held_unit_count = 0;
+    std::set<Rank> guaranteed_ranks;
     bool has_preemption = false;
+
+    /// Only the floors below it can be preempted, because preemption goes by rank.
+    std::map<Rank, int>::const_iterator find_lowest_guarantee() const {
+      return guaranteed_ranks.empty() ? units_by_rank.end()
+                                      : units_by_rank.find(*guaranteed_ranks.begin());
+    }
   };
 
   /// A floor that does not fit its beam.

@@ -71,8 +71,7 @@ void GatewayPaths::send_probes(bool samples_clock) {
       total_silence_.get_count() % search_interval_epochs != 0) {
     gateways = {active_};
   }
-  const bool is_redundant =
-      suspects_active && is_connected() && self_.context.get_time() >= overload_expiry_;
+  const bool is_redundant = suspects_active && is_connected() && !is_overloaded();
   const std::size_t probe_count = std::max(gateways.size(), is_redundant ? lossy_probe_count : 0);
   for (std::size_t index = 0; index < probe_count; ++index) {
     clock_.request_time(to_address(*gateways.nth(index % gateways.size())));
@@ -138,8 +137,7 @@ void GatewayPaths::handle_reply(GatewayId gateway, Duration round_trip, Time gat
   }
   // A delayed or overtaken reply says nothing about a cut that began since.
   const Time sent = self_.context.get_time() - round_trip;
-  const bool is_stale =
-      is_delayed && is_connected() && self_.context.get_time() >= overload_expiry_;
+  const bool is_stale = is_delayed && is_connected() && !is_overloaded();
   // The probes of one round leave together, so a late reply to an answered round adds nothing.
   const Duration min_advance = is_late(round_trip) ? epoch_duration / 2 : -epoch_duration / 2;
   if (!is_stale && sent - min_advance > newest_answered_probe_) {

@@ -32,6 +32,12 @@ class GatewayPaths {
   }
   /// True after one silent epoch, or two if long round trips or a lossy relay explain one.
   bool has_missed_probe() const;
+  /// Returns a time before the cut that `is_reply_overdue` shows.
+  Time get_last_contact() const {
+    return announces_past_cut_ ? Time::min() : newest_answered_probe_;
+  }
+  /// True if further probes would prolong an overload of the gateways.
+  bool is_overloaded() const { return self_.context.get_time() < overload_expiry_; }
   GatewayId get_active_gateway() const { return active_; }
   /// True if the active gateway has replied since the node last slept.
   bool is_active_confirmed() const { return active_confirmed_; }

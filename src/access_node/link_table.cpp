@@ -49,6 +49,29 @@ std::optional<std::vector<UserId>> LinkTable::apply_plan(RegionId region, const 
   return unmet_users;
 }
 
+bool LinkTable::is_revoked(UserId user, Floor terms) const {
+  const auto revoked = revoked_modulations_.find(user);
+  return revoked != revoked_modulations_.end() && revoked->second.terms.beam == terms.beam &&
+         revoked->second.terms.cqi <= terms.cqi;
+}
+
+void LinkTable::revoke_modulation(UserId user, Floor terms) {
+  revoked_modulations_[user] = {terms, revocation_epochs};
+  floors_.release_floors(user, std::bind_front(&LinkTable::is_revoked, this, user));
+  const auto state = states_.find(user);
+  if (state != states_.end() && is_revoked(user, state->second.claimed_share.value_or(Floor{})))
+    state->second.claimed_share.reset();
+}
+
+void LinkTable::expire_revoked_modulations() {
+  for (auto& [user, revoked] : revoked_modulations_) {
+    if (revoked.remaining_epochs-- == 0) updated_users_.push_back(user);
+  }
+  boost::unordered::erase_if(revoked_modulations_,
+                             [](const auto& entry) { return entry.second.remaining_epochs < 0; });
+  shrink_if_sparse(revoked_modulations_);
+}
+
 void LinkTable::follow_plan(UserId user) {
   updated_users_.push_back(user);
   const FloorTable::Entry entry = floors_.get_entry(user);
@@ -76,6 +99,7 @@ void LinkTable::follow_plan(UserId user) {
 void LinkTable::offer_planned_floor(UserId user, LinkState& state) {
   // A handover holds a minimum twice, so it must not take units that a waiter is about to claim.
   const Floor floor = state.planned_floor;
+  if (is_revoked(user, floor)) return;
   if (placement_.has_waiters(floor.beam) &&
       floor.unit_count > floors_.get_entry(user).held.get_units_on_beam(floor.beam)) {
     return;
@@ -92,12 +116,25 @@ void LinkTable::expire_region(RegionId region) {
     follow_plan(user);
     if (lease.tentative || states_.contains(user) || leases_.find_lease_in_force(user, {}))
       continue;
-    states_[user] = {region, lease.cap_units, lease.weight, Floor{lease.beam, lease.cqi}};
+    const Floor terms{lease.beam, lease.cqi};
+    states_[user] = {region, lease.cap_units, lease.weight,
+                     is_revoked(user, terms) ? Floor{} : terms};
   }
+}
+
+bool LinkTable::has_units_for_requests(BeamIndex beam) const {
+  return placement_.is_reassignable(beam) ||
+         (floors_.get_free_units(beam) >= 0 &&
+          floors_.get_awaited_units(beam) <= placement_.compute_floor_room(beam).available_units);
 }
 
 ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch epoch) {
   const UserId user = claim.user;
+  if (claim.kind == ClaimKind::revocation && claim.floor.cqi > 0) {
+    revoke_modulation(user, claim.floor);
+    return ClaimOutcome::granted;
+  }
+  if (is_revoked(user, claim.floor)) revoked_modulations_.erase(user);
   const bool has_units =
       placement_.get_unit_count(user, claim.floor.beam) >= claim.floor.unit_count;
   if (claim.floor.is_empty()) {
@@ -134,7 +171,7 @@ ClaimOutcome LinkTable::apply_claim(const Claim& claim, const Rank& rank, Epoch 
   if (state.is_recovery) mismatch_epochs_[user] = 0;
   if (claim.is_minimum() && has_units) return ClaimOutcome::guaranteed;
   if (claim.kind != ClaimKind::replacement || claim.preemption_delay_epochs > 1 ||
-      !placement_.is_reassignable(claim.floor.beam)) {
+      !has_units_for_requests(claim.floor.beam)) {
     return ClaimOutcome::granted;
   }
   if (!floors_.get_entry(user).requested.is_empty()) floors_.guarantee_request(user);
@@ -163,6 +200,7 @@ std::optional<LinkShare> LinkTable::resolve_link(UserId user) {
   const std::optional<RegionLease> planned = leases_.find_lease_in_force(user, entry.held);
   std::optional<LinkShare> share;
   if (planned) share = make_planned_share(*planned);
+  if (share && is_revoked(user, {share->beam, share->cqi})) share->cap_units = 0;
   const auto stored = states_.find(user);
   if (stored == states_.end()) return share;
 
@@ -223,6 +261,7 @@ void LinkTable::update_links() {
 
 std::vector<GrantChange> LinkTable::place_epoch(Epoch epoch, std::uint8_t max_renewal_epochs) {
   placement_.begin_epoch(max_renewal_epochs);
+  expire_revoked_modulations();
   update_links();
   for (const UserId user : floors_.grant_requests(epoch, placement_)) {
     states_.at(user).is_preempted = true;
@@ -285,6 +324,14 @@ std::vector<UserLease> LinkTable::list_due_reports(RegionId region, int interval
     reports.back().lease.weight = state.weight;
   }
   return reports;
+}
+
+bool LinkTable::has_shortage() const {
+  for (BeamIndex beam = 0; beam < beams_per_satellite; ++beam) {
+    if (placement_.is_contended(beam) && floors_.get_free_units(beam) < units_per_beam / 2)
+      return true;
+  }
+  return false;
 }
 
 void LinkTable::add_metrics(Metrics& metrics) const {

@@ -47,6 +47,9 @@ class LinkTable {
   /// True if a link of `region` differed from its lease in the last map.
   bool has_claims(RegionId region) const { return claimed_regions_.contains(region); }
 
+  /// True if floors hold most of a contended beam. Waiters alone can be waiting for a late node.
+  bool has_shortage() const;
+
   const LeaseTable& get_leases() const { return leases_; }
   const FloorTable& get_floors() const { return floors_; }
   const Placement& get_placement() const { return placement_; }
@@ -73,6 +76,17 @@ class LinkTable {
     Floor adopted_floor;      ///< The last held floor that a lease matched.
   };
 
+  /// No units are granted on the beam of `terms` at its modulation or a higher one.
+  struct RevokedModulation {
+    Floor terms;
+    int remaining_epochs = 0;
+  };
+
+  bool is_revoked(UserId user, Floor terms) const;
+  void revoke_modulation(UserId user, Floor terms);
+  void expire_revoked_modulations();
+  /// True if no request for `beam` has to wait for a quarantine.
+  bool has_units_for_requests(BeamIndex beam) const;
   void follow_plan(UserId user);
   void offer_planned_floor(UserId user, LinkState& state);
   void update_links();
@@ -85,6 +99,7 @@ class LinkTable {
   boost::unordered_flat_map<UserId, LinkState> states_;
   /// For each link that differs from its lease, the number of maps in which it has.
   boost::unordered_flat_map<UserId, int> mismatch_epochs_;
+  boost::unordered_flat_map<UserId, RevokedModulation> revoked_modulations_;
   boost::container::flat_set<RegionId> claimed_regions_;
   std::vector<UserId> updated_users_;
   std::uint64_t preemption_count_ = 0;

@@ -19,7 +19,7 @@ void Placement::begin_epoch(std::uint8_t max_renewal_epochs) {
   for (std::unique_ptr<Beam>& beam : beams_) {
     if (!beam) continue;
     beam->allocator.begin_epoch(epoch_);
-    if (beam->allocator.is_idle()) beam.reset();
+    if (beam->allocator.is_idle() && epoch_ >= beam->waiting_end) beam.reset();
   }
 }
 
@@ -37,7 +37,8 @@ void Placement::set_awaited_units(BeamIndex beam, int unit_count) {
 }
 
 void Placement::note_waiter(BeamIndex beam) {
-  if (beams_[beam]) beams_[beam]->waiting_end = waiting_end_ = epoch_ + waiter_memory_epochs;
+  modify_beam(beam);
+  beams_[beam]->waiting_end = waiting_end_ = epoch_ + waiter_memory_epochs;
 }
 
 void Placement::note_contention(BeamIndex beam) {

@@ -44,6 +44,9 @@ class Placement {
   Epoch get_preemption_delay(BeamIndex beam) const;
   /// True if the beam has been contended for so long that no unit needs a quarantine.
   bool is_reassignable(BeamIndex beam) const;
+  bool is_contended(BeamIndex beam) const {
+    return beams_[beam] && beams_[beam]->limits.is_contended;
+  }
   bool has_contended_beam() const;
   bool has_waiters() const { return epoch_ < waiting_end_; }
   void note_waiter(BeamIndex beam);

@@ -120,6 +120,10 @@ inline constexpr int floor_release_epochs = 3;
 inline constexpr Duration revocation_delay = 2s;
 /// A revocation lapses unless it is repeated, because the user can have been admitted again.
 inline constexpr int revocation_epochs = 10;
+/// A terminal repeats the revocation of a modulation this often while its link has it.
+inline constexpr Epoch revocation_repeat_epochs = 4;
+/// A plan for new demand is in the map of this epoch of the demand, counted from 0.
+inline constexpr Epoch new_demand_plan_epochs = 4;
 /// A split transfers its users at a pace that takes this long.
 inline constexpr Duration split_pass_duration = 5s;
 
@@ -169,6 +173,11 @@ inline constexpr Epoch host_probe_interval_epochs = 2;
 inline constexpr Duration min_repeat_age = 15ms;
 /// Maps continue after the last removal, so that the host learns of a cut that preceded it.
 inline constexpr int linger_epochs = 3;
+
+/// A node with a contended beam detects cuts and pauses from this length, after their end.
+inline constexpr Duration min_detected_interruption = 50ms;
+inline constexpr Duration shortage_probe_interval = 20ms;
+inline constexpr Duration shortage_probe_timeout = 300ms;
 
 inline constexpr Epoch growth_retry_epochs = 10;
 inline constexpr Duration gateway_review_interval = 5s;
@@ -477,6 +486,9 @@ inline constexpr Duration restore_deadline = 2s;
 static_assert(fits_deadline(max_drop_detection_time + recovery_sweep_duration + share_claim_timeout,
                             restore_deadline));
 static_assert(fits_deadline(max_drop_detection_time + max_recovery_delay +
+                                first_unit_preemption_delay + max_claim_latency,
+                            restore_deadline));
+static_assert(fits_deadline(max_drop_detection_time + shortage_probe_timeout +
                                 first_unit_preemption_delay + max_claim_latency,
                             restore_deadline));
 static_assert(fits_deadline(max_drop_detection_time + suspension_timeout, restore_deadline));

@@ -16,7 +16,8 @@ enum class ClaimKind : std::uint8_t {
   recovery,    ///< A share that ends by itself after `recovery_claim_epochs`.
   /// A floor for the minimum that replaces working ones, so it asks for a guarantee.
   replacement,
-  /// A release that also suspends the link's lease for `revocation_epochs`.
+  /// A release that also suspends the link's lease for `revocation_epochs`. If `floor` names a
+  /// modulation, it affects only units on that beam with at least that modulation.
   revocation,
 };
 
@@ -25,7 +26,7 @@ struct Claim {
   UserId user{};
   RegionId region{};
   ClaimKind kind = ClaimKind::release;
-  Floor floor;  ///< For a share, only the beam and the modulation.
+  Floor floor;  ///< For a share or revocation, only the beam and the modulation.
   std::uint16_t cap_units = 0;
   /// If set, the floor may preempt lower ranks, this many epochs after the last mapped one.
   std::optional<std::uint8_t> preemption_delay_epochs;

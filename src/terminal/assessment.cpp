@@ -95,6 +95,7 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
   const std::uint64_t rate_bps = is_working ? get_rate_bps(grant) : 0;
 
   assessment.working_rate_bps += rate_bps;
+  assessment.has_failing_modulation |= !is_working;
   if (!node.map_overdue) assessment.renewed_rate_bps += rate_bps;
   assessment.has_failed_grant |= grant.origin != GrantOrigin::protection &&
                                  link.start_epoch <= epoch &&
@@ -114,15 +115,36 @@ Epoch LinkAssessor::assess_grant(const Link& link, Assessment& assessment) const
   return std::max<Epoch>(horizon - (has_minimum ? claim_lead_epochs : durable_epochs), 1);
 }
 
+/// The same for a link that is not held or has no units. Any map can change that.
+Epoch LinkAssessor::assess_unused_link(const Link& link, Assessment& assessment) const {
+  const Epoch signal_horizon = find_signal_horizon(link);
+  if (link.grant.cqi == 0) return signal_horizon;
+  const bool is_working = get_sustained_cqi(link, link.grant.beam, 1) >= link.grant.cqi;
+  assessment.has_failing_modulation |= !is_working;
+  if (!is_working) return signal_horizon;
+  return std::min(signal_horizon,
+                  find_horizon(link, to_beam_mask(link.grant.beam), link.grant.cqi));
+}
+
+std::optional<Floor> LinkAssessor::find_failing_terms(const Link& link) const {
+  for (const Floor terms : {link.grant.get_floor(), link.grant.floor.planned}) {
+    if (terms.cqi > 0 && get_sustained_cqi(link, terms.beam, 1) < terms.cqi) return terms;
+  }
+  return std::nullopt;
+}
+
 Assessment LinkAssessor::assess_links(const Terminal& terminal) const {
   Assessment assessment;
   Epoch horizon = horizon_epochs.front();
   for (const Link& link : terminal.links) {
     assessment.has_link |= link.held;
     assessment.has_suspected_link |= link.held && nodes_.get_node(link.node).is_suspected();
+    // The end of a claim uncovers the lease.
+    assessment.has_failing_modulation |=
+        link.grant.origin == GrantOrigin::restore && find_failing_terms(link);
     const bool has_grant = link.held && link.has_units() && link.grant.cqi > 0;
-    horizon =
-        std::min(horizon, has_grant ? assess_grant(link, assessment) : find_signal_horizon(link));
+    horizon = std::min(
+        horizon, has_grant ? assess_grant(link, assessment) : assess_unused_link(link, assessment));
   }
   assessment.expiry_epoch = clock_.get_current_epoch() + horizon;
   return assessment;

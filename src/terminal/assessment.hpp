@@ -16,6 +16,7 @@ struct Assessment {
   bool has_suspected_link = false;
   bool has_planned_units = false;
   bool has_failing_planned_units = false;
+  bool has_failing_modulation = false;  ///< See `LinkAssessor::find_failing_terms`.
   bool has_failed_grant = false;   ///< A planned or restored grant has already stopped working.
   bool has_started_grant = false;  ///< A working grant includes the current epoch.
   /// Orbital motion does not change this assessment, or a link's signal, before this epoch.
@@ -40,11 +41,21 @@ class LinkAssessor {
   Assessment assess_links(const Terminal& terminal) const;
   /// Returns the highest CQI that `beam` supports in each of the next `epoch_count` epochs.
   Cqi get_sustained_cqi(const Link& link, BeamIndex beam, Epoch epoch_count) const;
+  /// Returns the beam and modulation of the link's grant, or else of its lease, if they fail in the
+  /// next epoch.
+  std::optional<Floor> find_failing_terms(const Link& link) const;
+  bool is_faded(const Terminal& terminal) const {
+    return radio_.get_observation(terminal.user).faded;
+  }
+  bool has_signal(const Link& link) const {
+    return radio_.has_signal(link.grant.user, link.node, clock_.get_current_epoch());
+  }
 
  private:
   Epoch find_horizon(const Link& link, BeamMask beams, Cqi cqi) const;
   Epoch find_signal_horizon(const Link& link) const;
   Epoch assess_grant(const Link& link, Assessment& assessment) const;
+  Epoch assess_unused_link(const Link& link, Assessment& assessment) const;
 
   const HostClock& clock_;
   Radio& radio_;

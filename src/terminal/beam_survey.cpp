@@ -49,10 +49,20 @@ std::size_t BeamSurvey::hash_cells() const {
   return hash;
 }
 
-void BeamSurvey::note_waiter(const FloorNeed& need) {
-  for (const BeamOption& option : options_) {
-    if (get_required_units(need.rate_bps, option.cqi) <= need.max_part_count * units_per_beam)
-      rooms_.note_waiter(option.node, option.beam);
+// Silent nodes and the next beams count, so that their first floors need no quarantine.
+void BeamSurvey::note_waiter(const Terminal& terminal, const FloorNeed& need) {
+  if (options_.empty()) return;  // No node answers, so nothing shows a shortage.
+  const Epoch epoch = get_last_mapped_epoch(clock_.get_time()) + claim_lead_epochs;
+  for (const BeamOption& option : beams_) {
+    if (get_required_units(need.rate_bps, option.cqi) > need.max_part_count * units_per_beam)
+      continue;
+    rooms_.note_waiter(option.node, option.beam);
+    for (unsigned mask = radio_.get_beams(terminal.user, option.node, epoch) & ~(1U << option.beam);
+         mask != 0; mask &= mask - 1) {
+      const auto beam = static_cast<BeamIndex>(std::countr_zero(mask));
+      rooms_.note_waiter(option.node, beam);
+      rooms_.refresh_room(option.node, beam, terminal.admission.region);
+    }
   }
 }
 

@@ -27,8 +27,8 @@ class BeamSurvey {
   /// `epoch_count` epochs. A held link's beam of unknown room is presumed free, unless its map says
   /// that it is contended. The result is valid until the next call or claim.
   std::vector<BeamOption>& list_options(const Terminal& terminal, Epoch epoch_count);
-  /// Tells the nodes of the last options that `need` waits for their units.
-  void note_waiter(const FloorNeed& need);
+  /// Tells the nodes of the selected beams that `need` waits for their units.
+  void note_waiter(const Terminal& terminal, const FloorNeed& need);
   /// Until `time`, no survey completes, because a claim could duplicate a floor that no map shows
   /// yet.
   void suspend_until(Time time) { resume_time_ = time; }

@@ -100,15 +100,22 @@ void ClaimSender::send_claim(const Terminal& terminal, AccessNodeId node, Claim 
   const Floor previous_floor = link && claim.is_minimum() ? state.get_held_floor(*link) : Floor{};
   auto& claims = state.claims;
   const auto previous = std::ranges::find(claims, node, &PendingClaim::node);
-  Epoch release_epoch = initial_epoch;
+  Epoch outdated_epoch = initial_epoch;
+  bool reverses_claim = !has_floor;
   if (previous != claims.end()) {
-    release_epoch = previous->release_epoch;
+    outdated_epoch = previous->outdated_epoch;
+    reverses_claim |= !previous->is_refused && previous->claim.floor != claim.floor;
     claims.erase(previous);
   }
-  if (!has_floor) release_epoch = get_last_unaffected_epoch(clock_.get_time());
+  if (reverses_claim) outdated_epoch = get_last_unaffected_epoch(clock_.get_time());
   claims.push_back(
-      {node, claim, false, get_next_request_time(), expiry, false, release_epoch, previous_floor});
+      {node, claim, false, get_next_request_time(), expiry, false, outdated_epoch, previous_floor});
   reviews_.schedule_review(terminal.user, expiry);
+}
+
+void ClaimSender::revoke_modulation(const Terminal& terminal, AccessNodeId node, Floor terms) {
+  queues_[node].claims.push_back(
+      {{terminal.user, terminal.admission.region, ClaimKind::revocation, {terms.beam, terms.cqi}}});
 }
 
 void ClaimSender::set_transmission_count(AccessNodeId node, int min_count) {
@@ -137,7 +144,7 @@ ClaimState ClaimSender::update_state(const Terminal& terminal) {
         !pending.is_granted && !pending.is_refused && nodes_.get_node(pending.node).is_announcing())
       loss_time_ = clock_.get_time();
     return clock_.get_time() >= pending.expiry || is_preempted ||
-           (get_last_mapped_epoch(clock_.get_time()) > pending.release_epoch &&
+           (get_last_mapped_epoch(clock_.get_time()) > pending.outdated_epoch &&
             is_shown_by_map(pending.claim, link));
   });
   erase_rows(state.notices, [&](const PreemptionNotice& notice) {
@@ -220,7 +227,9 @@ void ClaimSender::apply_result(AccessNodeId node, const wire::ClaimReply& reply,
     pending.expiry =
         clock_.get_time() + (result.outcome == ClaimOutcome::unauthorized ? share_claim_timeout
                                                                           : granted_claim_timeout);
-    if (pending.is_refused || is_guaranteed) reviews_.request_review(result.user, Priority::urgent);
+    if (pending.is_refused || is_guaranteed ||
+        (pending.is_granted && terminals_.get_terminal(result.user).has_contended_floor()))
+      reviews_.request_review(result.user, Priority::urgent);
   }
 }
 

@@ -21,8 +21,8 @@ struct PendingClaim {
   Time request_time{};
   Time expiry{};
   bool is_granted = false;
-  /// Maps up to this epoch can show a floor that an earlier release has ended.
-  Epoch release_epoch = initial_epoch;
+  /// Maps up to this epoch can show a floor that an earlier claim or release has replaced.
+  Epoch outdated_epoch = initial_epoch;
   Floor previous_floor;                   ///< What the link holds until the node grants `claim`.
   std::optional<Epoch> guaranteed_epoch;  ///< Of the map that is certain to have the floor.
 };
@@ -78,6 +78,8 @@ class ClaimSender {
 
   /// Sets the user and region of `claim`, and queues it.
   void send_claim(const Terminal& terminal, AccessNodeId node, Claim claim);
+  /// Queues the revocation of the beam and modulation of `terms`. It replaces no pending claim.
+  void revoke_modulation(const Terminal& terminal, AccessNodeId node, Floor terms);
   /// Sends the next requests to `node` several times, because a repeat would be too late.
   void add_redundancy(AccessNodeId node) { set_transmission_count(node, 3); }
   /// Notes that the queued claim on `node` states a new rank, which must reach the node.

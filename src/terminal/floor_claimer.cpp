@@ -34,14 +34,21 @@ void FloorClaimer::claim_floor(const Terminal& terminal, AccessNodeId node, Floo
 
 // Copies, best-effort units and floors that the terminal has just given up can all come to carry
 // the minimum. Any of them can end with the next map, unless a claim makes them a floor.
-bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors,
-                                bool trusts_suspected_nodes) {
-  if (floors.expects_service(trusts_suspected_nodes)) return false;
+bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors, Threat threat) {
+  const bool trusts_suspected_nodes = threat != Threat::node_failure;
+  const bool counts_notices = threat == Threat::preemption;
+  if (counts_notices ? floors.expects_service_after_preemptions() || !floors.expects_service(true)
+                     : floors.expects_service(trusts_suspected_nodes))
+    return false;
   const Epoch epoch = get_last_mapped_epoch(clock_.get_time());
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   FloorParts parts;
   for (const Link& link : terminal.links) {
+    const FloorView* view = floors.find_floor(link.node);
     const Floor floor = get_covered_floor(terminal, link.grant);
+    if (counts_notices && view &&
+        (view->has_notice || get_rate_bps(view->floor) >= get_rate_bps(floor)))
+      continue;
     const NodeState& node = nodes_.get_node(link.node);
     // On a suspicion, a search claims the units of an uncontended beam.
     const bool is_eligible = trusts_suspected_nodes
@@ -59,6 +66,7 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
   std::ranges::stable_sort(parts, std::greater{}, get_added_bps);
   std::int64_t rate_bps = 0;
   for (const FloorPart& part : parts) rate_bps += get_rate_bps(part.floor) - get_added_bps(part);
+  if (counts_notices) rate_bps = floors.sum_rates(&FloorView::remaining_bps);
   auto end = parts.begin();
   while (end != parts.end() && rate_bps < min_rate_bps) rate_bps += get_added_bps(*end++);
   if (rate_bps < min_rate_bps) return false;
@@ -72,8 +80,8 @@ bool FloorClaimer::retain_units(const Terminal& terminal, const FloorSet& floors
 FloorSet FloorClaimer::update_floors(const Terminal& terminal) {
   FloorSet floors = read_floors(terminal, claims_.update_state(terminal));
   // If a suspected node has failed, the units on other nodes already carry the minimum.
-  for (const bool trusts_suspected_nodes : {true, false}) {
-    if (terminal.get_token() && retain_units(terminal, floors, trusts_suspected_nodes))
+  for (const Threat threat : {Threat::channel, Threat::preemption, Threat::node_failure}) {
+    if (terminal.get_token() && retain_units(terminal, floors, threat))
       floors = read_floors(terminal, claims_.update_state(terminal));
   }
   return floors;

@@ -30,8 +30,11 @@ class FloorClaimer {
   std::vector<UserId> take_suspended_users() { return std::exchange(suspended_users_, {}); }
 
  private:
+  /// What can keep the floors from carrying the minimum in the next map.
+  enum class Threat : std::uint8_t { channel, preemption, node_failure };
+
   /// Returns true if it sent a claim.
-  bool retain_units(const Terminal& terminal, const FloorSet& floors, bool trusts_suspected_nodes);
+  bool retain_units(const Terminal& terminal, const FloorSet& floors, Threat threat);
 
   const HostClock& clock_;
   Radio& radio_;

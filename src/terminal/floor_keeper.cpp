@@ -46,7 +46,10 @@ bool FloorKeeper::is_acceptable(const Terminal& terminal, const FloorView& view,
 
 void FloorKeeper::update_ranks(Terminal& terminal) {
   const std::uint32_t entry_epoch = terminal.admission.entry_epoch;
-  const bool has_new_priority = std::exchange(terminal.has_new_priority, false);
+  // The token of a change can precede its acknowledgement, which a later change can supersede.
+  const bool has_new_priority =
+      terminal.admission.token.priority == terminal.admission.terms.priority &&
+      std::exchange(terminal.has_new_priority, false);
   const auto is_current = [&](std::uint32_t epoch) {
     return epoch == entry_epoch && !has_new_priority;
   };
@@ -141,6 +144,23 @@ bool FloorKeeper::consolidate_floors(const Terminal& terminal, const ClaimState&
   return true;
 }
 
+// The node would otherwise return with a full table, and grant those units a second time.
+void FloorKeeper::release_disconnected_floors(const Terminal& terminal, const FloorParts& parts) {
+  for (const Link& link : terminal.links) {
+    const NodeState& node = nodes_.get_node(link.node);
+    if (!node.has_no_gateway || node.is_serving() || link.grant.floor.kind < FloorKind::offered)
+      continue;
+    // Nodes that were cut off together return together.
+    Time trust_time = initial_time;
+    for (const FloorPart& part : parts)
+      trust_time =
+          std::max(trust_time, nodes_.get_node(part.node).resumption_time + suspicion_duration);
+    if (clock_.get_time() < trust_time) return reviews_.schedule_review(terminal.user, trust_time);
+    if (!claims_.update_state(terminal).find_claim(link.node))
+      claims_.send_claim(terminal, link.node, {.kind = ClaimKind::release});
+  }
+}
+
 void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floors) {
   const std::uint32_t min_rate_bps = terminal.admission.terms.min_rate_bps;
   std::int64_t rate_bps = 0;
@@ -152,21 +172,36 @@ void FloorKeeper::release_surplus(const Terminal& terminal, const FloorSet& floo
       parts.push_back({view.node, view.floor});
     }
   };
-  add_parts(std::mem_fn(&FloorView::is_established));
+  // Floors that leave the minimum unserved in any case need not wait for the map of their
+  // successor.
+  const bool needs_floors = floors.is_served_by_maps() || floors.may_need_failing_floors() ||
+                            floors.expects_service(true);
+  add_parts([&](const FloorView& view) {
+    return view.is_established() || (!needs_floors && view.is_pending && !view.awaits_result &&
+                                     view.is_durable && !view.is_suspected);
+  });
   // On contended beams a floor is replaced only in its last epoch, so it counts until then.
   if (std::ranges::all_of(floors, &FloorView::is_contended)) {
     add_parts([](const FloorView& view) { return !view.is_durable && view.is_confirmed(); });
   }
   if (rate_bps < min_rate_bps) return;
+  if (needs_floors) release_disconnected_floors(terminal, parts);
   trim_parts(parts, min_rate_bps);
   if (std::ranges::equal(floors, parts, {}, &FloorView::floor, &FloorPart::floor)) return;
   // A map that is still due can preempt another floor, and a release could then not be undone.
   if (is_between_maps(clock_.get_time()))
     return reviews_.schedule_review(terminal.user, get_end_of_maps(clock_.get_time()));
+  std::int64_t surplus_bps = 0;
+  for (const FloorView& view : floors) {
+    if (std::ranges::count(parts, view.node, &FloorPart::node) == 0)
+      surplus_bps += view.working_bps;
+  }
+  const bool has_fallback = parts.size() > 1 || surplus_bps >= min_rate_bps;
   // A node that has just been suspected may be failing again. Contended units are kept
   // only after a failure, and only until another would have shown.
   const auto get_trust_time = [&](const FloorView& view) {
     Time time = initial_time;
+    if (view.is_contended() && !has_fallback) return time;
     for (const FloorPart& part : parts) {
       const NodeState& node = nodes_.get_node(part.node);
       time = std::max({time, node.resumption_time, view.is_contended() ? time : node.alert_time});
@@ -217,10 +252,7 @@ void FloorKeeper::review_floors(Terminal& terminal) {
   if (floors.is_served() && floors.is_secured(false)) {
     searcher_.end_search(terminal.user);
   } else {
-    const auto has_missed_probe = [&](const Link& link) {
-      return link.held && nodes_.get_node(link.node).probe_missed;
-    };
-    searcher_.start_search(terminal, floors, std::ranges::any_of(terminal.links, has_missed_probe));
+    searcher_.start_search(terminal, floors);
   }
 }
 

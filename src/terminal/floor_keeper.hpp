@@ -35,6 +35,7 @@ class FloorKeeper {
   std::optional<Floor> find_smaller_floor(const Terminal& terminal, const FloorView& view,
                                           Floor floor) const;
   bool is_acceptable(const Terminal& terminal, const FloorView& view, Floor proposal) const;
+  void release_disconnected_floors(const Terminal& terminal, const FloorParts& parts);
   void release_surplus(const Terminal& terminal, const FloorSet& floors);
 
   const HostClock& clock_;

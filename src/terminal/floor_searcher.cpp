@@ -72,23 +72,7 @@ bool FloorSearcher::is_bound_to_fail(const Search& search) const {
   return failed != failed_losses_db_.end() && failed->second <= search.failure->loss_db;
 }
 
-// A short cut and a lost datagram both show as one missed probe, which starts no recovery.
-void FloorSearcher::update_suspected_drop(const Terminal& terminal, const FloorSet& floors,
-                                          bool has_missed_probe, Search& search) {
-  const Epoch epoch = clock_.get_current_epoch();
-  const auto has_started = [&](const FloorView& view) {
-    return view.is_renewed && view.link->held && view.link->start_epoch <= epoch;
-  };
-  const bool has_suspected_drop =
-      (search.has_suspected_drop && std::ranges::none_of(floors, has_started)) || has_missed_probe;
-  if (std::exchange(search.has_suspected_drop, has_suspected_drop) != has_suspected_drop)
-    search.failure.reset();
-  if (has_suspected_drop && terminal.admission.suspended && floors.begin() != floors.end())
-    reviews_.schedule_review(terminal.user, get_epoch_start(epoch + 1));
-}
-
-void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floors,
-                                 bool has_missed_probe) {
+void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floors) {
   const auto [entry, is_new] = searches_.try_emplace(terminal.user);
   Search& search = entry->second;
   if (is_new) order_.push_back(&search);
@@ -97,7 +81,6 @@ void FloorSearcher::start_search(const Terminal& terminal, const FloorSet& floor
   search.has_ended = false;
   search.retry_time = initial_time;
   needs_sorting_ |= !search.is_sorted;
-  update_suspected_drop(terminal, floors, has_missed_probe, search);
   if (search.is_sorted && search.failure && search.failure->input_hash &&
       search.failure->input_hash == hash_inputs(terminal, floors)) {
     return;
@@ -185,6 +168,9 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
   std::int64_t surplus_bps = floors.sum_rates(&FloorView::unpreempted_bps) -
                              terminal.admission.get_owed_rate_bps(clock_.get_current_epoch());
   const bool needs_floors = surplus_bps >= 0;
+  const bool is_replacement =
+      needs_floors && (is_simultaneous || (!floors.is_served() &&
+                                           std::ranges::any_of(floors, &FloorView::is_contended)));
   const auto try_give_up = [&](std::int64_t rate_bps) {
     if (rate_bps <= 0 || !needs_floors) return true;
     if (rate_bps > surplus_bps) return false;
@@ -201,10 +187,9 @@ void FloorSearcher::claim_parts(const Terminal& terminal, const FloorSet& floors
     // The node would otherwise keep the old beam's units until it builds the map.
     if (view && view->is_contended() && view->held_floor.beam != floor.beam && !needs_floors)
       claimer_.release_floor(terminal, *view);
-    claimer_.claim_floor(
-        terminal, node, floor,
-        preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt,
-        needs_floors && is_simultaneous ? ClaimKind::replacement : ClaimKind::minimum);
+    claimer_.claim_floor(terminal, node, floor,
+                         preempts ? std::optional(floors.get_served_epochs() + 1) : std::nullopt,
+                         is_replacement ? ClaimKind::replacement : ClaimKind::minimum);
   }
   // Other terminals need time to claim released units for the same map.
   if (floors.is_served() || is_uncertain || floors.may_need_failing_floors() ||
@@ -270,14 +255,8 @@ std::optional<FloorParts> FloorSearcher::choose_parts(Terminal& terminal, const 
     if (parts.empty() && !floors.is_secured(true)) parts = find_preempting_floors(need, options);
     if (parts.empty()) {
       claimer_.set_suspended(terminal, true);
-      // A dropped link is owed a unit, but a mere suspicion may take it from no other floor.
-      if (search.has_suspected_drop && !floors.is_served_by_maps() && !floors.is_secured(true))
-        parts = find_free_floors({.rate_bps = 1}, options);
-      if (parts.empty() && !floors.is_secured(true)) {
-        search.failure = make_failure(terminal, floors, options);
-        boost::hash_combine(search.failure->signature, search.has_suspected_drop);
-      }
-      survey_.note_waiter(need);
+      if (!floors.is_secured(true)) search.failure = make_failure(terminal, floors, options);
+      survey_.note_waiter(terminal, need);
     }
   }
   return parts;

@@ -14,20 +14,18 @@ namespace skylease::terminal {
 class FloorSearcher {
  public:
   FloorSearcher(const HostClock& clock, Radio& radio, TerminalTable& terminals,
-                ReviewQueue& reviews, const RoomCache& rooms, BeamSurvey& survey,
-                ClaimSender& claims, FloorClaimer& claimer)
+                const RoomCache& rooms, BeamSurvey& survey, ClaimSender& claims,
+                FloorClaimer& claimer)
       : clock_(clock),
         radio_(radio),
         terminals_(terminals),
-        reviews_(reviews),
         rooms_(rooms),
         survey_(survey),
         claims_(claims),
         claimer_(claimer) {}
 
   /// Starts the terminal's search, or makes it due again if its inputs have changed.
-  /// `has_missed_probe` is true if the node of a held link announces `probe_missed`.
-  void start_search(const Terminal& terminal, const FloorSet& floors, bool has_missed_probe);
+  void start_search(const Terminal& terminal, const FloorSet& floors);
   void end_search(UserId user);
   /// Continues all searches if they are due.
   void run_searches();
@@ -52,8 +50,6 @@ class FloorSearcher {
     std::optional<Failure> failure;  ///< Set while the terminal is unserved and can get no floor.
     bool is_sorted = false;          ///< It has its position in `order_`.
     bool has_ended = false;
-    /// A link can have dropped unnoticed, and the terminal has had no working floor since.
-    bool has_suspected_drop = false;
   };
 
   /// Hashes the terminal's own inputs of a search. Returns nothing if they change with time.
@@ -61,8 +57,6 @@ class FloorSearcher {
   Failure make_failure(const Terminal& terminal, const FloorSet& floors,
                        std::span<const BeamOption> options) const;
   bool is_bound_to_fail(const Search& search) const;
-  void update_suspected_drop(const Terminal& terminal, const FloorSet& floors,
-                             bool has_missed_probe, Search& search);
   /// Also removes those that have ended.
   void sort_searches();
   void start_round();
@@ -80,7 +74,6 @@ class FloorSearcher {
   const HostClock& clock_;
   Radio& radio_;
   TerminalTable& terminals_;
-  ReviewQueue& reviews_;
   const RoomCache& rooms_;
   BeamSurvey& survey_;
   ClaimSender& claims_;

@@ -37,6 +37,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     for (const PreemptionNotice& notice : claims.notices) {
       if (notice.node != link.node || notice.kept_units >= held_floor.unit_count) continue;
       view.floor.unit_count = notice.kept_units;
+      view.has_notice = true;
       if (notice.epoch == epoch + 1) {
         next_floor = view.floor;
       } else {
@@ -51,6 +52,7 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
       view.unfaded_bps = get_rate_bps(held_floor);
     const bool can_adopt = link.held || (view.is_renewed && link.version_recorded);
     if (can_adopt && view.working_epochs > 0) view.expected_bps = get_rate_bps(held_floor);
+    view.remaining_bps = std::min(view.expected_bps, get_rate_bps(next_floor));
     if (link.held && view.working_epochs > 0) {
       view.working_bps = get_rate_bps(next_floor);
       view.unpreempted_bps = get_rate_bps(held_floor);
@@ -67,6 +69,11 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
     auto view = std::ranges::find(views_, pending.node, &FloorView::node);
     if (view == views_.end())
       view = views_.insert(view, {pending.node, terminal.find_link(pending.node)});
+    const std::int64_t pending_bps = get_rate_bps(pending.claim.floor);
+    view->has_equal_held_floor =
+        view->is_established() && view->held_floor.beam == pending.claim.floor.beam &&
+        !view->has_notice &&
+        view->working_bps >= std::min<std::int64_t>(pending_bps, terms_.min_rate_bps);
     view->floor = pending.claim.floor;
     for (const PreemptionNotice& notice : claims.notices) {
       if (notice.node == pending.node && view->link && view->link->grant.beam == view->floor.beam &&
@@ -81,9 +88,11 @@ FloorSet::FloorSet(const Terminal& terminal, const ClaimState& claims, const Nod
                           (!is_monitored || node.is_healthy());
     const Epoch epoch_count = count_epochs(pending.node, view->floor);
     view->is_durable = epoch_count == claim_lead_epochs;
-    const std::int64_t claimed_bps = epoch_count > 0 ? get_rate_bps(pending.claim.floor) : 0;
+    const std::int64_t claimed_bps = epoch_count > 0 ? pending_bps : 0;
     view->expected_bps =
         view->is_guaranteed ? claimed_bps : std::min(view->expected_bps, claimed_bps);
+    view->remaining_bps = std::min(
+        view->expected_bps, view->is_guaranteed ? get_rate_bps(view->floor) : view->remaining_bps);
     view->is_suspected = is_monitored && node.is_serving() && !node.is_healthy();
   }
   std::ranges::stable_sort(views_, std::greater{}, [&](const FloorView& view) {
@@ -106,9 +115,18 @@ std::int64_t FloorSet::sum_rates(std::int64_t FloorView::*rate_bps) const {
 }
 
 bool FloorSet::expects_service(bool trusts_suspected_nodes) const {
+  return carries_minimum(&FloorView::expected_bps, trusts_suspected_nodes);
+}
+
+bool FloorSet::expects_service_after_preemptions() const {
+  return carries_minimum(&FloorView::remaining_bps, true);
+}
+
+bool FloorSet::carries_minimum(std::int64_t FloorView::*rate_bps,
+                               bool trusts_suspected_nodes) const {
   boost::container::small_vector<std::int64_t, 4> rates_bps;
   for (const FloorView& view : views_) {
-    if (trusts_suspected_nodes || !view.is_suspected) rates_bps.push_back(view.expected_bps);
+    if (trusts_suspected_nodes || !view.is_suspected) rates_bps.push_back(view.*rate_bps);
   }
   std::ranges::sort(rates_bps, std::greater{});
   rates_bps.resize(terms_.max_links);

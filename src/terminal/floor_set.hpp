@@ -24,12 +24,17 @@ struct FloorView {
   std::int64_t unpreempted_bps = 0;
   /// The same, with the pending claim and whether or not the terminal has adopted the link.
   std::int64_t expected_bps = 0;
+  /// `expected_bps` after the preemptions of the next map.
+  std::int64_t remaining_bps = 0;
   /// What `held_floor` carries now, unless it fails in the next epoch even if a fade ends.
   std::int64_t unfaded_bps = 0;
   bool awaits_result = false;
   bool is_renewed = false;  ///< `held_floor` is in the last map, and works in its epoch.
   bool is_pending = false;
   bool is_guaranteed = false;  ///< The next map is certain to have the pending `floor`.
+  /// `held_floor` is confirmed and durable, and carries as much as the pending `floor`.
+  bool has_equal_held_floor = false;
+  bool has_notice = false;
   bool is_durable = false;  ///< `floor` works for `claim_lead_epochs`, unless its node has failed.
   bool is_suspected = false;  ///< Its node may have failed.
 
@@ -37,7 +42,7 @@ struct FloorView {
   bool is_established() const { return is_durable && is_confirmed(); }
   bool is_contended() const { return link && link->grant.floor.contended; }
   bool is_confirmed() const {
-    return !is_suspected && (is_pending ? is_guaranteed
+    return !is_suspected && (is_pending ? is_guaranteed || has_equal_held_floor
                                         : is_renewed && expected_bps > 0 &&
                                               link->grant.floor.kind == FloorKind::confirmed);
   }
@@ -61,6 +66,8 @@ class FloorSet {
   }
   /// True if the next maps will carry the minimum unless a floor is preempted.
   bool expects_service(bool trusts_suspected_nodes) const;
+  /// True if the next maps will carry the minimum despite the notices.
+  bool expects_service_after_preemptions() const;
   /// True if the floors are about to fail in a fade, which can end, and nothing replaces them yet.
   bool may_need_failing_floors() const;
   /// True if durable floors, pending ones included, carry the minimum within the link limit.
@@ -69,6 +76,8 @@ class FloorSet {
   Epoch get_served_epochs() const;
 
  private:
+  bool carries_minimum(std::int64_t FloorView::*rate_bps, bool trusts_suspected_nodes) const;
+
   ServiceTerms terms_;
   /// In the order in which the terminal keeps them: by rate, then uncontended, planned and held.
   boost::container::small_vector<FloorView, 4> views_;

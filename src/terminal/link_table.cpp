@@ -14,14 +14,21 @@ namespace {
 
 /// Links are a third of a host's memory, so a terminal keeps no spare capacity beyond this.
 constexpr std::size_t usual_link_count = 2;
+/// A link that a map removes ends this long after the node sent that map.
+constexpr Duration max_radio_delay = 5ms;
 
 auto find_link(Terminal& terminal, AccessNodeId node) {
   return std::ranges::find(terminal.links, node, &Link::node);
 }
 
 bool has_free_slot(const Terminal& terminal) {
+  const AdmissionState& admission = terminal.admission;
+  // A restart can have lost the acknowledgement of a lower link limit.
+  const ServiceTerms& possible_terms =
+      admission.may_be_admitted ? admission.get_requested_terms() : admission.terms;
   return std::ranges::count_if(terminal.links, &Link::held) <
-         std::min(terminal.admission.terms.max_links, terminal.admission.replaced_max_links);
+         std::min(
+             {admission.terms.max_links, possible_terms.max_links, admission.replaced_max_links});
 }
 
 /// True if `grant` has units that a minimum of `min_rate_bps` can need, beyond its floor.
@@ -152,12 +159,12 @@ void LinkTable::try_adopt(Terminal& terminal, Link& link, bool has_new_units) {
     // The leader would otherwise not learn that these units have failed.
     const bool is_lost = evicted.has_units() && nodes_.get_node(evicted.node).map_overdue &&
                          !congestion_.is_congested();
-    nodes_.get_node(evicted.node).removals.emplace_back(clock_.get_time(), terminal.user);
     // `can_adopt` judges the next epoch, also at the very start of the current one.
     if (evicted.has_units())
       link.start_epoch = std::max(link.start_epoch, clock_.get_current_epoch() + 1);
     end_link(terminal, evicted, is_lost ? LinkEndReason::map_timeout : LinkEndReason::link_limit,
              link.start_epoch);
+    note_removal(terminal, evicted.node);
   }
   link.held = true;
   // A map that was sent early can have ended the slot's previous link after `start_epoch`.
@@ -221,6 +228,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   const auto link = find_link(terminal, map.node);
   if (link == terminal.links.end()) return;
   recorder_.record_discarded_renewal(terminal, *link, map.epoch);
+  const bool was_held = link->held;
   if (link->held && radio_.has_signal(terminal.user, map.node, clock_.get_current_epoch())) {
     end_link(terminal, *link, LinkEndReason::removed,
              get_first_usable_epoch(map.epoch, clock_.get_time()));
@@ -234,8 +242,7 @@ void LinkTable::remove_link(Terminal& terminal, const MapHeader& map) {
   node.users.erase(terminal.user);
   shrink_if_sparse(node.users);
   shrink_if_sparse(node.users_with_units);
-  expire_removals(node, clock_.get_time());
-  node.removals.emplace_back(clock_.get_time(), terminal.user);
+  if (was_held) note_removal(terminal, map.node);
   if (terminal.admission.terms.min_rate_bps > 0) register_waiting_links(terminal);
   reviews_.request_review(terminal.user, Priority::routine);
   reviews_.schedule_link_check(terminal, clock_.get_time());
@@ -269,16 +276,47 @@ void LinkTable::drop_excess_links(Terminal& terminal) {
     Link& evicted = select_link_to_evict(terminal);
     if (evicted.has_units() && clock_.get_current_epoch() + 1 < terminal.admission.link_limit_epoch)
       return;
-    nodes_.get_node(evicted.node).removals.emplace_back(clock_.get_time(), terminal.user);
     drop_link(terminal, evicted, LinkEndReason::link_limit);
+    note_removal(terminal, evicted.node);
   }
+}
+
+void LinkTable::note_removal(const Terminal& terminal, AccessNodeId node_id) {
+  NodeState& node = nodes_.get_node(node_id);
+  expire_removals(node, clock_.get_time());
+  node.removals.emplace_back(terminal.last_link_end, terminal.user);
 }
 
 void LinkTable::recover_removed_links(NodeState& node) {
   expire_removals(node, clock_.get_time());
   for (const auto& [time, user] : std::exchange(node.removals, {})) {
+    if (time <= node.contact_time + max_radio_delay) continue;
     recoveries_.request_recovery(terminals_.get_terminal(user));
     reviews_.request_review(user, Priority::routine);
+  }
+}
+
+void LinkTable::recover_waiting_users(AccessNodeId node_id) {
+  NodeState& node = nodes_.get_node(node_id);
+  node.short_interruption_time = clock_.get_time();
+  const auto recover_user = [&](Terminal& terminal) {
+    const auto has_working_units = [&](const Link& link) {
+      return link.held && link.has_units() && link.start_epoch <= clock_.get_current_epoch() &&
+             classify_link(terminal, link) > LinkClass::failing_units;
+    };
+    if (terminal.get_required_rate_bps() == 0 ||
+        std::ranges::any_of(terminal.links, has_working_units))
+      return;
+    recoveries_.start_recovery(terminal);
+    reviews_.request_review(terminal.user, Priority::urgent);
+  };
+  terminals_.visit_terminals(node.users, [&](Terminal& terminal) {
+    const Link* link = terminal.find_link(node_id);
+    if (link && link->held && link->start <= node.contact_time + epoch_duration)
+      recover_user(terminal);
+  });
+  for (const auto& [time, user] : node.removals) {
+    if (time > node.contact_time) recover_user(terminals_.get_terminal(user));
   }
 }
 

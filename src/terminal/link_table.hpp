@@ -54,6 +54,9 @@ class LinkTable {
   void register_waiting_links(Terminal& terminal);
   /// Starts a recovery for each user whose link to `node` ended shortly before its failure showed.
   void recover_removed_links(NodeState& node);
+  /// Starts a recovery for each user that held a link to `node` when a short interruption began,
+  /// and that needs units and has none.
+  void recover_waiting_users(AccessNodeId node);
   /// Requests an urgent review of the users of `node` that have units on it or recent demand.
   /// If lateness is expected, only minimums and the terminals that have reacted to an alert.
   void review_active_users(const NodeState& node);
@@ -76,6 +79,8 @@ class LinkTable {
 
   void end_link(Terminal& terminal, Link& link, LinkEndReason reason, Epoch end_epoch);
   void drop_link(Terminal& terminal, Link& link, LinkEndReason reason);
+  /// Call it after the end of a held link that can have dropped unnoticed.
+  void note_removal(const Terminal& terminal, AccessNodeId node);
   LinkEndReason find_end_reason(const Terminal& terminal, const Link& link) const;
   void end_unusable_links(Terminal& terminal);
   LinkClass classify_link(const Terminal& terminal, const Link& link) const;

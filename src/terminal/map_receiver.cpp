@@ -219,6 +219,9 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   const MapHeader header{session.node, map.epoch(), Time{map.sent_us()}};
   NodeState& node = nodes_.get_node(session.node);
   const bool is_regression = map.epoch() < session.last_epoch || map.epoch() <= node.renewed_epoch;
+  const Time previous_contact_time = node.contact_time;
+  if (!is_regression && map.epoch() > session.last_epoch)
+    node.contact_time = header.sent - map.interruption_age_ms() * 1ms;
   if (!is_regression && map.no_gateway() && !congestion_.is_congested()) {
     interrupt_service(node, LinkEndReason::no_gateway);
   }
@@ -226,6 +229,7 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
   const Epoch skipped_epochs = map.epoch() - (session.last_epoch + 1 + map.withheld_map_count());
   if (!node.users.empty() && skipped_epochs > 0) {
     session.unserved_epochs += skipped_epochs;
+    node.contact_time = std::min(node.contact_time, previous_contact_time);
     if (session.timeout_extended) recoveries_.recover_grants_of_silence(session.node);
     handle_silence(session);
   }
@@ -253,6 +257,11 @@ void MapReceiver::apply_part(Session& session, MapPart part) {
     if (entry.region() >= network_.regions.size()) continue;
     observe_term_(to_id<RegionId>(entry.region()), entry.term());
   }
+  node.has_no_gateway = map.no_gateway();
+  if (map.complete() && (map.no_gateway() || map.gateway_overdue()) && !congestion_.is_congested())
+    links_.recover_removed_links(node);
+  if (map.was_interrupted() && !congestion_.is_congested())
+    links_.recover_waiting_users(session.node);
   if (map.no_gateway()) {
     ++session.unserved_epochs;
     handle_silence(session);

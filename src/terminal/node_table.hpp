@@ -30,6 +30,7 @@ struct NodeState {
   /// When maps last stopped, or an uplink through the node last had no receipt.
   Time failure_time = initial_time;
   bool probe_missed = false;
+  bool has_no_gateway = false;            ///< By the last map. The node still applies claims.
   Time alert_time = initial_time;         ///< Since when `map_overdue` or `probe_missed` holds.
   Time resumption_time = initial_time;    ///< When the node last served again after a failure.
   bool beacon_missed = false;             ///< No message has arrived since a beacon was due.
@@ -37,11 +38,15 @@ struct NodeState {
   Time interruption_time = initial_time;  ///< When the node last stopped serving.
   /// When the host noticed the last silence through which it kept the node's links.
   Time silence_time = initial_time;
-  Time return_time = initial_time;  ///< When such a silence last ended.
+  Time return_time = initial_time;              ///< When such a silence last ended.
+  Time short_interruption_time = initial_time;  ///< When a map last said `was_interrupted`.
+  /// By the last map, the node served until then. Links that ended earlier did not drop.
+  Time contact_time = initial_time;
   Time lateness_end = initial_time;
   boost::unordered_flat_set<UserId> users;
   boost::unordered_flat_set<UserId> users_with_units;
-  /// Recently removed links, oldest first. They can have dropped before the node noticed a cut.
+  /// The ends of recently removed links, oldest first. They can have dropped before the node
+  /// noticed a cut.
   std::vector<std::pair<Time, UserId>> removals;
   /// Users that try to adopt their link at the next complete map.
   boost::unordered_flat_set<UserId> waiting_users;

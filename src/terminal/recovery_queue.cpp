@@ -165,10 +165,14 @@ void RecoveryQueue::report_silent_links(Terminal& terminal) {
 void RecoveryQueue::recover_overdue_links(Terminal& terminal) {
   for (const Link& link : terminal.links) {
     const NodeState& node = nodes_.get_node(link.node);
-    if (link.held && node.map_overdue && !terminal.recovery_epoch &&
-        terminal.recovery_time < node.alert_time && !congestion_.expects_lateness(node)) {
+    const bool is_overdue = node.map_overdue && terminal.recovery_time < node.alert_time &&
+                            !congestion_.expects_lateness(node);
+    const Time interruption_time = node.short_interruption_time;
+    const bool was_interrupted = terminal.recovery_time < interruption_time &&
+                                 interruption_time <= terminal.demand_change_time &&
+                                 clock_.get_time() < interruption_time + restore_deadline;
+    if (link.held && !terminal.recovery_epoch && (is_overdue || was_interrupted))
       start_recovery(terminal);
-    }
   }
 }
 

@@ -43,7 +43,8 @@ class RecoveryQueue {
   bool request_recovery(Terminal& terminal);
   /// Starts a recovery if a held link's node stopped serving and returned since the last call.
   void recover_interrupted_links(Terminal& terminal);
-  /// Starts a recovery of a terminal that waits for units, if a held link's map is overdue.
+  /// Starts a recovery of a terminal that waits for units, if a held link's map is overdue, or
+  /// its demand began soon after a short interruption of that link.
   void recover_overdue_links(Terminal& terminal);
   std::uint64_t get_lost_link_count() const { return lost_link_count_; }
 

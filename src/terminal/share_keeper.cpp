@@ -59,9 +59,42 @@ bool ShareKeeper::needs_units(const Terminal& terminal, const Assessment& assess
     has_claim |= is_managed(terminal, link) && link.grant.cqi > 0;
   }
   // New demand is for the leader to place, if it answers. Its plan can have gone to a failed node.
-  return has_claim || (!congestion_.is_congested() &&
-                       (assessment.has_failing_planned_units || assessment.has_suspected_link ||
-                        terminal.report.timeout_count > 0));
+  return has_claim ||
+         (!congestion_.is_congested() &&
+          (assessment.has_failing_planned_units || assessment.has_suspected_link ||
+           terminal.report.timeout_count > 0 || is_plan_overdue(terminal, assessment)));
+}
+
+bool ShareKeeper::is_plan_overdue(const Terminal& terminal, const Assessment& assessment) const {
+  // After the return of a node, the leader has all of its users to plan again.
+  const auto has_returned = [&](const Link& link) {
+    return clock_.get_time() < nodes_.get_node(link.node).resumption_time + congestion_lifetime;
+  };
+  if (!terminal.report.underserved || !assessment.has_link ||
+      std::ranges::any_of(terminal.links, has_returned))
+    return false;
+  const Time due_time =
+      get_epoch_start(get_epoch(terminal.demand_change_time - 1us) + 1 + new_demand_plan_epochs);
+  if (clock_.get_time() < due_time) reviews_.schedule_review(terminal.user, due_time);
+  return clock_.get_time() >= due_time;
+}
+
+void ShareKeeper::revoke_failing_modulations(const Terminal& terminal, const ClaimState& claims) {
+  const Time now = clock_.get_time();
+  for (const Link& link : terminal.links) {
+    const NodeState& node = nodes_.get_node(link.node);
+    const std::optional<Floor> terms = assessor_.find_failing_terms(link);
+    // A fade can end in any epoch, and its start is followed by a claim or a plan.
+    if (!terms || !(node.is_serving() || node.has_no_gateway) ||
+        (link.held && assessor_.is_faded(terminal)) || !assessor_.has_signal(link))
+      continue;
+    reviews_.schedule_review(terminal.user,
+                             get_next_multiple(now, revocation_repeat_epochs * epoch_duration));
+    const bool is_due = link.has_units() || claims.find_claim(link.node) ||
+                        get_epoch(now) % revocation_repeat_epochs == 0;
+    if (is_due && optional_claims_.take_tokens(now, 1))
+      claims_.revoke_modulation(terminal, link.node, *terms);
+  }
 }
 
 void ShareKeeper::claim_share(Terminal& terminal, bool needs_units) {
@@ -158,7 +191,7 @@ const Link* ShareKeeper::claim_units(Terminal& terminal, const Assessment& asses
 }
 
 void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& claims,
-                                 const Link* kept_link) {
+                                 const Link* kept_link, bool is_served) {
   const auto remains = [&](const Link& link) {
     const Claim* claim = claims.find_claim(link.node);
     return link.held &&
@@ -172,7 +205,10 @@ void ShareKeeper::release_claims(const Terminal& terminal, const ClaimState& cla
                                 link.grant.floor.kind == FloorKind::none &&
                                 count_units(link.grant) <= 1 &&
                                 clock_.get_current_epoch() <= link.version + recovery_claim_epochs;
-    if (ends_by_itself || !nodes_.get_node(link.node).is_announcing()) {
+    const NodeState& node = nodes_.get_node(link.node);
+    const bool is_disconnected = node.has_no_gateway && !node.is_serving();
+    if (ends_by_itself ||
+        !(node.is_announcing() || (is_disconnected && is_served && !congestion_.is_congested()))) {
       reviews_.schedule_review(terminal.user, clock_.get_time() + max_claim_age);
     } else if (!link.held || !std::exchange(needs_standby, false)) {
       claims_.send_claim(terminal, link.node, {.kind = ClaimKind::release});
@@ -207,17 +243,23 @@ void ShareKeeper::review_shares(Terminal& terminal, const Assessment& assessment
       try_revoke_leases(terminal, claims))
     return;
   const Link* kept_link = nullptr;
+  bool keeps_claims = false;
   if (needs_units(terminal, assessment)) {
     kept_link = claim_units(terminal, assessment, claims);
     // A claim that is about to fail still works until its replacement does.
-    if (!kept_link && assessment.renewed_rate_bps > 0) return;
+    keeps_claims = !kept_link && assessment.renewed_rate_bps > 0;
   } else if (terminal.is_admitted() && !assessment.has_link && terminal.report.underserved &&
              !has_pending_claim(claims, [](const Claim& claim) { return !claim.is_release(); })) {
     claim_share(terminal, false);
   }
-  if (std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {
-    release_claims(terminal, claims_.update_state(terminal), kept_link);
+  if (!keeps_claims &&
+      std::ranges::any_of(terminal.links, std::bind_front(is_managed, std::cref(terminal)))) {
+    release_claims(terminal, claims_.update_state(terminal), kept_link,
+                   assessment.has_link &&
+                       (terminal.get_required_rate_bps() == 0 || assessment.renewed_rate_bps > 0));
   }
+  if (assessment.has_failing_modulation && !congestion_.is_congested())
+    revoke_failing_modulations(terminal, claims_.update_state(terminal));
 }
 
 }  // namespace skylease::terminal

@@ -28,12 +28,18 @@ class ShareKeeper {
   /// True if `link` is held, its node is healthy, and the beam and modulation of `terms` last.
   bool is_usable(const Link& link, Floor terms) const;
   bool needs_units(const Terminal& terminal, const Assessment& assessment) const;
+  /// True if the terminal's demand should have had a plan by now. Schedules a review otherwise.
+  bool is_plan_overdue(const Terminal& terminal, const Assessment& assessment) const;
+  /// Keeps access nodes from granting units that the terminal could not decode.
+  void revoke_failing_modulations(const Terminal& terminal, const ClaimState& claims);
   /// Returns the link that keeps its claim, if any.
   const Link* claim_units(Terminal& terminal, const Assessment& assessment,
                           const ClaimState& claims);
   void claim_share(Terminal& terminal, bool needs_units);
   void claim_first_unit(const Terminal& terminal);
-  void release_claims(const Terminal& terminal, const ClaimState& claims, const Link* kept_link);
+  /// A claim on a node without a gateway stays unless `is_served`, because the node can return.
+  void release_claims(const Terminal& terminal, const ClaimState& claims, const Link* kept_link,
+                      bool is_served);
   /// Ends the units of a terminal without an admission, also on a node that no plan reaches.
   /// Returns false while the leader has time to remove them.
   bool try_revoke_leases(const Terminal& terminal, const ClaimState& claims);

@@ -341,5 +341,29 @@ TEST_F(ClaimTest, UnitsOfTheLastMapAreHeldAtOnceAgainstALowerRequest) {
   EXPECT_EQ(get_grant(1).floor.unit_count, 30);
 }
 
+TEST_F(ClaimTest, ReplacementIsGuaranteedUnlessItsUnitsAreInQuarantine) {
+  constexpr int unit_count = units_per_beam * 2 / 3;
+  Claim claim = make_claim(2, unit_count, unit_count);
+  claim.kind = ClaimKind::replacement;
+  send_claim(claim);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(2, guaranteed)));
+  run_for(100ms);
+  EXPECT_EQ(get_units(2), unit_count);
+  send_claim(make_release(2));
+  claim.user = UserId{3};
+  send_claim(claim);
+  EXPECT_THAT(take_results(), ElementsAre(IsResult(3, granted)));
+}
+
+TEST_F(ClaimTest, EmptyBeamWithAWaiterIsContendedFromItsFirstFloor) {
+  wire::Message request = make_claim_request(make_release(2), std::nullopt);
+  request.mutable_claim_request()->set_waiting_beam_mask(1U << 5);
+  deliver_message(first_host, request);
+  run_for(100ms);
+  send_claim(make_claim(2, 30, 30, 5));
+  run_for(100ms);
+  EXPECT_EQ(get_grant(2).renewal_epochs, 1);
+}
+
 }  // namespace
 }  // namespace skylease

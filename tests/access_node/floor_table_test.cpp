@@ -71,6 +71,17 @@ struct TableHarness {
 
 struct FloorTableTest : testing::Test, TableHarness {};
 
+TEST_F(FloorTableTest, ListsNoRankFromAGuaranteedRequestUpwards) {
+  for (const int user : {1, 3}) ASSERT_TRUE(table.hold_floor(make_rank(user), make_floor(4000)));
+  ASSERT_TRUE(table.request_floor(make_rank(2), make_floor(2000), std::nullopt));
+  table.guarantee_request(UserId{2});
+  EXPECT_EQ(table.list_lowest_ranks(0).back().unit_count, 4000);
+  EXPECT_EQ(table.list_lowest_ranks(0, false).back().unit_count, units_per_beam);
+  EXPECT_FALSE(table.request_floor(make_rank(0), make_floor(4001), 0));
+  run_epoch();
+  EXPECT_EQ(table.list_lowest_ranks(0).back().unit_count, units_per_beam);
+}
+
 TEST_F(FloorTableTest, ReinstatedFloorKeepsItsRankAfterARefusedPlan) {
   const Rank rank{FloorKind::confirmed, 2, 70, UserId{1}};
   table.hold_floor(make_rank(0), make_floor(units_per_beam - 10));

@@ -44,5 +44,56 @@ TEST_F(RevocationTest, LeavesNoLinkAfterTheLease) {
   EXPECT_EQ(get_metric("links"), 1);
 }
 
+using ModulationRevocationTest = AccessNodeTest;
+
+TEST_F(ModulationRevocationTest, WithholdsOnlyUnitsAtThatModulationUntilItLapses) {
+  UserLease row = make_lease(0, 0, 100);
+  const Claim revocation{.kind = ClaimKind::revocation, .floor = {0, row.lease.cqi}};
+  open_session(leader);
+  send_plan(leader, {row});
+  send_claim(revocation, std::nullopt);
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 0);
+  EXPECT_EQ(get_grant(0).cqi, row.lease.cqi);
+  EXPECT_EQ(get_grant(0).origin, GrantOrigin::plan);
+  --row.lease.cqi;
+  send_plan(leader, {row});
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 100);
+  send_plan(leader, {make_lease(0, 0, 100)});
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 0);
+  run_for(revocation_epochs * epoch_duration);
+  EXPECT_EQ(get_units(0), 100);
+}
+
+TEST_F(ModulationRevocationTest, EndsARequestedFloorOnlyAtThatModulation) {
+  open_session(leader);
+  for (const int user : {0, 1}) {
+    const Claim claim = make_claim(user, 10, 10);
+    send_claim(claim);
+    const Floor terms{0, static_cast<Cqi>(claim.floor.cqi + user)};
+    send_claim({.user = claim.user, .kind = ClaimKind::revocation, .floor = terms}, std::nullopt);
+  }
+  run_for(200ms);
+  EXPECT_EQ(get_metric("links"), 1);
+  EXPECT_EQ(get_units(1), 10);
+}
+
+TEST_F(ModulationRevocationTest, EndsAFloorAndKeepsItsAdoptionFromOfferingItAgain) {
+  const Claim claim = make_claim(0, 10, 10);
+  open_session(leader);
+  send_claim(claim);
+  run_for(200ms);
+  ASSERT_EQ(get_units(0), 10);
+  send_claim({.kind = ClaimKind::revocation, .floor = {0, claim.floor.cqi}}, std::nullopt);
+  send_plan(leader, {make_lease(0, 10, 10)});
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 0);
+  send_claim(claim);
+  run_for(200ms);
+  EXPECT_EQ(get_units(0), 10);
+}
+
 }  // namespace
 }  // namespace skylease

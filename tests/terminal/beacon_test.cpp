@@ -41,7 +41,9 @@ TEST_F(Beacons, MissingBeaconStartsARestoreBeforeTheNextMaps) {
 }
 
 TEST_F(Beacons, UserWithDemandRestoresAlthoughTheFailedNodeGaveItNoUnits) {
-  start_user(make_standby());
+  Grant waiting_grant = make_standby(granted_cqi);
+  waiting_grant.floor.planned = waiting_grant.get_floor();
+  start_user(waiting_grant);
   run_epochs(2, 11);
   renew_links({0, 1}, 12, 12);
   run_until(1250ms);

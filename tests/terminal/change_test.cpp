@@ -65,6 +65,14 @@ TEST_F(Change, StoredRowKeepsAnUndecidedChange) {
   EXPECT_EQ(restored.get_requested_terms(), new_terms);
 }
 
+TEST_F(Change, RestartedTerminalKeepsTheLinkLimitOfItsOpenRequest) {
+  admit_user({.max_links = 2});
+  group.request_admission(user, {.max_links = 1});
+  group.complete_restart();
+  for (const int node_index : {0, 1}) send_map(node_index, 10, {{make_standby()}});
+  EXPECT_EQ(group.get_links(user).size(), 1);
+}
+
 TEST_F(Change, RowWithoutClassesHasTheDefaultClass) {
   wire::StoredAdmission row;
   row.set_min_rate_bps(old_terms.min_rate_bps);

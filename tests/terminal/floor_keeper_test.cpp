@@ -163,8 +163,10 @@ TEST_F(Floors, ServedClaimNeedsNoRefreshAndIsStillReported) {
   send_map(1, 6);
   run_until(580ms);
   send_map(1, 7, {{make_last_claims_grant()}});
+  run_reviews();
+  send_map(0, 8, {.removed_users = {user}, .no_gateway = true});
   renew_links({1}, 8, 400);
-  EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
+  EXPECT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(0, release)));
   EXPECT_TRUE(reports.back().row.underserved);
   EXPECT_EQ(group.get_metrics().at("min_rate_users_served"), 1);
 }
@@ -367,25 +369,21 @@ TEST_F(Floors, ContendedCopyIsClaimedOnceTheNodeOfTheFloorIsSuspected) {
   EXPECT_EQ(claims[0].row.floor, planned_floor);
 }
 
-TEST_F(Floors, WaiterClaimsOneFreeUnitAfterAMissedProbeAndReleasesIt) {
-  rooms.fill(make_room(0));
+TEST_F(Floors, WaiterClaimsAFirstUnitAfterAShortInterruptionAndReleasesIt) {
+  rooms[0] = make_room(0, 1);
   admit_user({.min_rate_bps = min_rate_bps});
   send_map(0, 1, {{make_standby()}});
-  rooms[1] = make_room(1);
   renew_links({0}, 2, 5);
-  ASSERT_EQ(get_last_event(), AdmissionEvent::suspended);
-  rooms[1] = make_room(0, 1);
   send_map(0, 6, {.probe_missed = true});
-  renew_links({0}, 7, 12);
+  renew_links({0}, 7, 10);
   ASSERT_THAT(claims, IsEmpty()) << "a missed probe must preempt no floor";
-  rooms[1] = make_room(1);
-  renew_links({0}, 13, 13);
-  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum)));
-  EXPECT_EQ(claims[0].row.floor.unit_count, 1);
-  send_map(1, 13, {{make_last_claims_grant()}});
-  renew_links({0, 1}, 14, 14);
-  ASSERT_THAT(claims, ElementsAre(IsClaim(1, minimum), IsClaim(1, release)));
-  EXPECT_GE(claims[1].time, get_epoch_start(13));
+  rooms[0] = make_room(1);
+  send_map(0, 11, {.was_interrupted = true});
+  renew_links({0}, 12, 14);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(0, first_unit)));
+  send_map(0, 15, {{make_last_claims_grant()}});
+  renew_links({0}, 16, 21);
+  EXPECT_EQ(claims.back().row.cap_units, 0);
 }
 
 TEST_F(Floors, WaiterClaimsTheUnitsOfADepartureBetweenMapsWithItsRelease) {

@@ -196,6 +196,7 @@ class GroupFixture : public testing::Test {
   std::vector<Transmission<TerminalReport>> reports;
   std::vector<Transmission<AdmissionRequest>> requests;
   std::vector<Transmission<Claim>> claims;
+  std::vector<Transmission<Claim>> revoked_modulations;  ///< These are not in `claims`.
   int claim_request_count = 0;
   std::vector<wire::MapSegment> map_replies;
 
@@ -217,7 +218,10 @@ class GroupFixture : public testing::Test {
     };
     append_rows(reports, decoded.reports);
     append_rows(requests, decoded.requests);
-    append_rows(claims, decoded.claims);
+    for (const Claim& claim : decoded.claims) {
+      const bool revokes_modulation = claim.kind == ClaimKind::revocation && claim.floor.cqi > 0;
+      append_rows(revokes_modulation ? revoked_modulations : claims, std::array{claim});
+    }
     if (decoded.message.has_claim_request()) answer_claims(decoded);
     if (decoded.message.has_map_segment()) map_replies.push_back(decoded.message.map_segment());
     if (decoded.batch_id != 0 && returns_receipts) {

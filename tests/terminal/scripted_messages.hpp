@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/timing.hpp"
 #include "protocol/answers.hpp"
 #include "protocol/messages.pb.h"
 #include "protocol/rows.hpp"
@@ -30,6 +31,7 @@ struct MapContent {
   bool gateway_overdue = false;
   bool probe_missed = false;
   std::size_t first_range = 0;  ///< Of each grant's row.
+  bool was_interrupted = false;
 };
 
 /// The sending end of one session of grant maps.
@@ -50,6 +52,9 @@ struct MapSession {
     map.set_complete(content.complete);
     map.set_no_gateway(content.no_gateway);
     map.set_probe_missed(content.probe_missed);
+    map.set_was_interrupted(content.was_interrupted);
+    if (content.no_gateway || content.gateway_overdue || content.was_interrupted)
+      map.set_interruption_age_ms(max_drop_detection_time / 1ms);
     map.set_gateway_overdue(content.gateway_overdue);
 
     first_epoch = first_epoch.value_or(epoch);

@@ -45,6 +45,20 @@ TEST_F(Shares, LinkRemovedDuringAnUndetectedCutStartsARecovery) {
   EXPECT_EQ(claims.at(0).node, AccessNodeId{1});
 }
 
+TEST_F(Shares, OverdueGatewayRecoversOnlyLinksThatWereRemovedAfterTheLastContact) {
+  for (const UserId id : {user, other_user}) admit_user({}, 0, id);
+  for (const int node_index : {0, 1}) send_map(node_index, 1, {{{user}, {other_user}}});
+  send_map(0, 2, {.removed_users = {other_user}});
+  renew_links({1}, 2, 2);
+  renew_links({0, 1}, 3, 4);
+  send_map(0, 5, {.removed_users = {user}});
+  renew_links({1}, 5, 6);
+  send_map(0, 6, {.gateway_overdue = true});
+  run_until(600ms);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(1, recovery)));
+  EXPECT_EQ(claims[0].row.user, user);
+}
+
 TEST_F(Shares, ForgetsTheLastRemovalsOfAnAccessNode) {
   admit_user();
   for (const int node_index : {0, 1}) send_map(node_index, 1, {{make_standby()}});
@@ -163,12 +177,75 @@ TEST(TokenBucket, RefillsUpToItsCapacityAndKeepsTheReserve) {
   EXPECT_FALSE(bucket.take_tokens(1s, 11));
 }
 
-TEST_F(Shares, NewDemandWaitsForTheLeader) {
-  admit_user({}, demand_bps);
+TEST_F(Shares, NewDemandWaitsForTheLeaderUntilItsPlanIsOverdue) {
+  admit_user();
   send_map(0, 1, {{make_standby()}});
-  renew_links({0}, 2, 20);
+  run_until(150ms);
+  group.set_demand(user, demand_bps);
+  renew_links({0}, 2, 7);
+  ASSERT_THAT(claims, ElementsAre(IsClaim(0, share)));
+  EXPECT_EQ(claims[0].time, get_epoch_start(2 + new_demand_plan_epochs));
+}
+
+TEST_F(Shares, NewDemandWaitsForALeaderWithABacklog) {
+  leader_backlog = max_leader_backlog;
+  group.request_admission(other_user, {});
+  admit_user();
+  send_map(0, 1, {{make_standby()}});
+  renew_links({0}, 2, 2);
+  group.set_demand(user, demand_bps);
+  renew_links({0}, 3, 20);
   EXPECT_THAT(claims, IsEmpty());
 }
+
+TEST_F(Shares, ShortInterruptionRecoversOnlyUsersThatWaitForUnits) {
+  admit_user();
+  admit_user({}, demand_bps, other_user);
+  send_map(0, 1, {{make_standby(), make_grant({0, 10}, 1, other_user)}});
+  renew_links({0}, 2, 3);
+  send_map(0, 4, {.was_interrupted = true});
+  renew_links({0}, 5, 10);
+  EXPECT_THAT(claims, IsEmpty());
+  group.set_demand(user, demand_bps);
+  renew_links({0}, 11, 11);
+  EXPECT_THAT(claims, ElementsAre(IsClaim(0, share)));
+}
+
+TEST_F(Shares, ClaimOnANodeWithoutAGatewayIsReleasedOnceAnotherLinkServes) {
+  admit_user({}, demand_bps);
+  send_map(0, 1, {{make_claimed_grant({user, {}, share, {0, granted_cqi}, 10})}});
+  for (Epoch epoch = 2; epoch <= 15; ++epoch) send_map(0, epoch, {.no_gateway = true});
+  EXPECT_THAT(claims, testing::Not(testing::Contains(IsClaim(0, release))));
+  send_map(1, 15, {{make_grant()}});
+  send_map(0, 16, {.no_gateway = true});
+  EXPECT_THAT(claims, testing::Contains(IsClaim(0, release)));
+}
+
+class FailingModulation : public GroupFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(FailingModulation, IsRevokedBeforeItsFirstEpochAndUntilTheChannelRecovers) {
+  const MapContent renewal{.no_gateway = GetParam()};
+  const auto count_revocations = [&] {
+    return std::ranges::count_if(std::exchange(revoked_modulations, {}), [](const auto& claim) {
+      return claim.row == Claim{user, {}, revocation, {0, granted_cqi}};
+    });
+  };
+  radio.beam_end_epoch = 10;
+  admit_user();
+  send_map(0, 1, {{make_grant()}});
+  for (Epoch epoch = 2; epoch <= 9; ++epoch) send_map(0, epoch, renewal);
+  EXPECT_EQ(count_revocations(), 0);
+  run_until(get_epoch_start(9) + first_map_offset);
+  EXPECT_GT(count_revocations(), 0);
+  send_map(0, 10, {.grants = {make_standby(granted_cqi)}, .no_gateway = GetParam()});
+  for (Epoch epoch = 11; epoch <= 18; ++epoch) send_map(0, epoch, renewal);
+  EXPECT_EQ(count_revocations(), 8 / revocation_repeat_epochs);
+  radio.beam_end_epoch = 1000;
+  for (Epoch epoch = 19; epoch <= 30; ++epoch) send_map(0, epoch, renewal);
+  EXPECT_EQ(count_revocations(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAGateway, FailingModulation, testing::Bool());
 
 }  // namespace
 }  // namespace skylease::terminal

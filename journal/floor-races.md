@@ -1,0 +1,62 @@
+# Races of floors, by kind
+
+## Problem
+
+About 1 in 150 realistic seeds failed. Of 600 further seeds at 701d347 (from 21000000), 6 failed, all of the class `several`.
+Sorting those and 35 stored failures by mechanism gave five kinds. `slow_restore` and interference were as frequent as
+`unserved_minimum`, although the latter had had most of the attention.
+
+## Kinds and rules
+
+| Kind | Mechanism | Rule |
+|---|---|---|
+| Jammed grants | A lease or claim outlived its modulation: without a leader, on a cut node, or because a leader adopted a claim that had just been released | A terminal revokes a modulation one epoch before it fails, for every link and for the lease under a claim. The node withholds only units at that modulation, for 1 s |
+| `slow_restore` in a shortage | A cut, delay or pause of 50 to 300 ms changed no map, so users without units never learned that they were owed one | A node in a shortage measures gaps in fast probes, and announces them. This replaced the claim of one free unit after a missed probe |
+| `slow_restore` of new demand | The leader answered reports, but its plan was late or went to a node that could not hear it | New demand is claimed in its fifth epoch, when the plan is overdue, unless the leader reports a backlog |
+| `displaced_minimum` by first units | Every link that ended within 800 ms before a node's failure started a recovery. Most had ended before the failure, and their first units preempted minimums for nothing | A map states since when its node can have been cut. Only links that ended after that recover |
+| `displaced_minimum`, `overcommit` | A terminal released one of two floors, or left a copy unclaimed, and then got a notice for the other | A notice retains all other units of the last map, if they make up the minimum |
+| | A claim equal to an old map counted as shown, although an earlier claim was still to appear | Only a later map shows a claim that reverses another |
+| | A floor that the terminal could not even adopt stayed, because a change of its working floor was pending | A working floor counts while an equal one is pending on its beam |
+| | Rooms offered ranks above a guaranteed request, so a victim repeated a hopeless claim until the map | Rooms end at the lowest guaranteed request |
+| `unserved_minimum` | See below | |
+| `link_limit` | A host crashed between the acknowledgement of a lower limit and its next save | A restarted terminal keeps the limit of its open request too |
+
+## Spare units
+
+A temporary build listed, for each epoch of a violation, the spare units, the free units of the floor table, and each floor that its
+terminal did not need. The table was nearly always full. So a queue of waiters in the access node, the first idea, would have gained little, and was not built.
+
+| Units were spare because | Change |
+|---|---|
+| A beam that was new, empty or on a restarted node gave its first floors long renewals, and then needed 2 epochs of quarantine | Waiters also name silent nodes and their next beams, and an empty beam remembers them |
+| A victim's replacement on an uncontended beam had no guarantee, so it kept its remainder for an epoch | Any beam guarantees a replacement that needs no quarantine |
+| An unserved terminal kept its parts until a map showed their successor | It releases them at the result |
+| Remainders stayed for 300 ms as a fallback that could not carry the minimum | They go at once |
+| A cut node returned with the floors of users that had left | Terminals release them during the cut |
+
+Each of these was measured only together with the others.
+
+## What failed
+
+- **A lost round of probes** as the test for a cut missed inbound cuts and delays, because the replies of one round arrive over 60 ms.
+  Gaps in the send times and in the gateways' times show both.
+- **Withholding a lease's units without ending its requested floor** let that floor appear after the revocation had lapsed, without room: an assertion failed in 1 of 200 seeds.
+- **A guarantee for every handover from a contended beam** released a working floor before the new node's first map. Radio loss then cost 4 minimums an epoch in one seed.
+  It now applies only if the old floors would not serve anyway.
+- **Releasing floors on cut nodes as soon as one node had returned** gave up floors that returned in the same round of maps.
+- **Counting waiters from queries that waited through a pause** let a restarted host preempt before maps had shown its own floors.
+- **Probing fast on every contended beam** prolonged a CPU shortage of all access nodes by over 3 s (`CpuShortageTest`): terminals that waited for late nodes made empty
+  beams contended. A waiter now counts only if some node answers, probes need a beam that floors fill by half, and a node that is late twice stops them for 10 s.
+- **Claiming new demand just after nodes had returned** made 150 claims while the leader still read their leases. It now waits 5 s after a return.
+- **Ending every room at the lowest guarantee** hid lower ranks from waiters at the start of the next round of claims, because they use the last reply before the map.
+  `no-fault` 4100290 then failed with 21 epochs. With full rooms between maps it has at most 17.
+- **Recovering removed links and releasing claims on cut nodes while the host is congested** failed the gateway case of `CpuShortageTest` in 3 of 10 seeds, against 0 without
+  either, and 2 before this work. A congested host now does neither, so a link that ends during a cut in that state can still miss its recovery.
+
+## What remains
+
+- A restarted node is silent for 5 epochs, a crashed host's floors stay for 6, and the start of rain costs 2. With chains of
+  preemptions among split floors, a few of these within 5 s still exceed 2 s for a waiter that needs 2 or 3 units.
+- A notice that arrives during the round of maps leaves no time to retain anything.
+- A cut of under 50 ms can go unnoticed. A first unit for every waiter every 2 s would cover it, at the cost of minimums.
+- A terminal that restarts while it requests ignores the token in the answer to its previous incarnation, so its offered floor can be preempted without a notice.

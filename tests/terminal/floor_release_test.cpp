@@ -1,0 +1,73 @@
+// When a terminal gives up a floor, and when it takes one back.
+#include "core/timing.hpp"
+#include "terminal/group_fixture.hpp"
+
+namespace skylease::terminal {
+namespace {
+
+using testing::Contains;
+using enum ClaimKind;
+
+constexpr std::uint32_t min_rate_bps = 256'000;
+
+Grant make_contended_grant(Floor floor, GrantOrigin origin = GrantOrigin::plan) {
+  Grant grant = make_floor_grant(floor, origin);
+  grant.floor.contended = true;
+  return grant;
+}
+
+/// All beams are full, and node 0 carries the minimum from epoch 1.
+class FloorRelease : public GroupFixture {
+ protected:
+  FloorRelease() {
+    rooms.fill(make_room(0));
+    admit_user({.min_rate_bps = min_rate_bps});
+    send_map(0, 1, {{make_contended_grant(floor)}});
+  }
+
+  const Floor floor = make_floor(min_rate_bps);
+};
+
+TEST_F(FloorRelease, NoticeRetainsAFloorThatWasReleasedForTheSameMap) {
+  send_map(1, 1, {{make_contended_grant(floor, GrantOrigin::restore)}});
+  run_until(get_epoch_start(1));
+  ASSERT_THAT(std::exchange(claims, {}), testing::ElementsAre(IsClaim(1, release)));
+  send_claim_reply(AccessNodeId{0}, {{user, ClaimOutcome::preempted, 0, 0}});
+  run_until(get_epoch_start(1) + first_map_offset - 1ms);
+  EXPECT_THAT(claims, Contains(IsClaim(1, minimum)));
+}
+
+TEST_F(FloorRelease, PendingChangeOfAWorkingFloorDoesNotKeepASecondOne) {
+  Grant proposal = make_contended_grant(floor);
+  proposal.floor.planned = make_floor(min_rate_bps, granted_cqi - 1);
+  send_map(0, 2, {{proposal}});
+  run_until(get_epoch_start(2));
+  ASSERT_THAT(claims, testing::ElementsAre(IsClaim(0, minimum)));
+  send_map(0, 3);
+  send_map(1, 3, {{make_contended_grant(floor, GrantOrigin::restore)}});
+  run_until(get_epoch_start(3));
+  EXPECT_THAT(claims, Contains(IsClaim(1, release)));
+}
+
+using PendingClaims = GroupFixture;
+
+TEST_F(PendingClaims, MapThatPrecedesTwoClaimsShowsNeither) {
+  const Floor part = make_floor(min_rate_bps / 2);
+  const Terminal terminal{.user = user, .links = {{.grant = make_floor_grant(part), .held = true}}};
+  HostClock clock(context);
+  ReviewQueue reviews({0, 1}, context.now);
+  const TerminalTable terminals({0, 1}, 1, radio, reviews);
+  const NodeTable nodes(node_count);
+  const CongestionMonitor congestion(clock, {});
+  const MessageSender sender(context, to_address(TerminalHostId{0}));
+  RoomCache room_cache(clock);
+  ClaimSender claim_sender(clock, terminals, nodes, reviews, congestion, sender, room_cache);
+  for (const Floor claimed : {make_floor(min_rate_bps), part}) {
+    claim_sender.send_claim(terminal, AccessNodeId{0},
+                            {.kind = minimum, .floor = claimed, .cap_units = claimed.unit_count});
+  }
+  EXPECT_NE(claim_sender.update_state(terminal).find_claim(AccessNodeId{0}), nullptr);
+}
+
+}  // namespace
+}  // namespace skylease::terminal
