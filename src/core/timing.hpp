@@ -453,8 +453,6 @@ inline constexpr int min_review_epochs = 5;
 inline constexpr int full_dwell_review_epochs = 30;
 
 inline constexpr Epoch avoid_epochs = 15;
-/// An admitted user is owed a link within 5 s, which can include a failover.
-inline constexpr Epoch max_first_link_wait_epochs = 10;
 /// Every populated tile is searched for rising satellites this often, which is well within the
 /// lookahead of a view.
 inline constexpr Epoch tile_sweep_epochs = 16;
