@@ -126,10 +126,11 @@ void VirtualProcess::release_departures(Time end) {
        departures_.pop_front()) {
     auto& [time, envelope, payload] = departures_.front();
     const Impairments::ArrivalTimes arrivals = impairments_.draw_arrival_times(envelope, time);
-    for (std::size_t index = 0; index < arrivals.size(); ++index) {
-      outbox_.push_back({arrivals[index], address_, next_sequence_++, envelope, false,
-                         index + 1 < arrivals.size() ? payload : std::move(payload)});
-    }
+    if (arrivals.empty()) continue;
+    for (std::size_t index = 0; index + 1 < arrivals.size(); ++index)
+      outbox_.push_back({arrivals[index], address_, next_sequence_++, envelope, false, payload});
+    outbox_.push_back(
+        {arrivals.back(), address_, next_sequence_++, envelope, false, std::move(payload)});
   }
 }
 

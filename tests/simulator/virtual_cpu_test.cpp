@@ -120,6 +120,7 @@ TEST(VirtualCpuTest, TasksDelayOnlyTheirOwnLane) {
     cpu.end_call();
     cpu.begin_call(time);
     std::vector<bool> completions;
+    completions.reserve(tasks.size());
     for (const TaskId task : tasks) completions.push_back(cpu.is_task_complete(task));
     return completions;
   };
