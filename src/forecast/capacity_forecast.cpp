@@ -49,7 +49,7 @@ bool has_protection(const TileAccount& account, int cell_count) {
 
 class CapacityForecast::Implementation {
  public:
-  Implementation(const Network& network, const Tunables& tunables, RegionId region,
+  Implementation(const Network& network, const Tunables& tunables, std::optional<RegionId> region,
                  const ForecastHorizon& horizon)
       : network_(network),
         region_(region),
@@ -210,7 +210,7 @@ class CapacityForecast::Implementation {
   /// A user who awaits a transfer loads a tile that its new region reports. After a split, both
   /// regions report their users of a tile.
   bool publishes_tile(TileId tile) const {
-    return network_.descends_from(network_.get_tile_region(tile), region_);
+    return region_ && network_.descends_from(network_.get_tile_region(tile), *region_);
   }
 
   /// Returns true if `load` is stationary, and its cell carries all such users of its tile.
@@ -465,7 +465,7 @@ class CapacityForecast::Implementation {
   }
 
   const Network& network_;
-  RegionId region_;
+  std::optional<RegionId> region_;  ///< Absent for the whole network.
   forecast::UnitCosts unit_costs_;
   forecast::BeamReach beam_reach_;
   forecast::ForecastWindow window_;
@@ -499,6 +499,9 @@ class CapacityForecast::Implementation {
 CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
                                    RegionId region, const ForecastHorizon& horizon)
     : implementation_(std::make_unique<Implementation>(network, tunables, region, horizon)) {}
+CapacityForecast::CapacityForecast(const Network& network, const Tunables& tunables,
+                                   const ForecastHorizon& horizon)
+    : implementation_(std::make_unique<Implementation>(network, tunables, std::nullopt, horizon)) {}
 CapacityForecast::CapacityForecast(CapacityForecast&&) noexcept = default;
 CapacityForecast& CapacityForecast::operator=(CapacityForecast&&) noexcept = default;
 CapacityForecast::~CapacityForecast() = default;
@@ -517,6 +520,16 @@ std::optional<AdmissionVerdict> CapacityForecast::try_evaluate_request(const Adm
 std::optional<AdmissionVerdict> CapacityForecast::try_admit_request(const AdmissionLoad& load,
                                                                     Epoch epoch) {
   return implementation_->try_evaluate_request(load, epoch, Evaluation::admission);
+}
+
+std::vector<std::optional<AdmissionVerdict>> CapacityForecast::admit_requests(
+    std::span<const AdmissionLoad> loads, Epoch epoch) {
+  std::vector<std::optional<AdmissionVerdict>> verdicts(loads.size());
+  for (std::size_t index = 0; index < loads.size(); ++index) {
+    verdicts[index] = try_admit_request(loads[index], epoch);
+    if (!verdicts[index]) break;
+  }
+  return verdicts;
 }
 
 void CapacityForecast::add_load(const AdmissionLoad& load) {

@@ -68,9 +68,13 @@ struct LinkOutlook {
   Epoch epoch = 0;  ///< An instant with the fewest satellites in view.
 };
 
-/// The forecast of one region. Deterministic and not thread-safe; `network` must outlive it.
+/// Deterministic and not thread-safe; `network` must outlive it.
 class CapacityForecast {
  public:
+  /// Forecasts the minimums of all regions.
+  CapacityForecast(const Network& network, const Tunables& tunables,
+                   const ForecastHorizon& horizon);
+  /// Forecasts the loads of one region.
   CapacityForecast(const Network& network, const Tunables& tunables, RegionId region,
                    const ForecastHorizon& horizon = {});
   CapacityForecast(CapacityForecast&&) noexcept;
@@ -85,6 +89,10 @@ class CapacityForecast {
   std::optional<AdmissionVerdict> try_evaluate_request(const AdmissionLoad& load, Epoch epoch);
   /// The same, but it adds the load of an admitted request, for less than `add_load` costs.
   std::optional<AdmissionVerdict> try_admit_request(const AdmissionLoad& load, Epoch epoch);
+  /// Decides `loads`, and adds those that it admits. The work is bounded: a load without a verdict
+  /// was not added, and needs another call. The loads of one tile are decided in order.
+  std::vector<std::optional<AdmissionVerdict>> admit_requests(std::span<const AdmissionLoad> loads,
+                                                              Epoch epoch);
 
   /// Unconditional, in constant time.
   void add_load(const AdmissionLoad& load);

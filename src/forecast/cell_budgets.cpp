@@ -6,7 +6,7 @@ namespace skylease::forecast {
 
 CellBudget& CellBudgets::get_budget(AccessNodeId cell) {
   CellBudget& budget = budgets_[cell];
-  if (!budget.is_divided) divide_cell(network_, cell, region_, budget);
+  if (region_ && !budget.is_divided) divide_cell(network_, cell, *region_, budget);
   return budget;
 }
 
@@ -16,7 +16,7 @@ bool CellBudgets::update_division() {
   bool has_change = false;
   for (auto& [cell, budget] : budgets_) {
     const double capacity = budget.capacity;
-    if (budget.is_divided) divide_cell(network_, cell, region_, budget);
+    if (region_ && budget.is_divided) divide_cell(network_, cell, *region_, budget);
     has_change |= budget.capacity != capacity;
   }
   return has_change;

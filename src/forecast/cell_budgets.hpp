@@ -8,7 +8,9 @@ namespace skylease::forecast {
 
 class CellBudgets {
  public:
-  CellBudgets(const Network& network, RegionId region) : network_(network), region_(region) {}
+  /// Without `region`, no cell is divided.
+  CellBudgets(const Network& network, std::optional<RegionId> region)
+      : network_(network), region_(region) {}
 
   /// The reference is valid for the lifetime of this object.
   CellBudget& get_budget(AccessNodeId cell);
@@ -29,7 +31,7 @@ class CellBudgets {
 
  private:
   const Network& network_;
-  RegionId region_;
+  std::optional<RegionId> region_;
   std::map<AccessNodeId, CellBudget> budgets_;
   std::size_t region_count_ = 0;  ///< For which `budgets_` were divided.
 };
