@@ -58,6 +58,8 @@ constexpr std::chrono::nanoseconds get_unit_cost(Work kind) {
       return 300ns;
     case Work::applied_grant:
       return 1100ns;
+    case Work::group_member:
+      return 200ns;
   }
   return 0ns;
 }

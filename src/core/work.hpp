@@ -39,6 +39,7 @@ enum class Work : std::uint8_t {
   floor_search,
   beam_signal,
   applied_grant,
+  group_member,  ///< A user in a group request or grant. Access nodes charge it too.
 };
 
 /// Adds the cost of `count` units to the calling thread. Call it in each loop whose length depends
