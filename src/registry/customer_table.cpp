@@ -36,7 +36,7 @@ void CustomerTable::apply_entry(std::string_view bytes, const OutcomeObserver& o
     });
   }
   for (const wire::RegistryOperation& operation : entry.operations())
-    observer(apply_operation(operation, Time(entry.time_us())));
+    observer(operation, apply_operation(operation, Time(entry.time_us())));
 }
 
 // `recover` and `restore` raise the term to the number of microseconds since time 0. Revisions and
@@ -248,8 +248,8 @@ std::string CustomerTable::finish_snapshot() {
   return std::exchange(partial_snapshot_, {});
 }
 
-void CustomerTable::load_snapshot(std::string_view bytes) {
-  const auto snapshot = decode_message<wire::RegistrySnapshot>(bytes);
+wire::RegistrySnapshot CustomerTable::load_snapshot(std::string_view bytes) {
+  auto snapshot = decode_message<wire::RegistrySnapshot>(bytes);
   wire::Customer row;
   for (const std::string& encoded_row : snapshot.rows()) {
     if (!row.ParseFromString(encoded_row))
@@ -267,6 +267,7 @@ void CustomerTable::load_snapshot(std::string_view bytes) {
   is_new_cluster_ = snapshot.is_new_cluster();
   for (const wire::ReleasedName& released : snapshot.released_names())
     released_names_[released.name()] = released.revision();
+  return snapshot;
 }
 
 }  // namespace skylease::registry

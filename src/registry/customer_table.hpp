@@ -19,7 +19,7 @@ class CustomerTable {
   using Feed = std::map<std::uint64_t, UserId>;
   using RangeMap = std::map<std::uint32_t, wire::IdentifierRange>;
   using RowObserver = std::function<void(const wire::Customer&)>;
-  using OutcomeObserver = std::function<void(Outcome)>;
+  using OutcomeObserver = std::function<void(const wire::RegistryOperation&, Outcome)>;
 
   /// Of `network`, only the users of each terminal host are read, which never change.
   CustomerTable(const Network& network, RowObserver observer)
@@ -45,8 +45,9 @@ class CustomerTable {
   /// Encodes a few more rows, and returns true if few remain.
   bool continue_snapshot();
   std::string finish_snapshot();
-  /// Requires an empty table. Does not call the row observer.
-  void load_snapshot(std::string_view bytes);
+  /// Requires an empty table. Does not call the row observer. Returns the decoded snapshot, which
+  /// also has the other tables.
+  wire::RegistrySnapshot load_snapshot(std::string_view bytes);
 
  private:
   void begin_term(Term term);

@@ -127,7 +127,7 @@ void RegistryNode::send_to_member(std::size_t member_index, std::string_view pay
 
 void RegistryNode::apply_entry(std::string_view entry) {
   end_outdated_leadership();
-  table_.apply_entry(entry, [this](Outcome outcome) {
+  table_.apply_entry(entry, [this](const wire::RegistryOperation& /*operation*/, Outcome outcome) {
     if (leadership_) leadership_->handle_outcome(outcome);
   });
 }

@@ -43,6 +43,15 @@ void recreate_directory(const fs::path& directory) {
   }
 }
 
+bool has_read_error(const fs::path& path) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  std::string buffer(std::size_t{1} << 20, '\0');
+  ssize_t size = 1;
+  while (size > 0) size = ::read(file.get(), buffer.data(), buffer.size());
+  // File systems report a failed checksum with the last two.
+  return size < 0 && (errno == EIO || errno == EBADMSG || errno == EUCLEAN);
+}
+
 }  // namespace
 
 bool is_replaced_file(const fs::path& path) {
@@ -66,6 +75,17 @@ FileVersion get_file_version(const FileDescriptor& file) {
   struct stat status {};
   check_system_call(::fstat(file.get(), &status), "fstat");
   return {status.st_ino, status.st_size};
+}
+
+std::vector<fs::path> set_aside_unreadable_files(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  for (const auto& [name, version] : list_files(directory)) {
+    if (!has_read_error(directory / name)) continue;
+    paths.push_back(directory /
+                    fmt::format("{}{}unreadable-{}", name, replaced_file_infix, version.inode));
+    fs::rename(directory / name, paths.back());
+  }
+  return paths;
 }
 
 DiskImage read_data_directory(const fs::path& directory) {

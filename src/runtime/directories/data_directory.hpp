@@ -30,6 +30,10 @@ struct FileVersion {
 std::map<std::string, FileVersion> list_files(const std::filesystem::path& directory);
 FileVersion get_file_version(const FileDescriptor& file);
 
+/// Renames each file whose medium fails a read, so that it counts as lost. Returns the new paths.
+std::vector<std::filesystem::path> set_aside_unreadable_files(
+    const std::filesystem::path& directory);
+
 /// Also syncs the files: a killed process can have left data in the page cache only, and the node
 /// treats what it reads as durable.
 DiskImage read_data_directory(const std::filesystem::path& directory);

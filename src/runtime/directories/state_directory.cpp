@@ -253,7 +253,8 @@ void StateDirectory::check_restart(const std::string& host_name, UtcTime start_t
 void StateDirectory::complete_upgrade(std::span<const NodeAddress> local_nodes) {
   // No node has started since the last attempt, so no log has an entry yet.
   for (const NodeAddress node : local_nodes) {
-    if (node.role == Role::registry) create_empty_log(directory_.get_data_path(node));
+    if (node.role == Role::registry && state_.version() < first_registry_state_version)
+      create_empty_log(directory_.get_data_path(node));
   }
   state_.set_version(state_version);
   write_state();

@@ -15,8 +15,9 @@ namespace skylease::runtime {
 
 /// In version 1, terminal hosts had other files, which they convert when they start. Version 3
 /// added drains and restores, version 4 the regions' copies of terminals, and version 5 the
-/// registry.
-inline constexpr std::uint32_t state_version = 5;
+/// registry. In version 6, the registry's log has more than customers.
+inline constexpr std::uint32_t state_version = 6;
+inline constexpr std::uint32_t first_registry_state_version = 5;
 /// Distinguishes a backup from a state directory.
 inline constexpr const char* backup_manifest_name = "backup.json";
 /// Held by a command that changes nodes. The launcher creates it, so that `drain` needs no write.
@@ -60,8 +61,8 @@ class StateDirectory {
 
   /// Whether an earlier program has written the directory, and `complete_upgrade` is due.
   bool needs_upgrade() const { return has_started() && state_.version() < state_version; }
-  /// Creates the logs of the registry replicas among `local_nodes`, and then stores the version.
-  /// From then on, a missing log counts as lost. No node may be running.
+  /// Stores the version. In a directory without a registry, it first creates the logs of the
+  /// registry replicas among `local_nodes`. No node may be running.
   void complete_upgrade(std::span<const NodeAddress> local_nodes);
 
   /// True from a `restore` until `complete_restore`.

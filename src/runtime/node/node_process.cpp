@@ -88,12 +88,14 @@ std::unique_ptr<DiskWriter> open_disk(const ClusterDirectory& directory, NodeOpt
     std::filesystem::create_directory(data_path, error);
     return nullptr;
   }
-  std::filesystem::create_directory(data_path);
-  options.disk = read_data_directory(data_path);
-  if (role == Role::terminal_host) {
-    std::filesystem::create_directory(backup_path);
-    options.disk.merge(read_data_directory(backup_path));
-  }
+  const auto read_files = [&](const std::filesystem::path& path) {
+    std::filesystem::create_directory(path);
+    for (const std::filesystem::path& file : set_aside_unreadable_files(path))
+      spdlog::warn("continuing without an unreadable file, which is now {}", file.string());
+    options.disk.merge(read_data_directory(path));
+  };
+  read_files(data_path);
+  if (role == Role::terminal_host) read_files(backup_path);
   return std::make_unique<DiskWriter>(data_path, backup_path);
 }
 
