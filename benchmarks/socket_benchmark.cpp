@@ -1,5 +1,5 @@
-// The cost of sending and receiving loopback datagrams, with and without UDP segmentation offload.
-// The argument of each benchmark is the number of datagrams that go to one destination at once.
+// The cost of encrypting datagrams, and of exchanging them over loopback with and without UDP
+// segmentation offload.
 #include <benchmark/benchmark.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
@@ -11,6 +11,7 @@ namespace {
 
 constexpr int datagram_bytes = 600;
 
+/// The argument is the number of datagrams that go to one destination at once.
 void exchange_datagrams(benchmark::State& state, bool uses_offload) {
   const auto datagram_count = static_cast<std::size_t>(state.range(0));
   FileDescriptor sending_socket = bind_udp_socket({INADDR_LOOPBACK});
@@ -36,6 +37,22 @@ void exchange_datagrams(benchmark::State& state, bool uses_offload) {
                                     benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
 }
 
+/// The arguments are the payload's size, and the number of keys that are used in turn.
+void seal_and_open_datagrams(benchmark::State& state) {
+  std::vector<Key> keys(state.range(1));
+  std::ranges::generate(keys, generate_key);
+  Cipher sender;
+  Cipher receiver;
+  std::string bytes;
+  for (std::size_t index = 0; state.KeepRunning(); ++index) {
+    const Key& key = keys[index % keys.size()];
+    bytes.resize(header_bytes + state.range(0));
+    sender.seal_message(key, bytes, header_bytes);
+    benchmark::DoNotOptimize(receiver.open_message(key, bytes, header_bytes));
+  }
+}
+
+BENCHMARK(seal_and_open_datagrams)->ArgsProduct({{100, 600, max_payload_bytes}, {1, 2}});
 BENCHMARK_CAPTURE(exchange_datagrams, separate, false)->RangeMultiplier(2)->Range(1, 32);
 BENCHMARK_CAPTURE(exchange_datagrams, offloaded, true)->RangeMultiplier(2)->Range(1, 32);
 

@@ -4,6 +4,7 @@ import contextlib
 import importlib
 import ipaddress
 import itertools
+import os
 import socket
 import struct
 import subprocess
@@ -11,7 +12,7 @@ import sys
 import time
 from pathlib import Path
 
-from nacl.bindings import crypto_shorthash_siphashx24 as compute_tag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from lasting_cluster import SUBNET
 from process_cluster import TIMEOUT_S, format_time, read_until, start_process
@@ -22,6 +23,7 @@ HEADER = struct.Struct("<HHIIQq")
 NO_GATEWAY = 0xFFFF
 FIRST_PORT = 20_000
 KEY_BYTES = TAG_BYTES = 16
+NONCE_BYTES = 12
 
 
 def import_schema(name, directory):
@@ -97,8 +99,10 @@ class Peer:
 
     def seal_datagram(self, next_hop, payload, source=None, destination=None, gateway=NO_GATEWAY):
         ends = get_node_key(source or self.name), get_node_key(destination or next_hop)
-        header = HEADER.pack(2, gateway, *ends, next(self.sequences), self.cluster.get_time_us())
-        return header + payload + compute_tag(header + payload, self.get_pair_key(next_hop))
+        header = HEADER.pack(3, gateway, *ends, next(self.sequences), self.cluster.get_time_us())
+        nonce = os.urandom(NONCE_BYTES)
+        sealed = AESGCM(self.get_pair_key(next_hop)).encrypt(nonce, payload, header)
+        return header + sealed[:-TAG_BYTES] + nonce + sealed[-TAG_BYTES:]
 
     def send_datagram(self, next_hop, datagram):
         self.socket.sendto(datagram, self.cluster.endpoints[get_node_key(next_hop)])
@@ -106,6 +110,7 @@ class Peer:
     def receive_payload(self, previous_hop):
         """Returns the next payload at once, whatever its arrival time."""
         datagram = self.socket.recv(2048)
-        body, tag = datagram[:-TAG_BYTES], datagram[-TAG_BYTES:]
-        assert tag == compute_tag(body, self.get_pair_key(previous_hop))
-        return body[HEADER.size:]
+        header, tag = datagram[:HEADER.size], datagram[-TAG_BYTES:]
+        body = datagram[HEADER.size:-TAG_BYTES]
+        cipher = AESGCM(self.get_pair_key(previous_hop))
+        return cipher.decrypt(body[-NONCE_BYTES:], body[:-NONCE_BYTES] + tag, header)

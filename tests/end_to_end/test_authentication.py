@@ -4,7 +4,7 @@ import stat
 
 import pytest
 
-from peer import Peer, PreparedCluster, import_schema, stop_node
+from peer import HEADER, Peer, PreparedCluster, import_schema, stop_node
 from process_cluster import CELL_INDEX, write_scenario
 
 CELL = f"access-node-{CELL_INDEX}"
@@ -32,12 +32,14 @@ def test_gateway_forwards_only_authentic_new_datagrams(cluster):
     controller, cell = Peer(cluster, "controller-0"), Peer(cluster, CELL)
     gateway = cluster.start_node(GATEWAY, "--first-start")
     first = seal_plan(controller, b"first")
+    modified = bytearray(seal_plan(controller, b"original"))
+    modified[HEADER.size] ^= 1
     for datagram in (
         first,
         first,
         b"",
         seal_plan(controller, bytes(1381)),
-        seal_plan(controller, b"original").replace(b"original", b"modified"),
+        modified,
         seal_plan(controller, b"wrong source", source="controller-1"),
         seal_plan(controller, b"last"),
     ):

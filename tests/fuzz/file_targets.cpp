@@ -181,7 +181,8 @@ void fuzz_datagram(std::string_view input) {
   SKYLEASE_ASSERT(!authenticator.open_datagram(input, Time::zero()));
 
   std::string tagged(input);
-  runtime::append_tag(*runtime::find_pair_key(credential, controller), tagged);
+  runtime::Cipher().seal_message(*runtime::find_pair_key(credential, controller), tagged,
+                                 std::min(input.size(), runtime::header_bytes));
   const auto datagram = authenticator.open_datagram(tagged, Time::zero());
   if (!datagram) throw InputError("the datagram was rejected");
   SKYLEASE_ASSERT(datagram->envelope.source == controller);

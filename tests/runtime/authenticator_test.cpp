@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "runtime/test_cluster.hpp"
 
 namespace skylease::runtime {
@@ -36,6 +38,18 @@ TEST_F(AuthenticatorTest, RejectsEveryBitFlipAndTruncationWithoutChangingState) 
   }
   EXPECT_EQ(counters.malformed + counters.forged, 16 * bytes.size());
   EXPECT_TRUE(receiver.open_datagram(bytes, 0s));
+}
+
+TEST_F(AuthenticatorTest, HidesThePayloadAndRepeatsNoNonceAfterARestartWithTheSameSequence) {
+  Authenticator restarted(make_authentication(host), counters);
+  std::set<std::string> nonces;
+  for (int index = 0; index < 1000; ++index) {
+    for (Authenticator* const incarnation : {&sender, &restarted}) {
+      const std::string bytes = *incarnation->seal_datagram(satellite, uplink, 0s, "payload");
+      ASSERT_EQ(bytes.find("payload"), std::string::npos);
+      ASSERT_TRUE(nonces.insert(bytes.substr(bytes.size() - trailer_bytes, nonce_bytes)).second);
+    }
+  }
 }
 
 TEST_F(AuthenticatorTest, RejectsAnOversizedPayload) {

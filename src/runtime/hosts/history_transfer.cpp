@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <asio/ip/tcp.hpp>
 #include <atomic>
 #include <fstream>
 #include <future>
@@ -12,7 +11,7 @@
 #include <thread>
 
 #include "runtime/directories/cluster_directory.hpp"
-#include "runtime/directories/record_framing.hpp"
+#include "runtime/hosts/frame_stream.hpp"
 #include "runtime/launcher.pb.h"
 
 namespace skylease::runtime {
@@ -22,64 +21,22 @@ namespace fs = std::filesystem;
 using asio::ip::tcp;
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t chunk_bytes = 1 << 20;
-constexpr std::size_t max_frame_bytes = 2 * chunk_bytes;
+constexpr std::size_t chunk_bytes = FrameStream::max_frame_bytes / 2;
 constexpr std::size_t max_connection_count = 16;
 constexpr Duration connect_retry_interval = 250ms;
 constexpr Duration accept_interval = 10ms;
 
-tcp::endpoint to_tcp_endpoint(Endpoint endpoint) {
-  return {asio::ip::address_v4(endpoint.ipv4_address), endpoint.port};
+FrameStream make_stream(tcp::iostream connection, const TransferOptions& options) {
+  return {std::move(connection), derive_key(options.run_key, "history transfer, version 2"),
+          options.timeout};
 }
 
-/// Authenticated frames on one connection. Each frame has its own key, so none can be reordered,
-/// omitted or reflected. The functions throw `std::runtime_error`.
-class FrameStream {
- public:
-  FrameStream(tcp::iostream stream, const TransferOptions& options)
-      : stream_(std::move(stream)),
-        timeout_(options.timeout),
-        key_(derive_key(options.run_key, "history transfer, version 1")) {}
-
-  void send_frame(const wire::TransferFrame& frame) {
-    std::string tagged = frame.SerializeAsString();
-    append_tag(key_, tagged);
-    advance_key(tagged);
-    std::string bytes;
-    append_record(tagged, bytes);
-    stream_.expires_after(timeout_);
-    stream_ << bytes << std::flush;
-    check_stream();
-  }
-
-  wire::TransferFrame receive_frame() {
-    stream_.expires_after(timeout_);
-    boost::endian::little_uint32_t size = 0;
-    stream_.read(reinterpret_cast<char*>(size.data()), sizeof size);
-    std::string tagged(size <= max_frame_bytes ? size.value() : 0, '\0');
-    stream_.read(tagged.data(), std::ssize(tagged));
-    check_stream();
-    const std::optional<std::string_view> body = verify_tag(key_, tagged);
-    wire::TransferFrame frame;
-    if (!body || !frame.ParseFromArray(body->data(), static_cast<int>(body->size()))) {
-      throw std::runtime_error("a frame is not authentic");
-    }
-    advance_key(tagged);
-    return frame;
-  }
-
- private:
-  void advance_key(std::string_view tagged) {
-    key_ = derive_key(key_, tagged.substr(tagged.size() - tag_bytes));
-  }
-  void check_stream() const {
-    if (!stream_) throw std::runtime_error(stream_.error().message());
-  }
-
-  tcp::iostream stream_;
-  Duration timeout_;
-  Key key_;
-};
+wire::TransferFrame receive_frame(FrameStream& stream) {
+  wire::TransferFrame frame;
+  if (!frame.ParseFromString(stream.receive_frame()))
+    throw std::runtime_error("a frame is malformed");
+  return frame;
+}
 
 /// Returns all files except the nodes' disks, configuration and keys.
 std::vector<fs::path> list_result_files(const ClusterDirectory& directory) {
@@ -107,7 +64,7 @@ void send_files(FrameStream& stream, const fs::path& directory) {
       if (!file.read(data.data(), std::ssize(data))) {
         throw std::runtime_error(fmt::format("cannot read {}", path.string()));
       }
-      stream.send_frame(frame);
+      stream.send_frame(frame.SerializeAsString());
       remaining_bytes -= data.size();
     } while (remaining_bytes > 0);
   }
@@ -161,10 +118,10 @@ class Collector {
     const fs::path partial_path =
         directory_.get_cluster_path() / fmt::format("transfer-{}", generate_seed());
     try {
-      FrameStream stream(tcp::iostream(std::move(socket)), options_);
-      const std::string& name = options_.host_names.at(stream.receive_frame().host_index());
+      FrameStream stream = make_stream(tcp::iostream(std::move(socket)), options_);
+      const std::string& name = options_.host_names.at(receive_frame(stream).host_index());
       stream.send_frame({});
-      for (auto frame = stream.receive_frame(); frame.has_chunk(); frame = stream.receive_frame()) {
+      for (auto frame = receive_frame(stream); frame.has_chunk(); frame = receive_frame(stream)) {
         store_chunk(frame.chunk(), partial_path);
         last_progress_time_ = Clock::now();
       }
@@ -198,10 +155,10 @@ void send_history(const TransferOptions& options, std::size_t host_index,
       tcp::iostream connection;
       connection.expires_after(options.timeout);
       connection.connect(to_tcp_endpoint(options.collector));
-      FrameStream stream(std::move(connection), options);
+      FrameStream stream = make_stream(std::move(connection), options);
       wire::TransferFrame greeting;
       greeting.set_host_index(host_index);
-      stream.send_frame(greeting);
+      stream.send_frame(greeting.SerializeAsString());
       stream.receive_frame();
       return send_files(stream, directory);
     } catch (const std::runtime_error& error) {

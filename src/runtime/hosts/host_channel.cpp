@@ -6,6 +6,8 @@ namespace skylease::runtime {
 namespace {
 
 constexpr std::uint32_t message_version = 1;
+/// Precedes the ciphertext, which could otherwise start with `bundle_marker`.
+constexpr std::string_view message_marker = "\xc1";
 constexpr std::size_t max_udp_payload_bytes = 65'507;
 constexpr Duration probe_interval = 100ms;
 constexpr Duration max_round_trip = 2s;
@@ -85,12 +87,12 @@ void HostChannel::add_hosts(std::vector<Endpoint> endpoints) {
   if (bundling_) bundling_->add_hosts(endpoints_);
 }
 
-std::string HostChannel::seal_message(wire::HostMessage message, const Key& key) const {
+std::string HostChannel::seal_message(wire::HostMessage message, const Key& key) {
   message.set_version(message_version);
   message.set_sender_host_index(own_index_);
   *message.mutable_key_status() = own_key_status_;
-  std::string bytes = message.SerializeAsString();
-  append_tag(key, bytes);
+  std::string bytes = std::string(message_marker) + message.SerializeAsString();
+  cipher_.seal_message(key, bytes, message_marker.size());
   return bytes;
 }
 
@@ -129,7 +131,8 @@ void HostChannel::receive_messages() {
 
 void HostChannel::handle_datagram(std::string_view bytes) {
   std::optional<std::string_view> body;
-  for (auto key = keys_.begin(); key != keys_.end() && !body; ++key) body = verify_tag(*key, bytes);
+  for (auto key = keys_.begin(); key != keys_.end() && !body; ++key)
+    body = cipher_.open_message(*key, bytes, message_marker.size());
   wire::HostMessage message;
   if (!body || !message.ParseFromArray(body->data(), body->size()) ||
       message.version() != message_version) {

@@ -19,7 +19,7 @@ struct ClockEstimate {
   Duration round_trip{};
 };
 
-/// Authenticated datagrams between the launchers of a run. All messages are idempotent, so the
+/// Encrypted datagrams between the launchers of a run. All messages are idempotent, so the
 /// channel needs no replay filter.
 class HostChannel {
  public:
@@ -78,7 +78,7 @@ class HostChannel {
   std::int64_t read_monotonic_us() const;
   wire::HostMessage make_clock_probe() const;
   void confirm_key_status(const wire::HostMessage& response);
-  std::string seal_message(wire::HostMessage message, const Key& key) const;
+  std::string seal_message(wire::HostMessage message, const Key& key);
   void send_to_endpoint(Endpoint endpoint, wire::HostMessage message);
   void send_message(std::size_t host_index, wire::HostMessage message);
   void send_packet(const OutgoingDatagram& packet);
@@ -91,6 +91,7 @@ class HostChannel {
   std::vector<Endpoint> endpoints_;
   std::size_t own_index_;
   std::vector<Key> keys_;
+  Cipher cipher_;
   wire::KeyStatus own_key_status_;
   std::optional<Key> pending_key_;  ///< The newest key, unless it signs.
   std::map<std::size_t, PeerKeyStatus> key_statuses_;

@@ -29,22 +29,20 @@ std::optional<std::string> Authenticator::seal_datagram(NodeAddress next_hop,
   Peer* const peer = find_peer(next_hop);
   if (!peer) return std::nullopt;
   std::string bytes = encode_datagram({envelope, peer->next_sequence++, arrival, payload});
-  append_tag(peer->key, bytes);
+  cipher_.seal_message(peer->key, bytes, header_bytes);
   return bytes;
 }
 
 std::optional<Datagram> Authenticator::open_datagram(std::string_view bytes, Time now) {
-  if (bytes.size() < tag_bytes) return count_rejection(counters_.malformed);
-  const auto datagram = decode_datagram(bytes.substr(0, bytes.size() - tag_bytes));
+  if (bytes.size() < trailer_bytes) return count_rejection(counters_.malformed);
+  auto datagram = decode_datagram(bytes.substr(0, bytes.size() - trailer_bytes));
   if (!datagram) return count_rejection(counters_.malformed);
 
   const std::optional<NodeAddress> sender = find_previous_hop(datagram->envelope, options_.address);
   Peer* const peer = sender ? find_peer(*sender) : nullptr;
-  const bool is_authentic = peer && (verify_tag(peer->key, bytes) ||
-                                     std::ranges::any_of(peer->secondary_keys, [&](const Key& key) {
-                                       return verify_tag(key, bytes).has_value();
-                                     }));
-  if (!is_authentic) return count_rejection(counters_.forged);
+  const auto payload = peer ? decrypt_payload(*peer, bytes) : std::nullopt;
+  if (!payload) return count_rejection(counters_.forged);
+  datagram->payload = *payload;
 
   if (datagram->arrival < options_.min_arrival || datagram->arrival > now + max_arrival_lead) {
     return count_rejection(counters_.out_of_window);
@@ -58,6 +56,15 @@ std::optional<Datagram> Authenticator::open_datagram(std::string_view bytes, Tim
   }
   peer->refill_time = std::max(peer->refill_time, now) + min_datagram_interval;
   return datagram;
+}
+
+std::optional<std::string_view> Authenticator::decrypt_payload(const Peer& peer,
+                                                               std::string_view bytes) {
+  if (const auto payload = cipher_.open_message(peer.key, bytes, header_bytes)) return payload;
+  for (const Key& key : peer.secondary_keys) {
+    if (const auto payload = cipher_.open_message(key, bytes, header_bytes)) return payload;
+  }
+  return std::nullopt;
 }
 
 Authenticator::Peer* Authenticator::find_peer(NodeAddress address) {

@@ -18,7 +18,7 @@ inline constexpr Duration max_arrival_lead = 5s;
 inline constexpr std::int64_t max_burst_datagrams = 50'000;
 inline constexpr Duration min_datagram_interval = 10us;
 
-/// Seals the datagrams of one node and verifies those that it receives. Performs no I/O.
+/// Encrypts the datagrams of one node and decrypts those that it receives. Performs no I/O.
 class Authenticator {
  public:
   struct Options {
@@ -40,7 +40,7 @@ class Authenticator {
   std::optional<std::string> seal_datagram(NodeAddress next_hop, const Envelope& envelope,
                                            Time arrival, std::string_view payload);
   /// Returns nothing, and counts the reason, unless the datagram is authentic, new and within its
-  /// sender's rate. The result refers to `bytes`.
+  /// sender's rate. The result is valid until the next call.
   std::optional<Datagram> open_datagram(std::string_view bytes, Time now);
 
  private:
@@ -54,9 +54,11 @@ class Authenticator {
   };
 
   Peer* find_peer(NodeAddress address);
+  std::optional<std::string_view> decrypt_payload(const Peer& peer, std::string_view bytes);
 
   Options options_;
   TransportCounters& counters_;
+  Cipher cipher_;
   boost::unordered_flat_map<std::uint32_t, Peer> peers_;
 };
 

@@ -8,7 +8,7 @@
 namespace skylease::runtime {
 namespace {
 
-constexpr std::uint16_t datagram_version = 2;
+constexpr std::uint16_t datagram_version = 3;
 constexpr std::uint16_t no_gateway = 0xffff;
 
 struct Header {
@@ -32,7 +32,7 @@ std::string encode_datagram(const Datagram& datagram) {
                       datagram.sequence,
                       datagram.arrival.count()};
   std::string bytes;
-  bytes.reserve(header_bytes + datagram.payload.size() + tag_bytes);
+  bytes.reserve(header_bytes + datagram.payload.size() + trailer_bytes);
   bytes.append(reinterpret_cast<const char*>(&header), header_bytes).append(datagram.payload);
   return bytes;
 }

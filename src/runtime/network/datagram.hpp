@@ -1,4 +1,4 @@
-// The datagram format: header, payload, tag. See docs/security.md.
+// The datagram format: header, encrypted payload, nonce, tag. See docs/security.md.
 #pragma once
 
 #include <cstdint>
@@ -7,12 +7,12 @@
 #include <string_view>
 
 #include "core/node.hpp"
-#include "runtime/network/keys.hpp"
+#include "runtime/network/cipher.hpp"
 
 namespace skylease::runtime {
 
 inline constexpr std::size_t header_bytes = 28;
-inline constexpr std::size_t max_datagram_bytes = header_bytes + max_payload_bytes + tag_bytes;
+inline constexpr std::size_t max_datagram_bytes = header_bytes + max_payload_bytes + trailer_bytes;
 static_assert(max_datagram_bytes <= 1500 - 20 - 8, "a datagram must fit the MTU over IPv4");
 
 struct Datagram {
@@ -22,7 +22,7 @@ struct Datagram {
   std::string_view payload;
 };
 
-/// Returns the header and the payload, with capacity for the tag.
+/// Returns the header and the payload, with capacity for the trailer.
 std::string encode_datagram(const Datagram& datagram);
 /// The inverse of `encode_datagram`. The result refers to `bytes`.
 std::optional<Datagram> decode_datagram(std::string_view bytes);

@@ -24,16 +24,6 @@ const unsigned char* get_bytes(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-/// SipHash-2-4 with 128 bits of output. See journal/process-runtime.md for the alternatives.
-std::array<unsigned char, tag_bytes> compute_tag(const Key& key, std::string_view message) {
-  static_assert(key_bytes == crypto_shorthash_siphashx24_KEYBYTES &&
-                tag_bytes == crypto_shorthash_siphashx24_BYTES);
-  initialize_sodium();
-  std::array<unsigned char, tag_bytes> tag{};
-  crypto_shorthash_siphashx24(tag.data(), get_bytes(message), message.size(), key.data());
-  return tag;
-}
-
 template <typename Value>
 Value generate_random_value() {
   initialize_sodium();
@@ -142,21 +132,6 @@ std::vector<Key> list_secondary_pair_keys(const wire::Credential& credential, No
     if (const auto key = find_peer_key(credential, pair_keys, peer)) keys.push_back(*key);
   }
   return keys;
-}
-
-void append_tag(const Key& key, std::string& message) {
-  const auto tag = compute_tag(key, message);
-  message.append(reinterpret_cast<const char*>(tag.data()), tag.size());
-}
-
-std::optional<std::string_view> verify_tag(const Key& key, std::string_view tagged_message) {
-  if (tagged_message.size() < tag_bytes) return std::nullopt;
-  const std::string_view message = tagged_message.substr(0, tagged_message.size() - tag_bytes);
-  const auto expected_tag = compute_tag(key, message);
-  if (crypto_verify_16(expected_tag.data(), get_bytes(tagged_message) + message.size()) != 0) {
-    return std::nullopt;
-  }
-  return message;
 }
 
 }  // namespace skylease::runtime

@@ -1,4 +1,4 @@
-// Key derivation and message authentication. See docs/security.md.
+// Key derivation. See docs/security.md.
 #pragma once
 
 #include <array>
@@ -14,7 +14,6 @@
 
 namespace skylease::runtime {
 
-inline constexpr std::size_t tag_bytes = 16;
 inline constexpr std::size_t key_bytes = 16;
 using Key = std::array<unsigned char, key_bytes>;
 
@@ -40,9 +39,5 @@ std::vector<Key> list_secondary_pair_keys(const wire::Credential& credential, No
 constexpr bool holds_token_key(Role role) {
   return role == Role::controller || role == Role::access_node;
 }
-
-void append_tag(const Key& key, std::string& message);
-/// Returns `tagged_message` without its tag, or nothing if the tag is wrong.
-std::optional<std::string_view> verify_tag(const Key& key, std::string_view tagged_message);
 
 }  // namespace skylease::runtime
