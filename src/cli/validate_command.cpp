@@ -35,9 +35,8 @@ struct Validation {
       : deployment(load_scenario(path)),
         survey(survey_coverage(deployment.network, deployment.world)),
         failures(find_unsurvivable_failures(deployment.network, deployment.world, survey)) {
-    std::ranges::move(
-        find_gateway_shortages(deployment.scenario, deployment.network, deployment.world),
-        std::back_inserter(failures));
+    std::ranges::move(find_gateway_shortages(deployment.network, deployment.world),
+                      std::back_inserter(failures));
     // Throws if `[[hosts]]` leaves a node without a machine.
     for (const NodeAddress node : deployment.nodes) deployment.get_host_index(node);
   }

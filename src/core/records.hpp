@@ -117,6 +117,16 @@ struct FloorRecord {
   bool is_first_unit = false;
 };
 
+/// An access node may send `rate_bps` through `gateway` in [start_epoch, end_epoch). The node
+/// records it on receipt. Of the rows of one node and gateway, the highest holds in each epoch.
+struct GatewayLeaseRecord {
+  Epoch start_epoch = 0;
+  Epoch end_epoch = 0;
+  std::uint64_t rate_bps = 0;
+  AccessNodeId access_node{};
+  GatewayId gateway{};
+};
+
 /// One planning pass of a leader.
 struct EpochRecord {
   Epoch epoch = 0;  ///< The epoch that the plans are for.
@@ -169,8 +179,9 @@ class RecordSink {
   virtual void add_record(const LinkRecord& record) = 0;
   virtual void add_record(const GrantRecord& record) = 0;
   virtual void add_record(const PlanRecord& record) = 0;
-  /// Only access nodes record floors, so the sink of a terminal application need not handle them.
+  /// Only access nodes record floors and leases, so a terminal's sink need not handle them.
   virtual void add_record(const FloorRecord& /*record*/) {}
+  virtual void add_record(const GatewayLeaseRecord& /*record*/) {}
   virtual void add_record(const EpochRecord& record) = 0;
   virtual void add_record(const GeneratorLagRecord& record) = 0;
   virtual void add_record(const ExternalRecord& record) = 0;

@@ -28,6 +28,7 @@ enum class BlockType : std::uint8_t {
   ledger,
   names,
   floors,
+  gateway_leases,
   opening_marker = 128,  ///< The rows before it repeat the state that the previous file ended in.
   closing_marker,     ///< The rows after it are still open, and the next file records them again.
   checkpoint_marker,  ///< Only in a checkpoint file, as its first block.

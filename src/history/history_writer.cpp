@@ -43,6 +43,7 @@ void HistoryWriter::add_record(const DemandRecord& record) { buffer_record(recor
 void HistoryWriter::add_record(const LinkRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const GrantRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const FloorRecord& record) { buffer_record(record); }
+void HistoryWriter::add_record(const GatewayLeaseRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const EpochRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const GeneratorLagRecord& record) { buffer_record(record); }
 void HistoryWriter::add_record(const ExternalRecord& record) { buffer_record(record); }

@@ -35,6 +35,7 @@ class HistoryWriter : public RecordSink {
   void add_record(const GrantRecord& record) override;
   void add_record(const PlanRecord& record) override;
   void add_record(const FloorRecord& record) override;
+  void add_record(const GatewayLeaseRecord& record) override;
   void add_record(const EpochRecord& record) override;
   void add_record(const GeneratorLagRecord& record) override;
   void add_record(const ExternalRecord& record) override;
@@ -65,7 +66,8 @@ class HistoryWriter : public RecordSink {
   std::tuple<std::vector<AdmissionRecord>, std::vector<DemandRecord>, std::vector<LinkRecord>,
              std::vector<GrantRecord>, std::vector<PlanRecord>, std::vector<EpochRecord>,
              std::vector<GeneratorLagRecord>, std::vector<ExternalRecord>,
-             std::vector<LedgerRecord>, std::vector<NameRecord>, std::vector<FloorRecord>>
+             std::vector<LedgerRecord>, std::vector<NameRecord>, std::vector<FloorRecord>,
+             std::vector<GatewayLeaseRecord>>
       rows_;
 };
 

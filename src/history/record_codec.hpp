@@ -72,6 +72,14 @@ struct Schema<FloorRecord> {
 };
 
 template <>
+struct Schema<GatewayLeaseRecord> {
+  static constexpr BlockType block_type = BlockType::gateway_leases;
+  static auto tie_columns(auto& row) {
+    return std::tie(row.start_epoch, row.end_epoch, row.rate_bps, row.access_node, row.gateway);
+  }
+};
+
+template <>
 struct Schema<EpochRecord> {
   static constexpr BlockType block_type = BlockType::epochs;
   static auto tie_columns(auto& row) {

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <limits>
 #include <map>
 
 #include "scenario/terms_schedule.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease {
 namespace {
@@ -33,15 +35,18 @@ double find_peak_minimums_gbps(const World& world) {
 
 }  // namespace
 
-std::vector<std::string> find_gateway_shortages(const Scenario& scenario, const Network& network,
-                                                const World& world) {
-  double total_gbps = 0;
-  std::vector<double> zone_capacities_gbps(network.zones.size());
-  for (std::size_t index = 0; index < network.gateways.size(); ++index) {
-    const double capacity_gbps = scenario.gateways[index].capacity_gbps;
-    total_gbps += capacity_gbps;
-    zone_capacities_gbps[to_index(network.gateways[index].zone)] += capacity_gbps;
-  }
+std::vector<std::string> find_gateway_shortages(const Network& network, const World& world) {
+  if (!has_gateway_limits(network)) return {};
+  const auto sum_capacities_gbps = [&](std::optional<ZoneId> lost_zone) {
+    double sum_bps = 0;
+    for (const GatewaySite& gateway : network.gateways) {
+      if (gateway.zone == lost_zone) continue;
+      if (!gateway.capacity_bps) return std::numeric_limits<double>::infinity();
+      sum_bps += static_cast<double>(*gateway.capacity_bps);
+    }
+    return sum_bps / 1e9;
+  };
+  const double total_gbps = sum_capacities_gbps(std::nullopt);
   const double required_gbps = find_peak_minimums_gbps(world);
   const auto describe_shortage = [&](std::string_view subject, double capacity_gbps) {
     return fmt::format(
@@ -53,7 +58,7 @@ std::vector<std::string> find_gateway_shortages(const Scenario& scenario, const 
   std::vector<std::string> shortages;
   // `find_unsurvivable_failures` reports a single zone.
   for (std::size_t zone = 0; network.zones.size() > 1 && zone < network.zones.size(); ++zone) {
-    const double remaining_gbps = total_gbps - zone_capacities_gbps[zone];
+    const double remaining_gbps = sum_capacities_gbps(to_id<ZoneId>(zone));
     if (remaining_gbps >= required_gbps) continue;
     shortages.push_back(describe_shortage(
         fmt::format("without zone:{}, the gateways have", network.zones[zone].name),

@@ -9,6 +9,7 @@
 
 #include "core/errors.hpp"
 #include "scenario/names.hpp"
+#include "scenario/payload_section.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/selector.hpp"
 #include "topology/avoidance.hpp"
@@ -250,17 +251,26 @@ class ScenarioUpdater {
     for (const ElementRecord& record :
          read_usable_sets(update_, scenario_.run.start + time_, changes_)) {
       const std::string name = std::to_string(record.elements.catalog_id);
-      if (const auto reason =
-              update_satellite(satellites, {name, record.elements}, update_.adds_satellites)) {
+      const Satellite* const known = satellites.find_node(name);
+      const Satellite listed{
+          .name = name,
+          .orbit = record.elements,
+          .payload_number =
+              known ? known->payload_number
+                    : (update_.adds_satellites ? input::get_element_payload_number(scenario_)
+                                               : std::uint16_t{})};
+      if (const auto reason = update_satellite(satellites, listed, update_.adds_satellites)) {
         changes_.skipped_records.push_back(
             {record.location, record.name, *reason, "catalogue number " + name});
       }
     }
     if (update_.shell_file.empty()) return;
-    Scenario shells;
-    input::read_shells(input::Documents(input::read_text_file(update_.shell_file),
-                                        update_.shell_file.parent_path()),
-                       shells);
+    Scenario shells{.payloads = scenario_.payloads};
+    const input::Documents documents(input::read_text_file(update_.shell_file),
+                                     update_.shell_file.parent_path());
+    input::read_payloads(documents, shells);
+    input::read_shells(documents, shells);
+    scenario_.payloads = shells.payloads;
     if (shells.satellites.empty()) {
       throw InputError(fmt::format("--shells {}: expected at least one entry in [[shells]]",
                                    update_.shell_file.string()));
@@ -281,6 +291,8 @@ class ScenarioUpdater {
       if (satellites.add_node(listed)) return std::nullopt;
       return "is already in use";
     }
+    if (satellite->payload_number != listed.payload_number)
+      return "would change the payload of a satellite";
     const bool is_kept = may_add && extend_lifetime(*satellite, changes_.added_satellites);
     const bool has_later_update =
         !satellite->updates.empty() && satellite->updates.back().first_epoch > epoch_;
@@ -399,6 +411,8 @@ class ScenarioUpdater {
     if (!listed.zone.empty() && listed.zone != get_zone_name(id))
       return skip_record("would change the zone of a gateway");
     GatewayInput& gateway = scenario_.gateways[to_index(id)];
+    if (listed.capacity_bps && listed.capacity_bps != gateway.capacity_bps)
+      skip_record("has a capacity_gbps that is not applied: a gateway keeps its first capacity");
     std::vector<GatewayMove>& moves = gateway.moves;
     const bool has_later_move = !moves.empty() && moves.back().first_epoch > epoch_;
     const double distance_km =

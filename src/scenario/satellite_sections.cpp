@@ -1,11 +1,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 
 #include "core/errors.hpp"
 #include "scenario/element_selection.hpp"
 #include "scenario/names.hpp"
+#include "scenario/payload_section.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -31,7 +33,7 @@ int get_default_plane_count(int satellite_count) {
 
 WalkerShell read_shell(const TableReader& table) {
   table.check_keys({"name", "satellites", "planes", "phasing", "altitude_km", "inclination_deg",
-                    "raan_span_deg", "raan_offset_deg", "anomaly_offset_deg"});
+                    "raan_span_deg", "raan_offset_deg", "anomaly_offset_deg", "payload"});
   table.require_keys({"satellites"});
   WalkerShell shell;
   assign_present(shell.satellite_count, table.read_integer("satellites", {1, max_node_count}));
@@ -52,7 +54,7 @@ WalkerShell read_shell(const TableReader& table) {
 }
 
 ElementSource read_element_source(const TableReader& table, std::vector<SkippedRecord>& skipped) {
-  table.check_keys({"path", "name", "altitude_km", "max_age_days"});
+  table.check_keys({"path", "name", "altitude_km", "max_age_days", "payload"});
   table.require_keys({"path"});
   ElementSource source{table};
   assign_present(source.filter.name, table.read_string("name"));
@@ -129,8 +131,12 @@ void read_shells(const Documents& documents, Scenario& scenario) {
   NameRegistry shell_names;
   for (const TableReader& table : documents.get_entries("shells")) {
     const WalkerShell shell = read_shell(table);
-    std::ranges::move(make_walker_satellites(shell_names.read_name(table, "main"), shell),
-                      std::back_inserter(scenario.satellites));
+    const std::uint16_t payload_number = read_payload_number(table, scenario);
+    for (Satellite& satellite :
+         make_walker_satellites(shell_names.read_name(table, "main"), shell)) {
+      satellite.payload_number = payload_number;
+      scenario.satellites.push_back(std::move(satellite));
+    }
     check_satellite_count(table, "satellites", scenario);
   }
 }
@@ -155,11 +161,23 @@ void read_element_files(const Documents& documents, Scenario& scenario, std::opt
   SetSelector selector(scenario.run.start);
   for (const ElementSource& source : sources) selector.add_sets(source.records);
   std::vector<ElementRecord> records;
-  for (const ElementSource& source : sources)
-    std::ranges::move(select_records(source, selector, scenario), std::back_inserter(records));
+  std::map<std::uint64_t, std::uint16_t> payload_numbers;
+  for (const ElementSource& source : sources) {
+    const std::uint16_t payload_number = read_payload_number(source.table, scenario);
+    for (ElementRecord& record : select_records(source, selector, scenario)) {
+      const std::uint64_t id = record.elements.catalog_id;
+      if (payload_numbers.try_emplace(id, payload_number).first->second != payload_number) {
+        source.table.reject_key(
+            source.table.has_key("payload") ? "payload" : "path",
+            fmt::format("an earlier entry selects catalogue number {} with another payload", id));
+      }
+      records.push_back(std::move(record));
+    }
+  }
   for (const ElementRecord& record :
        remove_duplicate_sets(records, scenario.run.start, scenario.skipped_records)) {
     scenario.satellites.push_back({std::to_string(record.elements.catalog_id), record.elements});
+    scenario.satellites.back().payload_number = payload_numbers.at(record.elements.catalog_id);
   }
   if (!sources.empty()) check_satellite_count(sources.back().table, "path", scenario);
 }

@@ -4,6 +4,7 @@
 
 #include "scenario/customers.hpp"
 #include "scenario/network_update.hpp"
+#include "scenario/payload_section.hpp"
 #include "scenario/sections.hpp"
 
 namespace skylease {
@@ -16,6 +17,7 @@ Scenario read_scenario(const TextFile& file, const std::filesystem::path& direct
   const Documents documents(file, directory);
   Scenario scenario{.name = std::filesystem::path(file.get_name()).stem()};
   read_settings(documents, scenario);
+  read_payloads(documents, scenario);
   read_shells(documents, scenario);
   read_element_files(documents, scenario, now, element_source);
   read_gateways(documents, scenario);
@@ -89,6 +91,7 @@ Network make_network(const Scenario& scenario, const World& world) {
                                    .elevation_mask_deg = scenario.radio.elevation_mask_deg,
                                    .gso_avoidance_deg = scenario.radio.gso_avoidance_deg,
                                    .frequency_plan = scenario.radio.frequency_plan,
+                                   .payloads = scenario.payloads,
                                    .satellites = scenario.satellites,
                                    .cells = scenario.ground_cells,
                                    .gateways = scenario.gateways,

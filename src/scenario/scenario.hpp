@@ -120,6 +120,7 @@ struct Scenario {
   RunSpec run;
   RadioSpec radio;
   Tunables tunables;
+  std::vector<Payload> payloads;
   std::vector<Satellite> satellites;  ///< Those of all `shells`, then those of `element_files`.
   std::vector<GatewayInput> gateways;
   std::vector<GroundCell> ground_cells;

@@ -49,10 +49,11 @@ BOOST_DESCRIBE_STRUCT(ElementSet, (),
                        raan_deg, argument_of_perigee_deg, mean_anomaly_deg, bstar))
 BOOST_DESCRIBE_STRUCT(OrbitUpdate, (), (first_epoch, orbit))
 BOOST_DESCRIBE_STRUCT(Lifetime, (), (first_epoch, end_epoch))
-BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates, lifetime, revision))
+BOOST_DESCRIBE_STRUCT(Satellite, (), (name, orbit, updates, lifetime, revision, payload_number))
+BOOST_DESCRIBE_STRUCT(Payload, (), (name, feeder_bps, has_inter_satellite_links))
 BOOST_DESCRIBE_STRUCT(GatewayMove, (), (first_epoch, position))
 BOOST_DESCRIBE_STRUCT(GatewayInput, (),
-                      (name, zone, position, first_epoch, revision, moves, capacity_gbps))
+                      (name, zone, position, first_epoch, revision, moves, capacity_bps))
 BOOST_DESCRIBE_STRUCT(GroundCell, (), (name, position, radius_km, lifetime, revision))
 BOOST_DESCRIBE_STRUCT(PopulationSpec, (),
                       (name, kind, count, external, area, places, routes, spread_km, speed_kmh,
@@ -77,13 +78,15 @@ BOOST_DESCRIBE_STRUCT(LayoutChange, (),
 BOOST_DESCRIBE_STRUCT(HostSpec, (), (name, address, roles, zone))
 BOOST_DESCRIBE_STRUCT(Scenario, (),
                       (name, run, radio, tunables, satellites, gateways, ground_cells, populations,
-                       fades, relay, faults, hosts, revision, changes))
+                       fades, relay, faults, hosts, revision, changes, payloads))
 
 using nlohmann::json;
 
 /// Version 2 added `listed_users`, and version 3 lifetimes, revisions, gateway moves, customers,
-/// service classes, service changes and interference.
-constexpr int format_version = 3;
+/// service classes, service changes and interference. Version 4 added backhaul limits, and a
+/// scenario without them is stored as version 3. The `capacity_gbps` of older versions limited
+/// nothing.
+constexpr int format_version = 4;
 
 template <typename Value, template <typename...> typename Template>
 constexpr bool is_instance = false;
@@ -164,7 +167,11 @@ Value decode_value(const json& source) {
 
 std::string serialize_scenario(const Scenario& scenario) {
   json document = encode_value(scenario);
-  document["format_version"] = format_version;
+  const bool has_limits = !scenario.payloads.empty() ||
+                          std::ranges::any_of(scenario.gateways, [](const GatewayInput& gateway) {
+                            return gateway.capacity_bps.has_value();
+                          });
+  document["format_version"] = has_limits ? format_version : 3;
   // The name comes from a path, which need not be UTF-8.
   return document.dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -191,6 +198,11 @@ Scenario deserialize_scenario(std::string_view text) {
     auto scenario = decode_value<Scenario>(document);
     for (GatewayInput& gateway : scenario.gateways) {
       if (version < 3 && gateway.first_epoch > 0) scenario.revision = gateway.revision = 1;
+    }
+    for (const Satellite& satellite : scenario.satellites) {
+      if (satellite.payload_number <= scenario.payloads.size()) continue;
+      throw InputError(fmt::format("payload_number {}; expected at most {}",
+                                   satellite.payload_number, scenario.payloads.size()));
     }
     // A run is judged by the radio model with which it was recorded.
     if (!document.contains("/radio/frequency_plan"_json_pointer))

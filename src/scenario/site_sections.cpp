@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "scenario/names.hpp"
+#include "scenario/payload_section.hpp"
 #include "scenario/sections.hpp"
 #include "scenario/site_source.hpp"
 
@@ -114,8 +115,8 @@ void read_gateways(const Documents& documents, Scenario& scenario) {
       const std::string& zone = site.zone.empty() ? default_zone : site.zone;
       zone_spellings.add_zone(zone, site.location);
       scenario.gateways.push_back({site.name, zone, site.position});
-      assign_present(scenario.gateways.back().capacity_gbps, capacity_gbps);
-      assign_present(scenario.gateways.back().capacity_gbps, site.capacity_gbps);
+      scenario.gateways.back().capacity_bps =
+          to_limit_bps(site.capacity_gbps ? site.capacity_gbps : capacity_gbps);
     }
   }
 }

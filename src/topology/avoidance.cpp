@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "core/work.hpp"
+#include "topology/backhaul.hpp"
 #include "topology/beam_grid.hpp"
 
 namespace skylease {
@@ -167,11 +168,20 @@ bool may_cover_point(const SatelliteMotion& motion, const Vec3& point) {
 
 float compute_track_penalty_db(const Network& network, const SkyTrack& track,
                                const SkyTracks& tracks, double max_chord, const Vec3& point) {
+  const auto& [satellite, start, end] = *track.motion;
+  if (is_bent_pipe(network, satellite) &&
+      !sees_any_gateway(network, get_epoch(start->time), start->position, end->position)) {
+    return avoidance_penalty_db;
+  }
   if (network.gso_avoidance_deg > 0 &&
-      is_near_arc(*track.motion->start, *track.motion->end, point, network.gso_avoidance_deg)) {
+      is_near_arc(*start, *end, point, network.gso_avoidance_deg)) {
     return avoidance_penalty_db;
   }
   return network.has_interference() ? compute_penalty_db(track, tracks, max_chord, point) : 0;
+}
+
+bool has_penalties(const Network& network) {
+  return network.has_interference() || network.gso_avoidance_deg > 0 || has_bent_pipes(network);
 }
 
 std::vector<AccessNodeId> list_satellites(const Network& network) {
@@ -194,7 +204,7 @@ bool is_near_arc(const SatelliteFrame& start, const SatelliteFrame& end, const V
 Penalties compute_penalties(const Network& network, std::span<const SatelliteMotion> motions,
                             const Vec3& point) {
   Penalties penalties;
-  if (!network.has_interference() && network.gso_avoidance_deg == 0) return penalties;
+  if (!has_penalties(network)) return penalties;
   const SkyTracks tracks = find_tracks(network, motions, point);
   double max_squared_travel = 0;
   for (const SkyTrack& track : tracks) {
@@ -224,7 +234,7 @@ double get_max_direction_change(std::span<const SatelliteMotion> motions) {
 float compute_satellite_penalty_db(const Network& network, std::span<const SatelliteMotion> motions,
                                    double max_direction_change, const Vec3& point,
                                    AccessNodeId satellite) {
-  if (!network.has_interference() && network.gso_avoidance_deg == 0) return 0;
+  if (!has_penalties(network)) return 0;
   const auto victim = std::ranges::lower_bound(motions, satellite, {}, &SatelliteMotion::satellite);
   if (victim == motions.end() || victim->satellite != satellite || !may_cover_point(*victim, point))
     return 0;

@@ -1,8 +1,8 @@
 // The definition of penalties and avoidance. Both hold for a tile, a satellite and a whole
 // interval. A penalty lowers the planned SINR by what neighbouring satellites could cost beyond
-// their allowance. If they could cost too much, or the satellite is near the geostationary arc, the
-// tile avoids it. It then does not cover the tile, so an in-line event is a predictable setting and
-// rise.
+// their allowance. If they could cost too much, the satellite is near the geostationary arc, or it
+// is a bent pipe that sees no gateway, the tile avoids it. It then does not cover the tile, so an
+// in-line event is a predictable setting and rise.
 #pragma once
 
 #include <algorithm>

@@ -49,7 +49,8 @@ std::optional<SatelliteFrame> compute_orbit_frame(const Network& network, Access
                         .interference_allowance_db =
                             network.has_interference() ? get_interference_allowance_db(
                                                              network.get_original_satellite_count())
-                                                       : 0};
+                                                       : 0,
+                        .time = time};
 }
 
 BeamMask get_covering_beams(const SatelliteFrame& frame, const Vec3& point) {

@@ -29,6 +29,7 @@ struct SatelliteFrame {
   double beam_margin = 0;
   /// The loss that is budgeted for other satellites; 0 only in a network without interference.
   double interference_allowance_db = 0;
+  Time time{};
 };
 
 /// No two points of one beam are farther apart than this fraction of the footprint's radius.

@@ -97,9 +97,17 @@ std::uint32_t Network::get_subscriber_count(TileId tile) const {
   return entry != subscribers.end() && entry->tile == tile ? entry->subscriber_count : 0;
 }
 
+const Payload& Network::get_payload(AccessNodeId id) const {
+  static const Payload default_payload;
+  const std::size_t number =
+      payloads.empty() || !is_satellite(id) ? 0 : get_satellite(id).payload_number;
+  return number == 0 ? default_payload : payloads[number - 1];
+}
+
 void adopt_network_update(Network updated, Network& network) {
   network.revision = updated.revision;
   network.api_agent_count = updated.api_agent_count;
+  network.payloads = std::move(updated.payloads);
   network.satellites = std::move(updated.satellites);
   network.cells = std::move(updated.cells);
   network.added_satellite_ids = std::move(updated.added_satellite_ids);

@@ -43,12 +43,23 @@ struct OrbitUpdate {
   bool operator==(const OrbitUpdate&) const = default;
 };
 
+/// What the satellites of one design carry. See topology/backhaul.hpp.
+struct Payload {
+  std::string name;
+  std::optional<std::uint64_t> feeder_bps;  ///< Absent: unlimited.
+  bool has_inter_satellite_links = true;    ///< Otherwise the satellite is a bent pipe.
+
+  bool operator==(const Payload&) const = default;
+};
+
 struct Satellite {
   std::string name;
   Orbit orbit;                       ///< Before the first update.
   std::vector<OrbitUpdate> updates;  ///< Ascending.
   Lifetime lifetime;
   std::uint32_t revision = 0;  ///< The `Network::revision` that added it.
+  /// 0 for the default payload, otherwise 1 plus an index of `Network::payloads`.
+  std::uint16_t payload_number = 0;
 
   const Orbit& get_orbit(Time time) const;
 
@@ -82,9 +93,11 @@ struct GatewaySite {
   Vec3 position;  ///< Before the first move.
   /// Positive for a gateway that was added to a running network. No traffic uses it earlier.
   Epoch first_epoch = 0;
-  std::uint32_t revision = 0;      ///< The `Network::revision` that added it.
-  std::vector<GatewayMove> moves;  ///< Ascending.
+  std::uint32_t revision = 0;                 ///< The `Network::revision` that added it.
+  std::vector<GatewayMove> moves;             ///< Ascending.
+  std::optional<std::uint64_t> capacity_bps;  ///< Absent: unlimited.
 
+  bool is_in_use(Epoch epoch) const { return first_epoch <= std::max<Epoch>(epoch, 0); }
   const Vec3& get_position(Time time) const;
   bool operator==(const GatewaySite&) const = default;
 };
@@ -168,6 +181,7 @@ struct Network {
   double elevation_mask_deg = 25;
   double gso_avoidance_deg = 0;
   FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
+  std::vector<Payload> payloads;
   std::vector<Satellite> satellites;
   std::vector<GroundCell> cells;
   /// Ascending. They belong to the last `satellites` and `cells`, which were added later.
@@ -223,6 +237,8 @@ struct Network {
   const Satellite& get_satellite(AccessNodeId id) const {
     return excerpt ? excerpt->get_satellite(id) : satellites[get_satellite_index(id)];
   }
+  /// Returns the default payload for a cell.
+  const Payload& get_payload(AccessNodeId id) const;
   const GroundCell& get_cell(AccessNodeId id) const {
     return excerpt ? excerpt->cells.at(id) : cells[get_cell_index(id)];
   }

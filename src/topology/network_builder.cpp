@@ -99,7 +99,8 @@ void add_gateways(Network& network, const std::vector<GatewayInput>& gateways) {
       network.zones.push_back({gateway.zone});
     }
     network.gateways.push_back({gateway.name, to_id<ZoneId>(zone), gateway.position,
-                                gateway.first_epoch, gateway.revision, gateway.moves});
+                                gateway.first_epoch, gateway.revision, gateway.moves,
+                                gateway.capacity_bps});
   }
 }
 
@@ -170,6 +171,7 @@ Network build_network(NetworkInputs inputs, const Tunables& tunables) {
   network.elevation_mask_deg = inputs.elevation_mask_deg;
   network.gso_avoidance_deg = inputs.gso_avoidance_deg;
   network.frequency_plan = inputs.frequency_plan;
+  network.payloads = std::move(inputs.payloads);
   network.satellites = std::move(inputs.satellites);
   network.cells = std::move(inputs.cells);
   check_count("satellites and ground cells", network.get_access_node_count(), max_id_count);

@@ -16,7 +16,7 @@ struct GatewayInput {
   Epoch first_epoch = 0;
   std::uint32_t revision = 0;
   std::vector<GatewayMove> moves;
-  double capacity_gbps = 20;  ///< Not scheduled; see `find_gateway_shortages`.
+  std::optional<std::uint64_t> capacity_bps;  ///< Absent: unlimited.
 
   bool operator==(const GatewayInput&) const = default;
 };
@@ -26,6 +26,7 @@ struct NetworkInputs {
   double elevation_mask_deg = 25;
   double gso_avoidance_deg = 0;
   FrequencyPlan frequency_plan = FrequencyPlan::eight_colours;
+  std::vector<Payload> payloads;
   std::vector<Satellite> satellites;
   std::vector<GroundCell> cells;
   std::vector<GatewayInput> gateways;

@@ -3,6 +3,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "core/errors.hpp"
+#include "topology/backhaul.hpp"
 #include "topology/network.hpp"
 #include "topology/network.pb.h"
 #include "topology/satellite_mesh.hpp"
@@ -12,8 +13,9 @@ namespace {
 
 namespace stored = wire::stored_network;
 
-/// Version 2 added lifetimes, revisions, gateway moves and interference.
-constexpr std::uint32_t format_version = 2;
+/// Version 2 added lifetimes, revisions, gateway moves and interference, and version 3 backhaul
+/// limits. A network without them is stored as version 2.
+constexpr std::uint32_t format_version = 3;
 
 void encode_position(const Vec3& position, stored::Position& message) {
   message.set_x_km(position.x);
@@ -63,9 +65,16 @@ void encode_access_nodes(const Network& network, stored::Network& message) {
   for (const AccessNodeId id : network.added_satellite_ids)
     message.add_added_satellite_ids(to_index(id));
   for (const AccessNodeId id : network.added_cell_ids) message.add_added_cell_ids(to_index(id));
+  for (const Payload& payload : network.payloads) {
+    auto& entry = *message.add_payloads();
+    entry.set_name(payload.name);
+    if (payload.feeder_bps) entry.set_feeder_bps(*payload.feeder_bps);
+    entry.set_is_bent_pipe(!payload.has_inter_satellite_links);
+  }
   for (const Satellite& satellite : network.satellites) {
     auto& entry = *message.add_satellites();
     entry.set_name(satellite.name);
+    entry.set_payload_number(satellite.payload_number);
     encode_lifetime(satellite, entry);
     std::visit([&](const auto& orbit) { encode_orbit(orbit, entry); }, satellite.orbit);
     for (const OrbitUpdate& update : satellite.updates) {
@@ -93,6 +102,7 @@ void encode_control_plane(const Network& network, stored::Network& message) {
     entry.set_zone(to_index(gateway.zone));
     entry.set_first_epoch(gateway.first_epoch);
     entry.set_revision(gateway.revision);
+    if (gateway.capacity_bps) entry.set_capacity_bps(*gateway.capacity_bps);
     encode_position(gateway.position, *entry.mutable_position());
     for (const GatewayMove& move : gateway.moves) {
       auto& stored_move = *entry.add_moves();
@@ -130,7 +140,7 @@ Id decode_id(std::uint64_t index, std::uint64_t count, std::string_view field) {
     throw InputError(
         fmt::format("stored network: {} is {}, expected less than {}", field, index, count));
   }
-  return to_id<Id>(index);
+  return static_cast<Id>(index);
 }
 
 Vec3 decode_position(const stored::Position& message) {
@@ -182,10 +192,16 @@ void decode_access_nodes(const stored::Network& message, Network& network) {
                          std::back_inserter(network.added_satellite_ids), to_id<AccessNodeId>);
   std::ranges::transform(message.added_cell_ids(), std::back_inserter(network.added_cell_ids),
                          to_id<AccessNodeId>);
+  for (const auto& entry : message.payloads()) {
+    network.payloads.push_back({entry.name(), std::nullopt, !entry.is_bent_pipe()});
+    if (entry.has_feeder_bps()) network.payloads.back().feeder_bps = entry.feeder_bps();
+  }
   network.satellites.reserve(message.satellites_size());
   for (const auto& entry : message.satellites()) {
     network.satellites.push_back({entry.name(), decode_orbit(entry)});
     decode_lifetime(entry, network.satellites.back());
+    network.satellites.back().payload_number = decode_id<std::uint16_t>(
+        entry.payload_number(), network.payloads.size() + 1, "payload_number");
     for (const auto& update : entry.updates()) {
       network.satellites.back().updates.push_back({update.first_epoch(), decode_orbit(update)});
     }
@@ -210,6 +226,7 @@ void decode_control_plane(const stored::Network& message, Network& network) {
     network.gateways.push_back({entry.name(), decode_zone(entry.zone()),
                                 decode_position(entry.position()), entry.first_epoch(),
                                 entry.revision()});
+    if (entry.has_capacity_bps()) network.gateways.back().capacity_bps = entry.capacity_bps();
     for (const auto& move : entry.moves()) {
       network.gateways.back().moves.push_back(
           {move.first_epoch(), decode_position(move.position())});
@@ -315,7 +332,7 @@ void check_added_ids(const Network& network) {
 
 std::string serialize_network(const Network& network) {
   stored::Network message;
-  message.set_format_version(format_version);
+  message.set_format_version(has_backhaul_limits(network) ? format_version : 2);
   message.set_start_us(network.start.time_since_epoch().count());
   message.set_elevation_mask_deg(network.elevation_mask_deg);
   message.set_revision(network.revision);

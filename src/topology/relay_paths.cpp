@@ -115,7 +115,7 @@ std::vector<GatewayId> rank_gateways(const Network& network, AccessNodeId access
                                      std::size_t max_count) {
   auto keys = list_gateway_keys(network, locate_access_node(network, access_node, time), time);
   std::erase_if(keys, [&](const GatewayKey& key) {
-    return network.get_gateway(key.second).first_epoch > std::max<Epoch>(get_epoch(time), 0);
+    return !network.get_gateway(key.second).is_in_use(get_epoch(time));
   });
   if (keys.empty()) return {};
   const ZoneId nearest_zone = network.get_gateway(std::ranges::min(keys).second).zone;

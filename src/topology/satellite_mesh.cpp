@@ -7,6 +7,7 @@
 #include <span>
 
 #include "core/random.hpp"
+#include "topology/backhaul.hpp"
 
 namespace skylease::topology {
 namespace {
@@ -14,7 +15,6 @@ namespace {
 constexpr double infinity = std::numeric_limits<double>::infinity();
 constexpr std::size_t links_per_satellite = 4;
 constexpr double min_link_radius_km = earth_radius_km + 80;  // Above the atmosphere.
-constexpr double sin_feeder_mask = 0.17365;                  // 10 degrees.
 
 bool has_line_of_sight(const Vec3& from, const Vec3& to) {
   const Vec3 path = to - from;
@@ -61,10 +61,7 @@ bool is_transit_satellite(std::size_t index, std::size_t satellite_count) {
 }
 
 double get_feeder_link_km(const Vec3& site, const Vec3& satellite) {
-  const Vec3 path = satellite - site;
-  if (dot(path, site) <= 0) return infinity;
-  const double length_km = get_length(path);
-  return dot(path, site) >= sin_feeder_mask * length_km * earth_radius_km ? length_km : infinity;
+  return is_above_feeder_mask(site, satellite) ? get_length(satellite - site) : infinity;
 }
 
 SatelliteMesh::SatelliteMesh(const Network& network, Time time) {

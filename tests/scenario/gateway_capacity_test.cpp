@@ -16,14 +16,15 @@ std::vector<std::string> find_shortages(const std::string& terms) {
   directory.write_file("gateways.csv", "zone,lat,lon,Capacity (Gbps)\nb,0,9,3\nc,0,20,\n");
   const Scenario scenario = load_scenario(directory.write_file("scenario.toml", R"(
 shells = [{ satellites = 1, planes = 1 }]
-gateways = [{ zone = "a", lat_deg = 0, lon_deg = 0 }, { path = "gateways.csv", capacity_gbps = 1 }]
+gateways = [{ zone = "a", lat_deg = 0, lon_deg = 0, capacity_gbps = 20 },
+            { path = "gateways.csv", capacity_gbps = 1 }]
 [[populations]]
 count = 1000
 area = { lat_deg = 0, lon_deg = 10, radius_km = 30 }
 min_rate_share = 1
 )" + terms));
   const World world = make_world(scenario);
-  return find_gateway_shortages(scenario, make_network(scenario, world), world);
+  return find_gateway_shortages(make_network(scenario, world), world);
 }
 
 TEST(GatewayCapacity, MinimumsMustFitWithoutAnyOneZone) {

@@ -423,9 +423,10 @@ TEST_F(InputAmbiguityTest, GatewaysCarryThePeakOfChangedMinimums) {
         time_s, rate_kbps);
   };
   const Scenario scenario =
-      load_text(minimal_toml + format_change(20, 3'000'000) + format_change(30, 1));
+      load_text(shell_toml + gateway_toml + "capacity_gbps = 20\n" + population_toml +
+                format_change(20, 3'000'000) + format_change(30, 1));
   const World world = make_world(scenario);
-  EXPECT_THAT(find_gateway_shortages(scenario, make_network(scenario, world), world),
+  EXPECT_THAT(find_gateway_shortages(make_network(scenario, world), world),
               ElementsAre(HasSubstr("for 30 Gbit/s of minimums")));
 }
 

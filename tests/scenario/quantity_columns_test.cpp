@@ -41,8 +41,8 @@ TEST_F(QuantityColumnsTest, RateIsUsedInTheUnitOfItsHeading) {
   for (const auto& [heading, value] : values_by_heading)
     EXPECT_EQ(load_user(heading, value).min_rate_kbps, 1001) << heading;
   EXPECT_EQ(load_user("max_rate_mbps", "50").max_rate_kbps, 50'000);
-  EXPECT_EQ(load_text(make_text("gateways", "Capacity (Mbps)", "2500")).gateways[0].capacity_gbps,
-            2.5);
+  EXPECT_EQ(load_text(make_text("gateways", "Capacity (Mbps)", "2500")).gateways[0].capacity_bps,
+            2'500'000'000);
 }
 
 TEST_F(QuantityColumnsTest, RadiusIsUsedInTheUnitOfItsHeading) {
